@@ -20,5 +20,5 @@ that were shown as saved and would never run again. Now the manifest lists the f
   when they are opened, would need a lease on each, which the kernel breaks after 45 s.
 - **A shared file is copied, unless blocks append to it.** Each version notes its checksum at the copying, so one that nothing has changed
   since is not fetched beside its successor. A block that cannot have its version [misses it](bugs/shared-hdf5-reads-zeros-after-move.md).
-- **Files are put in place after the rebuild.** Before it, a constructor's `os.mkdir` or `open(..., "x")` would fail. A writer that keeps
-  state, such as HDF5, must find its file when it opens it, so that block is built once more.
+- **Files are put in place after the rebuild.** Before it, a constructor's `os.mkdir` or `open(..., "x")` would fail. h5py, SQLite and
+  `zipfile` are [made to notice](bugs/hdf5-from-once-loses-datasets.md). A block with an unknown writer that keeps state is built once more.

@@ -1,13 +1,18 @@
-# A job starts again at a resume if its constructor removes its HDF5 file, opens it with "w-", or creates a group in one opened with "a"
+# A job started again at a resume if its constructor removed its HDF5 file, opened it with "w-", or created a group in one opened with "a"
 
-**Open, with no test yet.** Found by an independent tester (a model) at 4574233. It is a regression: 0.4.0 gets it right.
+Status: fixed
 
-## What was seen, and the likely cause
+**Found by** an independent tester (a model).
 
-"a" + create_group; remove + "w"; mkdir + "w-". 0.4.0 goes on. workdir.py:209, 212; rewriting.wrap_hdf5 forgives existing groups only for "w".
+**Cause.** The block was built a second time with its file in place, and only the mode "w" forgave what that build found. It was a
+regression since 0.4.0.
 
-The cause is from reading the source. No fix has been tried.
+**Fix.** The file is [put in place under the open objects](hdf5-from-once-loses-datasets.md), after one build that finds what the first found.
 
-## How to avoid it
+Outside the working directory the file is always there. A rebuild now finds its groups under "a" too, and leaves the attributes
+and datasets that it finds unchanged. A worker's first build, which passes for block 0's, no longer locks block 0's file.
 
-Open it with "w".
+**Left.** Outside the working directory, a file with `libver="latest"` that a worker held open when it ended stays marked as open.
+The resume fails with HDF5's own message, which names `h5clear`. Clearing the mark could let in a second writer where locks are off.
+
+**Test.** "libraries that know their files" and `test_an_hdf5_file_elsewhere_keeps_its_attributes_through_moves`, in `tests/data/test_drawn_files.py`.

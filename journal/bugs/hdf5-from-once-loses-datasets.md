@@ -1,13 +1,18 @@
-# An HDF5 file that `ebbtide.once` opened loses its earlier datasets when the job resumes
+# An HDF5 file that `ebbtide.once` opened lost its earlier datasets at a resume
 
-**Open, with no test yet.** Found by an independent tester (a model) at 4574233. It is a regression: 0.4.0 gets it right.
+Status: fixed
 
-## What was seen, and the likely cause
+**Found by** an independent tester (a model).
 
-340 of 400 datasets; 0.4.0 fetches all 400. workdir.py:193-206 closes the block, places the file and builds again, but rank.py:472 leaves shared resources open and `once` returns the same handle, which writes its empty index over the restored file.
+**How it showed.** 340 of 400 datasets were fetched, with no warning. It was a regression since 0.4.0.
 
-The cause is from reading the source. No fix has been tried.
+**Cause.** To give HDF5 its file, the block was closed and built again. `once` returned the handle that was still open, which wrote
+its empty index over the restored file.
 
-## How to avoid it
+**Fix.** No second build. `reopening.put` closes the file, writes it, opens it again and points each of h5py's objects at the one
+of its name. SQLite gets the contents through its backup call, and a `ZipFile` reads its directory again. A file that `once` opens
+in a step is marked, and the next worker's call does not empty it.
 
-Open it for each write, to append.
+An open `ZipFile` also left an unreadable twin after a resume. It now gets its directory at each flush, and travels like any file.
+
+**Test.** `tests/data/test_files_of_all_blocks.py`, and "libraries that know their files" in `test_drawn_files.py`.

@@ -1,13 +1,14 @@
-# A rotating log handler that `setup` adds writes nothing after a move or resume
+# A rotating log handler that `setup` added wrote nothing after a move or resume
 
-**Open, with no test yet.** Found by an independent tester (a model) at 4574233. 0.4.0 gets it wrong too.
+Status: fixed
 
-## What was seen, and the likely cause
+**Found by** an independent tester (a model).
 
-56 of 400 lines; the job's log warns once. settings.py:90.
+**How it showed.** The log had 56 of 400 lines. 0.4.0 got it wrong too.
 
-The cause is from reading the source. No fix has been tried.
+**Cause.** Only the two plainest classes of handler were made again, and any other was dropped.
 
-## How to avoid it
+**Fix.** Handlers, formatters and filters of any class are saved by their attributes, and a handler goes on in its file. One from
+the build with `delay=True` no longer empties its file after a move. If an attribute cannot be saved, its use starts the job again.
 
-Add it at import.
+**Test.** "log handlers" in `tests/data/test_drawn_files.py`.

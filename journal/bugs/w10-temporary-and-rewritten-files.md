@@ -22,5 +22,10 @@ replaced there too, and in C counts as lost if its length differs.
 
 **Tests.** `tests/ranks/test_files.py`, which draws file operations, and the last test of `test_process_settings.py`.
 
-**Still open.** Outside the worker's folder, Fortran, C++ streams, other libraries and child programs still empty a file in a rebuild, and read the old
-tail of one that Python wrote. Setting such a file aside would race with the block's old owner.
+**Still open.** Outside the worker's folder, a child program or a library that starts threads still empties a file in a rebuild, and
+reads the old tail of one that Python wrote. The runtimes of Fortran and C++ no longer do, since their imports are diverted during a
+build. If a program's command line names the path, the damage is noticed and the job starts again (`tests/ranks/test_removals.py`).
+
+For a path that only a script names, three ways were weighed, and none was built. Setting the file aside races with the block's old
+owner. A preloaded library needs a compiler on each host. A seccomp filter forbids setuid programs, and would stall the program
+whenever the worker holds the GIL.

@@ -318,9 +318,10 @@ PREPARATIONS = {
 def draw_keeper(draw):
     """Outside the working directory nothing is rolled back or set aside, so only some ways are promised there."""
     name = draw.choice(sorted(kinds()))
-    if name in ("Text", "Reopened", "Snapshots", "Hdf5", "Hdf5Exclusive", "Log") and draw.random() < 0.4:
-        return name, draw.choice(kinds()[name].stages), draw.choice(["files", "folder"]), False
-    return name, draw.choice(kinds()[name].stages), draw.choice(sorted(PREPARATIONS)), True
+    stage = draw.choice([one for one in kinds()[name].stages if one != "once"])  # whose file is all the blocks'
+    if name in ("Text", "Snapshots", "Log") and draw.random() < 0.4:
+        return name, stage, draw.choice(["files", "folder"]), False
+    return name, stage, draw.choice(sorted(PREPARATIONS)), True
 
 
 def draw_plan(seed, count):

@@ -104,14 +104,37 @@ CASES = {
         *((f"{kind}Log", "setup", "keep") for kind in ("Rotating", "Timed", "Watched", "Buffered")),
         ("DelayedLog", "constructor", "keep"),
     ],
-    "what a build makes": [("Removed", "cache", "keep"), ("Text", "cache", "new"), ("Exclusive", "constructor", "new")],
+    "what a build makes": [
+        ("Removed", "import", "keep"),
+        ("Text", "cache", "new"),
+        ("Exclusive", "constructor", "new"),
+    ],
+    "files of the blocks that stay": [("Appended", "constructor", "keep"), ("Reopened", "step", "keep")],
+    "libraries that know their files": [
+        ("Hdf5Appended", "constructor", "keep"),
+        ("Hdf5", "constructor", "files"),
+        ("Hdf5Exclusive", "constructor", "new"),
+        ("LoggedDatabase", "cache", "folder"),
+        ("Zip", "constructor", "keep"),
+        ("Map", "import", "shell"),
+    ],
 }
 
 
 @pytest.mark.parametrize("case", CASES)
 def test_ways_that_once_went_wrong(client, tmp_path, case):
     keepers = [(*keeper, True) for keeper in CASES[case]]
-    assert differences(client, tmp_path, [keepers] * drawn_files.BLOCKS, events=(4, 0, 1)) == {}
+    assert differences(client, tmp_path, [keepers] * drawn_files.BLOCKS, events=(4, 0, 1, 3)) == {}
+
+
+def test_an_hdf5_file_elsewhere_keeps_its_attributes_through_moves(client, tmp_path):
+    keepers = [("Hdf5", "constructor", "files", False)]
+    assert differences(client, tmp_path, [keepers] * drawn_files.BLOCKS, events=(4, 1)) == {}
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_drawn_ways_of_keeping_files(client, tmp_path, seed):
+    assert differences(client, tmp_path, drawn_files.draw_plan(seed, KEEPERS)) == {}
 
 
 if __name__ == "__main__":

@@ -121,10 +121,11 @@ KEPT = [
     "Hdf5",
     "CompressedInANewFolder",
     "Database",
+    "OneMapForAll",
 ]
 
 
-@pytest.mark.parametrize("habit", [*KEPT, "OpenTransaction", "OneMapForAll"])
+@pytest.mark.parametrize("habit", [*KEPT, "OpenTransaction"])
 def test_a_block_finds_its_files_again_or_else_the_job_starts_again(client, tmp_path, habit):
     def run_on():
         reached = eventually(lambda: (status := client.job(job)).state == "running" and status, 100).iteration

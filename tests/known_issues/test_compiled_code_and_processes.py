@@ -16,11 +16,12 @@ def assert_right_or_stopped(folder):
     assert isinstance(outcome, str) or outcome == moves.plainly(folder)
 
 
-@pytest.mark.xfail(reason="a rebuild cannot protect a file outside the worker's folder from a program", strict=True)
+@pytest.mark.xfail(reason="nothing shows which files elsewhere a program opens, if its command line does not", strict=True)
 def test_a_program_that_a_build_runs_does_not_empty_a_file_elsewhere(tmp_path):
     (folder := tmp_path / "job").mkdir()
+    (folder / "begin.sh").write_text(f": > {tmp_path}/$1")
     body = f"""
-        def cache(self, block): os.system(f": > {tmp_path}/{{block.index}}")
+        def cache(self, block): os.system(f"sh begin.sh {{block.index}}")
         def see(self, block):
             with open(f"{tmp_path}/{{block.index}}", "a") as file:
                 return file.write("x") and file.tell()

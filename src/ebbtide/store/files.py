@@ -50,6 +50,9 @@ class StoredFile(Struct, frozen=True):
     missed_by: list[int] = []  # those of its blocks that had another version, which they have left on another worker
     supersedes: list[str] = []  # the checksums that it had when it was copied to other workers
     positions: dict[int, list[int]] = {}  # by block, of the descriptors that compiled code had opened in the build
+    by_once: bool = False  # a call of `once` had opened it, and it was still open
+    stamps: str = ""  # of a memory map: the name of the stamps by which its versions are merged
+    is_stamps: bool = False  # it is no file of the job's, but those stamps
 
     @property
     def size(self) -> int:
@@ -86,7 +89,7 @@ def streams_of(files: Iterable[StoredFile]) -> set[str]:
 def list_files(blobs: Blobs, job: str, saved: StoredFiles) -> StoredFiles:
     """The files of a checkpoint, and any that an older release stored for the job, each under a name of its own."""
     indexes = sorted(key for key in map(original, blobs.keys(f"jobs/{job}/files/")) if key.endswith(INDEX_SUFFIX))
-    files, losses = [file for file in saved.files if stat.S_ISREG(file.mode)], [*saved.losses]
+    files, losses = [file for file in saved.files if stat.S_ISREG(file.mode) and not file.is_stamps], [*saved.losses]
     for key in {key.rpartition("/")[0]: key for key in indexes}.values():
         try:
             for old in read_document(blobs, key, list[_IndexedFile]):

@@ -33,7 +33,7 @@ Version = tuple[int, ...]
 _MOST_WATCHED = 10_000  # of the files in the folders that a command line names
 _CLEARING = frozenset({"rm", "mv", "-delete", "--delete", "clean"})
 _SEPARATORS = re.compile(r"""[\s;&|<>()='"`]+""")
-_libc = ctypes.CDLL(None)  # Python's own calls would count as the block's use of the files
+_libc = ctypes.CDLL(None)  # whose calls are not guarded
 _current = threading.local()
 _folders_made: dict[str, int] = {}  # by builds in this process, each with the number of its block
 
@@ -89,6 +89,8 @@ class Removals:
         self._gone: set[str] = set()  # spared, and not made again since
         self._held: dict[str, str] = {}  # by path: a link to the file, or nothing for a folder
         self._links = f"{os.path.dirname(folder[:-1])}/.held-{secrets.token_hex(8)}"  # the folder of those
+        self._opened: set[str] = set()  # when the first of them was made
+        self._leftovers: set[str] = set()  # of a discarded build, which come back only if this one makes none
         self._named: dict[str, int] = {}  # the size of each file elsewhere that a program may have reached
         self._has_started_program = False
         self._built: dict[str, Version] = {}  # what it has written, as it left it
@@ -104,7 +106,7 @@ class Removals:
     @property
     def holds_files(self) -> bool:
         """Whether other blocks must wait until the build has ended, since they may miss a file."""
-        return any(self._held.values())
+        return any(reversed(self._held.values()))
 
     def _is_local(self, path: str) -> bool:
         return path.startswith(self._folder)
@@ -196,21 +198,27 @@ class Removals:
 
     def hold(self, paths: Iterable[str]) -> None:
         """Those that the build has found in the worker's folder will be there when it has ended."""
-        opened = cache(_in_use)
-        for path in list(paths):
-            is_found = path in self._found or (self.has_given_way and self._is_local(path) and path not in self.made)
-            if not is_found or path in self._held or self._is_as_shipped(path) or not (status := _status(path)):
-                continue
-            if stat.S_ISDIR(status.st_mode):
-                self._held[path] = ""
-                continue
-            with suppress(OSError):  # a warm-up may write nothing, and removes nothing
-                _libc.mkdir(os.fsencode(self._links), 0o700)
-                link = f"{self._links}/{len(self._held)}"
-                # The kernel would call an open file deleted for good, so the name by which it was opened is kept.
-                _link(link, path) if path in opened() and _rename(path, link) else _link(path, link)
-                if os.path.lexists(link):
-                    self._held[path] = link
+        if new := [path for path in paths if self._is_found(path) and path not in self._held]:
+            with writers.own_work():
+                self._opened = _in_use() if not self.holds_files else self._opened  # no other block has run since
+                for path in new:
+                    with suppress(OSError):  # a warm-up may write nothing, and removes nothing
+                        self._hold(path, path in self._opened)
+
+    def _is_found(self, path: str) -> bool:
+        is_found = path in self._found or (self.has_given_way and self._is_local(path) and path not in self.made)
+        return is_found and not self._is_as_shipped(path)
+
+    def _hold(self, path: str, is_open: bool) -> None:
+        if stat.S_ISDIR(os.lstat(path).st_mode):
+            self._held[path] = ""
+            return
+        _libc.mkdir(os.fsencode(self._links), 0o700)
+        link = f"{self._links}/{len(self._held)}"
+        # The kernel would call an open file deleted for good, so the name by which it was opened is kept.
+        _link(link, path) if is_open and _rename(path, link) else _link(path, link)
+        if os.path.lexists(link):
+            self._held[path] = link
 
     def clear_away(self, leftovers: dict[str, Version]) -> None:
         """Removes what a discarded build of this block has made, so that this one can make it."""
@@ -218,6 +226,7 @@ class Removals:
         for path in sorted(leftovers, reverse=True):
             if path not in opened and version_of(path) == leftovers[path]:
                 self.hold([path])
+                self._leftovers.add(path)
                 _libc.remove(os.fsencode(path))
 
     def leftovers(self) -> list[str]:
@@ -237,30 +246,26 @@ class Removals:
                 _libc.remove(os.fsencode(path))
 
     def close(self) -> None:
-        """The build has ended. Its block's context is left meanwhile, or the files would count as that block's."""
-        held, self._held, self._found, building = self._held, {}, set(), process.current
-        if not held:
-            return
-        (building._parent or building).enter()
-        try:
-            opened = _in_use()
-            for path, link in held.items():
-                if link and link in opened and _is_same_file(path, link):
-                    _libc.unlink(os.fsencode(path))
-                    _rename(link, path)
-            missing = {
-                path: link
-                for path, link in held.items()
-                if not link or (os.path.lexists(link) and not _is_same_file(path, link))
-            }
-            if self.again and any(missing.values()):
-                self._remove_new_names(held)
-            for path, link in sorted(missing.items()):
-                self._bring_back(path, link)
-            for path in (*filter(None, held.values()), self._links):
-                _libc.remove(os.fsencode(path))
-        finally:
-            building.enter()
+        """The build has ended."""
+        held, self._held, self._found = self._held, {}, set()
+        if held:
+            with writers.own_work():
+                self._bring_all_back(held)
+
+    def _bring_all_back(self, held: dict[str, str]) -> None:
+        opened, missing = _in_use(), {}
+        for path, link in held.items():
+            if not (link and _is_same_file(path, link)):
+                missing[path] = link
+            elif link in opened:
+                _libc.unlink(os.fsencode(path))
+                _rename(link, path)
+        if self.again and any(missing.values()):
+            self._remove_new_names(held)
+        for path, link in sorted(missing.items()):
+            self._bring_back(path, link)
+        for path in (*filter(None, held.values()), self._links):
+            _libc.remove(os.fsencode(path))
 
     def _remove_new_names(self, held: dict[str, str]) -> None:
         inodes = {status.st_ino for link in held.values() if (status := _status(link))}
@@ -273,11 +278,14 @@ class Removals:
         for end in (*(match.start() for match in re.finditer("/", path)), *([] if link else [len(path)])):
             if end >= len(self._folder):
                 _libc.mkdir(os.fsencode(path[:end]), 0o777)
-        if not link or (not self.again and (os.path.lexists(path) or os.lstat(link).st_nlink > 1)):
+        if not link or (
+            (not self.again or path in self._leftovers) and (os.path.lexists(path) or os.lstat(link).st_nlink > 1)
+        ):
             return
         self.made.discard(path)
         descriptors, opened, old = writers.descriptors_of(path), writers.descriptors_of(link), os.lstat(link)
-        if descriptors and not opened and stat.S_ISREG(old.st_mode):  # only the build holds a file of this name open
+        must_stay = (descriptors and not opened) or path in writers.mapped(os.path.dirname(path))
+        if must_stay and stat.S_ISREG(old.st_mode):  # the build goes on using the file that it has put there
             reopening.put_copy(path, link)
             os.utime(path, ns=(old.st_atime_ns, old.st_mtime_ns))
             return

@@ -33,7 +33,7 @@ import numpy as np
 
 from ebbtide.job.api import Request
 from ebbtide.job.loading.import_hooks import after_import
-from ebbtide.job.ranks import background, log_handlers, objects, removals, rewriting, writers
+from ebbtide.job.ranks import background, hdf5_rewriting, log_handlers, objects, removals, rewriting, writers
 from ebbtide.job.ranks.temporary import is_temporary
 
 _M_PERTURB, _M_MMAP_THRESHOLD = -6, -3
@@ -82,7 +82,7 @@ def wrap_open() -> None:
     vars(bz2)["_builtin_open"] = vars(tarfile)["bltn_open"] = io.open
     vars(os)["open"] = update_wrapper(partial(os_open), real_os_open)
     os.supports_dir_fd.add(os.open)
-    after_import("h5py", rewriting.wrap_hdf5)
+    after_import("h5py", hdf5_rewriting.wrap)
     removals.watch()
     background.watch()
 

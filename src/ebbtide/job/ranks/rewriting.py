@@ -13,14 +13,15 @@ import shutil
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from collections.abc import Callable, Container, Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 from ebbtide.base import linux
 from ebbtide.job.api import JobError
 from ebbtide.job.ranks import removals, reopening, writers
+from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.temporary import is_temporary
 
 _COMPRESSED = (".gz", ".bz2", ".xz")  # such a stream cannot be written over, but another may follow it
@@ -30,20 +31,33 @@ _current = threading.local()
 _folder: list[str] = []  # of the job's files, once that is known
 _CLOCK_TICK_NS = 20_000_000  # by which the time of a file may lag
 _builds = [0]
+_is_first_build = [False]  # which is discarded if its constructor asks for its block's number
 _written_by_builds: dict[str, tuple[tuple[int, ...], int]] = {}  # as the last left it, and how many have written it
+left_open_by_once: set[str] = set()  # on another worker, and not opened here yet
 _linked: set[str] = set()  # the shipped files that other processes share
 _shipped: dict[str, tuple[int, ...]] = {}
 
 
 def _version(path: str | Path) -> tuple[int, ...]:
-    return (status := os.stat(path)).st_size, status.st_mtime_ns, status.st_ino
+    return _version_in(os.stat(path))
+
+
+def _version_in(status: os.stat_result) -> tuple[int, ...]:
+    return status.st_size, status.st_mtime_ns, status.st_ino
+
+
+def _files_in(folder: str) -> Iterator[tuple[str, os.stat_result]]:
+    for parent, _, names in os.walk(folder):
+        for path in (os.path.join(parent, name) for name in names if not name.endswith(".pyc")):
+            with suppress(OSError):  # a link to nothing
+                yield path, os.stat(path)
 
 
 def note_shipped(folder: str) -> None:
     """A file that is still as it was shipped holds nothing that the job has written."""
     _shipped.clear()
     _linked.clear()
-    _folder[:] = [folder]
+    _folder[:], _is_first_build[0] = [folder], True
     for parent, _, names in os.walk(folder):
         for path in (os.path.join(parent, name) for name in names):
             with suppress(OSError):  # a link to nothing
@@ -110,21 +124,42 @@ def open_for_build(path: Any, flags: int, mode: int = 0o666) -> int | None:
         flags = flags & ~os.O_EXCL | os.O_TRUNC
         if rewrites := current():
             rewrites.paths.add(os.path.realpath(os.fsdecode(path)))
+    if flags & _WRITES and (rewrites := current()):
+        rewrites.protect(path, only_maps=True)
     if not flags & os.O_EXCL and (rewrites := current()) and rewrites.concerns(path, bool(flags & os.O_TRUNC)):
         return rewrites.open(path, flags, mode)
     return None
 
 
+@contextmanager
+def going_on_in_once() -> Iterator[None]:
+    """A hook's call of `once` is made again in each worker, and must not empty the file that has come with a block."""
+    if current() or not left_open_by_once:
+        yield
+        return
+    with closing(rewrites := Rewrites(_folder[0], only=left_open_by_once)), rewrites.in_force():
+        yield
+    left_open_by_once.difference_update(rewrites.paths)
+    for descriptor in (one for path in rewrites.paths for one in writers.descriptors_of(path)):
+        if not writers.hdf5_files([descriptor]):
+            os.lseek(descriptor, 0, os.SEEK_END)
+
+
 class Rewrites:
     """The files that one build has found, and opened to write from their start. `folder` is the worker's own."""
 
-    def __init__(self, folder: str = "") -> None:
+    def __init__(self, folder: str = "", only: Container[str] | None = None) -> None:
+        self._only = only  # if it keeps no others
         self.paths: set[str] = set()
         self.set_aside: set[str] = set()  # no other block may run until these have their contents back
         self._folder, self._began_ns = folder, time.time_ns()
+        self._mapped = writers.mapped(folder[:-1]) if folder and only is None else set()  # by earlier builds
+        self._stand_ins: dict[str, str] = {}
+        self._found = {path: _version_in(status) for path, status in _files_in(folder)}
+        self._hdf5_made: set[tuple[str, str]] = set()  # the objects that it has created in files that it found
         self._emptied: set[str] = set()  # or would have been, had they not been kept
         self._written: dict[str, Callable[[], str]] = {}  # each makes a copy of just what the build has written
-        self._hdf5_calls: dict[str, list[tuple[str, Callable[[Any], object]]]] = {}  # that were left out, by name
+        self._hdf5_calls: dict[str, list[Callable[[Any], object]]] = {}  # that were left out, by file
         self._at_end = ExitStack()
 
     @contextmanager
@@ -133,32 +168,39 @@ class Rewrites:
         try:
             yield
         finally:
-            _current.rewrites = None
+            _current.rewrites, _is_first_build[0] = None, False
 
     def protect_others(self) -> None:
         """Compiled code and programs cannot be watched. So what they wrote in earlier builds is set aside."""
-        self._began_ns, opened = time.time_ns(), set(writers.open_descriptors(self._folder[:-1]).values())
+        opened = set(writers.open_descriptors(self._folder[:-1]).values())
         for path, (version, builds) in _written_by_builds.items():
             with suppress(OSError):
                 if builds >= min(_builds[0], 2) and (path in opened or _version(path) != version):
                     self._set_aside(path)
 
+    def protect(self, path: Any, only_maps: bool = False) -> None:
+        """The build may write over what the hooks have written in the file."""
+        real = os.path.realpath(os.fsdecode(path))
+        if self._is_local(real) and (real in self._mapped or not only_maps) and os.path.isfile(real):
+            self._set_aside(real)
+
     def note_written(self) -> None:
         """The build has ended, and no other block has run meanwhile."""
         _builds[0] += 1
-        for parent, _, names in os.walk(self._folder):
-            for path in (os.path.join(parent, name) for name in names if not name.endswith(".pyc")):
-                with suppress(OSError):
-                    is_new = os.stat(path).st_ctime_ns > self._began_ns - _CLOCK_TICK_NS
-                    if is_new and path not in self._emptied and _version(path) != _shipped.get(path):
-                        _written_by_builds[path] = _version(path), _written_by_builds.get(path, (0, 0))[1] + 1
+        for path, status in _files_in(self._folder):
+            version, (last, builds) = _version_in(status), _written_by_builds.get(path, ((), 0))
+            is_too_soon_to_tell = version == last and status.st_ctime_ns > self._began_ns - _CLOCK_TICK_NS
+            if (version != self._found.get(path) or is_too_soon_to_tell) and path not in self._emptied:
+                _written_by_builds[path] = version, builds + 1
+        self._found.clear()
 
     def close(self) -> None:
         """The build has ended."""
         self.set_aside.clear()
         self._written.clear()
         self._hdf5_calls.clear()
-        self._at_end.close()
+        with writers.own_work():
+            self._at_end.close()
 
     def keeps(self, path: Any) -> bool:
         """Whether emptying the file would lose something."""
@@ -168,6 +210,7 @@ class Rewrites:
             self._emptied.add(real)
             if real in self.paths or (
                 is_first
+                and (self._only is None or real in self._only)
                 and os.path.isfile(real)
                 and (version := _version(real))[0]
                 and version != _shipped.get(real)
@@ -221,12 +264,33 @@ class Rewrites:
     def _set_aside(self, real: str) -> None:
         if real not in self.set_aside:
             self.set_aside.add(real)
-            writers.flush(writers.descriptors_of(real))
-            self._at_end.callback(_put_back, real, self._copy(real), os.stat(real))
+            with writers.own_work():
+                writers.flush(writers.descriptors_of(real))
+                self._at_end.callback(_put_back, real, self._copy(real), os.stat(real))
 
-    def leave_out(self, path: str, name: str, create: Callable[[Any], object]) -> None:
-        """The HDF5 file has an object of this name already, so the build was given that, and not a new one."""
-        self._hdf5_calls.setdefault(os.path.realpath(path), []).append((name, create))
+    def stand_in(self, path: Any, is_new: bool) -> Any:
+        """A worker's first build passes for block 0's, and must not lock the file that block 0 has elsewhere."""
+        real = os.path.realpath(path)
+        if (
+            is_new
+            and _is_first_build[0]
+            and process.current.asked_rank
+            and not (self._is_local(real) or is_temporary(real))
+        ):
+            self._stand_ins.setdefault(real, os.path.join(tempfile.mkdtemp(), os.path.basename(real)))
+        return self._stand_ins.get(real, path)
+
+    def leave_out(self, path: str, call: Callable[[Any], object]) -> None:
+        """The build's call has not been made on the HDF5 file. `call` makes it on the file that it is given."""
+        self._hdf5_calls.setdefault(os.path.realpath(path), []).append(call)
+
+    def note_created(self, path: str, name: str) -> None:
+        self._hdf5_made.add((os.path.realpath(path), name))
+
+    def must_not_change(self, path: str, name: str) -> bool:
+        """Whether the HDF5 object holds what hooks may have written, and nothing would put that back."""
+        real = os.path.realpath(path)
+        return real in self.paths and not self._is_local(real) and (real, name) not in self._hdf5_made
 
     def hdf5_as_written(self, path: Any, open_file: Callable[[str, str], Any]) -> Any:
         """The name of a file that has the objects as the build would have created them."""
@@ -234,10 +298,8 @@ class Rewrites:
             return path
         folder = self._at_end.enter_context(tempfile.TemporaryDirectory())
         with open_file(copy := shutil.copy(path, folder), "r+") as file:
-            for name, create in calls:
-                attributes = dict(file.pop(name).attrs)
-                create(file)
-                file[name].attrs.update(attributes)
+            for repeat in calls:
+                repeat(file)
         return copy
 
 
@@ -264,38 +326,3 @@ def _append_to(path: str, descriptor: int, status: os.stat_result) -> None:
             writers.flush([descriptor])
             os.dup2(real := _real_os_open(path, os.O_WRONLY | os.O_APPEND), descriptor, inheritable=False)
             os.close(real)
-
-
-def wrap_hdf5(h5py: Any) -> None:
-    """A file that is kept is opened to append, and the build finds the datasets and groups that it would create."""
-    initialize = h5py.File.__init__
-
-    def open_file(file: Any, name: Any, mode: str = "r", *args: Any, **options: Any) -> None:
-        is_hidden = False
-        if mode != "r" and isinstance(name, str | bytes | os.PathLike):
-            unshare(name)
-            is_hidden = bool((build := removals.current()) and build.creates(removals.name_of(name)))
-        if (rewrites := current()) and is_hidden:
-            rewrites.paths.add(os.path.realpath(os.fsdecode(name)))
-            mode = "a"
-        elif rewrites and mode in ("w", "a") and rewrites.keeps(name):
-            mode = "a"
-        elif rewrites and mode == "r":
-            name = rewrites.hdf5_as_written(name, h5py.File)
-        initialize(file, name, mode, *args, **options)
-
-    def unless_present(create: Callable[..., Any]) -> Callable[..., Any]:
-        def create_once(group: Any, name: Any, *args: Any, **options: Any) -> Any:
-            rewrites = current()
-            if not (rewrites and name and os.path.realpath(group.file.filename) in rewrites.paths and name in group):
-                return create(group, name, *args, **options)
-            if options.get("data", args[0] if create.__name__ == "__setitem__" else None) is not None:
-                at = group[name].name
-                rewrites.leave_out(group.file.filename, at, lambda file: create(file, at, *args, **options))
-            return group[name]
-
-        return create_once
-
-    h5py.File.__init__ = open_file
-    for method in ("create_dataset", "create_group", "__setitem__"):
-        setattr(h5py.Group, method, unless_present(getattr(h5py.Group, method)))

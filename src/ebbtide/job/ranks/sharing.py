@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import Any, TypeVar
 
 from ebbtide.base import linux
-from ebbtide.job.ranks import allocator_calls, keys
+from ebbtide.job.ranks import allocator_calls, keys, rewriting
 from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.kernels import adapt_numba as adapt_numba
 from ebbtide.job.ranks.keys import Key, surroundings
@@ -41,7 +41,8 @@ def once(function: Callable[..., T], *args: Any) -> T:
         return value
     descriptors, images, draws = linux.open_descriptors(), dict(context.images), process.entropy_draws
     allocated = allocator_calls.allocated()
-    value = function(*args)
+    with rewriting.going_on_in_once():
+        value = function(*args)
     has_opened, has_drawn = bool(linux.open_descriptors() - descriptors), draws != process.entropy_draws
     after = _key_of(function, args)
     # A block that skips the call would miss whatever else it does, such as setting a global or advancing a generator.

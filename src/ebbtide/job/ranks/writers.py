@@ -31,6 +31,7 @@ _libc = ctypes.CDLL(None)
 _found: dict[tuple[int, int], list[weakref.ref[Any]]] = {}  # the streams over each descriptor, by it and its inode
 opened_for_all: set[str] = set()  # the working files that `once` has opened, so that a worker's blocks share a stream
 around_build: Callable[[], AbstractContextManager[None]] = nullcontext  # each stretch in which a build is running
+own_work: Callable[[], AbstractContextManager[None]] = nullcontext  # on files, which is then put down to no block
 
 
 def settle(folder: str | os.PathLike[str], final: bool) -> None:
@@ -50,6 +51,12 @@ def open_descriptors(folder: str | os.PathLike[str]) -> dict[int, str]:
             if path.startswith(prefix) and os.lstat(link).st_mode & stat.S_IWUSR and os.path.isfile(link):
                 found[int(name)] = path
     return found
+
+
+def mapped(folder: str | os.PathLike[str]) -> set[str]:
+    """The files under the folder that this process can write through memory."""
+    found = re.findall(rb"(?m)^\S+ rw.s \S+ \S+ \S+ +(/.*)$", Path("/proc/self/maps").read_bytes())
+    return {path for path in map(os.fsdecode, found) if path.startswith(f"{folder}/")}
 
 
 def descriptors_of(path: str) -> list[int]:

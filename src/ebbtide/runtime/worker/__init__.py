@@ -6,6 +6,7 @@ copies.py            copies blocks for a checkpoint; spool.py stores large outpu
 workdir.py           the job's files; file_users.py finds their blocks, and open_files.py flushes them
 file_events.py       the kernel's reports of which of them are opened
 missed_files.py      notices that a block reads one of which it has left a part on another worker
+map_stamps.py        merges the versions of one that blocks on several workers write through a memory map
 carried_files.py     holds the contents of those that are on their way
 file_copies.py       copies the files for a checkpoint, and stores them
 traffic.py           carries the blocks' messages and collectives; rendezvous.py carries the large messages

@@ -86,7 +86,7 @@ class Unpacker:
 
     def agrees_with(self, file: CarriedFile, path: str) -> bool:
         """Whether the shorter of the two is the beginning of the other."""
-        with self._open(file) as one, open(path, "rb") as other:
+        with self.open(file) as one, open(path, "rb") as other:
             while (piece := one.read(PIECE_BYTES)) and (others := other.read(PIECE_BYTES)):
                 if piece[: len(others)] != others[: len(piece)]:
                     return False
@@ -94,7 +94,7 @@ class Unpacker:
 
     def lengthen(self, path: str, file: CarriedFile) -> None:
         """Adds what `file` has beyond the end of the one at `path`."""
-        with self._open(file) as source, open(path, "ab") as destination:
+        with self.open(file) as source, open(path, "ab") as destination:
             source.seek(destination.tell())
             shutil.copyfileobj(source, destination)
 
@@ -128,9 +128,9 @@ class Unpacker:
             (self._folder / file.staged).unlink(missing_ok=True)
 
     def _fill(self, file: CarriedFile, path: str) -> None:
-        with self._open(file) as source, open(os.open(path, os.O_WRONLY | os.O_CREAT), "wb") as destination:
+        with self.open(file) as source, open(os.open(path, os.O_WRONLY | os.O_CREAT), "wb") as destination:
             shutil.copyfileobj(source, destination)
             destination.truncate()
 
-    def _open(self, file: CarriedFile) -> BinaryIO:
+    def open(self, file: CarriedFile) -> BinaryIO:
         return open(self._folder / file.staged, "rb") if file.staged else io.BytesIO(file.data)

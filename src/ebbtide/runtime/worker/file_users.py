@@ -93,6 +93,7 @@ class FileUsers:
                 self.ask_kernel()
 
         sys.addaudithook(on_event)
+        writers.own_work = self._own_work
         after_import("h5py", _audit_hdf5)
 
     def number(self, context: Context | None) -> int:
@@ -138,6 +139,19 @@ class FileUsers:
         finally:
             self._catch_up(discard=True)
             process.before_switch = self._before_switch if self._events else None
+
+    @contextmanager
+    def _own_work(self) -> Iterator[None]:
+        """As `handling_files`, in the middle of a build."""
+        if self._is_own_work:
+            yield
+            return
+        self._catch_up()
+        self._is_own_work = True
+        try:
+            yield
+        finally:
+            self._catch_up(discard=True)
 
     def add(self, path: str, users: Collection[int], writing: Writing) -> None:
         """These users have come with the file."""

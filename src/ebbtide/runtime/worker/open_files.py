@@ -2,7 +2,6 @@
 
 import fcntl
 import os
-import re
 import sqlite3
 import sys
 from collections import defaultdict
@@ -11,6 +10,7 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 from ebbtide.job.ranks import hdf5_flags, writers
+from ebbtide.job.ranks.writers import mapped as mapped
 
 Patches = list[tuple[int, bytes]]  # bytes, each to be written at an offset
 
@@ -19,7 +19,6 @@ _COMPRESSED, _COMPRESSED_SUFFIXES = (b"\x1f\x8b", b"BZh", b"\xfd7zXZ"), (".gz", 
 _STATEFUL = (*_COMPRESSED, b"PK\x03\x04", b"\x89HDF")
 _STATEFUL_SUFFIXES = (*_COMPRESSED_SUFFIXES, ".zip", ".npz")
 _HDF5, _SQLITE = b"\x89HDF", b"SQLite format 3"
-_HEAD_BYTES = 64 << 10
 
 
 def stateful(root: Path) -> set[str]:
@@ -37,15 +36,9 @@ def endings(root: Path) -> dict[str, Patches | None]:
     for descriptor, path in writers.open_descriptors(root).items():
         if writers.flushes_whole(descriptor):
             with suppress(OSError), open(path, "rb") as file:
-                closed = hdf5_flags.as_closed(head := file.read(_HEAD_BYTES))
+                closed = hdf5_flags.as_closed(head := file.read(hdf5_flags.HEAD_BYTES))
                 found[path] = [] if closed == head else [(0, closed)]
     return found
-
-
-def mapped(root: Path) -> set[str]:
-    """The files that this process can write through memory."""
-    found = re.findall(rb"(?m)^\S+ rw.s \S+ \S+ \S+ +(/.*)$", Path("/proc/self/maps").read_bytes())
-    return {path for path in map(os.fsdecode, found) if path.startswith(f"{root}/")}
 
 
 def settle_databases(root: Path) -> set[str]:
@@ -153,9 +146,6 @@ class AsBuilt:
     def __contains__(self, path: object) -> bool:
         return path in self._versions
 
-    def watch(self) -> None:
-        writers.around_build = self._building
-
     def has_changed(self, path: str, is_open: bool) -> bool:
         if path in self._changed or path not in self._versions:
             return is_open or path in self._changed
@@ -169,7 +159,7 @@ class AsBuilt:
             self._note(path)
 
     @contextmanager
-    def _building(self) -> Iterator[None]:
+    def building(self) -> Iterator[None]:
         before = self._flushed()
         self._changed |= {path for path in {*before, *self._versions} if self.has_changed(path, path in before)}
         yield

@@ -13,7 +13,7 @@ import stat
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from msgspec import structs
@@ -21,13 +21,14 @@ from msgspec import structs
 from ebbtide.base.other_writers import may_have_writer
 from ebbtide.job.api import JobError
 from ebbtide.job.engine.core import HeldBlock
-from ebbtide.job.ranks import writers
+from ebbtide.job.ranks import rewriting, writers
 from ebbtide.job.ranks.losses import LostError
 from ebbtide.protocol.files import CarriedFile, Share
 from ebbtide.runtime.worker import missed_files, open_files
 from ebbtide.runtime.worker.carried_files import Packer, Unpacker
 from ebbtide.runtime.worker.file_copies import FileCopier, FileCopy, Source, checksum_of, version_of
 from ebbtide.runtime.worker.file_users import FileUsers
+from ebbtide.runtime.worker.map_stamps import MapStamps
 from ebbtide.store.files import StoredFile, Writing
 
 ABOVE = "_parent"  # stands for ".." in the name of a file that lies above the working directory
@@ -79,13 +80,23 @@ class WorkingDirectory(Files):
         self._given: dict[str, tuple[int, int, int]] = {}  # gone with a block but still open, and stored if they change
         self._aside: dict[str, StoredFile] = {}  # by where each version that is set aside is
         self._copied: defaultdict[str, set[str]] = defaultdict(set)  # the checksums that a file had when it was copied
+        self._maps = MapStamps(self._scratch)
+        self._stamps: dict[str, CarriedFile] = {}  # by name, those of the maps that are arriving
         self._numbers = itertools.count()
         self._had_files = False
 
     def watch(self) -> None:
         """Begins to watch this process, for good."""
         self.users.watch()
-        self._as_built.watch()
+        writers.around_build = self._building
+
+    @contextmanager
+    def _building(self) -> Iterator[None]:
+        with self._as_built.building():
+            yield
+        if mapped := open_files.mapped(self._root):
+            with writers.own_work():
+                self._maps.note_built(mapped)
 
     def loss(self) -> str | None:
         return self.users.loss()
@@ -101,7 +112,7 @@ class WorkingDirectory(Files):
         written = dict(self._written())
         if not (written or self._had_files):
             return None
-        self._had_files, survey, sources = True, self._survey(written, held, torn), []
+        self._had_files, survey, sources = True, self._survey(written, held, torn), list[Source]()
         endings = open_files.endings(self._root)
         for path, status in written.items():
             entry, ending = self._describe(path, status, survey), endings.get(path, [])
@@ -109,6 +120,8 @@ class WorkingDirectory(Files):
                 continue
             if ending is None:  # no writer could go on with the copy
                 entry = structs.replace(entry, is_unfinished=True)
+            entry, stamps = self._with_stamps(path, entry)
+            sources += (Source(place, one, version_of(os.stat(place)), is_open=True) for place, one in stamps)
             target = self._target(path) if stat.S_ISLNK(status.st_mode) else b""
             sources.append(Source(path, entry, version_of(status), path in opened, ending or [], target))
         sources += (Source(place, entry, version_of(os.stat(place))) for place, entry in self._aside.items())
@@ -116,6 +129,14 @@ class WorkingDirectory(Files):
         copy = self.copier.copy(sources)
         copy.cpu_s += looked_s
         return copy
+
+    def _with_stamps(self, path: str, entry: StoredFile) -> tuple[StoredFile, list[tuple[str, StoredFile]]]:
+        """If the file is a map that has stamps: its entry with their name, and where they are with their own entry."""
+        is_map = entry.is_vital and not entry.is_torn and entry.blocks
+        if not is_map or not (stamped := self._maps.refresh(path, len(entry.blocks) > 1)):
+            return entry, []
+        entry = structs.replace(entry, stamps=stamped.name)
+        return entry, [(str(stamped.stamps), structs.replace(entry, is_stamps=True, supersedes=[]))]
 
     def _torn(self) -> set[str]:
         """The open files that no other process could go on with."""
@@ -137,14 +158,16 @@ class WorkingDirectory(Files):
     def _describe(self, path: str, status: os.stat_result, survey: open_files.Survey) -> StoredFile:
         users, missing = self.users.sharers(path), self.users.missed.users.get(path, ())
         blocks = sorted(survey.blocks[user] for user in users if user in survey.blocks)
+        is_open = path in survey.opened and path not in survey.mapped  # a map outlasts a build that is discarded
         return structs.replace(
             self._entry(path, status),
             blocks=blocks,
-            stray=self.users.is_certain(path) and not (blocks or path in survey.opened or path in self._left),
+            stray=self.users.is_certain(path) and not (blocks or is_open or path in self._left),
             by_build=bool(users) and self.users.writing(path) == "built",
             writing=self._writing(path, survey),
             is_vital=path in survey.mapped or path in survey.torn,
             is_torn=path in survey.torn,
+            by_once=path in rewriting.left_open_by_once or (path in survey.opened and path in writers.opened_for_all),
             missed_by=sorted(survey.blocks[user] for user in missing if user in survey.blocks),
             supersedes=sorted(self._copied.get(path, ())),
             positions=survey.positions.get(path, {}),
@@ -195,6 +218,9 @@ class WorkingDirectory(Files):
                     if entry.writing == "built":
                         continue
                     share = "name" if entry.writing == "appended" or path in unfinished else "copy"
+                entry, stamps = self._with_stamps(path, entry)
+                taken[block] += (packer.take(CarriedFile(one), place, remove=False) for place, one in stamps)
+                self._maps.note_sent(path)
                 file = CarriedFile(entry, share).for_blocks([block])
                 taken[block].append(
                     self._pick_up(path, file, packer, not remaining.keys().isdisjoint(self.users.of(path)))
@@ -239,7 +265,8 @@ class WorkingDirectory(Files):
         self, files: list[CarriedFile], built: Mapping[int, HeldBlock | None], build: Build, held: Held
     ) -> Held:
         """Of several versions of one path, the first has the best claim to its place."""
-        self._had_files = True
+        self._had_files, self._stamps = True, {file.entry.stamps: file for file in files if file.entry.is_stamps}
+        files = [file for file in files if not file.entry.is_stamps]
         blocks = {block: one or _try_build(build, block) for block, one in built.items()}
         first = {file.entry.path: file for file in reversed(files) if file.share != "name"}
         placed = self._put_in_place([*first.values()], blocks, build, held)
@@ -248,9 +275,12 @@ class WorkingDirectory(Files):
         for file in placed:
             self._note_arrival(file, numbers)
         done, survey = set(map(id, placed)), self._survey({}, {**held, **arrived}, set())
+        merged = {id(file) for file in placed if file.entry.stamps in self._stamps}
         for file in files:
             if id(file) not in done:
-                self._note_arrival(self._join(file, survey), numbers)
+                if self._merge(file):
+                    merged.add(id(file))
+                self._note_arrival(file if id(file) in merged else self._join(file, survey), numbers)
         unsure = open_files.find_positions(
             self._root,
             {block: one.rank.descriptors for block, one in arrived.items()},
@@ -259,17 +289,31 @@ class WorkingDirectory(Files):
         for file in placed:
             if (path := self._path(file)) in unsure and os.path.getsize(path):
                 shutil.copy2(path, self._place_aside(file.entry))  # its writer may begin again at the start
-        for file in files:
+        for file in (*files, *self._stamps.values()):
             self._unpacker.discard(file)
-            if (entry := file.entry).is_vital and (entry.is_torn or _checksum(self._path(file)) != entry.checksum):
+        self._stamps = {}
+        for file in (file for file in files if file.entry.is_vital and id(file) not in merged):
+            if file.entry.is_torn or _checksum(self._path(file)) != file.entry.checksum:
                 raise _lost(self._path(file))
         return arrived
+
+    def _merge(self, file: CarriedFile) -> bool:
+        """Returns whether it is a map, and the version that is here now has all that its blocks wrote."""
+        if stamps := self._stamps.get(file.entry.stamps):
+            with self._unpacker.open(file) as contents, self._unpacker.open(stamps) as opened:
+                if self._maps.merge(self._path(file), contents, opened):
+                    return True
+        if file.entry.is_vital:
+            self._maps.forget(self._path(file))
+        return False
 
     def _note_arrival(self, file: CarriedFile, numbers: Mapping[int, int]) -> None:
         entry, path = file.entry, self._path(file)
         self.users.add(path, [numbers[block] for block in entry.blocks], "built" if entry.by_build else entry.writing)
         if entry.writing != "built":
             self._as_built.note_changed(path)
+        if entry.by_once and path not in writers.opened_for_all:
+            rewriting.left_open_by_once.add(path)
         if entry.supersedes:
             self._copied[path].update(entry.supersedes)
         if entry.missed_by:
@@ -358,6 +402,11 @@ class WorkingDirectory(Files):
 
     def _write(self, file: CarriedFile, is_last_use: bool = True) -> None:
         self._unpacker.write(path := self._path(file), file, is_last_use)
+        if stamps := self._stamps.get(file.entry.stamps):
+            with self._unpacker.open(stamps) as opened:
+                self._maps.adopt(path, opened)
+        elif file.entry.is_vital or path in self._maps:
+            self._maps.forget(path)
         self._left.discard(path)
         self._given.pop(path, None)
         if file.entry.writing == "built":

@@ -1,0 +1,59 @@
+"""Jobs whose blocks all open one file."""
+
+import os
+import time
+
+import h5py
+import numpy as np
+
+import ebbtide
+
+BLOCKS = 6
+
+
+class Writes(ebbtide.Job):
+    """Steps until the file `until` exists."""
+
+    blocks = BLOCKS
+
+    def __init__(self, until, how=""):
+        self.until, self.how = until, how
+
+    def setup(self, block):
+        return {"sums": np.zeros(8, np.uint8)}
+
+    def step(self, block, state):
+        time.sleep(0.01)
+        self.write(block, state)
+        return block.allreduce(os.path.exists(self.until), "max")
+
+
+class OneMap(Writes):
+    """The blocks' bytes lie between each other's, and often go back to earlier values."""
+
+    def cache(self, block):
+        if not os.path.exists("sums") or self.how == "emptied":
+            np.memmap("sums", np.uint8, "w+", shape=(8, BLOCKS))
+        sums = np.memmap("sums", np.uint8, "r+", shape=(8, BLOCKS))
+        if self.how == "filled":
+            sums[:, block.index] = 0
+        return sums
+
+    def write(self, block, state):
+        if block.index == 0 or self.how != "one writer":
+            for sums in (block.cache[:, block.index], state["sums"]):
+                sums[:] = (sums + np.random.default_rng([block.index, block.iteration]).integers(2, size=8)) % 3
+            assert (block.cache[:, block.index] == state["sums"]).all()
+
+
+class OneHdf5File(Writes):
+    def cache(self, block):
+        return ebbtide.once(h5py.File, "out.h5", "w")
+
+    def write(self, block, state):
+        block.cache[f"{block.index}-{block.iteration}"] = block.iteration
+
+
+class OnceInSteps(Writes):
+    def write(self, block, state):
+        ebbtide.once(open, "log", "w").write(f"{block.index}-{block.iteration}\n")

@@ -1,0 +1,40 @@
+"""Files that every block's build opens under one name keep all that the blocks write, and the job stays elastic."""
+
+import h5py
+import pytest
+
+from tests.data.common_files import BLOCKS, OnceInSteps, OneHdf5File, OneMap
+from tests.data.test_drawn_files import disturb
+
+
+def run(cluster, folder, job_class, how, events):
+    with cluster.client() as client:
+        job = client.submit(job_class, {"until": str(folder / "until"), "how": how}, workers=2, policy="fixed").id
+        try:
+            disturb(client, job, events)
+        finally:
+            (folder / "until").touch()
+        status = client.wait(job, 100)
+        assert (status.state, status.rollbacks) == ("completed", 0), status.error
+        names = sorted(f"{block}-{step}" for block in range(BLOCKS) for step in range(status.iteration))
+        return client.save_files(job, folder / "fetched"), names
+
+
+@pytest.mark.parametrize("how", ["emptied", "filled", "one writer"])
+def test_each_block_finds_its_bytes_in_one_map(shared_cluster, tmp_path, how):
+    files, _ = run(shared_cluster, tmp_path, OneMap, how, (3, 2, 0, 4, 3, 0, 1))
+    assert {path.stat().st_size for path in files} == {8 * BLOCKS}
+
+
+def test_an_hdf5_file_from_once_keeps_its_datasets(shared_cluster, tmp_path):
+    files, names = run(shared_cluster, tmp_path, OneHdf5File, "", (0, 3, 0))
+    found = []
+    for path in files:
+        with h5py.File(path) as file:
+            found += file
+    assert sorted(found) == names
+
+
+def test_a_log_that_once_opens_in_a_step_keeps_its_lines(shared_cluster, tmp_path):
+    files, names = run(shared_cluster, tmp_path, OnceInSteps, "", (0, 3, 0))
+    assert sorted(line for path in files for line in path.read_text().split()) == names
