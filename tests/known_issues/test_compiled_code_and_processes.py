@@ -16,7 +16,7 @@ def assert_right_or_stopped(folder):
     assert isinstance(outcome, str) or outcome == moves.plainly(folder)
 
 
-@pytest.mark.xfail(reason="nothing shows which files elsewhere a program opens, if its command line does not", strict=True)
+@pytest.mark.xfail(reason="nothing shows which files elsewhere a script opens", strict=True)
 def test_a_program_that_a_build_runs_does_not_empty_a_file_elsewhere(tmp_path):
     (folder := tmp_path / "job").mkdir()
     (folder / "begin.sh").write_text(f": > {tmp_path}/$1")
