@@ -630,10 +630,9 @@ class Saver(pickle.Pickler):
             self._ids.setdefault(key, None)
             if item.kind is Kind.HANDLE or self._addresses.native_span(root):
                 return call, (RESTORER, "handle", path, None)
-            if item.checksum and (inventory.checksum_of(root), (root.shape, root.dtype)) != (
-                item.checksum,
-                item.layout,
-            ):
+            if item.layout != (root.shape, root.dtype):
+                item.checksum = None
+            if item.checksum and inventory.checksum_of(root) != item.checksum:
                 item.checksum = None
             if root.nbytes > SMALL_BYTES and item.can_be_rebuilt and not in_state:
                 return call, (RESTORER, "same", path, item.checksum)
