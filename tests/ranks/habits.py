@@ -256,14 +256,14 @@ class ViewsOfObjects(Carried):
 
 
 class ShapeSetInPlace(Carried):
-    def build(self):
-        self.a, self.b = np.arange(2400.0), np.ones(2400)
+    def cache(self, block):
+        return np.arange(2400.0), np.ones(2400)
 
     def begin(self, block):
-        self.a.shape, self.b.dtype = (40, 60), np.int64
+        block.cache[0].shape, block.cache[1].dtype = (40, 60), np.int64
 
     def see(self, block):
-        return self.a[1].sum(), self.b[0]
+        return block.cache[0][1].sum(), block.cache[1][0]
 
 
 class Pair(tuple):

@@ -60,7 +60,7 @@ COPIED = {
     "spline": ("fit.CubicSpline([0, 1, 2], [0, 1, 4])", "add(value.c, by), value(0.5)", SCIPY),
     "factors": (
         "[sp.linalg.splu(sp.eye(2).tocsc()), {0}]",
-        "value[0].solve(np.ones(2)), value[1].add(by)",
+        "value[0].nnz, value[1].add(by), value[1]",
         SCIPY,
     ),
 }
