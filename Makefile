@@ -1,5 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
+PYTEST := PATH="$(CURDIR)/.tools/bin:$(CURDIR)/$(BIN):$$PATH" $(BIN)/pytest
 # Tests of whole clusters mostly wait, so even two cores carry four of them. Past twelve, the longest test sets the time.
 JOBS ?= $(shell $(PYTHON) -c "import os; print(min(12, max(4, len(os.sched_getaffinity(0)) // 3)))")
 
@@ -9,7 +10,8 @@ demo: .venv/installed
 	$(BIN)/ebbtide demo
 
 test: .venv/installed-dev .tools/installed
-	PATH="$(CURDIR)/.tools/bin:$(CURDIR)/$(BIN):$$PATH" $(BIN)/pytest -n $(JOBS) --dist worksteal
+	$(PYTEST) -m "not alone" -n $(JOBS) --dist worksteal
+	$(PYTEST) -m alone
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check .

@@ -11,9 +11,12 @@ out the second swell on the slack that it had earned. Where sharing works well, 
 **Wrong guess.** That the test only needed quiet cores. Run alone on four cores of a busy host, it still failed three times in
 five.
 
-**Fix.** The test now holds the demo's job in a lull until it has shrunk, and in a swell until it has grown, so that no speed of
-the host decides the outcome. One case demands that of its workers, with `lend=0`; the other, under the defaults, of its claim or
-its workers. It passed 22 times of 22 on two to four cores of a busy host.
+**Fix.** Both causes are gone from the test, whose assertion stays: under the defaults, the demo's job both gains and loses workers.
+The job now has no last iteration, and `make test` runs the test alone. On four cores of its own it passed ten times of ten, within
+52 s. Two such jobs on the same four cores kept their size for 150 s.
+
+**What failed.** A test that holds the job in a lull and then in a swell does not need quiet cores, but can demand a change of workers
+only with `lend=0`: under a steady lull, seven runs of ten lowered the claim and kept the workers. It stays as a second test.
 
 **Open.** A demo on four cores may still show no growth. The old test is kept unchanged, as an expected failure that may pass.
 

@@ -1,10 +1,12 @@
 """The demo: its report, and that the default policy resizes its work. No time or bill is asserted."""
 
 import json
+import os
+import time
 
 import pytest
 
-from ebbtide.cli.demo.run import make_plan
+from ebbtide.cli.demo.run import TARGET, make_plan
 from ebbtide.cluster.cluster import up
 from ebbtide.protocol.api import ENDED
 from tests.cli.held_sweep import HeldSweep
@@ -27,8 +29,26 @@ def test_the_cloud_holds_the_fixed_sizes_and_no_more_cores_than_were_given(cores
     assert sum(solver.workers for solver in plan.solvers) <= machines * cloud.slots_per_machine <= cores
 
 
+@pytest.mark.alone
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="needs four cores")
+def test_the_default_policy_grows_and_shrinks_the_job_of_a_four_core_demo(tmp_path):
+    """The job has no last iteration. On busy cores it would have no slack, and would rightly keep its size."""
+    plan = make_plan(4, {})
+    (solver,) = plan.solvers
+    with up(plan.cluster(tmp_path / "cluster")) as cluster, cluster.client() as client:
+        job = client.submit(TARGET, solver.params | {"period": 120, "iterations": 10**9}, workers=solver.workers).id
+        deadline = time.monotonic() + 270
+        grew = shrank = False
+        while not (grew and shrank):
+            assert client.job(job).state not in ENDED and time.monotonic() < deadline, client.explain(job).decisions
+            time.sleep(0.25)
+            steps = [resize.to_workers - resize.from_workers for resize in client.resizes(job)]
+            grew, shrank = any(step > 0 for step in steps), any(step < 0 for step in steps)
+        client.cancel(job)
+
+
 @pytest.mark.parametrize("options", [{}, {"lend": 0}], ids=["its claim or its workers", "its workers"])
-def test_the_default_policy_grows_and_shrinks_the_job_of_a_four_core_demo(tmp_path, options):
+def test_the_demos_job_shrinks_in_a_lull_and_grows_in_a_swell(tmp_path, options):
     """The lull lasts until the job has shrunk, and the swell until it has grown, however fast this host is."""
     plan = make_plan(4, {})
     (solver,) = plan.solvers
