@@ -19,7 +19,8 @@ it. A block that moves is built again on its new worker, and its saved variables
     allocator_calls  a build's calls of `malloc` and `free`; `unreached` has the memory that no plain pointer leads to
     c_threads, c_streams, c_callbacks      the threads, `FILE`s and callbacks that compiled code holds
     native_variables, patches  save and restore both; `c_copies` copies them for `ebbtide.run`
-    fortran     GNU Fortran's generators and units; `c_files` has the files that C opens
+    fortran     GNU Fortran's generators and units, with `fortran_printing`; `c_files` has the files that C opens
+    compiled_modules  the objects and the state of compiled modules
     compiled_mpi  refuses the MPI calls of compiled code
     module_attributes, packages  what the job sets on a library's module, and the options that it sets in packages
     scipy_callbacks  the thread-local variables of SciPy's solvers

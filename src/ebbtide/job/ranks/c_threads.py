@@ -13,6 +13,7 @@ from ebbtide.job.ranks import heap
 from ebbtide.job.ranks.heap import Words
 
 _STARTS = re.compile(r"pthread_create|thrd_create|.*_M_start_thread")
+_NOT_WAITING = ("running", "-1")  # the second is blocked outside any system call, as by a page fault
 _PAUSE_S, _GLANCE_S, _PATIENCE_S = 0.001, 0.02, 1.0
 _DESCRIPTOR_WORDS = 512  # glibc's record of a thread, which lies above its stack, is smaller
 
@@ -48,7 +49,7 @@ def _registers(thread: int, deadline: float) -> list[int] | None:
     """The arguments of the system call in which it waits, its stack pointer and its program counter."""
     with suppress(OSError):
         try:
-            while (fields := Path(f"/proc/self/task/{thread}/syscall").read_text().split())[0] == "running":
+            while (fields := Path(f"/proc/self/task/{thread}/syscall").read_text().split())[0] in _NOT_WAITING:
                 if time.monotonic() > deadline:
                     return None
                 time.sleep(_PAUSE_S)

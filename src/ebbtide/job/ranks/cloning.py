@@ -27,6 +27,7 @@ from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.ranks import (
     c_callbacks,
     c_copies,
+    compiled_modules,
     construction,
     effects,
     finalizers,
@@ -381,7 +382,7 @@ class ClonedRanks(Ranks):
         caller.modules |= {name: module for name, module in copier.own.items() if module.__name__ in copier.modules}
         for module in sys.modules.copy().values():
             if objects.is_compiled(module) and native.could_be_own(str(module.__file__)):
-                native.watch_module(module, afresh=True)
+                compiled_modules.watch_module(module, afresh=True)
         caller.capture()
         left_out = {*unseeded, *(library.name for library in native.libraries())}
         self._images = {name: image for name, image in caller.images.items() if name not in left_out}
@@ -484,7 +485,7 @@ def cloned_ranks(job: Job) -> Iterator[ClonedRanks]:
     folders: list[str] = []
     try:
         yield (ranks := ClonedRanks(job, caller, folders))
-        native.refuse_changed_modules()
+        compiled_modules.refuse_changed_modules()
         for name in [cls.__name__ for cls in ranks.copier.bare if not _is_bare(cls)]:
             raise JobError(f"a block has set an attribute on {name} or its members: give it a first value in the class")
     finally:

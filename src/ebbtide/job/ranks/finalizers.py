@@ -10,7 +10,7 @@ import weakref
 from types import FunctionType, ModuleType
 from typing import Any
 
-from ebbtide.job.ranks import garbage, native
+from ebbtide.job.ranks import compiled_modules, garbage, native
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.objects import is_plain
 
@@ -23,7 +23,7 @@ gc.callbacks.insert(0, lambda phase, _: _collecting.__setitem__(0, phase == "sta
 
 def _may_have_any(context: Context) -> bool:
     values = [value for module in context.modules.values() for value in vars(module).values()]
-    return native.has_compiled_modules() or any(
+    return compiled_modules.has_compiled_modules() or any(
         value is weakref or value is weakref.finalize or (issubclass(type(value), type) and hasattr(value, "__del__"))
         for value in values
     )

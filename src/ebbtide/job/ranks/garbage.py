@@ -16,7 +16,7 @@ from itertools import chain, compress, tee
 from types import FunctionType
 from typing import Any
 
-from ebbtide.job.ranks import native
+from ebbtide.job.ranks import compiled_modules, native
 from ebbtide.job.ranks.context import Context, contexts, process
 
 _OLDEST = 2
@@ -92,7 +92,8 @@ def _with_finalizers(generation: int) -> defaultdict[Context, list[Any]]:
     """Those that are of a block's own classes, by block."""
     living = [context for reference in contexts.valuerefs() if (context := reference())]
     spaces = {id(vars(module)): one for one in living for module in list(one.modules.values())}
-    names, may_hold_compiled = set[str]().union(*(one.modules for one in living)), native.has_compiled_modules()
+    names = set[str]().union(*(one.modules for one in living))
+    may_hold_compiled = compiled_modules.has_compiled_modules()
     registered = [one.weakref() for one in list(weakref.finalize._registry.values())]  # type: ignore[attr-defined]
     registered_ids, registered_classes = set(map(id, registered)), set(map(type, registered))
 
@@ -119,7 +120,7 @@ def _holds_compiled(obj: Any) -> bool:
     """Whether an attribute is of a compiled module's class, or from `ffi.gc`."""
     parts = gc.get_referents(obj)
     parts += gc.get_referents(*(one for one in parts if type(one) is dict))
-    return any(native.is_compiled_class(type(one)) or type(one).__name__ == "__CDataGCP" for one in parts)
+    return any(compiled_modules.is_compiled_class(type(one)) or type(one).__name__ == "__CDataGCP" for one in parts)
 
 
 def _context_in_place() -> Context | None:

@@ -35,7 +35,7 @@ IS_LOW = libc.sbrk(0) < LEAST_HIGH
 _BELOW_ALL_MEMORY = (libc._handle if IS_LOW else min(libc._handle, libc.sbrk(0))) // 2  # that has high addresses
 _memory = memory_at(8, END)
 _diverted_to: list[Any] = []
-mapped: dict[int, int] = {}  # by address, the size of what libraries have from `mmap`; 0 if a part has been given back
+mapped: dict[int, int] = {}  # by address: sizes of libraries' mappings and modules' states; 0 if partly unmapped
 _words = _memory.cast("Q")
 
 

@@ -11,7 +11,7 @@ from typing import Any
 
 from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.user_code import is_own_installation
-from ebbtide.job.ranks import c_settings, construction, native, rewriting, scipy_callbacks
+from ebbtide.job.ranks import c_settings, compiled_modules, construction, native, rewriting, scipy_callbacks
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.heap import Heap
 
@@ -19,6 +19,7 @@ from ebbtide.job.ranks.heap import Heap
 _modes: dict[str, tuple[int, int]] = {}
 _loaded: weakref.WeakKeyDictionary[Context, set[str]] = weakref.WeakKeyDictionary()
 _before: dict[str, set[str]] = {}  # by the path of a compiled module: the libraries that were loaded before it
+_made_once: dict[str, ModuleType] = {}  # by path. nanobind would leave its classes out of a second module object
 
 
 @cache
@@ -29,16 +30,22 @@ def watch() -> None:
     create, execute = ExtensionFileLoader.create_module, ExtensionFileLoader.exec_module
 
     def create_module(loader: ExtensionFileLoader, spec: Any) -> Any:
-        if _is_watched(path := os.path.realpath(loader.path)):
+        if (path := os.path.realpath(loader.path)) in _made_once:
+            return _made_once[path]
+        if _is_watched(path):
             _before[path] = set(native.loaded_libraries())
             _prepare_for(path)
         return _with_mode(path, partial(create, loader, spec), for_all=not native.could_be_own(path))
 
     def exec_module(loader: ExtensionFileLoader, module: ModuleType) -> None:
+        if _made_once.get(path := os.path.realpath(loader.path)) is module:
+            return
         execute(loader, module)
-        if _is_watched(path := os.path.realpath(loader.path)):
+        if _is_watched(path):
+            if b"nanobind" in Path(path).read_bytes():
+                _made_once[path] = module
             _note(path, _before.pop(path, set(native.loaded_libraries())), module)
-            native.watch_module(module)
+            compiled_modules.watch_module(module)
 
     ExtensionFileLoader.create_module = create_module  # type: ignore[method-assign, assignment]
     ExtensionFileLoader.exec_module = exec_module  # type: ignore[method-assign, assignment]

@@ -22,7 +22,6 @@ from typing import Any
 import numpy as np
 from xxhash import xxh3_64_hexdigest
 
-from ebbtide.job.api import JobError
 from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.ranks import (
     allocator_calls,
@@ -41,9 +40,10 @@ from ebbtide.job.ranks.elf import Variable
 from ebbtide.job.ranks.heap import Heap, Span, word_at, words_of
 from ebbtide.job.ranks.heap import is_address as is_address
 from ebbtide.job.ranks.heap import is_pointer as is_pointer
-from ebbtide.job.ranks.objects import Fingerprint
+from ebbtide.job.ranks.objects import is_compiled
 
 _TLS_MODULE = 9
+_STATE_SIZE_AT = object.__basicsize__ + 40  # in a `PyModuleDef`
 # The bookkeeping of the C runtime and of binding generators belongs to the process. Cython's `__pyx_v_` are the user's.
 _GENERATED = re.compile(
     r"completed\.|__dso_handle|__[pP]yx_(?!v_)|_cffi|.*(pybind11|nanobind|moduledef|f2py|PyArray_API)"
@@ -56,12 +56,16 @@ _STARTS_NO_THREADS_UNSEEN = re.compile(
 
 _tls_address = ctypes.CDLL(None)["__tls_get_addr"]
 _tls_address.restype = ctypes.c_size_t
+_module_definition, _module_state = (
+    ctypes.PYFUNCTYPE(ctypes.c_size_t, ctypes.py_object)((f"PyModule_Get{name}", ctypes.pythonapi))
+    for name in ("Def", "State")
+)
 _seen: set[str] = set()
 _scratch: set[str] = set()
+_callers_modules: list[ModuleType] = []  # kept, since their states are swapped
 # For each block that was restored before some library was loaded: what finishes that.
 awaited: weakref.WeakKeyDictionary[Context, weakref.WeakMethod[Callable[[], None]]] = weakref.WeakKeyDictionary()
-_cython_globals: dict[str, dict[str, int] | None] = {}  # addresses, by library and symbol; None if it is stripped
-_module_marks: dict[str, tuple[ModuleType, dict[str, bytes]]] = {}
+cython_globals: dict[str, dict[str, int] | None] = {}  # addresses, by library and symbol; None if it is stripped
 
 
 @dataclass(eq=False)
@@ -195,13 +199,21 @@ def has_libraries() -> bool:
     return not all(map(is_scratch, _seen))
 
 
-def has_compiled_modules() -> bool:
-    return bool(_module_marks) or "_cffi_backend" in sys.modules
+@cache
+def _is_generated(path: str) -> bool:
+    with suppress(OSError):
+        data = Path(path).read_bytes()
+        return any(mark in data for mark in (b"cython_runtime", b"nanobind", b"pybind11"))
+    return True
 
 
-def is_compiled_class(cls: type) -> bool:
-    """Whether one of the job's compiled modules defines it or one of its bases."""
-    return any(str(getattr(base, "__module__", "")) in _module_marks for base in cls.__mro__)
+def state_of(module: ModuleType) -> Span | None:
+    """The memory that `PyModule_GetState` gives a compiled module, in whole words, unless a generator keeps it."""
+    if _is_generated(str(module.__file__)):
+        return None
+    definition, start = _module_definition(module), _module_state(module)
+    size = ctypes.c_ssize_t.from_address(definition + _STATE_SIZE_AT).value if definition and start else 0
+    return (start, start + (size + 7 & -8)) if size > 0 else None
 
 
 def could_be_own(path: str) -> bool:
@@ -270,6 +282,12 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
     else:
         allocator_calls.note_unwatched(path)
     statics, later = _statics(path, base, file, is_module, memory)
+    if is_module and process.current.index < 0:  # the blocks of `ebbtide.run` share their caller's module object
+        _callers_modules.extend(modules := {one for one in sys.modules.copy().values() if _is_module_at(path, one)})
+        later += [
+            Variable(start - base, end - start, "module state") for start, end in filter(None, map(state_of, modules))
+        ]
+        later.sort()
     thread_locals = [one for one in file.variables(elf.THREAD_LOCAL) if not _GENERATED.match(one.name)]
     # Formats 1 and 2 had none of the later ones, and name words by their places.
     groups = _spans(statics), _spans(thread_locals), _spans(later)
@@ -297,6 +315,10 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
     signature = xxh3_64_hexdigest(repr(variables).encode() if all(one.name for one in statics) else file.data)
     library: Library = Library(path, parts, reset, variables, signature, frozenset(imports), load)
     load.images[library] = library.image()
+
+
+def _is_module_at(path: str, module: Any) -> bool:
+    return type(module) is ModuleType and is_compiled(module) and os.path.realpath(str(module.__file__)) == path
 
 
 def _watched_calls(file: elf.Elf, imports: Container[str]) -> Container[str] | None:
@@ -337,7 +359,7 @@ def _statics(
         later = [one for one in later if not one.name.startswith("completed.")]
     if b"cython_runtime" in file.data:  # it counts its references to Python's objects, so none may be duplicated
         globals_ = {name: base + at for at, _, name in statics if name.startswith("__pyx_v_")}
-        _cython_globals[os.path.basename(path)] = globals_ if all(one.name for one in statics) else None
+        cython_globals[os.path.basename(path)] = globals_ if all(one.name for one in statics) else None
         pointers = [
             one for one in statics if one.name and heap.addresses(words_of(memory_at((base + one.offset) & -8, 8)))
         ]
@@ -358,40 +380,7 @@ def _spans(variables: list[Variable]) -> list[list[Any]]:
     spans: list[list[Any]] = []
     for variable in variables:
         if not spans or variable.offset & -8 > spans[-1][1]:
-            spans.append([variable.offset & -8, 0, []])
+            spans.append([variable.offset & -8, variable.offset, []])
         spans[-1][1] = max(spans[-1][1], (variable.offset + variable.size + 7) & -8)
         spans[-1][2].append(variable)
     return spans
-
-
-def watch_module(module: ModuleType, afresh: bool = False) -> None:
-    """Python loads a compiled module only once, so the blocks share its globals."""
-    if afresh or module.__name__ not in _module_marks:
-        _module_marks[module.__name__] = module, _marks_of(module)
-
-
-def refuse_changed_modules() -> None:
-    for module, first in _module_marks.values():
-        if (name := os.path.basename(str(module.__file__))) not in _scratch:
-            if _cython_globals.get(name, {}) is None:
-                raise JobError(
-                    f"the symbols of the Cython module {module.__name__} have been stripped, hiding its variables. "
-                    f'Build it with them. If it keeps nothing, say so with `ebbtide.scratch_library("{name}")`'
-                )
-            for variable, _ in _marks_of(module).items() - first.items():
-                raise JobError(
-                    f"the global {variable} of the compiled module {module.__name__} has changed, but the blocks of a "
-                    "worker share it. Keep it on an object, or in a C variable. If no later call depends on it, say "
-                    f'so with `ebbtide.scratch_library("{name}")`'
-                )
-
-
-def _marks_of(module: ModuleType) -> dict[str, bytes]:
-    data = {name: value for name, value in vars(module).items() if name[:2] != "__" and not callable(value)}
-    memory = Heap()
-    for symbol, address in (_cython_globals.get(os.path.basename(str(module.__file__))) or {}).items():
-        if address % 8 == 0 and memory.is_object(word_at(address)):
-            data[re.sub(rf"^__pyx_v_.*?{module.__name__.rpartition('.')[2]}_", "", symbol)] = (
-                ctypes.py_object.from_address(address).value
-            )
-    return {name: Fingerprint([value], ()).digest for name, value in data.items()}

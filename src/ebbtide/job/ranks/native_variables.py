@@ -12,7 +12,18 @@ from typing import Any
 import numpy as np
 
 from ebbtide.job.api import JobError
-from ebbtide.job.ranks import allocations, c_files, fortran, garbage, heap, native, patches, rewriting, unreached
+from ebbtide.job.ranks import (
+    allocations,
+    c_files,
+    compiled_modules,
+    fortran,
+    garbage,
+    heap,
+    native,
+    patches,
+    rewriting,
+    unreached,
+)
 from ebbtide.job.ranks.allocations import Allocations, Root
 from ebbtide.job.ranks.allocator_calls import AllocatorCalls
 from ebbtide.job.ranks.context import Context
@@ -39,6 +50,9 @@ class NativeVariables:
         # The libraries that the build has not used are kept apart, since another worker may not have loaded them.
         self._first = {one: one.image() for one in native.libraries() if not self._is_untouched(one.load)}
         roots = {("", path, 0): address for path, address in handles.items() if native.has_libraries()}
+        compiled_modules.note_built()
+        self._states = compiled_modules.States(context)
+        roots |= self._states.roots
         for library, image in self._first.items():
             roots |= {root: int(words_of(image)[at // 8]) for root, at in library.roots(image, library.name).items()}
         owned, views = ([heap.span_of(one) for one in arrays if one.flags.owndata == owns] for owns in (True, False))
@@ -86,10 +100,10 @@ class NativeVariables:
                 yield "memory that compiled code has allocated", heap.view(start, len(first))
 
     def save(self) -> Saved:
-        native.refuse_changed_modules()
+        compiled_modules.refuse_changed_modules()
         self._restore_pending()
         garbage.collect(self._context, self._lasting)
-        saved, keys = dict(self._pending), self._keys()
+        saved, keys = self._pending | self._states.losses(), self._keys()
         images = {library: library.image() for library in keys}
         for library, key in keys.items():
             first = self._first.get(library) or library.load.share_of(self._context)[0][library]
@@ -202,7 +216,11 @@ def _patched(name: str, patch: patches.Patch, image: bytes) -> bytes:
 
 
 def _save_statics(library: Library, first: bytes, now: bytes) -> Saved | str:
-    patch = patches.between(words_of(first), words_of(now))
+    words = words_of(now).copy()
+    if "PyCapsule_New" in library.imports:  # f2py sets this before each use, whenever an allocatable array is read
+        temporary = [one.offset // 8 for one in library.variables if one.name == "save_def"]
+        words[temporary] = words_of(first)[temporary]
+    patch = patches.between(words_of(first), words)
     places = 8 * patches.places_of(patch)
     for at in heap.addresses(patch[1], np.searchsorted(places // 8, library.first_words())):
         return patches.holds_address(allocations.describe((library.name, library.variable_at(places[at]).name, 0)))

@@ -1,0 +1,95 @@
+"""A compiled module's state is each block's own, and a change to what the blocks share stops the job."""
+
+import sysconfig
+
+import pytest
+
+from tests.ranks import moves
+from tests.ranks.test_compiled import assert_right, build
+
+SEE = "def see(self, block): return k.go(block.index + 1)"
+MODULE = """
+#include <Python.h>
+typedef struct { double total, *u; PyObject *list; } State;
+static PyObject *go(PyObject *module, PyObject *x) {
+    State *state = PyModule_GetState(module);
+    return PyFloat_FromDouble(%s);
+}
+static int start(PyObject *module) {
+    State *state = PyModule_GetState(module);
+    state->u = calloc(9, 8), state->list = PyList_New(0);
+    %s;
+    return 0;
+}
+static int walk(PyObject *module, visitproc visit, void *arg) {
+    Py_VISIT(((State *)PyModule_GetState(module))->list);
+    return 0;
+}
+static PyMethodDef methods[] = {{"go", go, METH_O}, {NULL}};
+static PyModuleDef_Slot slots[] = {{Py_mod_exec, start}, {0}};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "k", "%s", sizeof(State), methods, slots, walk};
+PyMODINIT_FUNC PyInit_k(void) { return PyModuleDef_Init(&definition); }
+"""
+# Like a module of Cython's, it has Python's own kinds of classes and functions, and exists once.
+SHARED = """
+#include <Python.h>
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "k", NULL, -1};
+PyMODINIT_FUNC PyInit_k(void) {
+    PyObject *module = PyModule_Create(&definition), *space = PyModule_GetDict(module);
+    return PyRun_String("%s", Py_file_input, space, space) ? module : NULL;
+}
+"""
+
+
+def build_module(folder, source):
+    build(folder, source, "k.so", "-I", sysconfig.get_path("include"))
+
+
+@pytest.mark.parametrize("step", ["state->total += PyLong_AsLong(x)", "state->u[3] += PyLong_AsLong(x)"])
+def test_a_modules_state_is_each_blocks_own_and_moves(tmp_path, step):
+    build_module(tmp_path, MODULE % (step, "", ""))
+    moves.write_probe(tmp_path, SEE, "import k")
+    assert_right(tmp_path)
+
+
+def test_a_changed_object_in_a_modules_state_does_not_start_again_unnoticed(tmp_path):
+    build_module(tmp_path, MODULE % ("PyList_Append(state->list, x) + PyList_Size(state->list)", "", ""))
+    moves.write_probe(tmp_path, SEE, "import k")
+    assert (outcome := moves.moved(tmp_path)).startswith("lost: ") and "the state of the module k" in outcome
+
+
+def test_a_module_that_registers_its_classes_once_has_them_in_every_block(tmp_path):
+    """So does one of nanobind's."""
+    registers = 'static int is_known; if (!is_known++) PyModule_AddObject(module, "Grid", PyDict_New())'
+    source = MODULE % ("total += PyLong_AsLong(x)", registers, "nanobind")
+    build_module(tmp_path, f"static double total;{source}")
+    moves.write_probe(tmp_path, f"def build(self): k.Grid\n{SEE}", "import k")
+    assert_right(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("code", "named"),
+    [
+        (r"class Clock: t = 0\ndef go(x): Clock.t += x", "Clock.t"),
+        (r"class Clock:\n t = 0\n def __call__(self, x): self.t += x\ngo = Clock()", "go"),
+        (r"def go(x, seen=[]): seen.append(x)", "go"),
+    ],
+    ids=["class attribute", "callable object", "default"],
+)
+def test_a_change_within_a_shared_modules_class_or_function_stops_the_job(tmp_path, code, named):
+    build_module(tmp_path, SHARED % code)
+    moves.write_probe(tmp_path, SEE, "import k")
+    assert (outcome := moves.moved(tmp_path)).startswith("failed: ") and f"the global {named} of" in outcome
+
+
+def test_every_build_may_set_a_shared_modules_class_attribute_alike(tmp_path):
+    build_module(tmp_path, SHARED % r"class Clock: dt = 0\ndef go(x): return Clock.dt * x")
+    moves.write_probe(tmp_path, f"def build(self): k.Clock.dt = 5\n{SEE}", "import k")
+    assert_right(tmp_path)
+
+
+def test_the_pointer_that_f2py_sets_to_read_an_allocatable_array_does_not_lose_the_block(tmp_path):
+    step = "(save_def = &save_def, Py_DecRef(PyCapsule_New(x, 0, 0)), total += PyLong_AsLong(x))"
+    build_module(tmp_path, "static double total; static void *volatile save_def;" + MODULE % (step, "", ""))
+    moves.write_probe(tmp_path, SEE, "import k")
+    assert_right(tmp_path)
