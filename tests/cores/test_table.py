@@ -1,5 +1,6 @@
 """The table of cores, used by real processes that die or stop at the worst moment."""
 
+import math
 import multiprocessing
 import os
 import signal
@@ -192,3 +193,28 @@ def test_choosing_a_waiter_survives_a_process_that_changes_the_table_after_losin
     finally:
         other.kill()
         other.join()
+
+
+def review_when_overdue(cores):
+    """As a worker does whose timer fires late, just after it was granted a core."""
+    table = CoreTable(cores, History("worker"))
+    place = enqueue(table, 1, due_s=100)
+    table.turn_ends_at[place] = math.inf
+    eventually(lambda: table.best_waiter[0])
+    table.turn_ends_at[place] = 0.0
+    table.review()
+
+
+def test_a_worker_never_suspends_itself_while_it_holds_the_lock():
+    cores = Cores.create(1, None)
+    table = CoreTable(cores, History("worker"))
+    holder = multiprocessing.get_context("spawn").Process(target=review_when_overdue, args=(cores,))
+    holder.start()
+    try:
+        eventually(lambda: table.turn_ends_at[1] == math.inf)
+        enqueue(table, 2, due_s=-100)
+        ending = os.waitid(os.P_PID, holder.pid, os.WEXITED | os.WSTOPPED | os.WNOWAIT)
+        assert (ending.si_code, ending.si_status) == (os.CLD_EXITED, 0)
+    finally:
+        holder.kill()
+        holder.join()

@@ -77,13 +77,14 @@ class CoreTable:
         self._words = words
         self.socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._to_wake: list[int] = []
+        self._own_place = NOBODY
 
     def join(self, job: int) -> int:
         """Returns this process's place. From now on, `socket` becomes readable when it should look at the table."""
         self.socket.bind("")  # the kernel picks a name of five hex digits, with no file
         self._history.note("shares_cores", pid=os.getpid(), cores=len(self.holder))
         with self.changing():
-            place = self.pid.tolist().index(0, 1)
+            self._own_place = place = self.pid.tolist().index(0, 1)
             self.pid[place], self.job[place] = os.getpid(), job
             self.socket_name[place], self.suspended_s[place] = int(self.socket.getsockname()[1:], 16), 0.0
         return place
@@ -187,7 +188,9 @@ class CoreTable:
         if NOBODY in holders:
             usual = waiter % len(holders)
             return usual if holders[usual] == NOBODY else holders.index(NOBODY)
-        others = (place for place in map(int, holders) if self.job[place] != self.job[waiter])
+        # A worker that stopped itself would do so with the lock, and stop its children only once it was continued.
+        stoppable = (place for place in map(int, holders) if place != self._own_place)
+        others = (place for place in stoppable if self.job[place] != self.job[waiter])
         overdue = [place for place in others if now > self.turn_ends_at[place] and self.due_at[place] != WHOLE]
         for place in overdue:
             self.charge(place, now)

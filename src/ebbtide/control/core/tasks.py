@@ -4,7 +4,7 @@ A task is one process of the job, either a worker or a coordinator. A worker's t
 slot is freed only when the runtime says that it no longer needs the task, or when the attempt ends; never on a timeout.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from copy import copy
 from typing import Self
@@ -19,6 +19,7 @@ from ebbtide.protocol.control import Assignment, Blame, Role, TaskOrder
 from ebbtide.scheduler.plan import Grant, assign_tasks
 
 _WHY_CHARS = 160  # so that the record of the largest job fits one write, even if every task is lost
+_MOST_PERIODS = 20_000  # and however long it runs
 
 
 class Membership(Struct, frozen=True):
@@ -121,6 +122,8 @@ class TaskSet:
         period, marks = self._period_of(now)[0], self.record.baseline_before
         if not marks or period > next(reversed(marks)):
             self.record.baseline_before = marks | {period: baseline_s}
+            if len(marks) > _MOST_PERIODS:
+                self._meter(now)
             if baseline_s:
                 self._save()
 
@@ -214,6 +217,23 @@ class TaskSet:
         self.record.run_s = self.run_seconds(now)
         self.record.slot_s = self.slot_seconds(now)
         self.record.metered_at = self._known_to(now)
+        if max(len(self.record.slot_s), len(self.record.baseline_before)) > _MOST_PERIODS:
+            self._join_old_periods()
+
+    def _join_old_periods(self) -> None:
+        """Keeps the newest periods as they are, and counts the older ones in longer spans, each in its first period."""
+        record = self.record
+        old = sorted(record.slot_s | record.baseline_before)[: -_MOST_PERIODS // 2]
+        span_s = 1 << ((old[-1] - old[0]) // (_MOST_PERIODS // 4)).bit_length()  # so that earlier spans fit in these
+        firsts: dict[int, int] = {}
+        joined = {period: firsts.setdefault(period // span_s, period) for period in old}
+        slot_s: dict[int, float] = defaultdict(float)
+        for period, seconds in record.slot_s.items():
+            slot_s[joined.get(period, period)] += seconds
+        marks: dict[int, float] = {}
+        for period, seconds in record.baseline_before.items():
+            marks.setdefault(joined.get(period, period), seconds)
+        record.slot_s, record.baseline_before = dict(slot_s), marks
 
     def _order_all(self, attempt: int) -> None:
         for number, task in self.by_number.items():
