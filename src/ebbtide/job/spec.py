@@ -55,6 +55,11 @@ class CheckpointRef(Struct, frozen=True):
     running_s: float | None = None  # for how long its attempt had iterated
 
     @property
+    def job(self) -> str:
+        """The full id of the job in whose folder it lies."""
+        return self.key.split("/")[1]
+
+    @property
     def is_origin(self) -> bool:
         """Whether this is another job's state, which no attempt of this job has made."""
         return self.term == ORIGIN_TERM

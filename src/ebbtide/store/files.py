@@ -24,6 +24,7 @@ from ebbtide.store.chunks import Span
 from ebbtide.store.redundancy import DamagedError, original, read_document
 
 INDEX_SUFFIX = ".index"
+ABOVE = "_parent"  # stands for ".." in the name of a file that lies above the working directory
 
 # How the blocks have written a file since their builds: not at all, each time anew, within it, or at its end.
 Writing = Literal["built", "whole", "in_place", "appended"]
@@ -46,6 +47,7 @@ class StoredFile(Struct, frozen=True):
     is_vital: bool = False  # its blocks use it in ways that cannot be watched, so they cannot go on without it
     is_torn: bool = False  # and not even with it, since a transaction was open
     is_unfinished: bool = False  # its writer had it open, and could not go on with this copy
+    is_older: bool = False  # it comes from an older release's index, and has that release's kind of checksum
     writing: Writing = "whole"
     missed_by: list[int] = []  # those of its blocks that had another version, which they have left on another worker
     supersedes: list[str] = []  # the checksums that it had when it was copied to other workers
@@ -88,15 +90,22 @@ def streams_of(files: Iterable[StoredFile]) -> set[str]:
 
 def list_files(blobs: Blobs, job: str, saved: StoredFiles) -> StoredFiles:
     """The files of a checkpoint, and any that an older release stored for the job, each under a name of its own."""
+    files = [file for file in saved.files if stat.S_ISREG(file.mode) and not file.is_stamps]
+    older = indexed_files(blobs, job)
+    return StoredFiles(with_distinct_names([*files, *older.files]), [*saved.losses, *older.losses])
+
+
+def indexed_files(blobs: Blobs, job: str) -> StoredFiles:
+    """Each worker's version of the files that an older release stored for the job."""
     indexes = sorted(key for key in map(original, blobs.keys(f"jobs/{job}/files/")) if key.endswith(INDEX_SUFFIX))
-    files, losses = [file for file in saved.files if stat.S_ISREG(file.mode) and not file.is_stamps], [*saved.losses]
+    files, losses = [], []
     for key in {key.rpartition("/")[0]: key for key in indexes}.values():
         try:
             for old in read_document(blobs, key, list[_IndexedFile]):
                 files.append(StoredFile(old.name, old.seat, old.term, old.modified_ns, old.checksum, [old.span]))
         except DamagedError as error:
             losses.append(f"the list of one worker's files: {error}")
-    return StoredFiles(with_distinct_names(files), losses)
+    return StoredFiles(files, losses)
 
 
 def with_distinct_names(files: list[StoredFile]) -> list[StoredFile]:

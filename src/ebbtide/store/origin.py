@@ -11,11 +11,12 @@ from itertools import accumulate
 
 from msgspec import structs
 
-from ebbtide.job.spec import ORIGIN_TERM, CheckpointRef
+from ebbtide.job.spec import ORIGIN_TERM, CheckpointRef, Variables
 from ebbtide.store.blobs import Blobs
-from ebbtide.store.checkpoint import CheckpointReader, CheckpointStore, Draft, Extent
+from ebbtide.store.checkpoint import CheckpointReader, CheckpointStore, Draft, Extent, Manifest
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, Span, with_parity
-from ebbtide.store.files import StoredFile
+from ebbtide.store.files import StoredFile, indexed_files
+from ebbtide.store.older_files import with_older_files
 from ebbtide.store.redundancy import DamagedError, undoing_writes
 
 
@@ -26,12 +27,25 @@ def origin_folder(upload: str) -> str:
 def size_of_copy(blobs: Blobs, ref: CheckpointRef) -> int:
     """About how many bytes `copy_states` would store."""
     manifest = CheckpointReader(blobs).manifest(ref)
-    files = sum(file.size for file in manifest.files if not file.by_build)
+    files = sum(file.size for file in _files_of(blobs, ref, manifest))
     return with_parity(sum(extent.length for extent in manifest.blocks)) + with_parity(files)
 
 
-def copy_states(blobs: Blobs, ref: CheckpointRef, job: str, upload: str, stopped: bool) -> CheckpointRef:
-    """Checks each state, and holds only a few chunks in memory. A copy that fails deletes what it has stored."""
+def _files_of(blobs: Blobs, ref: CheckpointRef, manifest: Manifest) -> list[StoredFile]:
+    """With all that an older release stored for the job."""
+    files = with_older_files(blobs, ref, manifest).files
+    listed = {(file.name, file.checksum) for file in files}
+    older = {(file.name, file.checksum): file for file in indexed_files(blobs, ref.job).files}
+    return [*(file for file in files if not file.by_build), *(older[key] for key in older if key not in listed)]
+
+
+def copy_states(
+    blobs: Blobs, ref: CheckpointRef, job: str, upload: str, stopped: bool, variables: Variables = "changed"
+) -> CheckpointRef:
+    """Checks each state, and holds only a few chunks in memory. A copy that fails deletes what it has stored.
+
+    A job that takes no `variables` does not miss an older release's files either.
+    """
     reader, folder = CheckpointReader(blobs), f"{origin_folder(upload)}{secrets.token_hex(8)}/"
     manifest = reader.manifest(ref)
     states = manifest.blocks
@@ -54,8 +68,9 @@ def copy_states(blobs: Blobs, ref: CheckpointRef, job: str, upload: str, stopped
         ]
         draft = Draft(ref.iteration, ORIGIN_TERM, [], copied, None, b"", False, stopped)
         with ChunkWriter(undoable, store.new_files_key(ref.iteration, ORIGIN_TERM)) as writer:
-            files = [(file, _copy_file(reader, file, writer)) for file in manifest.files if not file.by_build]
+            files = [(file, _copy_file(reader, file, writer)) for file in _files_of(blobs, ref, manifest)]
         kept = [_as_copied(file, writer.span, offset) for file, offset in files]
+        kept = [structs.replace(file, blocks=[]) if file.is_older and variables == "new" else file for file in kept]
         return store.commit(structs.replace(draft, unused_libraries=ref.unused_libraries, files=kept))[0]
 
 
@@ -66,7 +81,7 @@ def _copy_file(reader: CheckpointReader, file: StoredFile, writer: ChunkWriter) 
         for span in file.spans:
             writer.write(reader.chunks.read(span))
     except DamagedError:
-        if file.blocks and file.writing != "whole":
+        if file.blocks and file.writing != "whole" and not file.is_older:
             raise
         return None
     return offset

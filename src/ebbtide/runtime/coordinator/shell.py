@@ -9,6 +9,7 @@ from typing import Concatenate, ParamSpec
 import msgspec
 
 from ebbtide.base.history import History
+from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import HEARTBEAT_S, Directive
 from ebbtide.runtime.actions import (
@@ -28,7 +29,8 @@ from ebbtide.runtime.shell import Shell
 from ebbtide.runtime.store_io import BackgroundStore
 from ebbtide.store import markers
 from ebbtide.store.blobs import BlobsError
-from ebbtide.store.checkpoint import CheckpointStore
+from ebbtide.store.checkpoint import CheckpointStore, Manifest, Piece
+from ebbtide.store.older_files import with_older_files
 from ebbtide.transport.link import Link
 from ebbtide.transport.sockets import address_of
 from ebbtide.transport.uplink import Uplink
@@ -123,7 +125,7 @@ class CoordinatorShell(Shell):
             case SendReport():
                 self._uplink.send(msgspec.msgpack.encode(action.report))
             case FetchManifest(ref, most_bytes):
-                io.start(lambda store: io.answer(_timed(core.on_manifest), *store.reopen(ref, most_bytes)))
+                io.start(lambda store: io.answer(_timed(core.on_manifest), *_reopen(store, ref, most_bytes)))
             case Commit(draft):
                 io.start(lambda store: io.answer(_timed(core.on_committed), *store.commit(draft)))
             case WriteMarker(ref, replaced):
@@ -146,3 +148,8 @@ class CoordinatorShell(Shell):
                 deletion(checkpoints)
 
         self._store_io.start(delete)
+
+
+def _reopen(store: CheckpointStore, ref: CheckpointRef, most_bytes: int) -> tuple[Manifest, list[Piece]]:
+    manifest, pieces = store.reopen(ref, most_bytes)
+    return with_older_files(store.blobs, ref, manifest), pieces

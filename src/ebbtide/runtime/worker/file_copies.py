@@ -50,6 +50,12 @@ def checksum_of(path: str) -> str:
         return _joined(checksum([data]) for data in iter(partial(file.read, SEGMENT_BYTES), b""))
 
 
+def older_checksum_of(path: str) -> str:
+    """As an index of release 0.4.0 would have it."""
+    with open(path, "rb") as file:
+        return checksum(iter(partial(file.read, SEGMENT_BYTES), b""))
+
+
 def _joined(checksums: Iterable[str]) -> str:
     return checksum([one.encode() for one in checksums])
 

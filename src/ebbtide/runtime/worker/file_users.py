@@ -72,6 +72,8 @@ class FileUsers:
         self._threads: WeakKeyDictionary[threading.Thread, int] = WeakKeyDictionary()
         self._counter = itertools.count()
         self.missed = MissedFiles(self._running)
+        self.doubted: set[str] = set()  # if hooks change one of these, it had more in it before an older release's save
+        self.doubts_all = False
         self.held_since_build: Container[str] = ()  # closing one of these does not show that it has been written
 
     def watch(self) -> None:
@@ -318,6 +320,11 @@ class FileUsers:
 
     def _note_write(self, path: str, user: int, flags: int) -> None:
         use = self._uses[path]
+        if use.writing == "built" and (self.doubts_all or path in self.doubted):
+            if use.readers or flags & (os.O_RDWR | os.O_TRUNC | os.O_EXCL) == os.O_RDWR:
+                self.missed.note_read(path)
+            if not flags & (os.O_TRUNC | os.O_EXCL):
+                self.miss(path, [*self._numbers.values()])
         use.writers.add(user)
         if not use.is_seen and self._events:
             use.is_seen = True

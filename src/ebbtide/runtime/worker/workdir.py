@@ -23,15 +23,15 @@ from ebbtide.job.api import JobError
 from ebbtide.job.engine.core import HeldBlock
 from ebbtide.job.ranks import rewriting, writers
 from ebbtide.job.ranks.losses import LostError
+from ebbtide.job.spec import ORIGIN_TERM
 from ebbtide.protocol.files import CarriedFile, Share
 from ebbtide.runtime.worker import missed_files, open_files
 from ebbtide.runtime.worker.carried_files import Packer, Unpacker
-from ebbtide.runtime.worker.file_copies import FileCopier, FileCopy, Source, checksum_of, version_of
+from ebbtide.runtime.worker.file_copies import FileCopier, FileCopy, Source, checksum_of, older_checksum_of, version_of
 from ebbtide.runtime.worker.file_users import FileUsers
 from ebbtide.runtime.worker.map_stamps import MapStamps
-from ebbtide.store.files import StoredFile, Writing
+from ebbtide.store.files import ABOVE, StoredFile, Writing
 
-ABOVE = "_parent"  # stands for ".." in the name of a file that lies above the working directory
 # Within a worker's own folder. The shipped files lie some levels down, so that `../results` is stored too.
 WALKED_FOLDER = "work"
 CODE_FOLDER = f"{WALKED_FOLDER}/_/_/_/code"
@@ -277,7 +277,7 @@ class WorkingDirectory(Files):
         done, survey = set(map(id, placed)), self._survey({}, {**held, **arrived}, set())
         merged = {id(file) for file in placed if file.entry.stamps in self._stamps}
         for file in files:
-            if id(file) not in done:
+            if id(file) not in done and (not file.entry.is_older or self._misses_older(file, survey, numbers)):
                 if self._merge(file):
                     merged.add(id(file))
                 self._note_arrival(file if id(file) in merged else self._join(file, survey), numbers)
@@ -306,6 +306,27 @@ class WorkingDirectory(Files):
         if file.entry.is_vital:
             self._maps.forget(self._path(file))
         return False
+
+    def _misses_older(self, file: CarriedFile, survey: open_files.Survey, numbers: Mapping[int, int]) -> bool:
+        """Of a file that release 0.4.0 stored, or of the folder if it had not stored all."""
+        entry, path = file.entry, self._path(file)
+        if stat.S_ISDIR(entry.mode):
+            self.users.doubts_all = True
+            for opened in survey.opened:
+                self.users.miss(opened, numbers.values())
+            if survey.mapped:
+                raise _lost(min(survey.mapped))
+            return False
+        if (status := _status(path)) and stat.S_ISREG(status.st_mode):
+            if older_checksum_of(path) == entry.checksum:  # the build has made it again
+                return False
+            if path in survey.mapped:
+                raise _lost(path)
+            is_from_build = status.st_size and self._is_written(path, status) and path not in survey.opened
+            if is_from_build and entry.term == ORIGIN_TERM:  # new parameters may be all that has changed it
+                self.users.doubted.add(path)
+                return False
+        return True
 
     def _note_arrival(self, file: CarriedFile, numbers: Mapping[int, int]) -> None:
         entry, path = file.entry, self._path(file)

@@ -208,7 +208,8 @@ async def _copy_origin(
         for ref in candidates:
             stopped = _goes_straight_to_result(submission, source, ref)
             try:
-                return copy_states(call.leader.resources.blobs, ref, job, upload, stopped), damage
+                blobs, variables = call.leader.resources.blobs, submission.spec.variables
+                return copy_states(blobs, ref, job, upload, stopped, variables), damage
             except DamagedError as error:
                 if ref not in source.restorable:
                     raise ConflictError(
