@@ -184,12 +184,17 @@ def make(scratch, destination):
         pack(stored, placeholders(cluster), expected, destination)
 
 
-if __name__ == "__main__":
+def main(make):
+    """Runs the script again, with the clock set back."""
     if len(sys.argv) == 3:
         make(*sys.argv[1:])
     else:
         with tempfile.TemporaryDirectory() as folder:
             clock = f"import time\nreal = time.time\ntime.time = lambda: real() - {time.time() - STORED_AT}\n"
             Path(folder, "sitecustomize.py").write_text(clock)
-            command = [sys.executable, "-B", __file__, folder, sys.argv[1]]
+            command = [sys.executable, "-B", sys.argv[0], folder, sys.argv[1]]
             subprocess.run(command, env={**os.environ, "PYTHONPATH": folder}, check=True)
+
+
+if __name__ == "__main__":
+    main(make)

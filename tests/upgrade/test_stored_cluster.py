@@ -27,8 +27,8 @@ from tests.upgrade.make_stored_cluster import plain
 class Stored:
     """What one release stored, and what it said of that."""
 
-    def __init__(self, release):
-        self.path = Path(__file__).with_name(f"cluster-{release}.tar.gz")
+    def __init__(self, release, kind="cluster"):
+        self.path = Path(__file__).with_name(f"{kind}-{release}.tar.gz")
         with tarfile.open(self.path) as archive:
             expected = json.load(archive.extractfile("expected.json"))
         self.jobs, self.cost = expected["jobs"], expected["cost"]

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 from ebbtide.job import values
 from ebbtide.job.api import Job
 from ebbtide.job.frozen import freeze
+from ebbtide.job.ranks.losses import LostError
 from ebbtide.job.ranks.rank import Rank
 
 _MARK = "<ebbtide: the variables before the cache hook>"
@@ -24,10 +25,8 @@ def build_first(rank: Rank) -> Built:
     made, variables = rank.make_constant_and_save()
     parts = values.dump_parts(made, "constant")
     constant = unchanged = freeze(values.reloaded(parts))
-    has_cache = getattr(rank.job.cache, "__func__", None) is not Job.cache
-    before = values.checksum(values.dump_parts(constant)) if has_cache else ""
-    cache = rank.make_cache(constant)
-    if before and values.checksum(values.dump_parts(constant)) != before:  # LAPACK and C ignore a read-only flag
+    cache, is_overwritten = _make_cache(rank, constant)
+    if is_overwritten:
         unchanged = freeze(values.reloaded(parts))
     if not variables and unchanged is constant:
         return Built(constant, constant, cache)
@@ -36,10 +35,20 @@ def build_first(rank: Rank) -> Built:
 
 def build_again(rank: Rank, stored: Any) -> Built:
     if type(stored) is not dict or _MARK not in stored:
-        constant = stored = freeze(stored)
-    else:
-        constant = stored["constant"]
-        constant = freeze(values.reloaded(values.dump_parts(constant)) if stored["overwritten"] else constant)
-        if stored[_MARK]:
-            rank.restore_before_cache(memoryview(stored[_MARK]))
+        cache, is_overwritten = _make_cache(rank, stored := freeze(stored))
+        if is_overwritten:  # an older release stored it as the first build's hook had left it
+            raise LostError("the cache hook overwrites block.constant, which was not saved as it was before that")
+        return Built(stored, stored, cache)
+    constant = stored["constant"]
+    constant = freeze(values.reloaded(values.dump_parts(constant)) if stored["overwritten"] else constant)
+    if stored[_MARK]:
+        rank.restore_before_cache(memoryview(stored[_MARK]))
     return Built(stored, constant, rank.make_cache(constant))
+
+
+def _make_cache(rank: Rank, constant: Any) -> tuple[Any, bool]:
+    """Also returns whether that has changed the constant. LAPACK and C ignore a read-only flag."""
+    has_cache = getattr(rank.job.cache, "__func__", None) is not Job.cache
+    before = values.checksum(values.dump_parts(constant)) if has_cache else ""
+    cache = rank.make_cache(constant)
+    return cache, has_cache and values.checksum(values.dump_parts(constant)) != before

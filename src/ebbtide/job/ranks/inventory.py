@@ -72,6 +72,7 @@ class Item:
     origin: bytes | None = None  # a hash of its first numbers and strings, to compare with another job's
     is_late: bool = False  # it belongs to a module that a hook has imported
     offsets: tuple[int, ...] | None = ()  # where the views of an array begin; None if a variable holds the array itself
+    has_views: bool = False
     layout: Any = None  # of an array: its first shape and dtype
     order: tuple[Any, ...] = ()  # of a collection: the labels of its first items
     fields: dict[structures.Path, bytes] = field(default_factory=dict)  # a hash of each first field of a structure
@@ -287,7 +288,9 @@ class Inventory:
 
     def _note_view(self, array: Array) -> None:
         root = objects.root_of(array)
-        if (item := self.items.get(id(root))) and item.offsets is not None and len(item.offsets) < _MOST_FIELDS:
+        if (item := self.items.get(id(root))) and array is not root:
+            item.has_views = True
+        if item and item.offsets is not None and len(item.offsets) < _MOST_FIELDS:
             item.offsets = None if array is root else (*item.offsets, array.ctypes.data - root.ctypes.data)
 
     def _unique(self, path: str) -> str:

@@ -5,7 +5,7 @@ their source, or one changes after the restore.
 """
 
 import ast
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from types import FunctionType, ModuleType
 
 from ebbtide.job.ranks import objects, sources
@@ -24,7 +24,16 @@ def loss_of(variable: str) -> LostError:
     )
 
 
+def not_saved(what: str) -> LostError:
+    return LostError(f"the release that made the job's checkpoint did not save {what}")
+
+
 def assigned_variables(built: Inventory) -> Iterator[str]:
+    yield from assigned_in_source(built)
+    yield from passed_variables(built)
+
+
+def assigned_in_source(built: Inventory) -> Iterator[str]:
     """The variables that the source of the hooks changes, or that of any function whose name they lead to."""
     classes = {type(item.obj) for item in built.items.values() if not item.path.startswith(CACHE)}
     built_classes = {base.__name__ for cls in classes for base in cls.__mro__}
@@ -41,7 +50,6 @@ def assigned_variables(built: Inventory) -> Iterator[str]:
         for function, is_built in functions.pop(name, ()):
             yield from _assigned_in(function, is_built, modules)
             names += sources.names_in(function) - {"__init__"}
-    yield from _passed_variables(built)
 
 
 def unsaved_before_format_3(built: Inventory) -> Iterator[str]:
@@ -52,15 +60,14 @@ def unsaved_before_format_3(built: Inventory) -> Iterator[str]:
         if any(sources.definition_of(item.obj.__code__) for item in loose):
             modules = [item for item in built.items.values() if type(item.obj) is ModuleType]
             within = tuple(f"{item.path}." for item in modules if objects.is_loose(item.obj))
-            yield from (
-                one for one in _passed_variables(built) if objects.GLOBAL in one or f"{one}.".startswith(within)
-            )
+            yield from (one for one in passed_variables(built) if objects.GLOBAL in one or f"{one}.".startswith(within))
 
 
-def _passed_variables(built: Inventory) -> Iterator[str]:
+def passed_variables(built: Inventory, hooks: Iterable[str] = _HOOKS) -> Iterator[str]:
+    """The paths of the variables that these hooks may change."""
     flow, job = Flow(built), built.by_path["self"].obj
     try:
-        for hook in _HOOKS:
+        for hook in hooks:
             flow.call(getattr(job, hook), [[], []], {})
     except Exception as error:  # the job's objects can be of any kind, and a doubt must not fail the job
         yield f"what its source does not show ({error!r})"

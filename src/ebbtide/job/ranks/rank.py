@@ -59,6 +59,7 @@ from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.inheriting import InheritingRestorer
 from ebbtide.job.ranks.inventory import CACHE, CONSTANT, Inventory, Item, checksum_of
 from ebbtide.job.ranks.native_variables import NativeVariables
+from ebbtide.job.ranks.older_restoring import OlderRestorer
 from ebbtide.job.ranks.restoring import Restorer, TrustingRestorer
 from ebbtide.job.ranks.saving import Saver
 from ebbtide.job.ranks.settings import Settings
@@ -422,7 +423,8 @@ class MovableRank(Rank):
             loss = losses.LostError(f"a program that the job's build starts has emptied or removed {path} once more")
             raise JobError(f"block {self.block.index} could not be restored: {loss}") from loss
         arguments = self._built, data, self.block, state, cache
-        restorer = InheritingRestorer(inherits, *arguments) if inherits else Restorer(*arguments)
+        plain = OlderRestorer if data[0] < 3 else Restorer
+        restorer = InheritingRestorer(inherits, *arguments) if inherits else plain(*arguments)
         self._restore(restorer, inherits)
         self.saved_bytes = len(data)
         return restorer.state, restorer.cache

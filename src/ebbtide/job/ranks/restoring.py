@@ -31,7 +31,7 @@ from ebbtide.job.ranks.inventory import Inventory, Item
 from ebbtide.job.ranks.objects import Array, Kind, Lost, LostError
 from ebbtide.job.ranks.saving import Keep, KeepIfLocal, state_parts, unpack
 
-_ALIGNMENT = 32  # of the narrowest vectors that `malloc` does not align
+ALIGNMENT = 32  # of the narrowest vectors that `malloc` does not align
 
 
 class Restorer(pickle.Unpickler):
@@ -271,7 +271,7 @@ class Restorer(pickle.Unpickler):
         if item and id(root) not in self._shifts:
             shifts = {new - old for new, old in zip(item.offsets or (), offsets, strict=False)}
             first = root.ctypes.data + (item.offsets or (1,))[0]
-            is_aligned = len(shifts) == 1 and first % _ALIGNMENT == 0 and abs(min(shifts)) < mmap.PAGESIZE
+            is_aligned = len(shifts) == 1 and first % ALIGNMENT == 0 and abs(min(shifts)) < mmap.PAGESIZE
             self._shifts[id(root)] = shift = shifts.pop() if is_aligned else 0
             item.offsets = item.offsets if is_aligned else offsets
             if shift and id(root) in self._filled:
