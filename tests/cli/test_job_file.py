@@ -70,3 +70,9 @@ def test_parameters_are_read_as_people_write_them():
     }
     with pytest.raises(click.BadParameter, match="KEY=VALUE"):
         parse_key_values(None, None, ("size",))
+
+
+@pytest.mark.parametrize("text", ["{[1]: 2}", "{{}}", "[" * 5000 + "]" * 5000], ids=["key", "member", "depth"])
+def test_a_literal_that_python_cannot_make_is_a_usage_error(text):
+    with pytest.raises(click.BadParameter, match="the value of table cannot be read"):
+        parse_key_values(None, None, (f"table={text}",))

@@ -108,7 +108,10 @@ def parse_key_values(ctx: click.Context, param: click.Parameter, pairs: tuple[st
         key, equals, text = pair.partition("=")
         if not equals or not key.strip():
             raise click.BadParameter(f"write {pair!r} as KEY=VALUE", ctx, param)
-        values[key.strip()] = _literal(text)
+        try:
+            values[key.strip()] = _literal(text)
+        except (TypeError, OverflowError, RecursionError, MemoryError) as error:  # the last two if it nests too deeply
+            raise click.BadParameter(f"the value of {key.strip()} cannot be read: {error!r}", ctx, param) from None
     return values
 
 
