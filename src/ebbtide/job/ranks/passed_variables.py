@@ -233,7 +233,8 @@ class _Body:
                     self._assign(target, values, node.value)
             elif isinstance(node, ast.AugAssign):
                 self._value(node.value)
-                self._flow.change(self._value(getattr(node.target, "value", node.target)))
+                for changed in (getattr(node.target, "value", node.target), node.target):
+                    self._flow.change(self._value(changed))
             elif isinstance(node, ast.Return) and node.value:
                 self._returned += self._value(node.value)
             elif isinstance(node, ast.FunctionDef):

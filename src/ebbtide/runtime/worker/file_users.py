@@ -179,7 +179,7 @@ class FileUsers:
 
     def loss(self) -> str | None:
         """Why the blocks cannot go on, if one has read a file that it misses."""
-        if not self.missed.users:
+        if not (self.missed.users or self.doubted or self.doubts_all):
             return None
         self._catch_up()
         return self.missed.loss()

@@ -1,0 +1,32 @@
+# Jobs that 0.4.0 had saved went on to wrong answers
+
+Status: fixed, but for what neither the checkpoint, the source nor a new build shows
+
+**Found by** an independent tester (a model), and by resuming each job of `tests/ranks/habits.py` from variables that 0.4.0 had saved.
+
+**How it showed.** A suspended job that read back a working file or a SQLite database completed with another answer, and an open log gained
+NUL bytes. So did jobs with a used cursor, a changed value of `once`, a factorisation of drawn numbers, an overwritten constant, an aligned
+buffer, a view of an array of objects, a shape set in place, a set of objects, or a global that a memo or a ufunc had frozen. 0.4.0 resumes these
+wrongly too. `--from` such a job brought none of its files, so deleting the source lost them.
+
+**Cause.** The fixes of 0.5.0 act when a block is saved, and an older checkpoint has had none of them. Its manifest lists no files: only
+indexes beside it do, which `--from` and restores did not read.
+
+**Fix.** `store/older_files.py` adds the indexed files to such a manifest, as files that all blocks miss. A job may write on in them, in a new
+piece as under 0.4.0, and reading one starts it again from `setup`. A file that the new build has made with the same contents is not missed.
+If the job failed or crashed, its files' names are unknown, and any file that a hook adds to, or reads and then replaces, is missed.
+`--from` copies the indexed files.
+
+`job/ranks/older_restoring.py` puts the old sets in order, and counts the other cases as lost, from the new build and the job's source.
+
+**What was rejected.** Giving the files' contents back. An index names neither a block nor an iteration, and no rollback undid a write, so a
+file may be a piece, or ahead of the checkpoint. Every worker would also have to fetch every file.
+
+**Still open.** A view that compiled code made in a hook was saved as an array of its own, and equal bytes do not show that two arrays were one.
+Nor is there a trace of data in `scratch`, of C memory and packages' options that 0.4.0 did not follow, or of a file whose name was lost and which
+the job only tests for. Only starting every older job again would cover these, at the cost of all their work.
+
+**Cost.** A job in doubt starts again even if it would have been right, and under `--from` it stops. Each rebuild of a block with a cache hook
+hashes its constant twice.
+
+**Test.** `tests/upgrade/test_stored_habits.py`, and `tests/known_issues/test_upgrade.py`.
