@@ -413,3 +413,14 @@ def test_a_worker_is_not_blamed_for_the_memory_that_a_neighbour_took(held, has_n
         driver.announce(process)
     driver.machine.gone(driver.tasks()[1], m.Ending("out of memory", "job", short_of_memory_at=held), 0.0)
     assert driver.machine.tasks()[0].blame == blame
+
+
+def test_a_worker_with_many_blocks_is_not_stalled_while_each_ends_within_stall_s():
+    driver = Driver()
+    driver.order(1)
+    driver.announce(worker := driver.tasks()[1])
+    for block in range(4):
+        for _ in range(int(LAUNCH_SPEC.spec.stall_s) // 2):
+            driver.machine.serving(driver.now)
+            driver.wait(1, positions={worker: Position(block, 0, "step")})
+    assert not driver.all(m.Kill)

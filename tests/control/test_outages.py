@@ -12,6 +12,7 @@ from ebbtide.base.work import finish
 from ebbtide.control.core import records, views
 from ebbtide.control.core.outages import PULSE_S
 from ebbtide.control.core.outbox import Adopt
+from ebbtide.control.core.runtime import BlockRuntime
 from ebbtide.control.shell import leader
 from ebbtide.control.shell.clock import ClusterClock
 from ebbtide.job.spec import CheckpointRef
@@ -155,3 +156,25 @@ def test_what_was_shown_between_two_pulses_is_not_taken_back(world):
     world.take_over()
     after = world.status(job)
     assert before.run_s <= after.run_s < before.run_s + 1 and before.machine_minutes <= after.machine_minutes
+
+
+@pytest.mark.parametrize("crashes_again", [False, True])
+def test_an_outage_does_not_call_off_a_suspension(world, crashes_again):
+    job = world.start()
+    world.run(3)
+    world.commands.suspend(world.now, world.key(), job)
+    outage_ends_everything(world)
+    if crashes_again:
+        crash(world)
+        world.take_over()
+    world.until(lambda: world.status(job).state != "suspending", 200)
+    assert world.status(job).state == "suspended"
+
+
+def test_a_job_hears_of_its_limit_before_it_iterates(world):
+    job = world.submit()
+    world.commands.change_limits(world.now, world.key(), job, LimitsChange(max_time_s=100))
+    world.until(lambda: world.core.jobs[job].has_tasks)
+    assert world.core.jobs[job].record.term_began_at is None
+    (directive,) = BlockRuntime(world.core.jobs[job]).directives().values()
+    assert directive.limit_s == pytest.approx(100, abs=1)

@@ -129,3 +129,14 @@ def test_a_stalled_job_keeps_its_machines_for_110_s_or_three_iterations(iteratio
     while not watchdog.overdue(iteration_s):
         watchdog.tick(now := now + 1, None, iteration_s)
     assert now - 1 + Timeouts().abandoned_s == off_after_s
+
+
+def test_a_job_below_its_fixed_size_gets_as_much_longer_than_stall_s():
+    stage = Stage(Tangle(iterations=300), 4, stall_s=10)
+    stage.run_to(5)
+    stage.resize(1)
+    assert stage.run(until=lambda: len(stage.report.members) == 1)
+    stage.run(2)
+    stage.tasks[stage.report.members[0]].pause()
+    assert not stage.run(40, until=lambda: stage.term == 2)
+    assert stage.run(25, until=lambda: stage.term == 2)

@@ -185,6 +185,23 @@ def test_with_no_controller_a_job_keeps_its_machines_only_until_its_limit(limit)
         world.finish()
 
 
+def test_a_limit_holds_though_every_controller_is_lost_before_the_first_iteration():
+    with World(0, slots=2, speed=1).running() as world:
+        job = world.client.submit(6, 6000, 4)
+        world.until(lambda: record(world, job))
+        world.client.ask("change_limits", job, LimitsChange(max_time_s=60))
+        world.until(lambda: any(getattr(task.core, "phase", "") == "running" for task in world.tasks()))
+        assert record(world, job).term_began_at is None
+        world.faults.lose_every_controller(200)
+        world.run(140)
+        assert world.cloud.inventory.held == 2
+        world.run(25)
+        assert world.cloud.inventory.held == 0
+        world.until(lambda: record(world, job).state == "suspended", within_s=200)
+        world.client.ask("cancel", job)
+        world.finish()
+
+
 def test_with_no_controller_what_a_cut_link_held_keeps_no_machine_on():
     """A partition holds up the coordinator's lease renewals, and heals only after it has given the attempt up."""
     with World(0, slots=2).running() as world:

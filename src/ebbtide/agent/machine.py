@@ -138,6 +138,8 @@ class _Process:
     killed: Ending | None = None  # why the agent has killed it
     hook: tuple[str, int] | None = None  # the hook and iteration in which a task was last seen running the job's code
     hook_s: float = 0.0  # how long it has been seen running that hook
+    block: int = -1
+    block_s: float = 0.0  # the part of that since it turned to this block
     store_failures: int = 0  # in a row
     store_trouble: str = ""
     store_called_at: float = -math.inf
@@ -470,11 +472,16 @@ class TaskManager:
             self._actions.append(PowerOff(f"the runtime does not start: {why}", failed=True))
 
     def _watch_for_stall(self, process: _Process, position: Position, passed_s: float) -> None:
-        """Only time in the job's own code counts, so the worker that is ended is the one for which the others wait."""
+        """Only time in the job's own code counts, so the worker that is ended is the one for which the others wait.
+
+        Each block counts by itself, since a recovery may have given the worker many more than the job's owner meant.
+        """
         hook = (position.activity, position.block if position.activity == "cache" else position.iteration)
-        process.hook_s = process.hook_s + passed_s * (not position.waits) if hook == process.hook else 0.0
-        process.hook = hook
-        if process.hook_s >= (stall_s := self._stall_s(process)):
+        passed_s *= not position.waits
+        process.hook_s = process.hook_s + passed_s if hook == process.hook else 0.0
+        process.block_s = process.block_s + passed_s if (hook, position.block) == (process.hook, process.block) else 0.0
+        process.hook, process.block = hook, position.block
+        if process.block_s >= (stall_s := self._stall_s(process)):
             self._kill(process, f"stalled for {stall_s:g} s (the job's stall_s)", "job")
 
     def _stall_s(self, process: _Process) -> float:

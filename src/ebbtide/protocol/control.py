@@ -147,6 +147,7 @@ class Directive(Struct, frozen=True, tag=True):
     lag_s: float = 0.0  # policy seconds of the job's time that lie outside the iterations in its performance model
     loading: bool = False  # some task does not listen yet, because it waits for the checkpoint store
     limit_s: float | None = None  # the `running_s` at which the job will reach its limit on time or cost
+    limit_from_start: bool = False  # no iteration has been reported, so `limit_s` counts from the founder's start
 
 
 class Change(Struct, frozen=True):

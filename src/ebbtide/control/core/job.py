@@ -191,6 +191,10 @@ class Job:
         until = record.suspended_at or record.ended_at or now
         return 0.0 if began is None else max(0.0, until - began - record.suspended_s)
 
+    def attempt_s(self, now: float) -> float:
+        """For how long the current attempt has held its tasks. After a takeover, this may be too little."""
+        return self.tasks.run_seconds(now) - self._run_s_before_attempt
+
     def lateness(self, now: float, foretell: bool = True) -> str | None:
         """Why the job is or will be later than promised, or was when it stopped. None if it is on time."""
         if self.is_stopped or self.sizing.load is None:
@@ -663,7 +667,7 @@ class Job:
         if record.iteration > record.furthest:
             record.furthest, record.fruitless, record.kills, record.fruitless_s = record.iteration, 0, 0, 0.0
         elif blame == "job":
-            record.fruitless_s += self.tasks.run_seconds(now) - self._run_s_before_attempt
+            record.fruitless_s += self.attempt_s(now)
         record.setbacks += 1
         record.fruitless += blame == "job"
         record.kills += blame == "kill"
@@ -774,6 +778,13 @@ class Job:
             self.stop(now, "limit")
         elif self._waits_for_room(now):
             self.stop(now, "full_store", save=False)
+
+    def excuse_outage(self, now: float, alive_at: float) -> None:
+        """No controller could have heard of a checkpoint since `alive_at`, so a stop has not waited for that long."""
+        record = self.record
+        if record.state == "suspending" and record.suspending_at is not None:
+            record.suspending_at = min(now, record.suspending_at + now - alive_at)
+            self.save()
 
     def _waits_for_room(self, now: float) -> bool:
         """Whether the job has held its machines for too long, only because its final checkpoint finds no room."""

@@ -33,6 +33,8 @@ class Outages:
             self._ledger.unheard_since(alive_at * self._speed)
             for job in self._active.values():
                 job.tasks.stop_meter(alive_at + PULSE_S)  # clients may have been shown its meter until then
+        for job in self._active.values():
+            job.excuse_outage(now, alive_at)
         self._unheard = list(self._active.values())
         self.tick()
 

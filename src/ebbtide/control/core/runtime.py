@@ -82,6 +82,7 @@ class BlockRuntime:
             lag_s=job.sizing.lag_s,
             loading=bool(job.loading),
             limit_s=self._limit_s(),
+            limit_from_start=record.term_began_at is None,
         )
         return dict.fromkeys(coordinators, directive)
 
@@ -118,7 +119,7 @@ class BlockRuntime:
             spent = job.context.machine_minutes(at, job)
             if (each_s := job.context.machine_minutes(at + 1, job) - spent) > 0:
                 left_s.append((limits.max_cost - spent) / each_s)
-        return at + min(left_s) - began_at if left_s and began_at is not None else None
+        return min(left_s) + (job.attempt_s(at) if began_at is None else at - began_at) if left_s else None
 
     def _apply(self, now: float, report: JobReport) -> None:
         job = self._job

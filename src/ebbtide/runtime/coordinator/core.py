@@ -11,6 +11,8 @@ adds what it returned. An attempt that is restored from the first goes straight 
        └──Succeed──────────────────────────────────────────┘ └──> succeeded (another coordinator has taken over)
 """
 
+import math
+
 from msgspec import structs
 
 from ebbtide.job.engine.collectives import when
@@ -368,7 +370,9 @@ class Coordinator:
     def _check_limit(self, now: float) -> None:
         limit_s = self._directive.limit_s if self._directive else None
         controller_away = now - self._directive_heard_at > CONTROLLER_AWAY_S
-        is_past = controller_away and limit_s is not None and (self._reporter.running_s(now) or 0.0) >= limit_s
+        from_start = self._directive is not None and self._directive.limit_from_start
+        used_s = now - self._created_at if from_start else self._reporter.running_s(now) or 0.0
+        is_past = controller_away and limit_s is not None and used_s >= limit_s
         self._owes_checkpoint |= is_past and not self._is_past_limit
         self._is_past_limit = is_past
 
@@ -380,6 +384,8 @@ class Coordinator:
         if self.phase == "starting" and self._directive and self._directive.loading:
             self._watchdog.awaits_store(now)
         share = self._claim.share(len(current.layout.members)) if current else 1.0
+        if current and self._directive:  # `stall_s` is meant for the job's fixed size
+            share /= math.ceil(self._directive.limits.workers / len(current.layout.members))
         guaranteed = 0.0 if self._claim.eligible_s(now) else share
         finding = self._watchdog.tick(now, current, self._meter.iteration_s, guaranteed)
         if isinstance(finding, Deadlock):
