@@ -39,3 +39,27 @@ def test_a_queued_job_starts_without_a_pin_that_does_not_fit_and_blocks_nobody(p
         for other in (older, younger):
             world.commands.cancel(world.now, world.key(), other)
         world.until(lambda: world.status(job).workers == pin, within_s=60)
+
+
+def test_a_granted_pin_stays_reserved_while_its_job_recovers_on_fewer_workers() -> None:
+    world = World(max_machines=2)
+    job = world.start(2)
+    world.scale(job, 2 * SLOTS)
+    world.until(lambda: world.status(job).request.state == "granted")
+    younger = world.submit(SLOTS, name="younger")
+    world.kill_machine(world.tasks(job)[-1].machine)
+    world.until(lambda: world.status(job).rollbacks)
+    world.until(lambda: world.status(job).workers == 2 * SLOTS, 100)
+    assert world.status(younger).state == "queued"
+
+
+@pytest.mark.parametrize(("cap", "workers"), [(2, 2 * SLOTS), (1, SLOTS)])
+def test_a_job_that_will_never_grow_waits_for_its_fixed_size_if_that_can_come(cap: int, workers: int) -> None:
+    world = World(max_machines=2)
+    job = world.start(2 * SLOTS)
+    world.core.jobs[job].record.lost_variable = "a generator"
+    world.core.machines.set_limits(cap, None)
+    world.kill_machine(world.tasks(job)[-1].machine)
+    world.until(lambda: world.status(job).rollbacks)
+    world.until(lambda: world.status(job).state == "running", 100)
+    assert world.status(job).workers == workers

@@ -229,7 +229,11 @@ class Pool:
         gains = [machine for machine, count in grant.workers.items() if count > kept.get(machine, 0)]
         for machine in gains + [grant.coordinator] * (grant.coordinator != job.coordinator):
             assert machine in self.ledger.reachable
-            assert self.ledger.machines[machine].state is State.UP
+            known, is_full = (
+                self.ledger.machines[machine],
+                self.ledger.obstacle(self.now) or not self.ledger.room(self.now),
+            )
+            assert known.state is State.UP or (job.stage is Stage.RECOVERING and is_full and not known.preempted)
         if job.stage is not Stage.RUNNING:
             job.stage, job.members, job.coordinator = Stage.RUNNING, grant.workers, grant.coordinator
             job.started_at = self.now if job.started_at is None else job.started_at

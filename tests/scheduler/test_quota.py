@@ -6,7 +6,7 @@ import random
 import pytest
 
 from ebbtide.job.spec import Limits
-from ebbtide.scheduler.plan import Cause, Stage
+from ebbtide.scheduler.plan import Cause, Grant, Stage
 from tests.scheduler.rig import ROUNDING, SLOTS, Job, Pool
 
 
@@ -310,3 +310,26 @@ def test_the_last_job_that_fits_the_quota_starts_among_jobs_that_share_and_then_
     moves = sum(len(job.grants) for job in jobs)
     pool.run(100)
     assert sum(len(job.grants) for job in jobs) - moves <= 2 * len(jobs)
+
+
+@pytest.mark.parametrize("has_neighbour", [True, False])
+def test_at_the_cap_a_job_recovers_on_a_drained_machine_only_if_that_cannot_be_replaced(has_neighbour: bool) -> None:
+    pool, (only,) = pool_of(1, SLOTS)
+    job = place(pool, "job", {only: 2})
+    if has_neighbour:
+        place(pool, "neighbour", {only: 2})
+    pool.ledger.drain(pool.now, only, "repairs")
+    pool.run(5)
+    job.stage = Stage.RECOVERING
+    pool.until(lambda: job.size == 2, within_s=2 if has_neighbour else 100)
+    assert (only in job.members) == has_neighbour
+
+
+@pytest.mark.parametrize(("preempted", "machines"), [(False, 1), (True, 2)])
+def test_no_machine_is_bought_for_a_job_that_cannot_leave_a_drained_one(preempted: bool, machines: int) -> None:
+    pool, (only,) = pool_of(1, SLOTS, quota=10)
+    job = place(pool, "job", {only: SLOTS}, immovable=True)
+    job.pending, job.settles_at = Grant("job", job.members, only, "it stays busy"), math.inf
+    pool.preempt(only) if preempted else pool.ledger.drain(pool.now, only, "repairs")
+    pool.run(50)
+    assert len(pool.inventory.machines) == machines

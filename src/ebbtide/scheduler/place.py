@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from itertools import chain, islice
 
 from ebbtide.base.work import Work
+from ebbtide.scheduler.ledger_records import Machine
 from ebbtide.scheduler.occupancy import OVERBOOKING, ROUNDING, Occupancy, Tenant
 from ebbtide.scheduler.place_gaps import GapJoiner
 from ebbtide.scheduler.place_picker import Picker
@@ -39,7 +40,7 @@ class Placement:
         supply, closed = self._supply, self._closed
         ready = [t for t in self._tenants if not t.demand.busy and t.demand.size]
         if recovering := [t for t in ready if t.demand.stage is Stage.RECOVERING]:
-            self._occupancy.offer(supply.usable())
+            self._occupancy.offer([*supply.usable(), *self._irreplaceable()])
             self._recover(sorted(recovering, key=least_slack_first))
         self._occupancy.offer(machine for machine in supply.usable() if machine.id not in closed)
         yield
@@ -74,6 +75,12 @@ class Placement:
             if tenant.reasons and tenant.whole and not (self.queued or tenant.demand.exact or tenant.demand.anchored):
                 self._picker.gather(tenant)
             yield
+
+    def _irreplaceable(self) -> list[Machine]:
+        """The drained machines that a job may recover on, since it would otherwise wait for others to end."""
+        supply = self._supply
+        kept = {id for id in supply.drained if supply.obstacle or self._occupancy.planned[id] > ROUNDING}
+        return [supply.drained[id] for id in sorted(kept & supply.ledger.reachable)] if supply.is_full else []
 
     def _recover(self, tenants: list[Tenant]) -> None:
         """Gives every recovering job its minimum first, so that none waits while another has more than its minimum."""

@@ -54,6 +54,8 @@ class Demand(Struct):
     unused_libraries: Sequence[str] = ()  # it has no workers, and may start on machines that differ only in these
     fallback: Slots = {}  # the workers that it keeps if the assignment in flight is declined; empty if none is
     size_before_pin: int = 0  # if `size` has yet to be granted: what it starts with where that does not fit the quota
+    granted_pin: int = 0  # the last size that a person asked for, and was granted
+    immovable: bool = False  # its workers cannot leave their machines
     kept_quota: float = 0.0  # the cores that stay reserved for it while it wants no workers
 
     @property
@@ -79,7 +81,7 @@ class Demand(Struct):
         """
         if not self.size:
             return self.kept_quota
-        pinned = min(self.cores, self.last_granted) if self.exact else 0
+        pinned = min(self.cores, max(self.last_granted, self.granted_pin)) if self.exact else 0
         return max(self.limits.workers, math.ceil(self.cores) if self.stage is Stage.NEW else pinned)
 
     def backing_off(self) -> "Demand":

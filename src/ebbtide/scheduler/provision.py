@@ -40,7 +40,8 @@ class Need:
         self._supply, self.match, self._gathering = supply, match, gathering
         self._swap_room = SWAP_ROOM * swaps_wait
         self.shared = sum(cores for d, cores in zip(match.jobs, allowed, strict=True) if d.sharing)
-        self.wanted = sum(allowed) + stuck - match.unobtainable
+        staying = sum(d.held.get(machine, 0) for d in match.jobs if d.immovable for machine in supply.drained)
+        self.wanted = sum(allowed) + stuck - max(match.unobtainable, staying)
         self.spare = min(supply.ledger.settings.min_spare_slots, max(supply.quota * supply.slots - self.wanted, 0))
         # A slow machine that is not yet to be replaced counts only for the work that is on it.
         avoided = (supply.up[m].slots - occupancy.planned[m] for m, replace in supply.slow.items() if not replace)

@@ -51,6 +51,7 @@ class Supply:
         self.now, self.ledger, self.freeing = now, ledger, freeing
         self.slots, self.quota = ledger.settings.slots_per_machine, ledger.settings.quota
         self.up, self.draining = ledger.by_state[State.UP], ledger.by_state[State.DRAINING]
+        self.drained = {id: machine for id, machine in self.draining.items() if not machine.preempted}
         self.booting = [machine for machine in ledger.by_state[State.BOOTING].values() if not machine.overdue]
         self.coming = (len(self.booting) + ledger.unanswered) * self.slots
         shortest_boot_s = min(ledger.totals.boots_s, default=0.0)
@@ -61,7 +62,7 @@ class Supply:
 
         self.barred = {d.barred for d in jobs if d.barred is not None and d.barred in self.up}
         self.slow = slow | dict.fromkeys(self.barred, True)  # true if it is to be replaced
-        self.last_resort = set(self.slow).union(*(d.suspects for d in jobs))
+        self.last_resort = set(self.slow).union(self.drained, *(d.suspects for d in jobs))
         self.is_full = self.obstacle is not None or ledger.held >= self.quota  # no machine can be added
         if self.is_full:
             self.slow = {}  # a slow machine is better than none

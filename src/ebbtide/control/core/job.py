@@ -39,6 +39,7 @@ _ERROR_CHARS = 16_000
 _REF_CHARS = 1000
 _MOST_RETURNS = 3  # a checkpoint that is all there may yet be damaged
 _LINKS_BYTES = 2000
+_BOOTS_FOR_FULL_SIZE = 4  # enough for a failed boot and its replacement
 # A stop waits this many times `suspend_s` for a checkpoint that is being stored. A store that is a folder can hang
 # without an error, so the wait must still end.
 _STORING_FACTOR = 20
@@ -98,6 +99,7 @@ class Job:
             0  # machines that it has left since it last saved, because they could not reach the store
         )
         self._retry_at = 0.0  # the restart back-off: the job asks for no machines until then
+        self._asks_since = math.inf  # for the workers of its next attempt
         self._run_s_before_attempt = tasks.run_s
         # The rest describes the current attempt, and is cleared when the attempt ends.
         self.phase: Phase | None = None
@@ -282,8 +284,12 @@ class Job:
             size=self.size if self.is_immovable else pinned,
             anchored=not self.rebalances,
             memory_floor=record.memory_floor,
-            claim=tasks.record.claim,
+            claim=None if record.lost_variable and not self.has_tasks else tasks.record.claim,
         )
+        demand.granted_pin, demand.immovable = record.granted_pin or 0, self.is_immovable
+        if self._awaits_full_size(now):
+            least = max(record.limits.min_workers, record.granted_pin or record.limits.workers, record.memory_floor)
+            demand.limits = structs.replace(demand.limits, min_workers=min(least, demand.size))
         if self.sizing.resize_reason and not record.pinned:
             demand.reason = self.sizing.resize_reason
         if pinned != record.granted_pin:
@@ -297,6 +303,13 @@ class Job:
         if not self.has_tasks:  # its workers must all be alike, since they may import a library at any time
             demand.unused_libraries = self.unused_libraries
         return demand.backing_off() if now < self._retry_at else demand
+
+    def _awaits_full_size(self, now: float) -> bool:
+        """A job that will never grow again waits for all its workers, for as long as they are likely to come."""
+        if self.record.lost_variable is None or self.has_tasks:
+            return False
+        self._asks_since = max(min(self._asks_since, now), self._retry_at)
+        return now - self._asks_since < _BOOTS_FOR_FULL_SIZE * self.context.boot_s() / self.context.speed
 
     def grant(self, now: float, grant: Grant) -> None:
         """Assigns tasks for a grant. For a job with tasks that begins a resize, and for one with none an attempt."""
@@ -325,6 +338,7 @@ class Job:
             self.log.decision(now, "grant", grant.reason)
             return
         self._move(Event.GRANT)
+        self._asks_since = math.inf
         self._expect_report(now + self.context.tuning.start_s)
         self.search.begin_attempt()
         self._run_s_before_attempt = self.tasks.record.run_s
