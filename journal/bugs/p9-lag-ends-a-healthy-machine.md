@@ -6,10 +6,12 @@ Status: partly fixed
 
 **Cause.** The reaper knows a booted machine only by a tag, and EC2's listing may show that late.
 
-**Fix.** A steady leader that reaches the cloud ends failed boots itself, and knows which machines have come up. While `/health` shows
-one, the reaper allows 60 s for the tag, and is only a backstop.
+**Fix.** The leader's `/health` names the new machines that it has heard, and the reaper takes that for the tag. It remembers this when the
+leader is gone. A machine that comes up with no leader gets no work, so ending it costs nothing. A first fix waited 60 s for every tag while
+a leader ran, and [billed failed boots for too long](failed-boot-billed-a-third-minute.md).
 
-**Still open.** With no such leader, a late tag looks like a failed boot, and a failed boot must end within two minutes. The brief's bound wins: the
-cost of the error is a rollback, and never an answer.
+**Still open.** The reaper may not have heard it: if the leader died within 3 s of the boot, if the reaper has been restarted since, or if it
+cannot reach the controllers. A late tag then looks like a failed boot, which must end within two minutes. The brief's bound wins: the cost of
+the error is a rollback, and never an answer.
 
 **Tests.** `tests/cloud/test_reaper.py`, and for the open part `tests/known_issues/test_machines.py`.

@@ -13,7 +13,8 @@ from ebbtide.cloud.leader_watch import keep_watching
 from ebbtide.cloud.provider import Instance
 from ebbtide.cloud.reaper import BootTimer, FreezeTimer, Reaper, Settings
 from ebbtide.cloud.spec import SimulatedSpec
-from ebbtide.protocol.api import Health
+from ebbtide.protocol.api import Health, machine_digest
+from tests.conftest import eventually
 
 DEFAULTS = Settings(SimulatedSpec("", ""), "ours")
 LAUNCHED_AT = 1_800_000_000.0
@@ -124,8 +125,8 @@ def ended_beside(health_at, boot_s, marked_at=1000):
     return None
 
 
-def leading(number=1, reaches_cloud=True):
-    return Health("c", True, number, 1, [], reaches_cloud)
+def leading(number=1, came_up=()):
+    return Health("c", True, number, 1, [], list(map(machine_digest, came_up)))
 
 
 @pytest.mark.parametrize("dies_at", [1, 40])
@@ -138,7 +139,6 @@ def test_a_failed_boot_ends_within_two_minutes_of_the_leaders_death_however_long
     "health_at",
     [
         lambda age: leading(),
-        lambda age: leading(reaches_cloud=False),
         lambda age: leading() if age < 90 else None if age < 150 else leading(2),
         lambda age: False,
     ],
@@ -147,29 +147,37 @@ def test_a_long_boot_is_waited_for_unless_no_leader_is_known_to_run(health_at):
     assert ended_beside(health_at, boot_s=300, marked_at=310) is None
 
 
-def test_a_healthy_machine_whose_mark_is_listed_late_is_spared_while_a_leader_runs():
-    assert ended_beside(lambda age: leading(), boot_s=90, marked_at=85 + 45) is None
+@pytest.mark.parametrize("dies_at", [90, 1000])
+@pytest.mark.parametrize("lag_s", [45, 500])
+def test_a_machine_that_a_leader_has_heard_is_spared_however_late_its_mark_is_listed(dies_at, lag_s):
+    def health_at(age):
+        return leading(came_up=["m"] * (age >= 85)) if age < dies_at else None
+
+    assert ended_beside(health_at, boot_s=90, marked_at=85 + lag_s) is None
 
 
 @pytest.mark.parametrize(
     "health_at",
     [
-        lambda age: leading(reaches_cloud=False),
+        lambda age: leading(came_up=["another"]),
         lambda age: leading(age // 9),
         lambda age: leading() if age < 80 else None,
+        lambda age: leading() if age < 115 else None,
     ],
 )
-def test_no_failed_boot_is_left_to_a_leader_that_cannot_end_it(health_at):
+def test_no_failed_boot_is_left_to_a_leader(health_at):
     assert ended_beside(health_at, boot_s=90) == 105
 
 
 async def test_the_reaper_sees_its_clusters_leader_and_that_it_has_died(start_cluster):
-    cluster, answers = start_cluster(), []
+    cluster, answers = start_cluster(pool={"spare_machines": 1}), []
+    with cluster.client() as client:
+        (machine,) = eventually(client.machines)
     given = msgspec.json.decode((cluster.service("reaper").folder / "settings.json").read_bytes(), type=Settings)
-    watch = SimpleNamespace(answered=lambda _, health: answers.append(health and health.reaches_cloud))
+    watch = SimpleNamespace(answered=lambda _, health: answers.append(health and health.came_up))
     watching = asyncio.create_task(keep_watching(watch, given.controllers, given.ca_pem, 0.05))
     async with asyncio.timeout(60):
-        for expected in True, None:
+        for expected in [machine_digest(machine.id)], None:
             while expected not in answers:
                 await asyncio.sleep(0.05)
             cluster.service("controller-0").kill()

@@ -1,4 +1,4 @@
-"""Tells the reaper whether a controller is looking after the machines, from the controllers' `/health`."""
+"""Tells the reaper whether a controller leads, and which machines it has heard, from the controllers' `/health`."""
 
 import asyncio
 import math
@@ -8,20 +8,19 @@ from collections.abc import Sequence
 import aiohttp
 import msgspec
 
-from ebbtide.protocol.api import Health
+from ebbtide.protocol.api import Health, machine_digest
 from ebbtide.transport.identity import client_context
 
 STEADY_S = 10.0  # a leader that dies sooner may never get to end a machine
-TAKEOVER_S = 15.0
 _CALL_TIMEOUT_S = 2.0
 
 
 class LeaderWatch:
-    """Remembers when a steady leader was last seen. It has no I/O and no clock."""
+    """Remembers when a steady leader was last seen, and what any leader last said. It has no I/O and no clock."""
 
     def __init__(self) -> None:
         self._led_at = math.inf  # until a controller's host has answered, the way there may be blocked for good
-        self._ends_machines_at = -math.inf
+        self._came_up: set[str] = set()
         self._leader: int | None = None
         self._leader_since = 0.0
 
@@ -30,24 +29,24 @@ class LeaderWatch:
         self._led_at = min(self._led_at, now)
         if health is None or not health.leading:
             return
+        self._came_up = set(health.came_up)
         if health.leader != self._leader:
             self._leader, self._leader_since = health.leader, now
         if now - self._leader_since >= STEADY_S:
             self._led_at = now
-            self._ends_machines_at = now if health.reaches_cloud else -math.inf
 
     def unled_s(self, now: float) -> float:
         return max(now - self._led_at, 0.0)
 
-    def leader_ends_machines(self, now: float) -> bool:
-        return now - self._ends_machines_at < TAKEOVER_S
+    def came_up(self, machine: str) -> bool:
+        return machine_digest(machine) in self._came_up
 
 
 async def keep_watching(watch: LeaderWatch, controllers: Sequence[str], ca_pem: str | None, every_s: float) -> None:
     async def ask(address: str) -> None:
         while True:
             try:
-                async with session.get(f"{address}/health") as reply:
+                async with session.get(f"{address}/health?machines") as reply:
                     health = msgspec.json.decode(await reply.read(), type=Health)
                 watch.answered(time.monotonic(), health)
             except aiohttp.ClientConnectorError as error:

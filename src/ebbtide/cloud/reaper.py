@@ -29,7 +29,6 @@ LONGEST_CALL_S = 160.0
 FORGET_AFTER_S = 600.0  # a machine may drop out of listings for a while, and come back
 LONGEST_GAP_S = 30.0  # between two reports that a machine is frozen; in a longer gap it may have run
 UNLED_S = 100.0  # with no leader for this long, a machine that came up would power off. So no boot is waited for
-LAGS_WITH_LEADER = 4  # a leader ends failed boots itself, and knows a healthy machine whose mark is late
 
 Seconds = Annotated[float, Meta(gt=0)]
 
@@ -76,15 +75,14 @@ class BootTimer:
         overdue, wait_s = [], self._boot_s + self._lag_s
         if self.leaders.unled_s(asked_at) >= UNLED_S:
             wait_s = min(self._boot_s, ABANDONED_S) + self._lag_s
-        elif self.leaders.leader_ends_machines(asked_at):
-            wait_s = self._boot_s + LAGS_WITH_LEADER * self._lag_s
         for instance in listing:
             known = self._known.get(instance.id)
             if known is None:
                 launched_at = asked_at - max(cloud_time - instance.launched_at, 0.0)
                 known = self._known[instance.id] = _Known(launched_at, asked_at)
             known.seen_at = asked_at
-            known.enlisted |= instance.enlisted  # a later listing may be staler than an earlier one
+            # A later listing may be staler than an earlier one, and a leader may know of a boot before any does.
+            known.enlisted = known.enlisted or instance.enlisted or self.leaders.came_up(instance.id)
             if not known.enlisted and asked_at - known.launched_at >= wait_s:
                 overdue.append(instance.id)
         self._known = {id: known for id, known in self._known.items() if asked_at - known.seen_at < FORGET_AFTER_S}

@@ -421,4 +421,9 @@ class Health(Struct, frozen=True):
     leader: int | None  # the number of its leader term
     pid: int
     warnings: list[str] = []  # what the operator must mend, such as a full disk
-    reaches_cloud: bool = False  # it leads, and its calls to the cloud succeed
+    came_up: list[str] = []  # if asked for: the `machine_digest` of each machine that has lately come up
+
+
+def machine_digest(id: str) -> str:
+    """Stands for a machine in an answer that needs no token."""
+    return hashlib.sha256(id.encode()).hexdigest()[:12]

@@ -11,7 +11,7 @@ from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import CLUSTER, ClusterRecord
 from ebbtide.protocol.api import PoolLimits
 from ebbtide.protocol.control import ABANDONED_S
-from ebbtide.scheduler.ledger import PREFIX, SERVING, Ledger
+from ebbtide.scheduler.ledger import PREFIX, PURGED_AFTER_S, SERVING, Ledger
 from ebbtide.scheduler.ledger_records import Actions, Sighting, State
 from ebbtide.scheduler.plan import Plan
 from ebbtide.scheduler.settings import PoolSettings
@@ -112,8 +112,10 @@ class Machines:
     def hears_cloud(self, now: float) -> bool:
         return now - self._listed_at < _CLOUD_SILENT_S
 
-    def calls_succeed(self, now: float) -> bool:
-        return self.hears_cloud(now) and not self.ledger.errors.describe(now * self._speed)
+    def lately_up(self, now: float) -> list[str]:
+        """The machines that have come up, but that the cloud's listing may not yet show as booted."""
+        since = (now - PURGED_AFTER_S) * self._speed
+        return [id for id in self.serving() if self.ledger.machines[id].since > since]
 
     def tick(self, now: float, all_idle: bool) -> None:
         self.needs_step = True

@@ -52,8 +52,9 @@ def application(
     async def get_health(request: web.Request) -> web.Response:
         leader = current_leader()
         number = leader.core.outbox.leader if leader else None
-        reaches_cloud = leader is not None and leader.core.machines.calls_succeed(leader.now())
-        return _json(api.Health(settings.name, leader is not None, number, os.getpid(), health.warnings, reaches_cloud))
+        machines = leader.core.machines.lately_up(leader.now()) if leader and "machines" in request.query else []
+        came_up = list(map(api.machine_digest, machines))
+        return _json(api.Health(settings.name, leader is not None, number, os.getpid(), health.warnings, came_up))
 
     async def get_metrics(request: web.Request) -> web.Response:
         leader = current_leader()
