@@ -10,4 +10,6 @@ Status: fixed
 **Fix.** The folder is kept, and named, if it holds another deployment's mark at any depth. Refusing the erasure instead would have
 no way out, since a mark outlives its cluster. A cluster that only 0.4.0 has run has no mark, and cannot be seen.
 
+Another tester found that `up` then refused the directory for good. It now accepts a checkpoint folder that has a deployment's mark.
+
 **Test.** The two tests of a checkpoint folder in `tests/cluster/test_erase.py`.

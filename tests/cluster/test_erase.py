@@ -66,6 +66,8 @@ def test_a_checkpoint_folder_that_another_cluster_uses_is_left_and_named(shared,
     assert f"{ours.directory / 'checkpoints'} is still there" in said and theirs.name in said
     assert (ours.directory / shared / "owners" / theirs.name).exists()
     assert [path.name for path in ours.directory.iterdir()] == ["checkpoints"]
+    assert configured(ours.directory).name != ours.name
+    assert (ours.directory / shared / "owners" / theirs.name).exists()
 
 
 def test_a_checkpoint_folder_that_was_erased_is_not_said_to_be_left(tmp_path):

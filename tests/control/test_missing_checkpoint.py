@@ -18,6 +18,9 @@ def test_a_checkpoint_is_all_there_only_with_a_whole_copy_of_every_piece():
     for key in (key for key in whole if not key.endswith((".copy", ".p0"))):
         blobs.objects = {name: data[:-1] if name in (key, f"{key}.copy") else data for name, data in whole.items()}
         assert not is_all_there(blobs, ref)
+        stem = key.removesuffix(".0").removesuffix(".1")
+        blobs.objects = {name: bytes(len(data)) if name.startswith(stem) else data for name, data in whole.items()}
+        assert not is_all_there(blobs, ref)
 
 
 def test_a_job_goes_forward_to_it_under_any_leader_and_only_a_few_times(world, monkeypatch):

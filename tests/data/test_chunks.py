@@ -79,7 +79,7 @@ def test_damage_beyond_repair_is_named_and_spares_the_other_pages():
     store.flip("k.1", PAGE)
     store.flip("k.p0", PAGE + 1)
     reader = ChunkReader(store)
-    with pytest.raises(DamagedError, match=rf"k\.1 is missing or damaged near byte {PAGE}"):
+    with pytest.raises(DamagedError, match=rf"k\.1 is damaged near byte {PAGE}"):
         reader.read(span)
     assert bytes(reader.read(span, 0, CHUNK + PAGE)) == data[: CHUNK + PAGE]
     assert bytes(reader.read(span, CHUNK + 2 * PAGE)) == data[CHUNK + 2 * PAGE :]

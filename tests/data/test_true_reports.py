@@ -1,5 +1,6 @@
 """A fetch calls data damaged only if it is, and absent only if it is."""
 
+import json
 import time
 from pathlib import Path
 
@@ -9,7 +10,7 @@ import pytest
 import ebbtide
 from ebbtide.client import RefusedError, saved
 from ebbtide.client.errors import DamagedDataError
-from tests.conftest import eventually, quick_cluster
+from tests.conftest import eventually, quick_cluster, run_command
 
 
 class Field(ebbtide.Job):
@@ -80,3 +81,18 @@ def test_an_array_that_is_lost_with_the_last_manifest_is_called_lost(cluster):
             path.write_bytes(b"damaged")
         with pytest.raises(DamagedDataError, match=key):
             client.array(job, "u")
+
+
+class Film(Field):
+    def step(self, block, state):
+        block.write("u", np.full(2, block.iteration), slice(0, 2), 2)
+        return super().step(block, state)
+
+
+def test_the_rest_of_a_damaged_series_is_printed(cluster, tmp_path):
+    with cluster.client() as client:
+        job = client.wait(client.submit(Film, {"iterations": 2}, workers=1).id, 120).id
+    for path in list(cluster.directory.glob(f"checkpoints/jobs/{job}*/output/{3:012d}-*")):
+        path.unlink()
+    words = "result", job, "-C", cluster.directory, "--array", "u", "--iterations", "0:3", "--json"
+    assert json.loads(run_command(*words, cwd=tmp_path, status=1).stdout) == {"0": [0, 0], "1": [1, 1]}

@@ -3,7 +3,7 @@
 import json
 import math
 import pprint
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -101,11 +101,36 @@ def _iterations(ctx: click.Context, param: click.Parameter, text: str | None) ->
 
 def _fetch_arrays(client: Client, job: str, name: str, iterations: Iterations) -> Any:
     if isinstance(iterations, range | slice):
-        if name not in (found := client.arrays(job, iterations)):
-            there = ", ".join(found) or "none"
+        series = _fetch_listed(client, job, iterations, lambda each, number: number if each == name else None)
+        if not series:
+            there = ", ".join(client.arrays(job, iterations)) or "none"
             raise ClientError(f"job {job} has saved no array called {name} in those iterations. They have: {there}")
-        return {number: client.array(job, name, number) for number in found[name].iterations}
+        return series
     return client.array(job, name, iterations)
+
+
+def _fetch_listed(
+    client: Client, job: str, iterations: Iterations, key_of: Callable[[str, int], Any]
+) -> dict[Any, Any]:
+    """The arrays to whose name and iteration `key_of` gives a key. After damage, the error holds the rest of them."""
+    losses: dict[str, None] = {}
+
+    def intact(call: Callable[..., Any], *arguments: Any) -> Any:
+        try:
+            return call(job, *arguments)
+        except DamagedDataError as error:
+            losses.update(dict.fromkeys(error.losses))
+            return error.intact
+
+    fetched = {
+        key: array
+        for name, info in (intact(client.arrays, iterations) or {}).items()
+        for number in info.iterations
+        if (key := key_of(name, number)) is not None and (array := intact(client.array, name, number)) is not None
+    }
+    if losses:
+        raise DamagedDataError(list(losses), fetched or None)
+    return fetched
 
 
 def _as_rows(outputs: Any) -> list[dict[str, Any]]:
@@ -204,8 +229,7 @@ def result(
             _show(client.state(job, block), save, as_json)
         else:
             if (value := client.result(job)) is None and save:
-                end = client.job(job).iteration
-                value = {name: client.array(job, name, end) for name in client.arrays(job, end)} or None
+                value = _fetch_listed(client, job, client.job(job).iteration, lambda name, _: name) or None
             _show(value, save, as_json)
             if value is None:
                 _remark_on_arrays(client, job)

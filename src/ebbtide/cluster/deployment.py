@@ -64,6 +64,8 @@ def plan_deployment(config: ClusterConfig) -> Deployment:
     if is_unfinished(directory):
         _remove_ours(directory)
     for name in OURS:
+        if name == CHECKPOINTS and other_users(directory, None):  # an erasure has kept it, and clusters may share it
+            continue
         if (directory / name).exists() and not _is_emptied_volume(directory / name):
             raise ConfigError(f"`directory` is {directory}, which already has a {name} of its own; name another")
     first = first_port(config)

@@ -22,10 +22,11 @@ import math
 import re
 import secrets
 import zlib
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
-from itertools import groupby
+from itertools import chain, groupby
 from typing import Literal
 
 import msgspec
@@ -110,6 +111,12 @@ class Manifest(Struct, frozen=True):
     spares: list[Extent] = []  # the few indexes before `output`, newest first, in case that one is lost
     unused_libraries: tuple[str, ...] = ()  # optional libraries that had no part in this state or any earlier one
     files: list[StoredFile] = []  # all that the job had written in its workers' working directories
+    files_before_result: list[StoredFile] | None = None  # of a final checkpoint, unless they are the same
+
+    @property
+    def files_of_states(self) -> list[StoredFile]:
+        """The files as they were when the states were saved, which is before the job's `result` runs."""
+        return self.files if self.files_before_result is None else self.files_before_result
 
     @property
     def states(self) -> list[Extent]:
@@ -286,7 +293,8 @@ class CheckpointStore(CheckpointReader):
                 spares = [output, *spares][:SPARE_LINKS] if output else []
                 # What the job's `result` wrote counts as the output of one more iteration.
                 output = self._put_index(blobs, draft.iteration + draft.final, draft.term, "output", index)
-            contents = extents, output, draft.gauge, spares, unused, draft.files
+            before = draft.base.files if draft.final and draft.base and draft.base.files != draft.files else None
+            contents = extents, output, draft.gauge, spares, unused, draft.files, before
             manifest = Manifest(FORMAT, draft.iteration, draft.term, *contents)
             where = self._put_index(blobs, draft.iteration, draft.term, "state", manifest)
         facts = draft.final, draft.stopped, False, manifest.size_bytes, unused
@@ -307,7 +315,7 @@ class CheckpointStore(CheckpointReader):
 
         With `own_only` it spares those of earlier attempts, which a checkpoint that was given up may list.
         """
-        listed, keys = streams_of(oldest.files), self._keys_in(_WRITTEN)
+        listed, keys = streams_of([*oldest.files, *oldest.files_of_states]), self._keys_in(_WRITTEN)
         attempts = range(oldest.term if own_only else 0, oldest.term + 1)
         earlier = [key for key in keys if _name_of(key)[0] < oldest.iteration and _name_of(key)[1] in attempts]
         self._delete([key for key in earlier if key.rpartition(".")[0] not in listed])
@@ -373,13 +381,19 @@ class CheckpointStore(CheckpointReader):
 
 
 def is_all_there(blobs: Blobs, ref: CheckpointRef) -> bool:
-    """Whether the store has the checkpoint's pieces and files at their full lengths. It reads only the manifest."""
-    try:
-        manifest = CheckpointReader(blobs).manifest(ref)
-    except DamagedError:
-        return False
-    spans = [*filter(None, (one.span for one in manifest.extents)), *(s for file in manifest.files for s in file.spans)]
-    needed = [(extent.key, extent.offset + extent.length) for extent in manifest.extents if not extent.span]
+    """Whether the checkpoint's pieces and files are intact. They are read only once all have their full lengths."""
+    with suppress(DamagedError):
+        manifest = (reader := CheckpointReader(blobs)).manifest(ref)
+        spans = [extent.span for extent in manifest.extents if extent.span]
+        spans += [span for file in manifest.files for span in file.spans]
+        if _have_full_lengths(blobs, plain := [extent for extent in manifest.extents if not extent.span], spans):
+            deque(chain(map(reader.ranges_of, plain), *map(reader.chunks.stream, spans)), 0)
+            return True
+    return False
+
+
+def _have_full_lengths(blobs: Blobs, extents: list[Extent], spans: list[Span]) -> bool:
+    needed = [(extent.key, extent.offset + extent.length) for extent in extents]
     needed += [chunk for span in spans for chunk in span.objects().items()]
     sizes = {
         key: size for folder in {_folder_of(key) for key, _ in needed} for key, size in blobs.sizes(folder).items()

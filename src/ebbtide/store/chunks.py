@@ -283,24 +283,25 @@ class ChunkReader:
 
     def _checked_pages(self, pages: Span) -> memoryview:
         """`pages` is a run of whole pages within one chunk."""
-        chunk, offset = divmod(pages.offset, CHUNK_BYTES)
+        (chunk, offset), fault = divmod(pages.offset, CHUNK_BYTES), "missing or cut short"
         try:
             with suppress(MissingBlobError):
                 data = memoryview(self._objects.get(f"{pages.key}.{chunk}", offset, pages.length)).toreadonly()
                 if _checksums(data) == pages.checksums:
                     return data
+                fault = "damaged"
         except BlobsError:  # it may be this one object that cannot be read
             with suppress(DamagedError):
-                return self._rebuild(pages)
+                return self._rebuild(pages, fault)
             raise
         if pages.length <= PAGE_BYTES:
-            return self._rebuild(pages)
+            return self._rebuild(pages, fault)
         starts = range(0, pages.length, PAGE_BYTES)
         return memoryview(
             b"".join(self._checked_pages(pages.part(at, min(PAGE_BYTES, pages.length - at))) for at in starts)
         )
 
-    def _rebuild(self, page: Span) -> memoryview:
+    def _rebuild(self, page: Span, fault: str) -> memoryview:
         chunk, offset = divmod(page.offset, CHUNK_BYTES)
         stripe = chunk // STRIPE_CHUNKS
         lengths = {f"p{stripe}": page.length}
@@ -313,9 +314,7 @@ class ChunkReader:
                     rebuilt[:length] ^= np.frombuffer(self._objects.get(f"{page.key}.{name}", offset, length), np.uint8)
             if _checksums(rebuilt.data) == page.checksums:
                 return rebuilt.data.toreadonly()
-        raise DamagedError(
-            f"{page.key}.{chunk} is missing or damaged near byte {offset}, and its parity cannot rebuild it"
-        )
+        raise DamagedError(f"{page.key}.{chunk} is {fault} near byte {offset}, and its parity cannot rebuild it")
 
 
 class SpanFile(io.RawIOBase):

@@ -54,6 +54,7 @@ class StoredFile(Struct, frozen=True):
     positions: dict[int, list[int]] = {}  # by block, of the descriptors that compiled code had opened in the build
     by_once: bool = False  # a call of `once` had opened it, and it was still open
     stamps: str = ""  # of a memory map: the name of the stamps by which its versions are merged
+    is_map_as_built: bool = False  # those stamps show that no hook has written to it
     is_stamps: bool = False  # it is no file of the job's, but those stamps
 
     @property

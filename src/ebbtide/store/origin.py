@@ -33,10 +33,11 @@ def size_of_copy(blobs: Blobs, ref: CheckpointRef) -> int:
 
 def _files_of(blobs: Blobs, ref: CheckpointRef, manifest: Manifest) -> list[StoredFile]:
     """With all that an older release stored for the job."""
-    files = with_older_files(blobs, ref, manifest).files
+    files = with_older_files(blobs, ref, manifest).files_of_states
     listed = {(file.name, file.checksum) for file in files}
     older = {(file.name, file.checksum): file for file in indexed_files(blobs, ref.job).files}
-    return [*(file for file in files if not file.by_build), *(older[key] for key in older if key not in listed)]
+    by_hooks = [file for file in files if not (file.by_build and (file.writing == "built" or file.is_map_as_built))]
+    return [*by_hooks, *(older[key] for key in older if key not in listed)]
 
 
 def copy_states(
@@ -81,7 +82,7 @@ def _copy_file(reader: CheckpointReader, file: StoredFile, writer: ChunkWriter) 
         for span in file.spans:
             writer.write(reader.chunks.read(span))
     except DamagedError:
-        if file.blocks and file.writing != "whole" and not file.is_older:
+        if file.blocks and not file.is_older:
             raise
         return None
     return offset

@@ -36,6 +36,7 @@ class Stamped:
     clock: int = _BUILT + 1
     has_stamped: bool = False  # since the clock last advanced
     is_shared: bool = False
+    is_as_built: bool = True  # no byte has a higher stamp than the first build's
 
 
 class MapStamps:
@@ -95,6 +96,7 @@ class MapStamps:
             for at, size in _pieces(path):
                 _write(file, at, piece := _read(stamps, at, size, _STAMP))
                 one.clock = max(one.clock, int(piece.max()) + 1)
+                one.is_as_built &= int(piece.max()) <= _BUILT
 
     def merge(self, path: str, contents: BinaryIO, stamps: BinaryIO) -> bool:
         """Takes the newer bytes of another worker's version. Changes nothing, and returns False, if it cannot tell."""
@@ -108,6 +110,7 @@ class MapStamps:
             for at, size in _pieces(path):
                 mine, theirs = _read(own, at, size, _STAMP), _read(stamps, at, size, _STAMP)
                 one.clock = max(one.clock, int(theirs.max()) + 1)
+                one.is_as_built &= int(theirs.max()) <= _BUILT
                 if (is_newer := theirs > mine).any():
                     merged = np.where(is_newer, _read(contents, at, size), _read(file, at, size))
                     _write(file, at, merged)
@@ -130,6 +133,7 @@ def _stamp_changes(path: str, one: Stamped) -> None:
                 _write(stamps, at, np.where(has_changed, one.clock, earlier).astype(_STAMP))
                 _write(seen, at, now)
                 one.has_stamped = True
+                one.is_as_built &= not has_changed.any()
 
 
 def _pieces(path: str) -> Iterator[tuple[int, int]]:

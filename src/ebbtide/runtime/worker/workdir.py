@@ -135,7 +135,7 @@ class WorkingDirectory(Files):
         is_map = entry.is_vital and not entry.is_torn and entry.blocks
         if not is_map or not (stamped := self._maps.refresh(path, len(entry.blocks) > 1)):
             return entry, []
-        entry = structs.replace(entry, stamps=stamped.name)
+        entry = structs.replace(entry, stamps=stamped.name, is_map_as_built=stamped.is_as_built)
         return entry, [(str(stamped.stamps), structs.replace(entry, is_stamps=True, supersedes=[]))]
 
     def _torn(self) -> set[str]:

@@ -1,0 +1,13 @@
+# `--from` dropped files that a build had opened and the steps had written
+
+Status: fixed
+
+**Found by** two independent testers (models). An extended job's memory map had zeros for all earlier iterations, and its log had lost their lines.
+
+**Cause.** The copy left out each file that no hook had been seen to open.
+
+**Fix.** It leaves such a file out only if it is also unchanged since the build. For a memory map, its stamps tell.
+
+**Left.** A writable map of over 16 MiB that one block has to itself has no stamps, so it counts as changed, and replaces the new build's.
+
+**Test.** `tests/data/test_files_from_another_job.py`.

@@ -1,0 +1,39 @@
+"""A job that extends a completed one finds the files that the other's steps had written, and no others."""
+
+from pathlib import Path
+
+import numpy as np
+
+import ebbtide
+
+
+class Keeper(ebbtide.Job):
+    blocks = 1
+
+    def __init__(self, steps):
+        self.steps, self.log = steps, open("log.txt", "a")  # noqa: SIM115
+        self.marks = np.memmap("marks.bin", int, "w+", shape=4)
+        self.table = np.memmap("table.bin", int, "w+", shape=1)
+        self.table[0] = steps
+
+    def setup(self, block):
+        return {}
+
+    def step(self, block, state):
+        self.marks[block.iteration] = 1
+        print(block.iteration, file=self.log, flush=True)
+        with open("rows.txt", "a") as file:
+            print(block.iteration, file=file)
+        return block.iteration + 1 >= self.steps
+
+    def result(self, block, state):
+        lines = [Path(name).read_text().split() for name in ("log.txt", "rows.txt")]
+        Path("rows.txt").write_text("total")
+        return [*lines, self.marks.tolist(), self.table.tolist()]
+
+
+def test_an_extended_job_has_the_answer_of_one_that_ran_straight_through(client):
+    first = client.wait(client.submit(Keeper, {"steps": 2}).id, 100)
+    second = client.wait(client.submit(Keeper, {"steps": 4}, from_job=first.id).id, 100)
+    assert second.state == "completed", second.error
+    assert client.result(second.id) == [list("0123"), list("0123"), [1, 1, 1, 1], [4]]
