@@ -2,10 +2,12 @@
 
 import collections
 import ctypes
+import datetime
 import functools
 import importlib.util
 import json
 import os
+import random
 import re
 import sqlite3
 import subprocess
@@ -18,6 +20,7 @@ import zlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 import ebbtide
@@ -238,6 +241,68 @@ class SubclassesOfCollections(Carried):
             fields["t"], clock.t = block.iteration, clock.t + 1
             window.extend([1 + block.iteration])
         return [(fields, fields.version, list(window), window.total, clock.t) for fields, window, clock in self.held]
+
+
+class Doubled(float):
+    def __new__(cls, number):
+        return super().__new__(cls, 2 * number)
+
+
+class Evens(set):
+    def __init__(self, halves):
+        super().__init__(2 * half for half in halves)
+
+
+class Diverged(Exception):
+    def __init__(self, where, when):
+        super().__init__(f"{where} at {when}")
+
+
+class Dice(random.Random):
+    pass
+
+
+class Day(datetime.date):
+    pass
+
+
+class SubclassesOfValues(Carried):
+    def begin(self, block):
+        self.values = Doubled(1), Evens([1]), Diverged("u", 3), Day(2000, 1, 1), Dice(block.index)
+        for value in self.values:
+            value.note = block.index
+
+    def see(self, block):
+        return self.values[:-1], self.values[-1].random(), [value.note for value in self.values]
+
+
+class FlagsAndNamesSetInPlace(Carried):
+    def build(self):
+        self.locked, self.named = np.ones(9000), np.ones(9000, "f8, f8")
+
+    def begin(self, block):
+        self.locked.flags.writeable, self.named.dtype.names = False, ("x", "y")
+
+    def see(self, block):
+        return self.locked.flags.writeable, self.named.dtype
+
+
+class WeakReferenceWithACallback(Carried):
+    def begin(self, block):
+        self.cell, self.deaths = Cell(0), []
+        self.reference = weakref.ref(self.cell, lambda _: self.deaths.append(1))
+
+    def see(self, block):
+        self.cell = None if block.iteration == 3 else self.cell
+        return self.deaths
+
+
+class Decodes(Carried):
+    def build(self):
+        self.decoder = msgspec.json.Decoder()
+
+    def see(self, block):
+        return self.decoder.decode("[1]")
 
 
 class ViewsOfObjects(Carried):

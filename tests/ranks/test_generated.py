@@ -66,6 +66,26 @@ def test_a_habit_that_cannot_move_is_reported_as_a_loss(tmp_path, name):
     assert found.startswith("lost: ") and getattr(habits, name).named in found
 
 
+SETTINGS = """
+import decimal, numpy as np, ebbtide
+np.seterr(over="raise")
+decimal.getcontext().prec = 5
+class Job(ebbtide.Job):
+    blocks = 2
+    def __init__(self, kind):
+        np.set_printoptions(precision=3)
+        np.random.set_bit_generator(getattr(np.random, kind)(1))
+    def setup(self, block): decimal.getcontext().prec += block.index
+    def step(self, block, state): block.emit([np.geterr(), str(np.random.rand(2)), str(decimal.Decimal(1) / 3)])
+"""
+
+
+def test_a_local_run_gives_each_block_the_settings_of_the_import_and_the_constructor(tmp_path, monkeypatch):
+    monkeypatch.setenv("LOCAL", "1")
+    (tmp_path / "job.py").write_text(SETTINGS)
+    assert differences(tmp_path, f"{tmp_path}/job.py:Job", {"kind": "PCG64"}, {"kind": "MT19937"}) == []
+
+
 LEAVES = """
 engine = Engine(ProgramRanks(Program(HERE, "habits.py:SharesTools").__enter__(), {"folder": "."}), time.time)
 perform(Stage.SETUP, -1, {engine: [0, 1]})

@@ -58,6 +58,18 @@ COPIED = {
     ),
     "sparse": ("sp.eye(3).tocsr()", "setattr(value, 'data', value.data + by), value.sum()", SCIPY),
     "spline": ("fit.CubicSpline([0, 1, 2], [0, 1, 4])", "add(value.c, by), value(0.5)", SCIPY),
+    "list twice": ("[[0]] * 2", "value[0] is value[1]", ""),
+    "cycle": ("(items := [], items.append(items))", "value[0][0] is value[0]", ""),
+    "nan": ("Own([np.nan])", "value.u[0] is np.nan", ""),
+    "sentinel": ("[NOTHING]", "value[0] is NOTHING", "NOTHING = object()"),
+    "shape": ("np.arange(12)", "fold(value, by), value.shape", "def fold(array, rows): array.shape = rows, -1"),
+    "text": ("Name('a')", "type(value) is Name", "class Name(str): __slots__ = ()"),
+    "lossy dict": ("Lossy(1)", "value.n", "class Lossy(dict):\n __getstate__ = int\n def __init__(s, n): s.n = n"),
+    "operator": (
+        "sp.linalg.LinearOperator((2, 2), sp.linalg.splu(sp.eye(2).tocsc()).solve)",
+        "vars(value).setdefault('user', by), value @ np.ones(2)",
+        SCIPY,
+    ),
     "factors": (
         "[sp.linalg.splu(sp.eye(2).tocsc()), {0}]",
         "value[0].nnz, value[1].add(by), value[1]",
@@ -69,6 +81,20 @@ COMPUTED = {
     "file": ("open(__file__)", "value.readline()"),
     "draw": ("np.random.rand(2)", "value, np.random.rand()"),
     "text in memory": ("io.StringIO('abcdefgh')", "value.read(1)", "import io"),
+    "queue": ("queue.Queue()", "block.iteration or (value.put(1), value.qsize())", "import queue"),
+    "event": ("threading.Event()", "block.iteration == by and value.set(), value.is_set()"),
+    "database": (
+        "sqlite3.connect(':memory:').execute('create table t(a)').connection",
+        "value.execute('insert into t values (1)').lastrowid",
+        "import sqlite3",
+    ),
+    "address": (
+        "libc.calloc(8, 1)",
+        "block.iteration or (ctypes.string_at(value, 1), not ctypes.memset(value, 1, 1))",
+        "import ctypes\nlibc = ctypes.CDLL(None)\nlibc.calloc.restype = ctypes.c_void_p",
+    ),
+    "attributes": ("(own := Own([]), vars(own))", "value[1].update(u=block.iteration), value[0].u"),
+    "generated": ("(exec('n = []\\nf = lambda: n.append(1) or len(n)', space := {}), space['f'])", "value[1]()"),
     "kernel": ("kernel", "value is kernel", "import numba\n@numba.njit\ndef kernel(): pass"),
     "ids": ("(own := Own([]), id(own))", "id(value[0]) == value[1]"),
     "global": ("set_factor()", "FACTOR"),
@@ -99,8 +125,18 @@ def test_a_stream_is_each_blocks_own_or_is_lost(tmp_path, made):
     assert all(one.startswith("lost: ") for one in differences(tmp_path, write(tmp_path, made, "next(value)"), {}))
 
 
-def test_an_input_that_the_value_views_is_still_a_variable(tmp_path):
-    target = write(tmp_path, "0", "add(self.input, by)", call="ebbtide.once(lambda u: u[1:], self.input)")
+def test_an_object_whose_changes_cannot_be_seen_is_each_blocks_own_or_is_lost(tmp_path):
+    (found,) = differences(tmp_path, write(tmp_path, "queue.SimpleQueue()", "value.put(1)", "import queue"), {})
+    assert found.startswith("lost: self.value")
+    used = "(seen := ebbtide.once(queue.SimpleQueue)).put(1), seen.qsize()"
+    assert differences(tmp_path, write(tmp_path, "0", used, "import queue"), {}) == []
+
+
+@pytest.mark.parametrize("given", ["self.input", "self.input[1:]"])
+def test_an_input_that_the_value_views_is_still_a_variable(tmp_path, monkeypatch, given):
+    target = write(tmp_path, "0", "add(self.input, by), value", call=f"ebbtide.once(lambda u: u[1:], {given})")
+    assert differences(tmp_path, target, {}) == []
+    monkeypatch.setenv("LOCAL", "1")
     assert differences(tmp_path, target, {}) == []
 
 

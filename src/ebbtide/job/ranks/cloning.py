@@ -6,6 +6,7 @@ from rank to rank, such as an unseeded generator or an open file, is then made a
 """
 
 import builtins
+import contextvars
 import enum
 import functools
 import io
@@ -32,6 +33,7 @@ from ebbtide.job.ranks import (
     effects,
     finalizers,
     frames,
+    global_generator,
     heap,
     inventory,
     memory,
@@ -51,6 +53,7 @@ from ebbtide.job.ranks.objects import Kind
 from ebbtide.job.ranks.patches import apply as apply_patch
 from ebbtide.job.ranks.rank import Rank, Ranks, adapt_libraries
 from ebbtide.job.ranks.reimport import Reimport
+from ebbtide.job.ranks.settings import copy_of_context
 
 _print = print
 _LRU_CACHE = type(functools.cache(id))
@@ -242,7 +245,8 @@ class _Copier(pickle.Pickler):
             return -obj
         if c_copies.is_pointer(obj) or resources.typed_address(obj) or c_callbacks.function_of(obj) is not None:
             return None
-        if cls in inventory.SCALARS or cls in (tuple, list, dict) or cls in _WRAPPERS or cls is MethodType:
+        is_data = (cls in inventory.SCALARS and obj is not np.nan) or cls in (tuple, list, dict)
+        if is_data or cls in _WRAPPERS or cls is MethodType:
             return None
         if cls is not _Original and not self._is_shared(obj):
             return None
@@ -279,9 +283,7 @@ class _Copier(pickle.Pickler):
         cls: Any = type(obj)
         if issubclass(cls, enum.Enum):
             return _new_member, (cls, _Original(obj)), vars(obj), None, None, objects.fill
-        if cls is logging.Logger or (cls.__module__ in self.own and objects.is_plain(cls)):  # whatever its `__reduce__`
-            return object.__new__, (type(obj),), objects.entries(obj), None, None, objects.fill
-        return objects.reduce(obj)
+        return objects.reduce_own(obj) if cls is logging.Logger or cls.__module__ in self.own else objects.reduce(obj)
 
     def reducer_override(self, obj: Any) -> Any:
         cls = type(obj)
@@ -360,6 +362,7 @@ class ClonedRanks(Ranks):
         super().__init__(job)
         self.folders = folders  # the blocks' temporary ones
         self._caller, self._record = caller, construction.record_of(job)
+        self._contextvars, self._bit_generator = contextvars.copy_context(), global_generator.chosen
         checksums = construction.checksums_of(job, vars(job))  # before copying gives its C objects a `__dict__`
         for number in signal.valid_signals():
             handler: Any = signal.getsignal(number)
@@ -406,7 +409,9 @@ class ClonedRanks(Ranks):
         )
         job, (fields, arguments, patches, callbacks), memo = self.copier.copy(context, addresses)
         vars(context).update(fields, images=self._images | images_for(memo))
+        global_generator.give_copy(context, self._bit_generator)
         rank = Rank(job, index, self.blocks, context)
+        rank.contextvars = copy_of_context(self._contextvars)
         vars(rank)["callbacks"] = callbacks  # which only C may point to
         swapped = list(map(id, effects.SWAPPED))
         patches = [
@@ -417,7 +422,7 @@ class ClonedRanks(Ranks):
                 effects.write(obj, undo)
             for name, code in self.copier.reimport.code.items():
                 try:
-                    exec(code, vars(context.modules[name]))
+                    rank.contextvars.run(exec, code, vars(context.modules[name]))
                 except Exception as error:
                     raise JobError.caused_by(error, f"block {index} failed in the import of {name}") from error
             context.asked_rank = False
@@ -425,7 +430,7 @@ class ClonedRanks(Ranks):
                 context.builtins["print"] = lambda *args, **how: _print(*args, **how) if how.get("file") else None
                 context.install_builtins()
             if self._per_rank is not None:
-                self._construct(rank, arguments)
+                rank.contextvars.run(self._construct, rank, arguments)
             for library, patch in (self._later_in_c or {}).items() if undoes_c else ():
                 library.write(library.split(apply_patch(patch, library.image()) or b""))
             for obj, _, _, later in patches:

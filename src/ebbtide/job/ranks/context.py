@@ -256,6 +256,7 @@ class Process:
         self.unused: list[bytearray] = []  # which, unlike bytes, compare with a view by `memcmp`
         self.settings_vary = self.must_swap = False
         self.entropy_draws = 0  # how often NumPy has seeded a new generator from the system
+        self.twister: Any = None  # behind NumPy's global functions, in a block that has chosen no other bit generator
         self.shared_modules: set[str] = set()
         self.name_count = self.thread = 0  # the first counts the modules and the builtins, to notice a new one
         self.builtins: dict[str, Any] = {}  # as they were when no block was running
@@ -359,17 +360,29 @@ process = Process()
 _IN_TWISTER = slice(8, 16)  # the first draw after seeding rewrites every word
 
 
+def _is_numpys_own(bits: Any) -> bool:
+    """Whether the bit generator is like the one that NumPy starts with, whose seed is 128 random bits."""
+    seed = getattr(bits.seed_seq, "entropy", None)
+    return type(bits) is np.random.MT19937 and (seed is None or (type(seed) is int and seed >= 1 << 64))
+
+
 def _add_generators() -> None:
     """The global generators' states are copied as memory, which takes a thirtieth of the time of their public calls."""
     python = memory_at(id(_python_generator) + object.__basicsize__, _TWISTER_BYTES)
     process.add(Region("random", [python], random.seed), _IN_TWISTER)
 
     legacy: Any = np.random.mtrand._rand
+    chosen = legacy._bit_generator
+    process.twister = chosen if _is_numpys_own(chosen) else np.random.MT19937()
+    if chosen is not process.twister:
+        vars(np.random)["set_bit_generator"](process.twister)
     kept = legacy.get_state()
     legacy.set_state((*kept[:3], 1, np.pi))  # marks where it keeps its spare normal deviate, after a flag
     spare_at = memory_at(id(legacy), type(legacy).__basicsize__).tobytes().index(np.float64(np.pi).tobytes())
     legacy.set_state(kept)
-    twister = memory_at(legacy._bit_generator.ctypes.state_address, _TWISTER_BYTES)
+    if chosen is not process.twister:
+        vars(np.random)["set_bit_generator"](chosen)
+    twister = memory_at(process.twister.ctypes.state_address, _TWISTER_BYTES)
     process.add(Region("numpy.random", [twister, memory_at(id(legacy) + spare_at - 8, 16)], _seed_numpy), _IN_TWISTER)
 
     seed_rand = partial(_libc.initstate, 1, _rand_table, ctypes.c_size_t(len(_rand_table)))

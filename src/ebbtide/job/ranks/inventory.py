@@ -73,7 +73,7 @@ class Item:
     is_late: bool = False  # it belongs to a module that a hook has imported
     offsets: tuple[int, ...] | None = ()  # where the views of an array begin; None if a variable holds the array itself
     has_views: bool = False
-    layout: Any = None  # of an array: its first shape and dtype
+    layout: Any = None  # of an array: its first `layout_of`
     order: tuple[Any, ...] = ()  # of a collection: the labels of its first items
     fields: dict[structures.Path, bytes] = field(default_factory=dict)  # a hash of each first field of a structure
 
@@ -155,6 +155,11 @@ def checksum_of(obj: Any) -> bytes | None:
     with suppress(ValueError):
         return xxh3_128_digest(marshal.dumps(obj, 2))  # later versions depend on reference counts
     return None
+
+
+def layout_of(array: Array) -> tuple[Any, ...]:
+    """All that the job can change in an array without writing to it. A dtype's names change in place."""
+    return array.shape, array.dtype, array.dtype.names, array.flags.writeable
 
 
 def is_unchanged(item: Item) -> bool:
@@ -366,7 +371,7 @@ class Inventory:
             if path.startswith(CONSTANT) or id(obj) in objects.shared or resources.is_external(obj):
                 item.kind = Kind.HANDLE
             else:
-                item.checksum, item.layout = checksum_of(obj), (obj.shape, obj.dtype)
+                item.checksum, item.layout = checksum_of(obj), layout_of(obj)
         elif item.kind in (Kind.ATOM, Kind.TUPLE):
             item.checksum, item.inner = checksum_of(obj), inner_parts(obj) if item.kind is Kind.TUPLE else []
         elif item.kind is Kind.HANDLE and resources.has_contents(obj, self.own):

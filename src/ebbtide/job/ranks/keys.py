@@ -58,6 +58,10 @@ class Key(Fingerprint):
         """Those of the objects that it describes. An array counts as the array that owns its memory."""
         return {*self.memo.copy(), *self._roots, *map(id, self.named)}
 
+    def described(self) -> dict[int, Any]:
+        """The objects that it describes, by number. Under an equal key, each number stands for an equal object."""
+        return dict(self.memo.copy().values())
+
     def reducer_override(self, obj: Any) -> Any:
         if obj is slice:  # it stands for every object that is described rather than pickled
             return NotImplemented

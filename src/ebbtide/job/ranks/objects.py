@@ -79,6 +79,7 @@ _STATELESS = frozenset(
     "Encoder Match Scanner flatiter fortran ufunc".split()
 )
 _SAVING_METHODS = ("__reduce__", "__reduce_ex__", "__getstate__")
+_MAKING_METHODS = ("__reduce__", "__reduce_ex__", "__getnewargs__", "__getnewargs_ex__", "__setstate__")
 
 shared: dict[int, Any] = {}  # by id: the values of `ebbtide.once`, which no block owns
 _globals: dict[str, tuple[int, dict[int, str]]] = {}  # by module: its size, and the names of its values by their ids
@@ -490,6 +491,62 @@ def _takes_other_arguments(cls: Any) -> bool:
     return maker is not _built_in_base(cls) is tuple and "_fields" not in vars(maker) and not saves_itself(cls)
 
 
+def _inherited(cls: Any, name: str) -> Any:
+    """The method that the class would have if the user's Python code had not replaced it, or None."""
+    for base in (base for base in cls.__mro__ if name in vars(base)):
+        if not (isinstance(vars(base)[name], FunctionType | staticmethod) and is_users_class(base)):
+            return getattr(base, name)
+    return None
+
+
+def _replaces(cls: Any, *names: str) -> bool:
+    return any(_inherited(cls, name) is not getattr(cls, name, None) for name in names)
+
+
+def _new_as_base(cls: Any, *args: Any) -> Any:
+    """Pickles name this function and the next two."""
+    return _inherited(cls, "__new__")(cls, *args)
+
+
+def _call_as_base(cls: Any, *args: Any) -> Any:
+    obj, initialize = _new_as_base(cls, *args), _inherited(cls, "__init__")
+    if initialize is not object.__init__:
+        initialize(obj, *args)
+    return obj
+
+
+def _set_state_and_attributes(obj: Any, saved: tuple[Any, dict[str, Any]]) -> None:
+    if saved[0] is not None:
+        obj.__setstate__(saved[0])
+    attributes_of(obj).update(saved[1])
+
+
+def _for_subclass(obj: Any, reduced: Any) -> Any:
+    """Mends a reduction that the user's class has inherited. That knows only the base's constructor and attributes."""
+    cls: Any = type(obj)
+    if type(reduced) is not tuple or issubclass(cls, enum.Enum) or _replaces(cls, *_MAKING_METHODS):
+        return reduced
+    padded: Any = (*reduced, None, None, None, None)
+    make, args, state, items, pairs, setter = padded[:6]
+    if make is cls and _replaces(cls, "__new__", "__init__"):
+        make, args = _call_as_base, (cls, *args)
+    elif make is vars(copyreg)["__newobj__"] and _replaces(cls, "__new__"):
+        make = _new_as_base
+    may_drop_attributes = (state is None or hasattr(cls, "__setstate__")) and type(state) is not dict
+    if may_drop_attributes and attributes_of(obj) and not setter and not _replaces(cls, "__getstate__"):
+        state, setter = (state, dict(attributes_of(obj))), _set_state_and_attributes
+    return make, args, state, items, pairs, setter
+
+
+def reduce_own(obj: Any) -> Any:
+    """As `reduce`, to copy an object of the user's class within the process. Its own way of saving may drop things."""
+    return by_attributes(obj) if has_only_entries(type(obj)) and attributes_of(obj) is not obj else reduce(obj)
+
+
+def is_stateless(cls: type) -> bool:
+    return cls.__name__ in _STATELESS or cls.__module__.startswith("msgspec.")
+
+
 def _holds_only_objects(obj: Any) -> bool:
     """As Python's own cells, proxies and descriptors do. Its iterators also hold a position."""
     cls: Any = type(obj)
@@ -512,8 +569,9 @@ def reduce(obj: Any) -> Any:
     if issubclass(cls, np.void) and isinstance(obj.base, np.ndarray) and not obj.dtype.hasobject:
         return operator.getitem, (np.asarray(obj).reshape(1), 0)  # a record is a view
     with suppress(Exception):
-        reducer = copyreg.dispatch_table.get(type(obj))
-        return reducer(obj) if reducer else obj.__reduce_ex__(4)
+        if reducer := copyreg.dispatch_table.get(cls):
+            return reducer(obj)
+        return _for_subclass(obj, obj.__reduce_ex__(4)) if is_users_class(cls) else obj.__reduce_ex__(4)
     return None
 
 
@@ -578,5 +636,5 @@ class Fingerprint(pickle.Pickler):
             inside = None
         self.has_factors |= cls.__name__ == "SuperLU"
         is_seen_whole = cls is GeneratorType or hasattr(cls, "hexdigest") or cls.__module__ in self._own
-        self.opaque |= not (is_seen_whole or cls.__name__ in _STATELESS or _holds_only_objects(obj))
+        self.opaque |= not (is_seen_whole or is_stateless(cls) or _holds_only_objects(obj))
         return slice, (cls.__name__, inside), gc.get_referents(obj)

@@ -62,7 +62,7 @@ from ebbtide.job.ranks.native_variables import NativeVariables
 from ebbtide.job.ranks.older_restoring import OlderRestorer
 from ebbtide.job.ranks.restoring import Restorer, TrustingRestorer
 from ebbtide.job.ranks.saving import Saver
-from ebbtide.job.ranks.settings import Settings
+from ebbtide.job.ranks.settings import Settings, copy_of_context
 from ebbtide.job.ranks.snapshot import LastSave
 from ebbtide.job.spec import Variables
 from ebbtide.job.values import Parts, dump_state, reloaded, stays_put
@@ -196,7 +196,7 @@ class MovableRank(Rank):
         self._last_save = LastSave(self._built)
         self._lacks_variables = False  # it once went on without them, which is right only if they never change
         self._start = draws.Start(draws.record(context, seeds or {}), {})
-        variables, drawn = contextvars.copy_context(), process.entropy_draws
+        variables, drawn = copy_of_context(contextvars.copy_context()), process.entropy_draws
         with self._building():
             job = variables.run(ranks.construct)
         super().__init__(job, index, ranks.blocks, context)

@@ -310,7 +310,7 @@ def recipe(resource: Any) -> tuple[Any, ...] | None:
     elif isinstance(resource, Request):  # it was done when its hook returned
         return Request, ()
     elif cls is weakref.ref and resource() is not None:
-        return weakref.ref, (resource(),)
+        return weakref.ref, (resource(), resource.__callback__)
     elif isinstance(resource, logging.Logger):
         return logging.getLogger, (resource.name,)
     elif made := log_handlers.recipe(resource):

@@ -630,7 +630,7 @@ class Saver(pickle.Pickler):
             self._ids.setdefault(key, None)
             if item.kind is Kind.HANDLE or self._addresses.native_span(root):
                 return call, (RESTORER, "handle", path, None)
-            if item.layout != (root.shape, root.dtype):
+            if item.layout != inventory.layout_of(root):
                 item.checksum = None
             if item.checksum and inventory.checksum_of(root) != item.checksum:
                 item.checksum = None

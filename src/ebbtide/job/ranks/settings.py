@@ -25,6 +25,12 @@ def _digits() -> str:
     return repr(decimal.getcontext())
 
 
+def copy_of_context(original: contextvars.Context) -> contextvars.Context:
+    """Its settings are a block's own. Those of `decimal` change in place, so a plain copy would share them."""
+    (copy := original.copy()).run(lambda: decimal.setcontext(decimal.getcontext().copy()))
+    return copy
+
+
 class Settings:
     """A block's settings as they were just after its build. Its context and context variables must be current."""
 

@@ -1,7 +1,8 @@
 """A value of `ebbtide.once`, as each block of the process gets it.
 
 Plain data is made read-only, and shared. Of any other value each block gets a copy, which is a variable like any other.
-The copies share the pages of their large arrays, and whatever cannot be copied, such as a pool or a factorisation.
+The copies share the pages of their large arrays, and tools that no use changes, such as a pool or a factorisation.
+Where the value holds one of the call's inputs, each copy holds its own block's.
 """
 
 import ctypes
@@ -9,10 +10,12 @@ import enum
 import gc
 import importlib
 import io
+import logging
 import pickle
+import sqlite3
 import sys
 import weakref
-from collections.abc import Callable, Set
+from collections.abc import Callable
 from functools import WRAPPER_ASSIGNMENTS, partial
 from types import BuiltinMethodType, CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
@@ -22,14 +25,16 @@ import numpy as np
 from ebbtide.job.frozen import freeze
 from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.numerics import is_sparse
-from ebbtide.job.ranks import frames, objects, pages, sets
+from ebbtide.job.ranks import frames, heap, objects, pages, resources, sets, sources
 from ebbtide.job.ranks.context import process
+from ebbtide.job.ranks.keys import Key
 from ebbtide.job.ranks.objects import Array, Fingerprint, Kind
 from ebbtide.job.ranks.resources import Descriptor
 
 _LEAST_ADDRESS = 1 << 20
 _CONTAINERS = (tuple, frozenset, slice, list, dict, SimpleNamespace)  # that never change, or that `freeze` can lock
 _STREAMS = frozenset({"zlib", "_bz2", "_lzma", "weakref"})  # and references, which lead to one block's objects
+_POINTERS = frozenset({"PyCapsule", "_CDataBase", "CThunkObject", "flatiter"})
 
 _arrays: weakref.WeakValueDictionary[int, Array] = weakref.WeakValueDictionary()
 
@@ -46,32 +51,57 @@ class _OneBlocksOwn(Exception):
 class _Parts(pickle.Pickler):
     """Pickles a value, less its arrays and what cannot be copied. Those are in `apart`, by their places."""
 
-    def __init__(self, value: Any) -> None:
+    def __init__(self, value: Any, key: Key, has_opened: bool) -> None:
         super().__init__(file := io.BytesIO(), 4)
         self.apart: list[Any] = []
         self.roots: set[int] = set()  # the places of the arrays that own their memory
+        self.inputs: dict[int, int] = {}  # by place: the number in `Key.described` of each input that it holds
         self.has_sparse = False
         self.can_change = False  # in a way that `freeze` cannot prevent
-        self._own, self._places = _users_modules(), dict[int, int]()
+        self._own, self._places = users_modules(), dict[int, int]()
+        self._numbers, self._read = {id(one): number for number, one in key.described().items()}, key.ids()
+        self._has_opened, self._collections = has_opened, set[int]()
         self._copiable: dict[int, Any] = {}  # by id: what lies in a library's object that is known to be so
         self._large_ints: set[int] = set()
         self.dump(value)
         self.copied = [one for _, one in self.memo.copy().values()]
         if not self._large_ints.isdisjoint([*map(id, self.copied), *(id(self.apart[at]) for at in self.roots)]):
             raise _OneBlocksOwn  # it has noted the `id` of one of its parts
+        if any(map(heap.is_pointer, self._large_ints)):
+            raise _OneBlocksOwn  # compiled code may change or free that memory
+        if any(id(objects.attributes_of(one)) in self._collections for one in self.copied if self._is_own_object(one)):
+            raise _OneBlocksOwn  # it holds the `__dict__` of one of its parts
+        has_arrays = any(isinstance(one, np.ndarray) for one in self.apart)
+        self.can_change |= has_arrays and sources.recasts_arrays(self._own.values())
         orders = [(one, *sets.order_of(one)) for one in self.copied if isinstance(one, set | frozenset)]
         self.dump((orders, frames.links_of(one for one in self.copied if frames.is_frame(type(one)))))
         self.clear_memo()
         self.pickled = file.getvalue()
 
+    def _is_own_object(self, obj: Any) -> bool:
+        return type(obj).__module__ in self._own and objects.has_only_attributes(obj)
+
+    def _is_input(self, obj: Any) -> bool:
+        """Whether the function was given it or has read it, and each block has its own."""
+        if id(obj) not in self._numbers or id(obj) in objects.shared or not objects.can_change(obj):
+            return False
+        return objects.kind_of(obj, self._own) is not Kind.GLOBAL and obj is not object.__new__
+
     def persistent_id(self, obj: Any) -> int | None:
         cls: Any = type(obj)
         if cls is int and obj >= _LEAST_ADDRESS:
             self._large_ints.add(obj)
-        if cls in objects.SCALARS or cls in _CONTAINERS or (cls is bytes and len(obj) < pages.LEAST_SHARED_BYTES):
+        if (cls in objects.SCALARS and obj is not np.nan) or (cls is bytes and len(obj) < pages.LEAST_SHARED_BYTES):
             return None  # NumPy may let an array write into the bytes that it is made of
+        if cls in _CONTAINERS and not self._is_input(obj):
+            if cls.__hash__ is None:
+                self.can_change |= id(obj) in self._collections  # `freeze` would make two of it
+                self._collections.add(id(obj))
+            return None
         if id(obj) not in self._places:
-            if cls is np.ndarray and objects.root_of(obj) is obj and self._is_copied_array(obj):
+            if self._is_input(obj):
+                self.inputs[len(self.apart)], self.can_change = self._numbers[id(obj)], True
+            elif cls is np.ndarray and objects.root_of(obj) is obj and self._is_copied_array(obj):
                 self.roots.add(len(self.apart))
             elif self._is_copied(obj):
                 return None
@@ -83,6 +113,8 @@ class _Parts(pickle.Pickler):
         owner = getattr(root.base, "obj", root.base)
         if not root.flags.owndata and (owner is None or objects.owns_buffer(owner) or objects.is_c_data(owner)):
             raise _OneBlocksOwn  # other objects, or compiled code, may use that memory
+        if id(root) in self._read and root.flags.writeable:
+            raise _OneBlocksOwn  # an input is a view of it
         return id(root) not in objects.shared and objects.is_flat(root)
 
     def _is_copied(self, obj: Any) -> bool:
@@ -93,16 +125,29 @@ class _Parts(pickle.Pickler):
             return id(root) not in objects.shared and not isinstance(root, np.memmap)
         if kind is Kind.GLOBAL or id(obj) in objects.shared:
             return False
-        if kind is Kind.ATOM and not isinstance(obj, enum.Enum | np.void):
+        if kind is Kind.ATOM and not isinstance(obj, enum.Enum | np.void) and cls.__module__ not in self._own:
             return False
         if is_sparse(obj) or obj is object.__new__:
             self.has_sparse |= is_sparse(obj)
             return True
         is_copied = self._is_copied_object(obj, kind)
-        if not is_copied and _is_used_up(obj):
+        if not is_copied and (_is_used_up(obj) or not self._can_be_shared(obj, kind)):
             raise _OneBlocksOwn
         self.can_change |= is_copied and (kind is not Kind.ATOM or cls.__module__ in self._own)
         return is_copied
+
+    def _can_be_shared(self, obj: Any, kind: Kind) -> bool:
+        """For an object that cannot be copied: whether it keeps nothing that one block could change for the others."""
+        if _is_tool(obj) or isinstance(obj, type | ModuleType):
+            return True
+        if type(obj) is FunctionType:
+            return not objects.has_loose_globals(obj) or not any(map(self._is_data, objects.entries(obj).values()))
+        if kind is Kind.HANDLE and not isinstance(obj, sqlite3.Connection):
+            return not resources.has_contents(obj, self._own)
+        return self._has_opened  # so it stands for a file or a connection
+
+    def _is_data(self, obj: Any) -> bool:
+        return not callable(obj) and objects.kind_of(obj, self._own) is not Kind.GLOBAL
 
     def _is_copied_object(self, obj: Any, kind: Kind) -> bool:
         cls = type(obj)
@@ -119,7 +164,7 @@ class _Parts(pickle.Pickler):
         if isinstance(obj, tuple | CellType | MethodType | BuiltinMethodType | partial) or id(obj) in self._copiable:
             return not hasattr(cls, "__del__")
         # A library's object may keep the addresses of what it holds, so it is copied whole or not at all.
-        found = Fingerprint(obj, self._own)
+        found = Fingerprint(obj, self._own, lambda one: "tool" if _is_tool(one) else None)
         held = {id(one): one for _, one in found.memo.copy().values()}
         if not found.savable or any(hasattr(type(one), "__del__") for one in held.values()):
             return False
@@ -143,11 +188,10 @@ class _Parts(pickle.Pickler):
             return importlib.import_module, (obj.__name__,)
         if isinstance(obj, type | FunctionType | enum.Enum):
             return NotImplemented
-        is_plain = cls.__module__ in self._own and objects.has_only_attributes(obj)
-        return objects.by_attributes(obj) if is_plain else objects.reduce(obj) or NotImplemented
+        return (objects.reduce_own(obj) if cls.__module__ in self._own else objects.reduce(obj)) or NotImplemented
 
 
-def _users_modules() -> dict[str, ModuleType]:
+def users_modules() -> dict[str, ModuleType]:
     if process.current.index >= 0:
         process.current.capture()
         return process.current.modules
@@ -164,6 +208,14 @@ def _cell() -> CellType:
     return CellType()
 
 
+def _is_tool(obj: Any) -> bool:
+    """Whether it cannot be copied, and no use changes it. A pointer may lead to memory that does change."""
+    cls = type(obj)
+    if issubclass(cls, logging.Logger) or resources.is_kernel(obj):
+        return True
+    return objects.is_stateless(cls) and cls.__name__ not in _POINTERS and not objects.reduce(obj)
+
+
 def _is_used_up(obj: Any) -> bool:
     """Whether its very use changes it, for an object that cannot be copied. Blocks may write to one file."""
     cls = type(obj)
@@ -174,31 +226,29 @@ def _is_used_up(obj: Any) -> bool:
 
 
 class SharedValue:
-    """`inputs` has the ids of the objects that the function could read. It `is_repeatable` if it drew no numbers."""
+    """`key` describes all that the function could read. The call `is_repeatable` if it drew no numbers."""
 
-    def __init__(self, value: Any, inputs: Set[int], is_repeatable: bool) -> None:
+    def __init__(self, value: Any, key: Key, is_repeatable: bool, has_opened: bool) -> None:
         self.first = value  # for the block that has computed it
         self.shared: list[int] = []  # the ids that it has added to `objects.shared`
         self.maker = weakref.ref(process.current)
-        self.reaches_outside = False  # through a file, a pool or a connection
+        self.reaches_outside = has_opened  # through a file, a pool or a connection
         self._makers: list[Callable[[], Any]] = []
+        self._inputs: dict[int, int] = {}
         self._pickled: bytes | None = None
-        self._is_repeatable, self._parts = is_repeatable, _parts_of(value, inputs)
+        self._is_repeatable, self._parts = is_repeatable, _parts_of(value, key, has_opened)
         if not (parts := self._parts):
             return
-        roots = [parts.apart[place] for place in parts.roots]
-        self._holds_inputs = any(id(one) in inputs and one.flags.writeable for one in roots) or any(
-            id(one) in inputs and objects.can_change(one) and not callable(one) for one in parts.copied
-        )
-        self._is_locked = not parts.can_change and not self._holds_inputs
+        self._is_locked, self._inputs = not parts.can_change, parts.inputs
         if self._is_locked:
             locked = freeze(value)
-            self._parts = parts = _Parts(value) if parts.has_sparse else parts  # whose arrays are now read-only
+            if parts.has_sparse:  # whose arrays are now read-only
+                self._parts = parts = _Parts(value, key, has_opened)
             self.first = value if parts.has_sparse else self._share(locked)
         for place, part in enumerate(parts.apart):
             if place in parts.roots and not self._is_locked:
                 self._note(part)
-            else:
+            elif place not in parts.inputs:
                 self.reaches_outside |= _may_write(self._share(part))
 
     def _note(self, array: Array) -> Array:
@@ -206,7 +256,7 @@ class SharedValue:
             _arrays[id(array)] = array
         return array
 
-    def keep(self) -> bool:
+    def keep(self, key: Key) -> bool:
         """Prepares for `take`. Returns False if each block must compute the value for itself."""
         parts, self._parts = self._parts, None
         if not parts:
@@ -215,16 +265,16 @@ class SharedValue:
             self._makers = [partial(_itself, self.first)]
             return True
         self._pickled = parts.pickled
+        for place in parts.inputs:
+            parts.apart[place] = None
         self._makers = [
             self._copier(part) if place in parts.roots and not self._is_locked else partial(_itself, part)
             for place, part in enumerate(parts.apart)
         ]
         try:
-            copy = self.take()
+            self.take(key)
         except Exception:  # a library cannot read its own pickle
             return False
-        if self._holds_inputs:  # or a later change to one of them would reach only the first block's value
-            self.first = copy
         return True
 
     def _copier(self, root: Array) -> Callable[[], Array]:
@@ -244,8 +294,10 @@ class SharedValue:
 
         return copy
 
-    def take(self) -> Any:
-        parts = [make() for make in self._makers]
+    def take(self, key: Key) -> Any:
+        """The value for the block whose call has this key."""
+        inputs = key.described() if self._inputs else {}
+        parts = [inputs[self._inputs[at]] if at in self._inputs else make() for at, make in enumerate(self._makers)]
         if self._pickled is None:
             return parts[0]
 
@@ -277,15 +329,12 @@ class SharedValue:
         return value
 
 
-def _parts_of(value: Any, inputs: Set[int]) -> _Parts | None:
-    """None for a value that each block must compute for itself, as when it holds one of the block's own tools."""
+def _parts_of(value: Any, key: Key, has_opened: bool) -> _Parts | None:
+    """None for a value that each block must compute for itself."""
     try:
-        parts = _Parts(value)
+        return _Parts(value, key, has_opened)
     except (_OneBlocksOwn, pickle.PicklingError, RecursionError, TypeError, AttributeError):
         return None
-    given = [one for one in parts.apart if id(one) in inputs and id(one) not in objects.shared]
-    kinds = [objects.kind_of(one, process.current.modules) for one in given if not isinstance(one, type)]
-    return None if Kind.HANDLE in kinds else parts
 
 
 def _itself(value: Any) -> Any:

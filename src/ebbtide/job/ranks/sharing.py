@@ -10,7 +10,7 @@ from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.kernels import adapt_numba as adapt_numba
 from ebbtide.job.ranks.keys import Key, surroundings
 from ebbtide.job.ranks.keys import names_in as names_in
-from ebbtide.job.ranks.shared_values import SharedValue
+from ebbtide.job.ranks.shared_values import SharedValue, users_modules
 
 T = TypeVar("T")
 
@@ -37,7 +37,7 @@ def once(function: Callable[..., T], *args: Any) -> T:
     if key and (made := results.get(key.exact)):
         if made.maker() is not context:
             made.shared.clear()  # so that they outlast that block
-        value = made.take()
+        value = made.take(key)
         return value
     descriptors, images, draws = linux.open_descriptors(), dict(context.images), process.entropy_draws
     allocated = allocator_calls.allocated()
@@ -47,9 +47,10 @@ def once(function: Callable[..., T], *args: Any) -> T:
     after = _key_of(function, args)
     # A block that skips the call would miss whatever else it does, such as setting a global or advancing a generator.
     is_pure = key and after and after.exact == key.exact and images == context.images
-    made = SharedValue(value, after.ids() if after else set(), bool(is_pure) and not has_drawn)
-    made.reaches_outside |= has_opened
-    if is_kept := bool(key and key.exact and is_pure and made.keep()):
+    made = SharedValue(
+        value, after or Key([function, args], users_modules()), bool(is_pure) and not has_drawn, has_opened
+    )
+    if is_kept := bool(key and key.exact and is_pure and made.keep(key)):
         assert key
         keep(key, made)
         allocator_calls.disown_all_but(allocated)

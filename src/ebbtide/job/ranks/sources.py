@@ -80,6 +80,19 @@ def _may_name(files: tuple[str, ...], names: re.Pattern[str]) -> bool:
     return any(not (tree := _tree(file)) or any(map(names.fullmatch, names_in(tree))) for file in files)
 
 
+def recasts_arrays(modules: Iterable[ModuleType]) -> bool:
+    """Whether the code may change an array's shape, dtype or flags in place, which even a read-only array allows."""
+    return any(map(_recasts_arrays, _files(modules)))
+
+
+@lru_cache(maxsize=1024)
+def _recasts_arrays(file: str) -> bool:
+    named = [node for node in ast.walk(_tree(file) or ast.Pass()) if isinstance(node, ast.Attribute)]
+    assigned = {node.attr for node in named if isinstance(node.ctx, ast.Store) and last_name(node.value) != "self"}
+    methods = {node.attr for node in named if last_name(node.value) not in ("np", "numpy")}
+    return bool(assigned & {"shape", "dtype", "names", "strides", "writeable"} or methods & {"setflags", "resize"})
+
+
 def hands_out(modules: Iterable[ModuleType], name: str) -> bool:
     """Whether the code passes what has this name, under any other, to a function that it does not define."""
     return _hands_out(_files(modules), name)
