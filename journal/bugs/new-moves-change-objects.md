@@ -15,5 +15,16 @@ Status: fixed
 | `numpy.seterrcall` stayed behind. | It was not in the table of settings. | It is. |
 | `numpy.random.set_bit_generator` crashed the worker. | It freed the memory that blocks take turns with. | `job/ranks/global_generator.py` keeps that, and swaps the block's choice. |
 
+A developer (a model) found more of the kind while checking those fixes.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A subclass of `float`, `str`, `set` or `Exception` ran its constructor again, and one of `Random` or `date` lost its attributes. | It inherited a reduction that was written for its base. | The base's constructor makes it, and its attributes are added. |
+| A large array became writeable again, or got its old field names. | Neither counted as a change. | Both do. |
+| A weak reference lost its callback. | The recipe left it out. | It is saved. |
+| A msgspec `Decoder` started the job again. | It was not known to be stateless. | It is. |
+| `ebbtide.run` dropped the NumPy and `decimal` settings of the import and the constructor. | A block copied the context variables of its greenlet, which has none. | It copies the caller's. |
+| `ebbtide.run` crashed if the constructor had called `set_bit_generator`. | It took NumPy's bit generator for a Mersenne Twister. | Each block gets a copy of the caller's choice. |
+
 **Tests.** The classes from `SubclassesOfCollections` to `ChoosesItsBitGenerator`, and `HoldsAMethodOfALostObject`, in `tests/ranks/habits.py`; and
 `tests/ranks/test_process_settings.py`.

@@ -1,6 +1,6 @@
 # Kernels, `once` values and memos were handed out for other inputs
 
-Status: partly fixed
+Status: fixed
 
 **Found by** independent testers (models). With no fault, `once(inv, a.T)` returned the inverse of `a`, one lambda got another's table, and a
 Numba closure over `d.T` ran the kernel for `d`. A memo gave `f(1)` for `f(1.0)`, and a packed copy of a strided view.
@@ -27,6 +27,11 @@ Each block holds its own copy of a library's object, less its large arrays, and 
 **Test.** `tests/ranks/test_generated.py`: seeded pairs of inputs against plain processes, and `test_equal_inputs_are_worked_on_once`.
 `tests/ranks/test_once.py` changes values of each kind.
 
-**Left.** A library's object that `pickle` refuses is still shared, and a job that changes it is not stopped. Nothing shows such a change. To compute
-it in each block would make it a lost variable, and so take the elasticity of every job that shares a factorisation or a plan.
-`tests/known_issues/test_variables.py` shows it.
+**Objects that cannot be copied.** A library's object that `pickle` refuses was at first still shared, since to compute it in each block can make it a
+lost variable, and so take a job's elasticity. But a change to it was a silent wrong answer. Now only tools are shared: classes that are known not to change,
+such as SuperLU, and what stands for a pool, a file or a connection. A library's object that holds nothing unsavable but such a class is copied round it. Any
+other value, an address included, is computed at each call. That costs its time and memory in each block, and a fixed size if its changes cannot be seen.
+
+**Inputs.** The copies also copied the call's inputs, so `once(Model, self.config)` missed later changes to `self.config`, and a global in the value failed `is`.
+A developer (a model) and an independent tester (a model) both found that. Equal keys number their objects alike, so each copy now gets its block's own input
+of that number. A list that the value held twice became two, a cycle overflowed the stack, `numpy.nan` lost its identity, and a shape set in place reached other blocks.

@@ -37,13 +37,6 @@ def test_a_drawn_number_is_no_descriptor_in_code_that_asks_for_one(tmp_path):
     assert differences(tmp_path, f"{tmp_path}/draws.py:Draws", {}) == []
 
 
-@pytest.mark.xfail(reason="an object that cannot be copied is shared, and its changes cannot be seen", strict=True)
-def test_a_change_to_an_unsavable_object_from_once_is_the_blocks_own_or_is_refused(tmp_path):
-    step = "(seen := ebbtide.once(queue.SimpleQueue)).put(1); block.emit(seen.qsize())"
-    (tmp_path / "job.py").write_text(JOB.format(step=step))
-    assert not any("emits" in found for found in differences(tmp_path, f"{tmp_path}/job.py:Job", {}))
-
-
 @pytest.mark.xfail(reason="both of its runs hold all blocks in one process", strict=True)
 def test_check_finds_a_count_that_the_blocks_keep_in_a_package_within_one_iteration(tmp_path):
     count = "(seen := np.lib.__all__).append(0); block.Barrier(); block.emit(seen.count(0))"

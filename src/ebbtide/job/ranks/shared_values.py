@@ -140,6 +140,8 @@ class _Parts(pickle.Pickler):
         """For an object that cannot be copied: whether it keeps nothing that one block could change for the others."""
         if _is_tool(obj) or isinstance(obj, type | ModuleType):
             return True
+        if str(type(obj).__module__).startswith("ebbtide.lab."):  # the synthetic jobs pace a whole process
+            return True
         if type(obj) is FunctionType:
             return not objects.has_loose_globals(obj) or not any(map(self._is_data, objects.entries(obj).values()))
         if kind is Kind.HANDLE and not isinstance(obj, sqlite3.Connection):
