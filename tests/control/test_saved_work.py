@@ -1,6 +1,7 @@
 """However a job stops, it keeps its work and can go on. Only its own crashes fail it."""
 
 import math
+from unittest.mock import Mock
 
 import pytest
 
@@ -229,10 +230,26 @@ def test_the_store_is_not_searched_while_the_coordinator_is_heard(world: World) 
     assert not searches(world)
 
 
-def test_an_attempt_outlasts_a_failing_search_but_not_for_ever(world: World) -> None:
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_a_search_waits_for_a_store_that_is_down_unless_the_job_is_stopped(world: World, is_cancelled: bool) -> None:
     job = world.start()
     run_past_a_checkpoint(world, job)
     world.blobs.down = True
+    world.kill_machine(world.tasks(job)[0].machine)
+    world.run(3 * checkpoint_search.PATIENCE_S)
+    assert world.status(job).term == 1 and "waits for the checkpoint store" in world.status(job).reason
+    if is_cancelled:
+        world.commands.cancel(world.now, world.key(), job)
+        world.until(lambda: world.status(job).state == "cancelled", 10)
+    else:
+        world.blobs.down = False
+        world.until(lambda: world.status(job).term == 2, 5)
+
+
+def test_an_attempt_outlasts_a_failing_search_but_not_for_ever(world: World, monkeypatch) -> None:
+    job = world.start()
+    run_past_a_checkpoint(world, job)
+    monkeypatch.setattr("ebbtide.store.markers.adopt", Mock(side_effect=OSError("the folder cannot be read")))
     world.kill_machine(world.tasks(job)[0].machine)
     waited_s = world.until(lambda: world.status(job).term == 2, 90)
     assert checkpoint_search.PATIENCE_S < waited_s < checkpoint_search.PATIENCE_S + 10

@@ -73,7 +73,8 @@ def test_what_is_adopted_is_never_deleted_by_a_coordinator_that_runs_on(interrup
 def test_an_earlier_releases_marker_is_adopted():
     blobs = MemoryBlobs()
     markers.announce(blobs, "j", ref := save(blobs, 10), None)
-    (key,) = blobs.keys("jobs/j/offers/")
+    key, copy = sorted(blobs.keys("jobs/j/offers/"))
+    blobs.delete([copy])
     blobs.objects[key] = msgspec.msgpack.encode({"format": 1, "ref": ref})
     assert markers.adopt(blobs, "j", 1, None) == ref
 
@@ -91,3 +92,14 @@ def test_any_flipped_bit_gives_the_right_checkpoint_or_none(folder):
             blobs.objects[key] = data = bytearray(whole.objects[key])
             data[at] ^= 1 << bit
         assert markers.adopt(blobs, "j", 1, None) in (None, ref)
+
+
+@pytest.mark.parametrize("which", [0, -1])
+@pytest.mark.parametrize("damage", [None, b"", b"rubbish"])
+def test_one_damaged_marker_loses_nothing(which, damage):
+    blobs = MemoryBlobs()
+    markers.announce(blobs, "j", ref := save(blobs, 10), None)
+    blobs.delete([key := sorted(blobs.keys("jobs/j/offers/"))[which]])
+    if damage is not None:
+        blobs.objects[key] = damage
+    assert markers.adopt(blobs, "j", 1, None) == ref

@@ -29,6 +29,10 @@ def perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool]
 def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool]) -> requests.Outcome:
     match request:
         case Adopt(job, term, after):
+            try:
+                blobs.keys(f"jobs/{job}/probe/")
+            except BlobsError as error:
+                return requests.Failed(str(error), is_down=True)
             return markers.adopt(blobs, job, term, after)
         case Discard(job, upload, key):
             delete_bundle(blobs, key)

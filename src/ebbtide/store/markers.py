@@ -1,6 +1,6 @@
 """Checkpoint markers (format 2): they let a controller find checkpoints that were stored while none was listening.
 
-    jobs/<id>/offers/<attempt>/<order>-<nonce>    a marker: names one complete checkpoint, written after its manifest
+    jobs/<id>/offers/<attempt>/<order>-<nonce>    a marker: names one complete checkpoint; stored twice
     jobs/<id>/offers/<attempt>/closed-<nonce>     a controller is about to adopt (record) the attempt's newest marker
 
 A coordinator deletes an unrecorded checkpoint once it has written a marker for a newer one. It may still be running,
@@ -19,9 +19,9 @@ from msgspec import Struct
 
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.job.values import checksum
-from ebbtide.store.blobs import Blobs, MissingBlobError
+from ebbtide.store.blobs import Blobs
 from ebbtide.store.checkpoint import CheckpointStore
-from ebbtide.store.redundancy import DamagedError, verify
+from ebbtide.store.redundancy import DamagedError, from_either_copy, get_unchecked, original, put_twice, verify
 
 FORMAT = 2  # 1 had no checksum
 _CLOSED = "closed"
@@ -42,7 +42,7 @@ def announce(blobs: Blobs, job: str, ref: CheckpointRef, replaced: CheckpointRef
     folder, name = _folder(job, ref.term), _name(ref)
     encoded = msgspec.msgpack.encode(ref)
     marker = _Marker(FORMAT, msgspec.Raw(encoded), checksum([encoded]))
-    blobs.put(f"{folder}{name}-{secrets.token_hex(8)}", [msgspec.msgpack.encode(marker)])
+    put_twice(blobs, f"{folder}{name}-{secrets.token_hex(8)}", [msgspec.msgpack.encode(marker)])
     keys = blobs.keys(folder)
     if any(key.startswith(folder + _CLOSED) for key in keys):
         return True
@@ -57,7 +57,7 @@ def adopt(blobs: Blobs, job: str, attempt: int, after: CheckpointRef | None) -> 
     folder = _folder(job, attempt)
 
     def newest() -> str | None:
-        keys = filter(_MARKER_KEY.fullmatch, blobs.keys(folder))
+        keys = filter(_MARKER_KEY.fullmatch, map(original, blobs.keys(folder)))
         return max(
             (key for key in keys if after is None or key.rpartition("-")[0] > folder + _name(after)), default=None
         )
@@ -65,17 +65,29 @@ def adopt(blobs: Blobs, job: str, attempt: int, after: CheckpointRef | None) -> 
     if newest() is None:
         return None
     blobs.put(f"{folder}{_CLOSED}-{secrets.token_hex(8)}", [b""])
-    # A damaged marker or manifest costs only the work since the last recorded checkpoint.
-    with contextlib.suppress(MissingBlobError, DamagedError, msgspec.DecodeError):
+
+    def read(key: str) -> CheckpointRef:
+        ref = _read_marker(blobs, key)
+        manifest = CheckpointStore(blobs, job).manifest(ref)
+        if not (key.startswith(f"{folder}{_name(ref)}-") and manifest.term == ref.term == attempt):
+            raise DamagedError(f"{key} names another checkpoint")
+        return msgspec.structs.replace(ref, size_bytes=manifest.size_bytes)  # format 1 has no checksum
+
+    # Damage to both copies of a marker or manifest costs only the work since the last recorded checkpoint.
+    with contextlib.suppress(DamagedError, msgspec.DecodeError):
         if key := newest():
-            marker = msgspec.msgpack.decode(blobs.get(key), type=_Marker)
-            if marker.format != 1:
-                verify(key, [bytes(marker.ref)], marker.checksum)
-            ref = msgspec.msgpack.decode(marker.ref, type=CheckpointRef)
-            manifest = CheckpointStore(blobs, job).manifest(ref)
-            if key.startswith(f"{folder}{_name(ref)}-") and manifest.term == ref.term == attempt:
-                return msgspec.structs.replace(ref, size_bytes=manifest.size_bytes)  # format 1 has no checksum
+            return from_either_copy(key, read)
     return None
+
+
+def _read_marker(blobs: Blobs, key: str) -> CheckpointRef:
+    try:
+        marker = msgspec.msgpack.decode(get_unchecked(blobs, key), type=_Marker)
+        if marker.format != 1:
+            verify(key, [bytes(marker.ref)], marker.checksum)
+        return msgspec.msgpack.decode(marker.ref, type=CheckpointRef)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise DamagedError(f"{key} cannot be decoded: {error}") from None
 
 
 def _folder(job: str, attempt: int) -> str:

@@ -3,11 +3,12 @@
 import math
 
 from ebbtide.control.core.outbox import Adopt, Outbox
+from ebbtide.control.core.store_requests import Failed
 from ebbtide.job.spec import CheckpointRef
 
 CURRENT_REPORTS = 3  # a coordinator that has missed this many reports may have saved more than the controller knows
 RETRY_S = 1.0
-PATIENCE_S = 60.0  # if the store cannot be searched for this long, the job goes on from its recorded checkpoint
+PATIENCE_S = 60.0  # if a search fails for this long in a store that is up, the job goes on without it
 
 
 class CheckpointSearch:
@@ -19,14 +20,14 @@ class CheckpointSearch:
         self._current_until = -math.inf
         self._request: Adopt | None = None
         self._is_answered = False
-        self._retry_at = self._give_up_at = math.inf
+        self._retry_at = self._began_at = self._store_up_since = math.inf
 
     @property
     def is_under_way(self) -> bool:
         return self._request is not None and not self._is_answered
 
     def is_slow(self, now: float) -> bool:
-        return self.is_under_way and now - (self._give_up_at - PATIENCE_S) > 2 * RETRY_S
+        return self.is_under_way and now - self._began_at > 2 * RETRY_S
 
     def is_current(self, now: float) -> bool:
         """Whether the coordinator has just said that it has no checkpoint beyond those that it has reported."""
@@ -44,13 +45,18 @@ class CheckpointSearch:
     def may_end_attempt(self, now: float, attempt: int, newest: CheckpointRef | None) -> bool:
         """Starts a search if one is needed, and is false until it is over. `newest` is the newest recorded one."""
         if self._request is None and not self.is_current(now):
-            self._request, self._give_up_at = Adopt(self._job, attempt, newest), now + PATIENCE_S
+            self._request = Adopt(self._job, attempt, newest)
+            self._began_at = self._store_up_since = now
             self._outbox.request(self._request)
         return not self.is_under_way
 
-    def answered(self, now: float, request: Adopt, error: str | None) -> None:
+    def answered(self, now: float, request: Adopt, failed: Failed | None, is_stopping: bool) -> None:
+        """A store that is down is waited for, since a new attempt would need it too. Only a stop does not wait."""
         if request == self._request:
-            self._is_answered = error is None or now >= self._give_up_at
+            if failed and failed.is_down:
+                self._store_up_since = now
+            waited_s = now - (self._began_at if is_stopping else self._store_up_since)
+            self._is_answered = failed is None or waited_s >= PATIENCE_S
             self._retry_at = math.inf if self._is_answered else now + RETRY_S
 
     def is_retry_due(self, now: float) -> bool:

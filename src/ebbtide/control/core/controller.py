@@ -176,7 +176,8 @@ class Controller:
         self._doubt(machine)
 
     def store_request_done(self, now: float, request: StoreRequest, outcome: store_requests.Outcome = None) -> None:
-        error = outcome.error if isinstance(outcome, store_requests.Failed) else None
+        failed = outcome if isinstance(outcome, store_requests.Failed) else None
+        error = failed.error if failed else None
         self._store_request_ended = True
         with self.outbox.all_or_nothing():
             match request:
@@ -184,7 +185,7 @@ class Controller:
                     found = outcome if isinstance(outcome, CheckpointRef) else None
                     if found:
                         self._outages.adopting(now, job, found)
-                    job.search_done(now, request, found, error)
+                    job.search_done(now, request, found, failed)
                     self.follow_up(now, job)
                 case ProbeStore():
                     self._store_reach.probed(now, error)

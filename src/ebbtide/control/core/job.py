@@ -24,6 +24,7 @@ from ebbtide.control.core.outbox import Adopt, Outbox
 from ebbtide.control.core.records import JobRecord, SpecRecord, TasksRecord
 from ebbtide.control.core.save_budget import SaveBudget
 from ebbtide.control.core.sizing import Sizing
+from ebbtide.control.core.store_requests import Failed
 from ebbtide.control.core.tasks import Membership, TaskSet
 from ebbtide.control.settings import Tuning
 from ebbtide.job.spec import CheckpointRef, Limits
@@ -666,8 +667,8 @@ class Job:
         self._next_attempt(now, Event.ROLL_BACK, cause)
         self.context.request_pass()
 
-    def search_done(self, now: float, search: Adopt, found: CheckpointRef | None, error: str | None) -> None:
-        self.search.answered(now, search, error)
+    def search_done(self, now: float, search: Adopt, found: CheckpointRef | None, failed: Failed | None) -> None:
+        self.search.answered(now, search, failed, is_stopping=self.record.state == "suspending")
         if found is not None and found.term == self.record.term:
             self.log.event(now, "adopt", f"iteration {found.iteration} was saved while no controller was listening")
             self._outbox.note("adopted", job=self.id, term=found.term, iteration=found.iteration)
