@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 import ebbtide.lab.audit
+from ebbtide.job.loading.parsing import parse
 from ebbtide.lab.audit import audit
 from ebbtide.lab.audit.attempts import Attempt
 from ebbtide.lab.audit.checks import new_checks
@@ -22,7 +23,7 @@ from tests.conftest import run_command
 
 def test_it_imports_nothing_from_what_it_judges():
     for path in Path(ebbtide.lab.audit.__file__).parent.glob("*.py"):
-        for node in ast.walk(ast.parse(path.read_text())):
+        for node in ast.walk(parse(path.read_text())):
             if isinstance(node, ast.ImportFrom):
                 assert node.level == 1 or (node.level == 0 and not node.module.startswith("ebbtide")), path
             elif isinstance(node, ast.Import):

@@ -18,6 +18,7 @@ from ebbtide.control.core.job import Job
 from ebbtide.control.core.lifecycle import TRANSITIONS, TransitionError
 from ebbtide.control.core.outbox import AbandonedError, Adopt, Outbox
 from ebbtide.control.core.tasks import Membership
+from ebbtide.job.loading.parsing import parse
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.api import JobState
 from ebbtide.protocol.control import Broken, Directive, JobReport, LaunchSpec
@@ -32,7 +33,7 @@ def test_only_one_method_changes_a_jobs_state() -> None:
     writers = [
         (path.name, function.name)
         for path in Path(control.__file__).parent.rglob("*.py")
-        for function in ast.walk(ast.parse(path.read_text()))
+        for function in ast.walk(parse(path.read_text()))
         if isinstance(function, ast.FunctionDef | ast.AsyncFunctionDef)
         for node in ast.walk(function)
         if isinstance(node, ast.Attribute) and isinstance(node.ctx, ast.Store)

@@ -12,6 +12,7 @@ import pytest
 from ebbtide.cli.main import cli
 from ebbtide.client.submission import load_job_config
 from ebbtide.cluster.config import load_config
+from ebbtide.job.loading.parsing import parse
 from tests.docs.pages import JOURNAL, MANUAL, PAGES, ROOT, listings, prose, text
 
 each_page = pytest.mark.parametrize("page", PAGES)
@@ -69,7 +70,7 @@ def test_scripts_and_modules_exist(page):
 
 def defines(file, dotted_name):
     """Whether the Python file defines a top-level name, or `Class.method`."""
-    scope = ast.parse(file.read_text())
+    scope = parse(file.read_text())
     for name in dotted_name.split("."):
         by_name = {getattr(node, "name", None): node for node in scope.body}
         by_name |= {node.target.id: node for node in scope.body if isinstance(node, ast.AnnAssign)}

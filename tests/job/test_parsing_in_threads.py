@@ -1,14 +1,19 @@
-"""A client is safe to share among threads, whatever else those threads do."""
+"""Reading a job's source is safe, whatever other threads do."""
 
 import ast
 import gc
 import inspect
+import sys
+from contextlib import contextmanager
+from types import ModuleType
 
 from ebbtide.examples import heat
+from ebbtide.job import mpi_guard
 from ebbtide.job.loading.project import plan
 
 
-def test_planning_survives_other_code_that_parses_during_a_collection():
+@contextmanager
+def collections_that_parse():
     """The callback stands for another thread in `numpy.load`, which gets its turn when a finalizer runs."""
 
     def parse_a_header(phase, info):
@@ -18,8 +23,20 @@ def test_planning_survives_other_code_that_parses_during_a_collection():
     gc.set_threshold(50)
     gc.callbacks.append(parse_a_header)
     try:
-        assert plan(f"{inspect.getfile(heat)}:Heat").entry == "heat.py:Heat"
+        yield
     finally:
         gc.callbacks.remove(parse_a_header)
         gc.set_threshold(*thresholds)
     assert gc.isenabled()
+
+
+def test_planning_survives_other_code_that_parses_during_a_collection():
+    with collections_that_parse():
+        assert plan(f"{inspect.getfile(heat)}:Heat").entry == "heat.py:Heat"
+
+
+def test_the_search_for_mpi_calls_survives_it_too(monkeypatch):
+    monkeypatch.setitem(sys.modules, "mpi4py.MPI", ModuleType("mpi4py.MPI"))
+    job = heat.Heat()
+    with collections_that_parse():
+        mpi_guard.refuse_earlier_calls(job)

@@ -36,3 +36,21 @@ def test_restart_and_down_lose_no_line_of_a_running_job(start_cluster):
         numbers = list(map(int, re.findall(r"line (\d+) ", "".join(line.text for line in client.logs(job)))))
         assert numbers == list(range(len(numbers)))
         assert len(numbers) >= client.job(job).saved
+
+
+class LastWords(ebbtide.Job):
+    blocks = 2
+
+    def setup(self, block):
+        return {}
+
+    def step(self, block, state):
+        print(f"last words of {block.index}")
+        return True
+
+
+def test_the_log_of_a_job_that_has_just_ended_is_whole(client):
+    for _ in range(8):
+        job = client.submit(LastWords, workers=2, policy="fixed").id
+        assert client.wait(job, 100).state == "completed"
+        assert "".join(line.text for line in client.logs(job)).count("last words") == 2

@@ -185,13 +185,14 @@ class Client(DataCalls):
         return status
 
     def logs(self, job: str, *, follow: bool = False) -> Iterator[api.LogLine]:
-        job, after = self.job(job).id, 0
+        """The last lines of a job that has just ended may still be on their way. It waits for those."""
+        job, after, waits = self.job(job).id, 0, follow
         while True:
-            logs = self._get(job_path(job, "logs"), api.Logs, after=after, wait=POLL_S if follow else 0.0)
+            logs = self._get(job_path(job, "logs"), api.Logs, after=after, wait=POLL_S if waits else 0.0)
             yield from logs.lines
-            if not logs.lines and (logs.ended or not follow):
+            if not logs.lines and (logs.ended or not (follow or self.job(job).state in api.ENDED)):
                 return
-            after = logs.next
+            after, waits = logs.next, follow or not logs.lines
 
     def explain(self, job: str) -> api.Explanation:
         return self._get(job_path(job, "explain"), api.Explanation)

@@ -16,6 +16,7 @@ from typing import Any
 
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.loading.import_hooks import after_import
+from ebbtide.job.loading.parsing import parse
 from ebbtide.job.loading.user_code import callers_frame, is_users_file
 from ebbtide.job.ranks import sources
 from ebbtide.job.ranks.context import process
@@ -138,7 +139,7 @@ def refuse_earlier_calls(job: Job) -> None:
     if module is None or _MODULE not in sys.modules:
         return
     try:
-        tree = ast.parse(inspect.getsource(module))
+        tree = parse(inspect.getsource(module), module.__name__)
     except (OSError, TypeError, SyntaxError):
         return  # typed at a prompt, so there is nothing to read
     names = vars(module) | {"self": job}

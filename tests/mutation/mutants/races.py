@@ -290,7 +290,7 @@ MUTANTS = [
         "collects-while-parsing",
         "No garbage collection runs while a job's source is parsed",
         "tests/job/test_parsing_in_threads.py::test_planning_survives_other_code_that_parses_during_a_collection",
-        ("job/loading/project.py", "        gc.disable()\n", ""),
+        ("job/loading/parsing.py", "        gc.disable()\n", ""),
     ),
     mutant(
         "wait-is-stall",

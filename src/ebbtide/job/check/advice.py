@@ -7,6 +7,7 @@ import textwrap
 from collections.abc import Iterator
 
 from ebbtide.job.api import Job
+from ebbtide.job.loading.parsing import parse
 
 _OPTIONAL_HOOKS = ("constant", "cache", "result")
 
@@ -26,7 +27,7 @@ def _misspelt_hooks(kind: type[Job]) -> Iterator[str]:
 def _rebound_state(job: Job) -> Iterator[str]:
     try:
         lines, first = inspect.getsourcelines(job.step)
-        tree = ast.parse(textwrap.dedent("".join(lines)))
+        tree = parse(textwrap.dedent("".join(lines)), "step")
     except (OSError, TypeError, SyntaxError):
         return  # compiled or generated, so there is nothing to read
     state = list(inspect.signature(job.step).parameters)[1:2]

@@ -4,6 +4,7 @@ project         chooses the files that a job needs, by reading its imports
 first_build     builds the job once before it is submitted, which reveals mistakes, inputs and further imports
 shipping        packs the files into a zip, and unpacks them
 program         imports the job's file and calls its class
+parsing         turns source into a syntax tree
 user_code       tells the user's files from those of installed packages
 import_hooks    adapts a library as soon as a job imports it
 """

@@ -26,6 +26,7 @@ from types import ModuleType
 from typing import Any, Self
 
 from ebbtide.job.api import Job, JobError, count_blocks
+from ebbtide.job.loading.parsing import parse
 from ebbtide.job.process.position import tracker
 
 PACKAGE_MARK = "/./"
@@ -174,7 +175,7 @@ class Program:
 
     @cached_property
     def _script(self) -> bytes:
-        tree = _WithoutMainBlock().visit(ast.parse(self.file.read_bytes(), str(self.file)))
+        tree = _WithoutMainBlock().visit(parse(self.file.read_bytes(), str(self.file)))
         return marshal.dumps(compile(tree, str(self.file), "exec", dont_inherit=True))
 
     def _new_main(self) -> ModuleType:

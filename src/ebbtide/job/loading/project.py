@@ -1,9 +1,7 @@
 """Works out which files of a user's project a job needs, by reading its imports. It runs none of the user's code."""
 
 import ast
-import gc
 import os
-import threading
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from importlib.machinery import EXTENSION_SUFFIXES
@@ -13,9 +11,8 @@ from msgspec import Struct
 
 from ebbtide.base.cluster_files import ClusterFiles
 from ebbtide.job.api import JobError
+from ebbtide.job.loading.parsing import parse
 from ebbtide.job.loading.program import PACKAGE_MARK, find_installed, split_target
-
-_PARSING = threading.Lock()  # held while the garbage collector is switched off
 
 
 class SeenImports(Struct, frozen=True):
@@ -64,21 +61,6 @@ def plan(target: str, include: Iterable[str | os.PathLike[str]] = (), seen: Seen
     if package_root:
         entry = "/".join([*package_root.relative_to(root).parts, ".", str(main.relative_to(package_root))])
     return Plan(root, main, f"{entry}:{name}", sorted(files), sum(file.stat().st_size for file in files))
-
-
-def parse(source: str | bytes, name: str) -> ast.Module:
-    """Parses with the garbage collector off, since a collection is what lets another thread run in mid-parse.
-
-    Before Python 3.11.8 the parse fails if that thread parses anything too, as `numpy.load` does (CPython's gh-106905).
-    """
-    with _PARSING:
-        was_enabled = gc.isenabled()
-        gc.disable()
-        try:
-            return ast.parse(source, name)
-        finally:
-            if was_enabled:
-                gc.enable()
 
 
 def _read_needs(file: Path) -> _Needs:

@@ -16,7 +16,7 @@ from types import CodeType, ModuleType
 from typing import Any
 
 from ebbtide.job.api import Job
-from ebbtide.job.loading.project import parse
+from ebbtide.job.loading.parsing import parse
 from ebbtide.job.ranks.objects import Fingerprint, global_name
 
 _GENERATORS = frozenset({"default_rng", "Random", "RandomState", "SeedSequence"})

@@ -11,6 +11,8 @@ from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any
 
+from ebbtide.job.loading.parsing import parse
+
 Definition = ast.FunctionDef | ast.Lambda
 
 _CLOCKS = re.compile(r"time|time_ns|now|utcnow|today|monotonic|perf_counter|getp?pid|gethostname|mktime|strftime")
@@ -23,7 +25,7 @@ _EXTENSIONS = re.compile(r"overload(_\w+)?|intrinsic|lower_\w+|generated_jit")
 @lru_cache(maxsize=1024)
 def _tree(file: str) -> ast.Module | None:
     with suppress(OSError, SyntaxError, ValueError):
-        return ast.parse(Path(file).read_bytes())
+        return parse(Path(file).read_bytes(), file)
     return None
 
 
