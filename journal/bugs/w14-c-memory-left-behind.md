@@ -22,18 +22,23 @@ by name. See [the design](../following-c-memory.md).
 
 **Later fixes.** A build's calls of `malloc` are listed. An allocation to which no plain pointer leads, because that is disguised or lies
 outside it, travels under its size and its place in the list, and is lost if the next build's list differs. Under `ebbtide.run` such a constructor is
-repeated for each block. Calls of `mmap` are noted, so that memory travels too. Calls of `free` are now also held back in Cython's modules, and in
-threaded libraries while none of their threads run. Each watched call costs a call into Python. `tests/ranks/test_hidden_c_memory.py` tests these.
+repeated for each block. Calls of `mmap` are noted, so that memory travels too. `tests/ranks/test_hidden_c_memory.py` tests these.
+
+At first those calls came to Python. So they could not be watched in a thread, which may wait for the GIL for ever, nor in a module that frees
+memory while it raises an exception, nor before a library had loaded. Now [machine code records them](../following-c-memory.md). What a library hides
+as it loads stays in place, and is swapped like a static variable. `tests/ranks/test_allocator_calls.py` tests these. That work found three more:
+
+- A stray pointer could find a node of a list first. The next build lacked that pointer, so all nodes behind it silently stayed as built. Allocations
+  are now matched from every holder, plain pointers first, and by the order of allocation once any pointer is hidden. Drawn layouts showed it.
+- A build that freed two large temporaries in a loop kept gigabytes, since each shrunken allocation left a gap just too small for the next.
+- A `constant` that returned a view of a static array got another block's contents under `ebbtide.run`.
 
 **Still open.** A hidden or freed pointer still misleads if [its call was not watched](../../docs/jobs.md#compiled-code).
 `tests/known_issues/test_compiled_code_and_processes.py` shows one of each.
 
-- A library's table of imports can be changed only once it has loaded.
-- Watching `free` in every module was tried. A module that frees memory after it has set an exception then loses that exception, since a ctypes
-  callback cannot return with one set, and a correct job fails with `SystemError`.
-- A thread that calls into Python waits for ever if the library's caller has kept the GIL.
-
-The last two would need a few instructions of machine code in place of the callback, for each kind of processor.
+- With bounded memory, a freed address must be used again at some time. To stop there would refuse every build that frees much.
+- The import that precedes `ebbtide.run` may precede that of Ebbtide too.
+- The old address of what `realloc` has moved is not kept from reuse. To copy at each call would make a growing array cost the square of its size.
 
 **What failed.** The first version crashed or lost its jobs in a quarter of the drawn layouts. The words that `malloc` adds to an
 allocation held old pointers, and a false header led into a guard page.

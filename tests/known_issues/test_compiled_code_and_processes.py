@@ -7,8 +7,9 @@ import sys
 import pytest
 
 from tests.ranks import moves
+from tests.ranks.test_allocator_calls import REUSES
 from tests.ranks.test_compiled import CALLS, LOADS, build
-from tests.ranks.test_hidden_c_memory import AFTER_FREE, FREES, HEADS, build_module, whose_memory_travels
+from tests.ranks.test_hidden_c_memory import HEADS, whose_memory_travels
 
 
 def assert_right_or_stopped(folder):
@@ -69,19 +70,21 @@ def test_a_block_may_communicate_within_a_fortran_print(tmp_path):
     subprocess.run(command, cwd=tmp_path, capture_output=True, timeout=10, check=True)
 
 
-@pytest.mark.xfail(reason="a library's calls of `malloc` are seen only once it has loaded", strict=True)
-def test_memory_behind_a_pointer_that_is_hidden_as_a_library_loads_moves(tmp_path):
-    loads = "__attribute__((constructor)) static void load(void) { u = ~(long)calloc(1, 8); }"
-    build(tmp_path, f"{HEADS}long u; {loads} void init(void) {{}} double go(int x) {{ return *(double *)~u += x; }}")
+@pytest.mark.xfail(reason="the caller's import runs before anything watches its calls of `malloc`", strict=True)
+def test_a_run_gives_each_block_its_own_memory_that_the_import_has_hidden(tmp_path):
+    source = "long u; void init(void) { u = ~(long)calloc(1, 8); } double go(int x) { return *(double *)~u += x; }"
+    build(tmp_path, HEADS + source)
+    top = f"{LOADS}(library := load('./libk.so')).init()"
+    moves.write_probe(tmp_path, "def see(self, block): return library.go(block.index)", top)
+    assert moves.by_run(tmp_path) == [moves.plainly(tmp_path)] * 2
+
+
+@pytest.mark.xfail(reason="only so many freed allocations can be kept from reuse", strict=True)
+def test_a_pointer_that_a_build_frees_after_many_others_leads_to_nobodys_memory(tmp_path):
+    init = f"for (int i = 0; i < 60000; i++) free(*work = malloc(8)); {REUSES}"
+    build(tmp_path, f"{HEADS}void *volatile work[2]; void init(void) {{ {init} }} void go() {{}}")
     moves.write_probe(tmp_path, CALLS, LOADS)
-    assert_right_or_stopped(tmp_path)
-
-
-@pytest.mark.xfail(reason="a plain module's calls of `free` cannot come to Python", strict=False)  # it depends on reuse
-def test_a_pointer_that_a_plain_module_has_freed_leads_to_nobodys_memory(tmp_path):
-    build_module(tmp_path, "void *volatile work", FREES, "0", mark="plain C")
-    moves.write_probe(tmp_path, AFTER_FREE, "from k import go, init")
-    assert whose_memory_travels(tmp_path) == "[]"
+    assert whose_memory_travels(tmp_path) == "[('libk.so', 'work', 8)]"
 
 
 @pytest.mark.xfail(reason="a thread goes on using the memory that it holds, so that is not copied", strict=True)

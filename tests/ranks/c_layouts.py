@@ -79,30 +79,69 @@ LAYOUTS = {
         "for (auto &one : u@) sum += one.second;",
     ),
 }
-AT_LOAD = sorted(LAYOUTS.keys() - {"file", "freed"})
+# Only the calls of `malloc` and `free` show whose these are.
+HIDDEN = {
+    "inverted": ("long u@;", "u@ = ~(long)NEW(double, N);", "*(double *)~u@ += x;", "sum += *(double *)~u@;"),
+    "counts from 150": (
+        "double *volatile u@;",
+        "u@ = new double[N]() - 150;",
+        f"{FOR} u@[i + 150] += x + i;",
+        f"{FOR} sum += u@[i + 150];",
+    ),
+    "rows that count from 9": (
+        "double **volatile u@;",
+        f"u@ = NEW(double *, N) - 9; {FOR} u@[i + 9] = NEW(double, GHOSTS) - 9;",
+        f"{FOR} u@[i + 9][9] += x + i;",
+        f"{FOR} sum += u@[i + 9][9] * i;",
+    ),
+    "plain behind hidden": (
+        "long u@;",
+        "u@ = -(long)NEW(double *, 1); *(double **)-u@ = NEW(double, N);",
+        f"{FOR} (*(double **)-u@)[i] += x;",
+        f"{FOR} sum += (*(double **)-u@)[i];",
+    ),
+    "deleted": (
+        "double *volatile work@, weight@;",
+        "work@ = new double[N]{2}; weight@ = work@[0]; delete[] work@;",
+        "weight@ += x;",
+        "sum += weight@;",
+    ),
+    "leaked": ("void *volatile lost@; double v@;", "lost@ = malloc(N); lost@ = 0;", "v@ += x;", "sum += v@;"),
+}
+IN_A_THREAD = "std::thread([] {{ {} }}).join();"
 HEAD = """
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
 #include <map>
 #include <string>
+#include <thread>
 #include <vector>
 #define NEW(kind, count) ((kind *)calloc(count, sizeof(kind)))
 """
 
 
-def source(seed, count=6):
-    """Defines `init()`, and `step(x, sums)`, which gives a sum for each layout. Also returns their names."""
+def source(seed, count=6, hidden=0):
+    """Defines `init()`, and `step(x, sums)`, which gives a sum for each layout. Also returns their names.
+
+    With `hidden`, that many are from `HIDDEN`, and a thread may allocate the others.
+    """
     draw, declarations, at_load, init, step = random.Random(seed), [], [], [], []
-    names = [sorted(LAYOUTS)[(seed * count + at) % len(LAYOUTS)] for at in range(count)]
+    names = [sorted(LAYOUTS)[(seed * count + at) % len(LAYOUTS)] for at in range(count - hidden)]
+    names += [sorted(HIDDEN)[(seed + at) % len(HIDDEN)] for at in range(hidden)]
     draw.shuffle(names)
     for at, name in enumerate(names):
         size, ghosts = draw.choice([1, 3, 4, 5, 100, 101, 1000, 15_000, 150_001]), draw.choice([1, 2, 3])
         size = min(size, 15_000) if name in ("rows", "list", "vectors", "rows of one array") else size
-        texts = (one.replace("@", str(at)).replace("GHOSTS", str(ghosts)) for one in LAYOUTS[name])
+        size = min(size, 1000) if name == "rows that count from 9" else size
+        texts = (one.replace("@", str(at)).replace("GHOSTS", str(ghosts)) for one in (LAYOUTS | HIDDEN)[name])
         declares, allocates, changes, adds = (re.sub(r"\bN\b", str(size), one) for one in texts)
         declarations.append(f"namespace {{ {declares} }}")
-        (at_load if name in AT_LOAD and draw.random() < 0.3 else init).append(allocates)
+        if name not in ("file", "freed") and draw.random() < 0.3:
+            at_load.append(allocates)
+        else:
+            is_threaded = hidden and name in LAYOUTS and draw.random() < 0.3
+            init.append(IN_A_THREAD.format(allocates) if is_threaded else allocates)
         step.append(f"{changes} sum = 0; {adds} sums[{at}] = sum;")
     lines = "\n".join
     return names, lines(

@@ -84,8 +84,11 @@ def _construct():
 
 
 def _alone(index):
+    from ebbtide.job.ranks import construction
+
     os.environ["TMPDIR"] = tempfile.tempdir = tempfile.mkdtemp()
-    job = _construct()
+    with construction.unrecorded():  # so that none of its calls of `malloc` is watched
+        job = _construct()
     block = SimpleNamespace(index=index, iteration=-1, constant=None, Barrier=lambda: None)
     block.cache = job.cache(block)
     seen = job.setup(block)

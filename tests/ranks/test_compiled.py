@@ -51,8 +51,8 @@ def assert_right(folder, also_by_run=True):
         assert moves.by_run(folder) == [right, right]
 
 
-def write_layouts(folder, seed):
-    names, source = c_layouts.source(seed)
+def write_layouts(folder, seed, hidden=0):
+    names, source = c_layouts.source(seed, hidden=hidden)
     build(folder, source, language="c++")
     (folder / "numbers").write_text(" ".join(map(str, range(100))))
     body = f"""
@@ -74,6 +74,15 @@ def write_layouts(folder, seed):
 def test_random_layouts_of_c_memory_are_each_blocks_own_and_move(tmp_path, seed):
     write_layouts(tmp_path, seed)
     assert_right(tmp_path)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_so_are_random_layouts_with_hidden_pointers_and_threads(tmp_path, seed):
+    write_layouts(tmp_path, seed, hidden=2)
+    right, outcome = moves.plainly(tmp_path), moves.moved(tmp_path)
+    may_hit_a_start = "counts from 150" in c_layouts.source(seed, hidden=2)[0]  # which leaves two readings
+    assert outcome == right or (may_hit_a_start and str(outcome).startswith("lost: "))
+    assert moves.by_run(tmp_path) == [right, right]
 
 
 def test_a_library_that_another_links_to_starts_afresh_for_each_block(tmp_path):

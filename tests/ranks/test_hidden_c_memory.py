@@ -299,3 +299,18 @@ def test_garbage_that_waits_for_its_block_does_not_pile_up(tmp_path):
     top = f"{LOADS}import gc\ngc.disable()\nlibrary = load('./libk.so')\n{GARBAGE['__del__']}"
     moves.write_probe(tmp_path, body, top)
     moves.by_run(tmp_path)
+
+
+@pytest.mark.parametrize("hook", ["constant", "cache"])
+def test_a_hook_of_the_build_may_return_a_view_of_a_static_array(tmp_path, hook):
+    build(tmp_path, "double u[999]; double go(int x) { return u[5] = x; }")
+    body = f"""
+        def {hook}(self, block):
+            library.go(block.index + 1)
+            return np.ctypeslib.as_array((ctypes.c_double * 999).in_dll(library, "u"))
+        def see(self, block): return float(block.{hook}[5])
+    """
+    moves.write_probe(tmp_path, body, LOADS + "library = load('./libk.so')")
+    right = [[repr(index + 1.0)] * moves.STEPS for index in range(moves.BLOCKS)]
+    assert moves.by_run(tmp_path) == [right, right]
+    assert hook == "constant" or moves.moved(tmp_path) == right  # `moved` carries no constants

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
+from xxhash import xxh3_64_hexdigest
 
 from ebbtide.job.api import JobError
 from ebbtide.job.ranks import c_mappings, c_streams, heap, patches
@@ -25,6 +26,10 @@ _SMALL_BYTES = 1032  # glibc reuses allocations up to this size without clearing
 _SPARE_BYTES = 96  # and may hand out this much more in one process than in another
 _ALIGNMENT = 64
 _PYTHONS_OWN_BYTES = 512  # Python takes only larger objects from `malloc`
+
+# Neither is followed: the starts of `loaded_memory`, and the places and values of what may be pointers from outside it.
+pinned: set[int] = set()
+strays: set[tuple[int, int]] = set()
 
 
 class Pointer(NamedTuple):
@@ -50,17 +55,19 @@ class Allocations:
         roots: Mapping[Root, int],
         others: Iterable[Span] = (),
         deep: bool = True,
-        may_point_within: Callable[[int], bool] | None = None,
+        may_point_within: Callable[[int, int], bool] | None = None,
     ) -> None:
         """Nothing is followed into `others`, which is memory that Python's objects own.
 
-        With `may_point_within`, an allocation whose start fails that test is found only by a pointer to its start.
+        `may_point_within` is asked about an allocation's start and any other address that would lead to it.
         """
         self.roots, self.values = list(roots), list(roots.values())
         self.starts: list[int] = []
         self.first: list[bytes] = []  # empty for a C `FILE`
         self.pointers: list[Pointer] = []  # the first that has each target is the one by which it was found
         self.unknown: list[Root] = []  # that lead to memory from `mmap`, whose size nothing tells
+        self.order: dict[int, int] = {}  # if pointers may mislead: the sizes by address, in the order of allocation
+        self._restored: dict[int, bytes] = {}  # the small ones, as a restore left them
         self._found_by: list[Pointer] = []
         if roots:
             self._follow(heap.overlap_test(others), deep, may_point_within)
@@ -68,13 +75,15 @@ class Allocations:
         self._streams = {at: c_streams.Stream(self.starts[at]) for at, first in enumerate(self.first) if not first}
 
     def _follow(
-        self, is_others: Callable[[int, int], bool], deep: bool, may_point_within: Callable[[int], bool] | None
+        self, is_others: Callable[[int, int], bool], deep: bool, may_point_within: Callable[[int, int], bool] | None
     ) -> None:
         memory, numbers = Heap(), dict[int, int]()
         sure = deque((~at, 0, value, False) for at, value in enumerate(self.values))
         doubtful: deque[tuple[int, int, int, bool]] = deque()
         while sure or doubtful:
             holder, word, address, is_doubtful = (sure or doubtful).popleft()
+            if strays and (self.roots[~holder][2] // 8 if holder < 0 else word, address) in strays:
+                continue
             if address not in numbers and address not in heap.mapped and is_others(address - 1, address + 1):
                 continue
             if address in numbers:
@@ -85,6 +94,8 @@ class Allocations:
                 continue
             else:
                 start, size = found
+            if start in pinned:
+                continue
             if is_new := start not in numbers:
                 is_file = heap.is_file(start, size)
                 if (is_file and (is_doubtful or address != start)) or _is_pythons(memory, start, size, address):
@@ -92,13 +103,13 @@ class Allocations:
                 if is_doubtful and (address % 8 or address - start > size // 2):
                     continue
                 if is_others(start, start + size - 8) or (
-                    address != start and may_point_within and not may_point_within(start)
+                    address != start and may_point_within and not may_point_within(start, address)
                 ):
                     continue
                 number = numbers[start] = len(self.starts)
                 self.starts.append(start)
                 self.first.append(contents := b"" if is_file else view(start, size).tobytes())
-                for place, value in _candidates(contents) if deep else ():
+                for place, value in candidates(contents) if deep else ():
                     is_last = place >= size // 8 - 2
                     (doubtful if is_last else sure).append((number, place, value, is_last))
             self.pointers.append(pointer := Pointer(holder, word, numbers[start], address - start, is_doubtful))
@@ -172,14 +183,17 @@ class Allocations:
         for place in places[heap.addresses(patch[1], np.searchsorted(places, bounds))]:
             if old_words[place] == now_words[place] >> 32 << 32:
                 continue  # a small number at the end of an allocation, before what an earlier owner left
-            number = changed[np.searchsorted(bounds, place, "right") - 1]
+            number = changed[at := int(np.searchsorted(bounds, place, "right")) - 1]
+            restored = words_of(self._restored.get(number, olds[at]))[place - bounds[at]]
+            if restored != old_words[place] and restored >> 32 == now_words[place] >> 32 != 0:
+                continue  # the same, where that was left in the process that saved it
             losses.setdefault(number, patches.holds_address(self._name(number)))
         files = {number: position for number, position in files.items() if position is not None}
         if not (len(patch[1]) or losses or files):
             return None
         # A word that was written with the zero that it happened to hold may hold something else in another build.
         zeros = (now_words == 0) & np.repeat(np.diff(bounds) <= _SMALL_BYTES // 8, np.diff(bounds))
-        count = max((*changed, *losses, *files)) + 1
+        count = len(self.starts) if self.order else max((*changed, *losses, *files)) + 1
         pointers = np.array([one for one in self.pointers if one.holder < count and one.target < count], np.int64)
         return {
             "roots": {int(holder): self.roots[~holder] for holder in pointers[pointers[:, 0] < 0, 0]},
@@ -190,7 +204,19 @@ class Allocations:
             "zeros": np.packbits(zeros),
             "losses": losses,
             "files": files,
-        }
+        } | (self._saved_order(count) if self.order else {})
+
+    def _saved_order(self, count: int) -> Saved:
+        places = {start: place for place, start in enumerate(self.order)}
+        sizes = xxh3_64_hexdigest(np.array([*self.order.values()], np.int64).tobytes())
+        return {"order": (sizes, np.array([places.get(start, -1) for start in self.starts[:count]], np.int64))}
+
+    def _match_by_order(self, saved: Saved) -> dict[int, int]:
+        sizes, places = self._saved_order(len(self.starts))["order"]
+        if saved["order"][0] != sizes:
+            return {}
+        here = {place: number for number, place in enumerate(places.tolist()) if place >= 0}
+        return {number: here[place] for number, place in enumerate(saved["order"][1].tolist()) if place in here}
 
     def _name(self, number: int) -> str:
         return f"the memory behind {describe(self._root_of(number))}"
@@ -209,6 +235,7 @@ class Allocations:
             if number in numbers:
                 raise LostError(loss)
         changes, zeros, at = patches.Changes(saved["patch"]), np.unpackbits(saved["zeros"]).astype(bool), 0
+        self._restored = restored = {}
         for number in saved["changed"].tolist():
             start, at = at, at + sizes[number]
             if (here := numbers.get(number)) is not None:
@@ -219,6 +246,7 @@ class Allocations:
                 if not inherits and sizes[number] <= _SMALL_BYTES:
                     length = min(len(memory), sizes[number]) // 8
                     words_of(memory)[:length][zeros[start // 8 :][:length]] = 0
+                    restored[here] = memory.tobytes()
         for number, position in saved["files"].items():
             if (here := numbers.get(number)) is not None:
                 c_streams.set_position(self.starts[here], position, describe(self._root_of(here)), inherits)
@@ -228,29 +256,56 @@ class Allocations:
         pointers = {(one.holder, one.word): one for one in self.pointers}
         holders = {root: ~at for at, root in enumerate(self.roots)}
         numbers = {holder: holders.get(root) for holder, root in roots.items()}
-        sizes, taken, needed = saved["sizes"].tolist(), set(), _needed(saved)
-        for holder, word, target, offset, is_doubtful in saved["pointers"].tolist():
-            if holder not in numbers or (target in numbers and offset == 0):
+        numbers |= (ordered := self._match_by_order(saved) if "order" in saved and not inherits else {})
+        sizes, taken, troubles = saved["sizes"].tolist(), set(ordered.values()), []
+        by_holder: dict[int, list[Pointer]] = {}
+        for pointer in map(Pointer._make, saved["pointers"].tolist()):
+            by_holder.setdefault(pointer.holder, []).append(pointer)
+        # A false pointer may have found an allocation first, so the likeliest pointers are tried first.
+        queues: list[deque[Pointer]] = [deque(), deque(), deque()]
+
+        def enqueue(holder: int) -> None:
+            for pointer in by_holder.get(holder, ()):
+                queues[2 if pointer.is_doubtful else pointer.offset != 0].append(pointer)
+
+        for holder in numbers:
+            enqueue(holder)
+        while queue := queues[0] or queues[1] or queues[2]:
+            holder, word, target, offset, is_doubtful = pointer = queue.popleft()
+            is_doubted = "order" in saved and target not in ordered  # a hidden pointer may have led to it by chance
+            if target in numbers and offset == 0 and not is_doubted:
                 continue
-            here, trouble = pointers.get((numbers[holder], word)), ""  # type: ignore[arg-type]
-            if here is None:
-                is_sure = holder < 0 or sizes[holder] > _SMALL_BYTES
-                trouble = "was not allocated" if is_sure and not is_doubtful and offset == 0 else ""
-            elif not _are_alike(sizes[target], len(self.first[here.target])):
-                trouble = "had another size" if not is_doubtful and offset == here.offset else ""
-            elif offset != here.offset:
-                is_aligned = (self.starts[here.target] + here.offset) % 32 == 0 == (offset - here.offset) % 16
-                is_near = 0 < max(offset, here.offset) <= min(mmap.PAGESIZE, sizes[target] // 2)
-                is_same = numbers.get(target, here.target) == here.target and sizes[target] > _SPARE_BYTES
-                trouble = "was aligned differently" if is_aligned and is_near and is_same else ""
-            elif target not in numbers and here.target not in taken:
-                numbers[target] = here.target
-                taken.add(here.target)
-            if trouble and target in needed and (target not in numbers or "aligned" in trouble):
+            here = pointers.get((numbers[holder], word))  # type: ignore[arg-type]
+            if (trouble := self._difference(pointer, here, sizes, numbers.get(target))) is None and here:
+                if target not in numbers and here.target not in taken:
+                    numbers[target] = here.target
+                    taken.add(here.target)
+                    enqueue(target)
+                elif is_doubted and not (is_doubtful or offset) and numbers.get(target) != here.target:
+                    trouble = "was linked differently"
+            troubles += [(holder, target, trouble)] if trouble else []
+        needed = _needed(saved)
+        for holder, target, trouble in troubles:
+            if target in needed and (target not in numbers or "differently" in trouble):
                 name = describe(roots[holder] if holder < 0 else self._root_of(numbers[holder] or 0))
                 text = f"the memory behind {name} {trouble} when its block was built again"
                 raise JobError(f"{text}. To start without it, pass `--variables new`") if inherits else LostError(text)
         return {number: here for number, here in numbers.items() if number >= 0 and here is not None}
+
+    def _difference(self, saved: Pointer, here: Pointer | None, sizes: list[int], matched: int | None) -> str | None:
+        """None if the two are alike, and empty if they differ as a false pointer may."""
+        holder, _, target, offset, is_doubtful = saved
+        if here is None:
+            is_sure = holder < 0 or sizes[holder] > _SMALL_BYTES
+            return "was not allocated" if is_sure and not is_doubtful and offset == 0 else ""
+        if not _are_alike(sizes[target], len(self.first[here.target])):
+            return "had another size" if not is_doubtful and offset == here.offset else ""
+        if offset == here.offset:
+            return None
+        is_aligned = (self.starts[here.target] + here.offset) % 32 == 0 == (offset - here.offset) % 16
+        is_near = 0 < max(offset, here.offset) <= min(mmap.PAGESIZE, sizes[target] // 2)
+        is_same = matched in (None, here.target) and sizes[target] > _SPARE_BYTES
+        return "was aligned differently" if is_aligned and is_near and is_same else ""
 
     def at_path(self, root: Root, words: Iterable[int]) -> memoryview | None:
         """The allocation that a root and then these words lead to, which is how formats 1 and 2 name it."""
@@ -310,7 +365,7 @@ def _allocate(size: int, like: int, is_aligned: bool) -> int:
     return int(tried[-1])
 
 
-def _candidates(contents: bytes) -> list[tuple[int, int]]:
+def candidates(contents: bytes) -> list[tuple[int, int]]:
     if len(contents) <= 512:
         low = heap.LEAST_LOW if heap.IS_LOW else heap.LEAST_HIGH
         return [(at, one) for at, one in enumerate(memoryview(contents).cast("Q")) if low <= one < heap.END]

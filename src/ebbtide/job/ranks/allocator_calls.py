@@ -1,68 +1,101 @@
-"""Watches the calls of `malloc` and `free` that the job's libraries make during a build.
+"""Watches the calls of `malloc` and `free` that the job's libraries make as they load, and during a build.
 
 C code may leave a pointer as it is after `free`. Were the memory behind it given to someone else, that would be taken
 for the block's, and a restore would write over it. So until the build's memory has been followed, `free` only shrinks.
 
 C code may also disguise a pointer, or keep it outside its allocation. So the allocations are listed as they are made.
-
-The calls come to Python, and a thread would wait for ever there if the library's caller had kept the GIL. So nothing is
-watched while a library's own threads may run.
+Someone else may free one unseen, so each ends with a mark, where its next owner would write.
 """
 
 import ctypes
+import os
 import re
-from collections.abc import Callable, Container, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from ctypes import CFUNCTYPE, c_size_t
-from typing import Any
+from functools import cache
+from pathlib import Path
 
-from ebbtide.job.ranks import c_threads, fortran, heap
-from ebbtide.job.ranks.heap import libc, set_word, view, word_at
+from ebbtide.job.ranks import elf, fortran, heap, thunks
+from ebbtide.job.ranks.heap import Span, libc, word_at
+from ebbtide.job.ranks.thunks import Log, Operand, Recipe, Record
 
-MOST_FREES, MOST_ALLOCATIONS = 20_000, 40_000  # after that a build runs at full speed again
-_LEAST_BYTES = 24
-# Someone else may free an allocation unseen. So each ends with a mark, where its next owner would write.
-_MARK, _MARK_BYTES = 0xEBB7_1DE0_A110_CA7E, 24
-_PARALLEL_REGION = re.compile(r"GOMP_parallel(?!.*_(start|end)$)")
+MOST_FREES = 50_000  # each may keep a mapping, and Linux allows a process 65,530
+MOST_ALLOCATIONS = 250_000
 _ALLOCATES = re.compile(r"(?!_Z|__cxa|_?Py(?!Mem)).*alloc", re.IGNORECASE)
-_Forwarded = CFUNCTYPE(c_size_t, *[c_size_t] * 9)  # none takes more, and none a float
+_CPP_RUNTIME = re.compile(r"lib(std)?c\+\+")
+_SYMBOL_VALUE_AT = 8  # in an `Elf64_Sym`
 
-_frees: dict[int, Any] = {}  # by the place where a library keeps a function's address: what is called instead
-_allocators: dict[int, Any] = {}
-_diverted: dict[int, int] = {}  # those places, with what they held
-_threaded: list[str] = []  # the paths of the libraries that can start threads
-_unwatched: list[str] = []  # and of those that allocate in some way that is not listed
-_building: list["AllocatorCalls"] = []
+_SHRINK = Recipe("realloc", Operand.FIRST, Operand.ZERO)
+# The names that begin with _Z are C++'s `delete` and `new[]`. Containers, which use `new`, keep plain pointers.
+_DELETES = [
+    f"_Zd{form}Pv{sized}{aligned}" for form in "la" for sized in ("", "m") for aligned in ("", "St11align_val_t")
+]
+_RECIPES = {
+    **dict.fromkeys(("free", *_DELETES), _SHRINK),
+    **dict.fromkeys(("malloc", "_Znam", "_ZnamRKSt9nothrow_t"), Recipe("realloc", Operand.ZERO, Operand.FIRST)),
+    **dict.fromkeys(("memalign", "aligned_alloc"), Recipe("memalign", Operand.FIRST, Operand.SECOND)),
+    "_ZnamSt11align_val_t": Recipe("memalign", Operand.SECOND, Operand.FIRST),
+    "posix_memalign": Recipe("memalign", Operand.SECOND, Operand.THIRD, place=Operand.FIRST),
+    "calloc": Recipe("calloc", Operand.ONE, Operand.SECOND, Operand.FIRST),
+    "realloc": Recipe("realloc", Operand.FIRST, Operand.SECOND),
+}
+
+_names: dict[int, str] = {}  # of the function that each thunk stands for
+_slots: dict[int, str] = {}  # and of that which each diverted word in a table of imports is for
+_exported: set[int] = set()  # the thunks that any library may have been linked to
+_own_code: dict[str, list[Span]] = {}  # of the job's libraries, by path
+_unwatched: list[str] = []  # the paths of those that allocate in some way that is not listed
+_watching: list["AllocatorCalls"] = []
 
 
 class AllocatorCalls:
-    """Those of one build."""
+    """Those of one build, or of one load."""
 
     def __init__(self) -> None:
         self.held: list[int] = []  # what it has freed
-        self.sizes: dict[int, int] = {}  # of what it has allocated and not freed, by address, in the order of the calls
+        self.made: dict[int, Record] = {}  # what it has allocated and not freed, by address, in the order of the calls
         self.frees_left, self.allocations_left = MOST_FREES, MOST_ALLOCATIONS
-        self.is_paused = self.has_gaps = False
+        self.has_gaps = False
+        self.thread = 0  # the one on which it runs
 
     @contextmanager
     def watching(self) -> Iterator[None]:
-        _building.append(self)
-        self.is_paused = any(c_threads.may_run(path) for path in _threaded)
-        _divert()
+        with _logs_closed():
+            _watching.append(self)
         try:
             yield
         finally:
-            _building.remove(self)
-            _divert()
+            with _logs_closed():
+                _watching.remove(self)
 
-    def allocations(self) -> dict[int, int]:
-        """The sizes of those that are still the libraries', by address."""
-        sizes = self.sizes.items() if self.frees_left > 0 else ()
-        memory = heap.Heap()
-        return {start: size for start, size in sizes if _is_marked(start, size) and not memory.is_cached(start)}
+    def note(self, allocations: list[Record], frees: list[Record]) -> None:
+        self.allocations_left -= len(allocations)
+        self.frees_left -= len(frees)
+        for one in allocations:
+            if _names.get(one.thunk) == "realloc":
+                self.made.pop(one.first_argument, None)
+            self.made.pop(one.start, None)
+            self.made[one.start] = one
+        for one in frees:
+            self.made.pop(one.start, None)
+            self.held.append(one.start)
+
+    def allocations(self, paths: Iterable[str] = ()) -> dict[int, int]:
+        """The sizes of those that are still the job's, by address. With `paths`, only what those libraries made."""
+        is_own = heap.overlap_test(span for path in paths or _own_code for span in _own_code[path])
+        memory, sizes = heap.Heap(), {}
+        for thunk, _, size, caller, _, start in self.made.values():
+            is_wanted = (not paths and thunk not in _exported) or is_own(caller, caller + 1)
+            if is_wanted and is_marked(start, size) and not memory.is_cached(start):
+                sizes[start] = size
+        return sizes
+
+    def is_another_threads(self, start: int) -> bool:
+        """If so, its place among the allocations can differ the next time."""
+        return self.made[start].thread != self.thread
 
     def lists_all(self) -> bool:
-        return not (self.has_gaps or _unwatched)
+        return not (self.has_gaps or _unwatched) and self.allocations_left > 0
 
     def release(self, pointed_to: Container[int]) -> None:
         for address in self.held:
@@ -73,143 +106,108 @@ class AllocatorCalls:
 
 def allocated() -> set[int]:
     """The addresses of what the running build, if there is one, has allocated so far."""
-    return set(_building[-1].sizes if _building else ())
+    with _logs_closed():
+        return set(_watching[-1].made if _watching else ())
 
 
 def disown_all_but(own: Container[int]) -> None:
     """The running build has allocated the rest for all blocks, so other builds will not have it."""
-    for calls in _building[-1:]:
-        calls.sizes = {start: size for start, size in calls.sizes.items() if start in own}
-        calls.has_gaps = True
+    with _logs_closed():
+        for calls in _watching[-1:]:
+            calls.made = {start: one for start, one in calls.made.items() if start in own}
+            calls.has_gaps = True
 
 
-def _divert() -> None:
-    """Makes the libraries call this module for as much as the running build, if there is one, still watches."""
-    while _diverted:
-        set_word(*_diverted.popitem())
-    if _building:
-        calls = _building[-1]
-        watches = calls.frees_left > 0 and not calls.is_paused
-        lists = watches and calls.allocations_left > 0
-        calls.has_gaps |= not lists
-        for slot, function in ((_frees if watches else {}) | (_allocators if lists else {})).items():
-            _diverted[slot] = word_at(slot)
-            set_word(slot, ctypes.cast(function, ctypes.c_void_p).value or 0)
-
-
-def _free(address: int) -> None:
-    if not _building or _building[-1].frees_left <= 0:  # the library has kept this function's address
-        libc.free(address)
-    elif address:
-        calls = _building[-1]
-        calls.sizes.pop(address, None)
-        calls.held.append(kept := libc.realloc(address, _LEAST_BYTES))
-        view(kept, _LEAST_BYTES)[:] = bytes(_LEAST_BYTES)
-        _count_free(calls)
-
-
-def _count_free(calls: AllocatorCalls) -> None:
-    calls.frees_left -= 1
-    if not calls.frees_left:
-        _divert()
-
-
-def _mark_at(size: int) -> int:
+def whole_words(size: int) -> int:
     return (size + 7) & -8
 
 
-def _is_marked(start: int, size: int) -> bool:
-    return (heap.size_at(start) or 0) >= _mark_at(size) + _MARK_BYTES and word_at(start + _mark_at(size)) == _MARK
+def is_marked(start: int, size: int) -> bool:
+    at = whole_words(size)
+    return (heap.size_at(start) or 0) >= at + thunks.MARK_BYTES and word_at(start + at) == thunks.MARK
 
 
-def _listed(allocate: Callable[[int], int], size: int) -> int:
-    if not (start := allocate(_mark_at(min(size, heap.END)) + _MARK_BYTES)):
-        return 0
-    view(start + _mark_at(size), _MARK_BYTES)[:] = bytes(_MARK_BYTES)
-    if _building and (calls := _building[-1]).allocations_left > 0:
-        set_word(start + _mark_at(size), _MARK)
-        calls.sizes.pop(start, None)
-        calls.sizes[start] = size
-        calls.allocations_left -= 1
-        if not calls.allocations_left:
-            _divert()
-    return start
+@cache
+def _logs() -> tuple[Log, Log]:
+    return Log(MOST_ALLOCATIONS), Log(MOST_FREES)
 
 
-def _realloc(address: int, size: int) -> int:
-    if address and not size:
-        _free(address)
-        return 0
-    if _building:
-        _building[-1].sizes.pop(address, None)
-    return _listed(lambda padded: libc.realloc(address, padded), size)
+@contextmanager
+def _logs_closed() -> Iterator[None]:
+    """Gives the calls so far to whoever has watched them, and the later ones to whoever watches afterwards."""
+    if _names and _watching:
+        _watching[-1].note(*(log.close() for log in _logs()))
+    try:
+        yield
+    finally:
+        if _names and _watching:
+            calls = _watching[-1]
+            calls.thread = thunks.this_thread()
+            for log, room in zip(_logs(), (calls.allocations_left, calls.frees_left), strict=True):
+                log.open(room)
 
 
-def _memalign(alignment: int, size: int) -> int:
-    return _listed(lambda padded: libc.memalign(alignment, padded), size)
+@cache
+def _thunk(name: str, real: int, is_exported: bool) -> int:
+    with _logs_closed():
+        _names[thunk := thunks.recording(real, _RECIPES[name], _logs()[_RECIPES[name] is _SHRINK])] = name
+    if is_exported:
+        _exported.add(thunk)
+    return thunk
 
 
-def _posix_memalign(place: int, alignment: int, size: int) -> int:
-    if alignment >= 8 and alignment.bit_count() == 1 and (start := _memalign(alignment, size)):
-        set_word(place, start)
-        return 0
-    return int(libc.posix_memalign(*map(c_size_t, (place, alignment, size))))  # which says what is wrong
+@cache
+def _exports() -> list[tuple[int, int]]:
+    """For each function: where its symbol has its offset, and that of the thunk."""
+    exports = []
+    for library, known in {"libc.so.6": "free", "libstdc++.so.6": "_ZdlPv"}.items():
+        if not thunks.ARE_SUPPORTED or not (function := getattr(fortran.open_loaded(library), known, None)):
+            continue
+        path, base = heap.library_at(thunks.address_of(function))
+        for name, symbol in elf.Elf(Path(path).read_bytes()).exports(_RECIPES):
+            offset = word_at(place := base + symbol + _SYMBOL_VALUE_AT)
+            exports.append((place, (_thunk(name, base + offset, True) - base) % (1 << 64)))
+    return exports
 
 
-def _calloc(count: int, size: int) -> int:
-    return _listed(lambda padded: libc.calloc(1, padded), count * size)
+@contextmanager
+def exported() -> Iterator[None]:
+    """A library that is loaded meanwhile is linked to the thunks, so that even its constructors' calls are seen."""
+    former = [(place, word_at(place)) for place, _ in _exports()]
+    heap.overwrite(_exports())
+    try:
+        yield
+    finally:
+        heap.overwrite(former)
 
 
-def _c_function(function: Callable[..., int]) -> Any:
-    return CFUNCTYPE(c_size_t, *[c_size_t] * function.__code__.co_argcount)(function)
+def keep_for_good(sizes: Mapping[int, int]) -> None:
+    """From now on the job's libraries cannot free these allocations, which all blocks use."""
+
+    allocate = ctypes.CFUNCTYPE(*[ctypes.c_size_t] * 2)(_thunk("malloc", thunks.address_of(libc.malloc), False))
+
+    def reallocate(start: int, size: int) -> int:
+        if size <= sizes[start]:
+            return start if size else 0
+        if copy := int(allocate(size)):
+            ctypes.memmove(copy, start, sizes[start])
+        return copy
+
+    reallocator = ctypes.CFUNCTYPE(*[ctypes.c_size_t] * 3)(reallocate)
+    for slot, name in _slots.items():
+        if name == "realloc" or _RECIPES[name] is _SHRINK:
+            stand_in = reallocator if name == "realloc" else libc.getpagesize  # which does nothing, and needs no GIL
+            heap.set_word(slot, thunks.sieve(word_at(slot), stand_in, sizes))
 
 
-# The names that begin with _Z are C++'s `delete` and `new[]`. Containers, which use `new`, keep plain pointers.
-_FREES = dict.fromkeys(("free", "_ZdlPv", "_ZdlPvm", "_ZdaPv", "_ZdaPvm"), CFUNCTYPE(None, c_size_t)(_free))
-_ALLOCATORS = {
-    **dict.fromkeys(("malloc", "_Znam"), _c_function(lambda size: _listed(libc.malloc, size))),
-    **dict.fromkeys(("memalign", "aligned_alloc"), _c_function(_memalign)),
-    "posix_memalign": _c_function(_posix_memalign),
-    "calloc": _c_function(_calloc),
-    "realloc": _c_function(_realloc),
-}
-
-
-def _pausing(function: Any, resumes: bool) -> Any:
-    """Stands for a function that starts threads. `resumes` says that they are done when it returns."""
-    forwarded = ctypes.cast(function, _Forwarded)
-
-    def call(*arguments: int) -> int:
-        calls = _building[-1] if _building else AllocatorCalls()
-        calls.is_paused = True
-        _divert()
-        result: int = forwarded(*arguments)
-        calls.is_paused = not resumes
-        _count_free(calls)
-        _divert()
-        return result
-
-    return _Forwarded(call)
-
-
-def note_unwatched(path: str) -> None:
-    _unwatched.append(path)
-
-
-def add_library(path: str, base: int, imports: Mapping[str, list[int]], watched_frees: Container[str]) -> None:
-    frees = {name: _FREES[name] for name in imports.keys() & _FREES.keys() if name in watched_frees}
-    allocators = {name: _ALLOCATORS[name] for name in imports.keys() & _ALLOCATORS.keys()}
-    if any(map(_ALLOCATES.match, imports.keys() - allocators.keys())):
-        note_unwatched(path)
-    for name in imports:
-        starts_threads = c_threads.is_start(name)
-        if (starts_threads or _PARALLEL_REGION.match(name)) and hasattr(library := fortran.open_loaded(path), name):
-            frees[name] = _pausing(library[name], resumes=not starts_threads)
-    for table, functions in ((_frees, frees), (_allocators, allocators)):
-        for name, function in functions.items():
-            table |= dict.fromkeys(heap.writable_slots(base, imports[name]), function)
-    if any(map(c_threads.is_start, imports)):
-        _threaded.append(path)
-        if _building and c_threads.may_run(path):
-            _building[-1].is_paused = True
-    _divert()
+def add_library(path: str, base: int, imports: Mapping[str, list[int]]) -> None:
+    _own_code[path] = [(low, high) for low, high, modes, name in heap.mappings() if name == path and "x" in modes]
+    library = fortran.open_loaded(path)  # and so it stays loaded
+    if any(map(_ALLOCATES.match, imports.keys() - _RECIPES.keys())):
+        _unwatched.append(path)
+    for name in imports.keys() & _RECIPES.keys():
+        real = thunks.address_of(getattr(libc, name, None) or getattr(library, name, None))
+        is_replaced = name.startswith("_Z") and not _CPP_RUNTIME.match(os.path.basename(heap.library_at(real)[0]))
+        if real and not is_replaced:
+            heap.divert(base, imports[name], _thunk(name, real, False))
+            _slots.update(dict.fromkeys(heap.writable_slots(base, imports[name]), name))

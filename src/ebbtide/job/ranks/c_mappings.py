@@ -4,7 +4,7 @@ import mmap
 from collections.abc import Mapping
 from ctypes import CFUNCTYPE, c_int, c_long, c_size_t
 
-from ebbtide.job.ranks import heap
+from ebbtide.job.ranks import heap, thunks
 
 _MOST_BYTES = 1 << 30  # more is likely to be a reserve of addresses, which a copy would make real
 _FAILED = c_size_t(-1).value
@@ -15,11 +15,10 @@ _WRITABLE = mmap.PROT_READ | mmap.PROT_WRITE
 
 
 def add_library(base: int, imports: Mapping[str, list[int]]) -> None:
-    """It must start no threads."""
     if imports.keys().isdisjoint(("mprotect", "mremap")):  # after those the memory might not be there to read
         for name, function in {"mmap": _Map(_map), "mmap64": _Map(_map), "munmap": _Unmap(_unmap)}.items():
             if name in imports:
-                heap.divert(base, imports[name], function)
+                heap.divert(base, imports[name], thunks.gate(heap.libc[name], function, imports))
 
 
 def allocate(size: int) -> int:

@@ -14,7 +14,7 @@ from ebbtide.job.ranks.heap import Words
 
 _STARTS = re.compile(r"pthread_create|thrd_create|.*_M_start_thread")
 _NOT_WAITING = ("running", "-1")  # the second is blocked outside any system call, as by a page fault
-_PAUSE_S, _GLANCE_S, _PATIENCE_S = 0.001, 0.02, 1.0
+_PAUSE_S, _PATIENCE_S = 0.001, 1.0
 _DESCRIPTOR_WORDS = 512  # glibc's record of a thread, which lies above its stack, is smaller
 
 
@@ -22,14 +22,9 @@ def is_start(function: str) -> bool:
     return bool(_STARTS.match(function))
 
 
-def may_run(path: str) -> bool:
-    """Whether another thread may be in the library's code."""
-    return held_words(path, _GLANCE_S) != []
-
-
-def held_words(path: str, patience_s: float = _PATIENCE_S) -> list[int] | None:
-    """The possible pointers of the threads that wait in the library's code. None if some thread never waits."""
-    pythons, deadline = {one.native_id for one in threading.enumerate()}, time.monotonic() + patience_s
+def held_words(path: str = "") -> list[int] | None:
+    """The possible pointers of the threads that wait in this library's code, or in any. None if one never waits."""
+    pythons, deadline = {one.native_id for one in threading.enumerate()}, time.monotonic() + _PATIENCE_S
     threads = [one for one in map(int, os.listdir("/proc/self/task")) if one not in pythons]
     mappings = heap.mappings() if threads else []
     code = [(low, high) for low, high, modes, name in mappings if name == path and "x" in modes]
@@ -40,7 +35,7 @@ def held_words(path: str, patience_s: float = _PATIENCE_S) -> list[int] | None:
         for low, high, _, _ in mappings if registers else ():
             if low <= registers[-2] < high:
                 words = np.append(_stack(registers[-2] & -8, high), np.array(registers, np.uint64))
-                if any(((start <= words) & (words < end)).any() for start, end in code):
+                if not path or any(((start <= words) & (words < end)).any() for start, end in code):
                     held += words[heap.candidates(words)].tolist()
     return held
 

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 from ebbtide.job import values
 from ebbtide.job.api import Job
 from ebbtide.job.frozen import freeze
+from ebbtide.job.ranks import native
 from ebbtide.job.ranks.losses import LostError
 from ebbtide.job.ranks.rank import Rank
 
@@ -23,7 +24,9 @@ class Built(NamedTuple):
 def build_first(rank: Rank) -> Built:
     """Calls `constant`. Its value is encoded and decoded, so that it is the same before and after a move."""
     made, variables = rank.make_constant_and_save()
-    parts = values.dump_parts(made, "constant")
+    with rank.entered():  # it may view a library's static variables, which the cache hook may then change
+        parts = values.dump_parts(made, "constant")
+        parts = [part if not native.libraries() or values.stays_put(part) else bytes(part) for part in parts]
     constant = unchanged = freeze(values.reloaded(parts))
     cache, is_overwritten = _make_cache(rank, constant)
     if is_overwritten:

@@ -1,6 +1,7 @@
 """Reads the variables and the imports of a compiled library from its file."""
 
 import sys
+from collections.abc import Container, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -9,9 +10,7 @@ OBJECT, THREAD_LOCAL = 1, 6
 _SECTION = np.dtype("u4,u4,u8,u8,u8,u8,u4,u4,u8,u8")  # Elf64_Shdr
 _SYMBOL = np.dtype("u4,u1,u1,u2,u8,u8")  # Elf64_Sym
 _RELOCATION = np.dtype("u8,u4,u4,i8")  # Elf64_Rela
-_DYNAMIC_ENTRY = np.dtype("i8,u8")  # Elf64_Dyn
-_SYMBOL_TABLE, _RELOCATIONS, _DYNAMIC = 2, 4, 6
-_NEEDED = 1
+_SYMBOL_TABLE, _RELOCATIONS, _EXPORTS = 2, 4, 11
 _SLOT_KINDS = (6, 7, 1025, 1026)  # GLOB_DAT and JUMP_SLOT, of x86-64 and of AArch64
 _SECTIONS = {OBJECT: (b".data", b".bss", b".ldata", b".lbss"), THREAD_LOCAL: (b".tdata", b".tbss")}
 
@@ -54,11 +53,12 @@ class Elf:
                 ]
         return sorted(variables)
 
-    def needed(self) -> list[str]:
-        """The file names of the libraries that it is linked to."""
-        tables = [(at, one[6]) for at, one in enumerate(self._sections) if one[1] == _DYNAMIC]
-        entries = [(strings, *row) for at, strings in tables for row in self._rows(at, _DYNAMIC_ENTRY)]
-        return [self._text(strings, name).decode(errors="replace") for strings, tag, name in entries if tag == _NEEDED]
+    def exports(self, names: Container[str]) -> Iterator[tuple[str, int]]:
+        """Those of these that it defines, each with the offset of its entry in the loaded table of symbols."""
+        for at, (_, kind, _, address, _, _, strings, *_) in enumerate(self._sections):
+            for number, (name, _, _, section, _, _) in enumerate(self._rows(at, _SYMBOL) if kind == _EXPORTS else ()):
+                if section and (text := self._text(strings, name).decode(errors="replace")) in names:
+                    yield text, address + number * _SYMBOL.itemsize
 
     def imports(self) -> dict[str, list[int]]:
         """What it takes from other libraries, each with the offsets of the words that hold its address."""

@@ -2,6 +2,7 @@
 
 import ctypes
 import mmap
+import os
 from bisect import bisect_right
 from collections.abc import Callable, Iterable
 from functools import cached_property
@@ -58,8 +59,25 @@ def writable_slots(base: int, offsets: Iterable[int]) -> list[int]:
     return [slot for slot in slots if not libc.mprotect(slot & -mmap.PAGESIZE, mmap.PAGESIZE, how)]
 
 
+def overwrite(words: Iterable[tuple[int, int]]) -> None:
+    """Sets each word, given by its address and value, though its page is read-only."""
+    spans = mappings()
+    for address, value in words:
+        modes, page = spans[bisect_right(spans, (address, END)) - 1][2], address & -mmap.PAGESIZE
+        how = mmap.PROT_READ | mmap.PROT_WRITE * ("w" in modes) | mmap.PROT_EXEC * ("x" in modes)
+        if not libc.mprotect(page, mmap.PAGESIZE, how | mmap.PROT_WRITE):
+            set_word(address, value)
+            libc.mprotect(page, mmap.PAGESIZE, how)
+
+
+def library_at(address: int) -> tuple[str, int]:
+    """The path and the base of the library that holds the address. They are empty and 0 if none does."""
+    libc.dladdr(ctypes.c_size_t(address), found := (ctypes.c_size_t * 4)())
+    return os.fsdecode(ctypes.c_char_p(found[0]).value or b""), found[1]
+
+
 def divert(base: int, offsets: Iterable[int], function: Any) -> None:
-    """Makes a library call this ctypes function in place of one that it imports, for good."""
+    """Makes a library call this ctypes function, or this address, in place of one that it imports, for good."""
     _diverted_to.append(function)
     for slot in writable_slots(base, offsets):
         set_word(slot, ctypes.cast(function, ctypes.c_void_p).value or 0)

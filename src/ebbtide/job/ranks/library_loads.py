@@ -2,7 +2,8 @@
 
 import os
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, nullcontext
 from functools import cache, partial
 from importlib.machinery import ExtensionFileLoader
 from pathlib import Path
@@ -11,14 +12,25 @@ from typing import Any
 
 from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.user_code import is_own_installation
-from ebbtide.job.ranks import c_settings, compiled_modules, construction, native, rewriting, scipy_callbacks
+from ebbtide.job.ranks import (
+    allocator_calls,
+    c_settings,
+    compiled_modules,
+    construction,
+    fortran,
+    native,
+    rewriting,
+    scipy_callbacks,
+)
+from ebbtide.job.ranks.allocator_calls import AllocatorCalls
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.heap import Heap
 
 # By path: the bits of the floating-point mode that loading it changed, as `-Ofast` makes it do, and their values.
 _modes: dict[str, tuple[int, int]] = {}
 _loaded: weakref.WeakKeyDictionary[Context, set[str]] = weakref.WeakKeyDictionary()
-_before: dict[str, set[str]] = {}  # by the path of a compiled module: the libraries that were loaded before it
+# By the path of a compiled module that is being imported: the libraries that were loaded before it, and its calls.
+_loading: dict[str, tuple[set[str], AllocatorCalls]] = {}
 _made_once: dict[str, ModuleType] = {}  # by path. nanobind would leave its classes out of a second module object
 
 
@@ -32,20 +44,26 @@ def watch() -> None:
     def create_module(loader: ExtensionFileLoader, spec: Any) -> Any:
         if (path := os.path.realpath(loader.path)) in _made_once:
             return _made_once[path]
-        if _is_watched(path):
-            _before[path] = set(native.loaded_libraries())
-            _prepare_for(path)
-        return _with_mode(path, partial(create, loader, spec), for_all=not native.could_be_own(path))
+        with ExitStack() as watches:
+            if _is_watched(path):
+                _, calls = _loading[path] = set(native.loaded_libraries()), AllocatorCalls()
+                watches.enter_context(_first_load(path, calls))
+            return _with_mode(path, partial(create, loader, spec), for_all=not native.could_be_own(path))
 
     def exec_module(loader: ExtensionFileLoader, module: ModuleType) -> None:
         if _made_once.get(path := os.path.realpath(loader.path)) is module:
             return
-        execute(loader, module)
-        if _is_watched(path):
-            if b"nanobind" in Path(path).read_bytes():
-                _made_once[path] = module
-            _note(path, _before.pop(path, set(native.loaded_libraries())), module)
-            compiled_modules.watch_module(module)
+        if not _is_watched(path):
+            return execute(loader, module)
+        before, calls = _loading.pop(path, (set(native.loaded_libraries()), AllocatorCalls()))
+        # A plain module is executed in every build. What pybind11 and nanobind allocate here is their own bookkeeping.
+        generator = native.generator_of(path)
+        with (calls if generator == "cython_runtime" else AllocatorCalls()).watching() if generator else nullcontext():
+            execute(loader, module)
+        if generator == "nanobind":
+            _made_once[path] = module
+        _note(path, before, calls, module)
+        compiled_modules.watch_module(module)
 
     ExtensionFileLoader.create_module = create_module  # type: ignore[method-assign, assignment]
     ExtensionFileLoader.exec_module = exec_module  # type: ignore[method-assign, assignment]
@@ -67,28 +85,35 @@ def _watch_opener(opener: str, module: ModuleType) -> None:
             return load(*args)
         path = os.path.realpath(name) if "/" in (name := os.fspath(args[0])) else name
         before = set(native.loaded_libraries())
-        _prepare_for(path)
-        loaded = _with_mode(path, partial(load, *args))
+        with _first_load(path, calls := AllocatorCalls()):
+            loaded = _with_mode(path, partial(load, *args))
         if path not in before or not native.is_known(path):
-            _note(path if "/" in path and native.could_be_own(path) else "", before)
+            _note(path if "/" in path and native.could_be_own(path) else "", before, calls)
         return loaded
 
     vars(module)[opener] = load_and_note
 
 
-def _prepare_for(path: str) -> None:
-    if process.current.index >= 0 and "/" in path and native.could_be_own(path) and not native.has_libraries():
+@contextmanager
+def _first_load(path: str, calls: AllocatorCalls) -> Iterator[None]:
+    if not native.could_be_own(path) or native.is_known(path) or fortran.open_loaded(path)._handle:
+        yield
+        return
+    if process.current.index >= 0 and "/" in path and not native.has_libraries():
         Heap().clear_free_memory()
+    with allocator_calls.exported(), calls.watching():
+        yield
 
 
-def _note(path: str, before: set[str], module: ModuleType | None = None) -> None:
+def _note(path: str, before: set[str], calls: AllocatorCalls, module: ModuleType | None = None) -> None:
     """Before the job has called it, or any of its own libraries that came with it."""
 
     def is_own(one: str) -> bool:
         is_new = one not in before and (is_own_installation(one) or (bool(path) and native.came_with(one, path)))
         return one == path or is_new or (rewriting.shipped_name(one) is not None)
 
-    native.find_libraries(is_own, just_loaded=bool(path), module=module)
+    native.find_libraries(is_own, just_loaded=bool(path), module=module, calls=calls)
+    calls.release(())
 
 
 def _with_mode(path: str, load: Callable[[], Any], for_all: bool = False) -> Any:

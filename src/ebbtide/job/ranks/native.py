@@ -11,9 +11,9 @@ import sys
 import threading
 import weakref
 from bisect import bisect_right
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cache, lru_cache
 from pathlib import Path
 from types import ModuleType
@@ -33,13 +33,16 @@ from ebbtide.job.ranks import (
     elf,
     fortran,
     heap,
+    loaded_memory,
 )
 from ebbtide.job.ranks.allocations import Allocations, Root
+from ebbtide.job.ranks.allocator_calls import AllocatorCalls
 from ebbtide.job.ranks.context import Context, Region, memory_at, process
 from ebbtide.job.ranks.elf import Variable
 from ebbtide.job.ranks.heap import Heap, Span, word_at, words_of
 from ebbtide.job.ranks.heap import is_address as is_address
 from ebbtide.job.ranks.heap import is_pointer as is_pointer
+from ebbtide.job.ranks.loaded_memory import Pinned
 from ebbtide.job.ranks.objects import is_compiled
 
 _TLS_MODULE = 9
@@ -50,9 +53,6 @@ _GENERATED = re.compile(
 )
 _SYSTEM_FOLDERS = ("/usr/", "/lib/", "/lib64/", f"{sys.prefix}/lib/", f"{sys.base_prefix}/lib/")
 _RUNTIMES = re.compile(r"lib(gfortran|stdc\+\+|c\+\+|gcc_s|quadmath|gomp|i?omp|.*blas|lapack|mkl|mpi|hdf5|python|z\b)")
-_STARTS_NO_THREADS_UNSEEN = re.compile(
-    r"ld-|lib(c|m|mvec|dl|rt|pthread|stdc\+\+|gcc_s|gomp|gfortran|quadmath|python.*|.*blas|lapack)[.-]"
-)
 
 _tls_address = ctypes.CDLL(None)["__tls_get_addr"]
 _tls_address.restype = ctypes.c_size_t
@@ -79,6 +79,9 @@ class Library(Region):
     signature: str  # the same for libraries whose images have the same layout
     imports: frozenset[str]
     load: "Load"
+    other_roots: dict[Root, int]  # in the variables that are not the user's
+    pinned: dict[int, Pinned] = field(default_factory=dict)  # by part
+    has_freed_pinned: bool = False
 
     def __eq__(self, other: object) -> bool:
         return self is other
@@ -94,7 +97,29 @@ class Library(Region):
     def starts_threads(self) -> bool:
         return any(map(c_threads.is_start, self.imports))
 
+    def pin(self, allocations: list[Pinned]) -> None:
+        """Makes them a part of the image."""
+        offset = sum(map(len, self.parts))
+        for one in allocations:
+            self.pinned[len(self.parts)] = one
+            self.variables.append(Variable(offset, one.size, one.name))
+            self.parts.append(heap.view(one.start, allocator_calls.whole_words(one.size)))
+            offset += len(self.parts[-1])
+        self.signature = xxh3_64_hexdigest(repr((self.signature, self.variables)).encode())
+
+    def _forget_freed(self) -> None:
+        memory = Heap()
+        for at in [at for at, one in self.pinned.items() if one.is_freed(memory)]:
+            self.parts[at], self.has_freed_pinned = memoryview(bytearray(len(self.parts[at]))), True
+            del self.pinned[at]
+
+    def read(self) -> list[bytes]:
+        if self.pinned:
+            self._forget_freed()
+        return super().read()
+
     def image(self) -> bytes:
+        self._forget_freed()
         return b"".join(self.parts)
 
     def split(self, image: bytes) -> list[bytes]:
@@ -126,8 +151,16 @@ class Load:
         self._shares: weakref.WeakKeyDictionary[Context, tuple[dict[Library, bytes], Allocations]]
         self._shares = weakref.WeakKeyDictionary()
 
-    def follow(self, others: Iterable[Span]) -> None:
+    def follow(self, others: list[Span], calls: AllocatorCalls) -> None:
+        roots = {root: value for one in self.images for root, value in one.other_roots.items()}
         self._first = Snapshot(self.images, {}, others)
+        roots |= zip(self._first.allocations.roots, self._first.allocations.values, strict=True)
+        paths = [one.name for one in self.images] if len(self._first.places) == len(self.images) else []
+        if paths and (sizes := loaded_memory.pin(roots, self._first.others, calls, paths)):
+            (library := next(iter(self.images))).pin(sizes)
+            self.images[library] = library.image()
+            self._first = Snapshot(self.images, {}, others)
+        calls.release(set(self._first.allocations.starts))
         self._shares[process.current] = self.images, self._first.allocations
 
     def share_of(self, context: Context) -> tuple[dict[Library, bytes], Allocations]:
@@ -152,7 +185,7 @@ class Snapshot:
         roots = {
             root: int(words_of(images[one])[at // 8]) for one in self.places for root, at in self.places[one].items()
         }
-        self.allocations = Allocations(roots | handles, others, deep)
+        self.others, self.allocations = others, Allocations(roots | handles, others, deep)
 
     def copy(self) -> "SnapshotCopy":
         return SnapshotCopy(self)
@@ -200,16 +233,17 @@ def has_libraries() -> bool:
 
 
 @cache
-def _is_generated(path: str) -> bool:
+def generator_of(path: str) -> str:
+    """The mark of the tool that has made a compiled module, if any has."""
     with suppress(OSError):
         data = Path(path).read_bytes()
-        return any(mark in data for mark in (b"cython_runtime", b"nanobind", b"pybind11"))
-    return True
+        return next((mark for mark in ("cython_runtime", "nanobind", "pybind11") if mark.encode() in data), "")
+    return "unknown"
 
 
 def state_of(module: ModuleType) -> Span | None:
     """The memory that `PyModule_GetState` gives a compiled module, in whole words, unless a generator keeps it."""
-    if _is_generated(str(module.__file__)):
+    if generator_of(str(module.__file__)):
         return None
     definition, start = _module_definition(module), _module_state(module)
     size = ctypes.c_ssize_t.from_address(definition + _STATE_SIZE_AT).value if definition and start else 0
@@ -242,7 +276,12 @@ def came_with(path: str, loaded: str) -> bool:
     return path == loaded or (in_folder and could_be_own(path) and not _RUNTIMES.match(os.path.basename(path)))
 
 
-def find_libraries(is_own: Callable[[str], bool], just_loaded: bool = False, module: ModuleType | None = None) -> None:
+def find_libraries(
+    is_own: Callable[[str], bool],
+    just_loaded: bool = False,
+    module: ModuleType | None = None,
+    calls: AllocatorCalls | None = None,
+) -> None:
     """Gives each block its own static variables in those of the loaded libraries that are the job's."""
     load, memory = Load(), Heap()
     for path, base in sorted(loaded_libraries(just_loaded).items()):
@@ -254,7 +293,8 @@ def find_libraries(is_own: Callable[[str], bool], just_loaded: bool = False, mod
                     _seen.add(path)
                     _add_library(path, base, elf.Elf(data), load, memory)
     if load.images:
-        load.follow(heap.span_of(one) for one in vars(module or ModuleType("")).values() if type(one) is np.ndarray)
+        arrays = [one for one in vars(module or ModuleType("")).values() if type(one) is np.ndarray]
+        load.follow(list(map(heap.span_of, arrays)), calls or AllocatorCalls())
         for library in load.images:
             process.add(library)
         former = process.current
@@ -275,12 +315,8 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
         heap.divert(base, imports[name], c_settings.ENVIRONMENT_CALLS[name])
     if not any(map(c_threads.is_start, imports)) and not _RUNTIMES.match(os.path.basename(path)):
         c_files.add_library(base, imports)
-    if (watched := _watched_calls(file, imports)) is not None:
-        allocator_calls.add_library(path, base, imports, watched)
-        if not any(c_threads.is_start(name) or name.startswith("GOMP_") for name in imports):
-            c_mappings.add_library(base, imports)
-    else:
-        allocator_calls.note_unwatched(path)
+    allocator_calls.add_library(path, base, imports)
+    c_mappings.add_library(base, imports)
     statics, later = _statics(path, base, file, is_module, memory)
     if is_module and process.current.index < 0:  # the blocks of `ebbtide.run` share their caller's module object
         _callers_modules.extend(modules := {one for one in sys.modules.copy().values() if _is_module_at(path, one)})
@@ -313,27 +349,15 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
     if threading.get_ident() != process.thread:  # this thread's memory will not outlast it
         parts[local_parts] = [memoryview(bytearray(one)) for one in parts[local_parts]]
     signature = xxh3_64_hexdigest(repr(variables).encode() if all(one.name for one in statics) else file.data)
-    library: Library = Library(path, parts, reset, variables, signature, frozenset(imports), load)
+    others = _spans(sorted(set(file.variables(elf.OBJECT)) - {*statics, *later}))
+    words = words_of(b"".join(heap.view(base + start, end - start) for start, end, _ in others))
+    other_roots = {("", "", word): word for word in words[heap.candidates(words)].tolist()}
+    library: Library = Library(path, parts, reset, variables, signature, frozenset(imports), load, other_roots)
     load.images[library] = library.image()
 
 
 def _is_module_at(path: str, module: Any) -> bool:
     return type(module) is ModuleType and is_compiled(module) and os.path.realpath(str(module.__file__)) == path
-
-
-def _watched_calls(file: elf.Elf, imports: Container[str]) -> Container[str] | None:
-    """Which of a library's ways to free memory can come to Python. None if not even its allocations can.
-
-    A module's caller often keeps the GIL, for which the threads of another library would wait. And a module may free
-    memory while it raises an exception, which would be lost. Cython sets that aside, except for C++'s destructors.
-    """
-    if "GOMP_parallel_start" in imports:  # from an old compiler, whose threads outlast that call
-        return None
-    if b"PyInit_" not in file.data:
-        return imports
-    if not all(map(_STARTS_NO_THREADS_UNSEEN.match, file.needed())):
-        return None
-    return ("free",) if b"cython_runtime" in file.data else ()
 
 
 def thread_locals_of(path: str) -> int:

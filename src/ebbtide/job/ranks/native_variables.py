@@ -56,7 +56,8 @@ class NativeVariables:
         for library, image in self._first.items():
             roots |= {root: int(words_of(image)[at // 8]) for root, at in library.roots(image, library.name).items()}
         owned, views = ([heap.span_of(one) for one in arrays if one.flags.owndata == owns] for owns in (True, False))
-        loaded = {start for one in native.libraries() for start in one.load.share_of(context)[1].starts}
+        shares = [one.load.share_of(context)[1] for one in native.libraries()]
+        loaded = {share.starts[one.target] + one.offset for share in shares for one in share.pointers}
         self._built = unreached.follow(roots, owned, views, calls, loaded)
         self._units = fortran.units_of(context)
         self._units.note_built()
@@ -107,7 +108,11 @@ class NativeVariables:
         images = {library: library.image() for library in keys}
         for library, key in keys.items():
             first = self._first.get(library) or library.load.share_of(self._context)[0][library]
-            if images[library] != first:
+            if library.has_freed_pinned:
+                saved[key] = (
+                    f"{library.file_name} has freed memory that it allocated as it loaded, behind a hidden pointer"
+                )
+            elif images[library] != first:
                 saved[key] = _save_statics(library, first, images[library])
         if units := self._units.save():
             saved[_UNITS] = units

@@ -1,0 +1,57 @@
+"""The memory that a library has allocated as it loaded, and that cannot be copied, since no plain pointer leads to it.
+
+It stays where it is, and the blocks take turns with it as they do with static variables.
+"""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from ebbtide.job.ranks import allocations, allocator_calls, heap
+from ebbtide.job.ranks.allocations import Allocations, Root
+from ebbtide.job.ranks.allocator_calls import AllocatorCalls
+from ebbtide.job.ranks.heap import Heap, Span
+
+
+class Pinned(NamedTuple):
+    name: str  # the same in every process
+    start: int
+    size: int
+    is_listed: bool
+
+    def is_freed(self, memory: Heap) -> bool:
+        """Only code other than the job's can have freed it."""
+        start, size = self.start, self.size
+        is_there = allocator_calls.is_marked(start, size) if self.is_listed else heap.size_at(start) == size
+        return not is_there or memory.is_cached(start)
+
+
+def pin(roots: Mapping[Root, int], others: list[Span], calls: AllocatorCalls, paths: list[str]) -> list[Pinned]:
+    """Finds such memory of these libraries. From now on, no pointer is followed into it."""
+    is_others, listed = heap.overlap_test(others), calls.allocations(paths).items()
+    sizes = {at: size for at, size in listed if not (is_others(at, at + size) or calls.is_another_threads(at))}
+    if not sizes or sizes.keys() <= set(Allocations(roots, others, may_point_within=lambda at, _: at in sizes).starts):
+        return []
+    hidden = {("", "", start): start for start in sizes}
+    found = Allocations({**roots, **hidden}, others, may_point_within=lambda at, _: at in sizes)
+    # A pointer that lies outside its own allocation may lie within another, and must not be moved to a copy of that.
+    pinned = sizes.keys() | _pointed_into(found)
+    allocations.pinned.update(pinned)
+    words = [(byte // 8, value) for (_, _, byte), value in roots.items()]
+    words += [word for first in found.first for word in allocations.candidates(first)]
+    copied = [one for one in found.pointers if found.starts[one.target] not in pinned]
+    followed = {found.starts[one.target] + one.offset for one in copied}
+    allocations.strays.update(word for word in words if word[1] not in followed)
+    named = [Pinned(f"<allocation {at} of its load>", *one, True) for at, one in enumerate(sizes.items(), 1)]
+    for path, (start, end) in found.spans():
+        if start not in sizes:
+            named.append(Pinned(f"<behind {path[1:]}>", start, end - start, False))
+    named = [one for one in named if one.start in pinned]
+    allocator_calls.keep_for_good({one.start: one.size for one in named})
+    return named
+
+
+def _pointed_into(found: Allocations) -> set[int]:
+    """The allocations into which a variable or another allocation points, without also pointing to the start."""
+    links = [(found.roots[~one.holder][:2] if one.holder < 0 else one.holder, one) for one in found.pointers]
+    plain = {(holder, one.target) for holder, one in links if not one.offset or holder == one.target}
+    return {found.starts[one.target] for holder, one in links if (holder, one.target) not in plain}

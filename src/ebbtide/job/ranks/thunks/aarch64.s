@@ -1,0 +1,111 @@
+thread_pointer:
+    mrs x0, tpidr_el0                   // 40 d0 3b d5
+    ret                                 // c0 03 5f d6
+
+gate:
+    adr x16, gate - 64                  // 10 fe ff 10
+    ldr x9, [x16, 16]                   // 09 0a 40 f9
+    ldr x9, [x9]                        // 29 01 40 f9
+    mrs x10, tpidr_el0                  // 4a d0 3b d5
+    cmp x9, x10                         // 3f 01 0a eb
+    ldp x9, x10, [x16]                  // 09 2a 40 a9
+    csel x16, x10, x9, eq               // 50 01 89 9a
+    br x16                              // 00 02 1f d6
+
+sieve:
+    adr x11, sieve - 64                 // 0b fe ff 10
+    ldp x16, x17, [x11]                 // 70 45 40 a9
+    ldp x9, x10, [x11, 16]              // 69 29 41 a9
+    sub x9, x0, x9                      // 09 00 09 cb
+    lsr x9, x9, 4                       // 29 fd 44 d3
+    cmp x9, x10                         // 3f 01 0a eb
+    b.hs 1f                             // a2 00 00 54
+    ldr x10, [x11, 32]                  // 6a 11 40 f9
+    ldrb w9, [x10, x9]                  // 49 69 69 38
+    cbz w9, 1f                          // 49 00 00 34
+    br x17                              // 20 02 1f d6
+1:  br x16                              // 00 02 1f d6
+
+record:
+    adr x11, record - 64                // 0b fe ff 10
+    ldr x10, [x11, 8]                   // 6a 05 40 f9
+    ldp x9, x12, [x10]                  // 49 31 40 a9
+    cmp x9, x12                         // 3f 01 0c eb
+    b.hs 5f                             // c2 08 00 54
+    /* A free is real once the budget is spent, if the heap has also passed its ceiling. */
+    ldr x15, [x11, 56]                  // 6f 1d 40 f9
+    cbnz x15, 1f                        // af 01 00 b5
+    cbz x0, 5f                          // 60 08 00 b4
+    tst x0, 0xfff                       // 1f 2c 40 f2
+    b.eq 1f                             // 40 01 00 54
+    ldur x9, [x0, -8]                   // 09 80 5f f8
+    ldr x12, [x10, 16]                  // 4c 09 40 f9
+    subs x12, x12, x9                   // 8c 01 09 eb
+    str x12, [x10, 16]                  // 4c 09 00 f9
+    b.pl 1f                             // a5 00 00 54
+    ldp x9, x12, [x10, 24]              // 49 b1 41 a9
+    ldr x9, [x9]                        // 29 01 40 f9
+    cmp x9, x12                         // 3f 01 0c eb
+    b.hi 5f                             // 08 07 00 54
+    /* The stack holds the five operands, then the settings, the size and the caller. */
+1:  mov x9, 1                           // 29 00 80 d2
+    stp xzr, x9, [sp, -64]!             // ff 27 bc a9
+    stp x0, x1, [sp, 16]                // e0 07 01 a9
+    stp x2, x11, [sp, 32]               // e2 2f 02 a9
+    ldr x9, [x11, 24]                   // 69 0d 40 f9
+    ldr x0, [sp, x9, lsl 3]             // e0 7b 69 f8
+    ldp x9, x12, [x11, 32]              // 69 31 42 a9
+    ldr x9, [sp, x9, lsl 3]             // e9 7b 69 f8
+    ldr x12, [sp, x12, lsl 3]           // ec 7b 6c f8
+    mul x1, x9, x12                     // 21 7d 0c 9b
+    stp x1, x30, [sp, 48]               // e1 7b 03 a9
+    umulh x9, x9, x12                   // 29 7d cc 9b
+    cbnz x9, 4f                         // 09 05 00 b5
+    cmp x1, x15                         // 3f 00 0f eb
+    b.lo 4f                             // c3 04 00 54
+    adds x1, x1, 31                     // 21 7c 00 b1
+    b.cs 4f                             // 82 04 00 54
+    and x1, x1, -8                      // 21 f0 7d 92
+    ldr x16, [x11, 16]                  // 70 09 40 f9
+    blr x16                             // 00 02 3f d6
+    ldp x11, x2, [sp, 40]               // eb 8b 42 a9
+    ldr x30, [sp, 56]                   // fe 1f 40 f9
+    cbz x0, 4f                          // c0 03 00 b4
+    /* Write the mark. */
+    add x9, x2, 7                       // 49 1c 00 91
+    and x9, x9, -8                      // 29 f1 7d 92
+    add x9, x0, x9                      // 09 00 09 8b
+    movz x12, 0xebb7, lsl 48            // ec 76 fd d2
+    movk x12, 0x1de0, lsl 32            // 0c bc c3 f2
+    movk x12, 0xa110, lsl 16            // 0c 22 b4 f2
+    movk x12, 0xca7e                    // cc 4f 99 f2
+    str x12, [x9]                       // 2c 01 00 f9
+    stp xzr, xzr, [x9, 8]               // 3f fd 00 a9
+    /* Append the record. */
+    ldr x10, [x11, 8]                   // 6a 05 40 f9
+6:  ldxr x9, [x10]                      // 49 7d 5f c8
+    add x12, x9, 48                     // 2c c1 00 91
+    stxr w13, x12, [x10]                // 4c 7d 0d c8
+    cbnz w13, 6b                        // ad ff ff 35
+    ldr x12, [x10, 8]                   // 4c 05 40 f9
+    cmp x9, x12                         // 3f 01 0c eb
+    b.hs 2f                             // c2 00 00 54
+    ldr x12, [sp, 16]                   // ec 0b 40 f9
+    stp x11, x12, [x9]                  // 2b 31 00 a9
+    stp x2, x30, [x9, 16]               // 22 79 01 a9
+    mrs x12, tpidr_el0                  // 4c d0 3b d5
+    stp x12, x0, [x9, 32]               // 2c 01 02 a9
+    /* Return the address, or store it and return zero. */
+2:  ldr x9, [x11, 48]                   // 69 19 40 f9
+    ldr x9, [sp, x9, lsl 3]             // e9 7b 69 f8
+    cbz x9, 3f                          // 69 00 00 b4
+    str x0, [x9]                        // 20 01 00 f9
+    mov x0, 0                           // 00 00 80 d2
+3:  add sp, sp, 64                      // ff 03 01 91
+    ret                                 // c0 03 5f d6
+    /* Leave the call to the real function, which fails in its own way. */
+4:  ldp x0, x1, [sp, 16]                // e0 07 41 a9
+    ldr x2, [sp, 32]                    // e2 13 40 f9
+    add sp, sp, 64                      // ff 03 01 91
+5:  ldr x16, [x11]                      // 70 01 40 f9
+    br x16                              // 00 02 1f d6

@@ -1,0 +1,156 @@
+"""A library's calls of `malloc` and `free` are watched as it loads, in a module and in a thread."""
+
+import platform
+import sysconfig
+
+import pytest
+
+from tests.ranks import assemble, moves
+from tests.ranks.test_compiled import CALLS, LOADS, assert_right, build
+from tests.ranks.test_hidden_c_memory import AFTER_FREE, HEADS, build_module, whose_memory_travels
+
+REUSES = "free(*work = malloc(800)); work[1] = malloc(800);"
+IN_A_THREAD = "void init(void) { pthread_t one; pthread_create(&one, 0, (void *)job, 0); pthread_join(one, 0); }"
+
+
+def test_the_bytes_in_this_processors_listing_are_those_of_its_instructions():
+    assert assemble.assembled(platform.machine(), "as") == assemble.path_of(platform.machine()).read_text()
+
+
+@pytest.mark.parametrize(
+    ("load", "go"),
+    [
+        ("long u = ~(long)calloc(1, 8);", "*(double *)~u += x"),
+        ("double *v = new double[999](), *u = new double[999]() - 500;", "(u[500] += x) + (v[0] += 2 * x)"),
+    ],
+    ids=["inverted", "within its neighbour"],
+)
+def test_memory_behind_a_pointer_that_is_hidden_as_a_library_loads_is_each_blocks_own_and_moves(tmp_path, load, go):
+    build(
+        tmp_path, f'{HEADS}{load} extern "C" {{ void init() {{}} double go(int x) {{ return {go}; }} }}', language="c++"
+    )
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert_right(tmp_path)
+
+
+HIDES = "long u; __attribute__((constructor)) static void load(void) { u = ~(long)calloc(1, 1 << 22); }"
+
+
+@pytest.mark.parametrize(
+    "init", ["free((void *)~u), u = ~(long)calloc(1, 8)", "u = ~(long)realloc((void *)~u, 1 << 23)"]
+)
+def test_each_block_may_free_or_grow_such_memory(tmp_path, init):
+    build(tmp_path, f"{HEADS}{HIDES} void init(void) {{ {init}; }} double go(int x) {{ return *(double *)~u += x; }}")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert_right(tmp_path)
+
+
+def test_it_counts_as_lost_once_other_code_has_freed_it(tmp_path):
+    build(tmp_path, f"{HEADS}{HIDES} void go(int x, void (*other)(long)) {{ if (x == 2 && u) other(~u), u = 0; }}")
+    see = "def see(self, block): library.go(block.index, ctypes.CDLL(None).free)"
+    moves.write_probe(tmp_path, see, f"{LOADS}library = load('./libk.so')")
+    assert (outcome := moves.moved(tmp_path)).startswith("lost: ") and "allocated as it loaded" in outcome
+
+
+def test_so_is_memory_that_a_cython_module_hides_as_it_is_imported(tmp_path):
+    source = """
+        #include <Python.h>
+        static long __pyx_v_1k_u;
+        static PyObject *go(PyObject *_, PyObject *x) { return PyFloat_FromDouble(++*(double *)~__pyx_v_1k_u); }
+        static int start(PyObject *_) { if (!__pyx_v_1k_u) __pyx_v_1k_u = ~(long)calloc(9, 8); return 0; }
+        static PyMethodDef __pyx_methods[] = {{"go", go, METH_O}, {NULL}};
+        static PyModuleDef_Slot __pyx_slots[] = {{Py_mod_exec, start}, {0}};
+        static PyModuleDef __pyx_module = {PyModuleDef_HEAD_INIT, "k", "cython_runtime", 0, __pyx_methods, __pyx_slots};
+        PyMODINIT_FUNC PyInit_k(void) { return PyModuleDef_Init(&__pyx_module); }
+    """
+    build(tmp_path, source, "k.so", "-I", sysconfig.get_path("include"))
+    moves.write_probe(tmp_path, "def see(self, block): return k.go(0)", "import k")
+    assert_right(tmp_path, also_by_run=False)
+
+
+def test_a_pointer_that_a_plain_module_has_freed_leads_to_nobodys_memory(tmp_path):
+    """With no watch, the next allocation of that size takes its place."""
+    build_module(tmp_path, "void *volatile work[2]", REUSES, "0", mark="plain C")
+    moves.write_probe(tmp_path, AFTER_FREE, "from k import go, init")
+    assert whose_memory_travels(tmp_path) == "[('k.so', 'work', 8)]"
+
+
+def test_a_pointer_that_a_thread_has_freed_leads_to_nobodys_memory(tmp_path):
+    job = f"void *volatile work[2]; static void job(void) {{ {REUSES} }}"
+    build(tmp_path, f"{HEADS}{job} {IN_A_THREAD} void go(void) {{}}")
+    moves.write_probe(tmp_path, CALLS, LOADS.replace("CDLL", "PyDLL"))
+    assert whose_memory_travels(tmp_path) == "[('libk.so', 'work', 8)]"
+
+
+@pytest.mark.parametrize(("count", "is_lost"), [(1, False), (2, True)])
+def test_hidden_memory_from_a_thread_moves_unless_only_its_order_could_name_it(tmp_path, count, is_lost):
+    job = f"long u[2]; static void job(void) {{ for (int i = 0; i < {count}; i++) u[i] = ~(long)calloc(1, 8); }}"
+    build(tmp_path, f"{HEADS}{job} {IN_A_THREAD} double go(int x) {{ return *(double *)~*u += x; }}")
+    moves.write_probe(tmp_path, CALLS, LOADS.replace("CDLL", "PyDLL"))
+    if is_lost:
+        assert (outcome := moves.moved(tmp_path)).startswith("lost: ") and "that threads allocated" in outcome
+    else:
+        assert_right(tmp_path)
+
+
+def test_the_work_arrays_of_openmps_threads_are_no_loss(tmp_path):
+    source = """
+        static __thread double *work;
+        void init(void) {
+            #pragma omp parallel num_threads(3)
+            work = calloc(9, 8);
+        }
+        double go(int x) {
+            double sum = 0;
+            #pragma omp parallel num_threads(3) reduction(+: sum)
+            sum += *(volatile double *)work = x;
+            return sum;
+        }
+    """
+    build(tmp_path, HEADS + source, "libk.so", "-fopenmp")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert_right(tmp_path)
+
+
+def test_memory_that_a_threaded_library_has_mapped_moves(tmp_path):
+    source = (
+        "char *u; void init(void) { u = mmap(0, 9, 3, 34, -1, 0); } double go(int x) {\n#pragma omp parallel\ngetpid();"
+    )
+    build(tmp_path, f"{HEADS}{source} return *u += x; }}", "libk.so", "-fopenmp")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert_right(tmp_path)
+
+
+def test_a_build_that_frees_its_temporaries_in_a_loop_does_not_use_up_memory(tmp_path):
+    source = """
+        static char *volatile a, *volatile b;
+        static int is_small;
+        void init(void) {
+            char *first = sbrk(0);
+            for (int i = 0; i < 1000; i++) a = malloc(500000), b = malloc(500000), free(a), free(b);
+            is_small = (char *)sbrk(0) - first < 400 << 20, a = b = 0;
+        }
+        double go(int x) { return is_small; }
+    """
+    build(tmp_path, HEADS + source)
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert moves.moved(tmp_path) == [["1.0"] * moves.STEPS] * moves.BLOCKS
+
+
+def test_watched_calls_fail_as_plain_ones_do(tmp_path):
+    source = """
+        #include <new>
+        static int seen;
+        static void *volatile kept;
+        extern "C" void init() {
+            volatile size_t huge = 1L << 62, none = 0;
+            void *place = &seen;
+            try { kept = new char[huge]; } catch (std::bad_alloc &) { seen += 1; }
+            seen += 2 * !(kept = malloc(none - 1)) + 4 * !(kept = calloc(huge, 8));
+            seen += 8 * (posix_memalign(&place, 64, huge) && place == &seen) + 16 * !(kept = realloc(malloc(9), none));
+        }
+        extern "C" double go(int x) { return seen; }
+    """
+    build(tmp_path, HEADS + source, language="c++")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert moves.moved(tmp_path) == moves.plainly(tmp_path) == [["31.0"] * moves.STEPS] * moves.BLOCKS
