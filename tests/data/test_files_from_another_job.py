@@ -11,7 +11,7 @@ class Keeper(ebbtide.Job):
     blocks = 1
 
     def __init__(self, steps):
-        self.steps, self.log = steps, open("log.txt", "a")  # noqa: SIM115
+        self.steps, self.log = steps, open("log.txt", "w")  # noqa: SIM115
         self.marks = np.memmap("marks.bin", int, "w+", shape=4)
         self.table = np.memmap("table.bin", int, "w+", shape=1)
         self.table[0] = steps

@@ -13,22 +13,29 @@ RUN = """
 import json, sys
 from moving import *
 
+def params(file):
+    return json.loads(Path(file).with_suffix(".json").read_text())
+
+def start(file):
+    program = Program(file.parent, "job.py:Job").__enter__()
+    return Engine(ProgramRanks(program, params(file), None, params(old)), time.time)
+
 def first(file):
-    engine = Engine(ProgramRanks(Program(file.parent, "job.py:Job").__enter__(), {}), time.time)
+    engine = start(file)
     perform(Stage.SETUP, -1, {engine: [0]})
     perform(Stage.STEP, 0, {engine: [0]})
     held = engine.held[0]
     return values.dumps(held.constant), values.dumps(held.state), b"".join(held.save_variables())
 
 def moved(file, constant, state, variables):
-    engine = Engine(ProgramRanks(Program(file.parent, "job.py:Job").__enter__(), {}), time.time)
+    engine = start(file)
     held = engine.build(0, values.loads_apart(constant))
     engine.adopt(held, values.loads_apart(state), memoryview(variables))
     perform(Stage.STEP, 1, {engine: [0]})
     return constant, values.dumps(held.state), b"".join(held.save_variables())
 
 def second(file, how, constant, state, variables):
-    engine = Engine(ProgramRanks(Program(file.parent, "job.py:Job").__enter__(), {}), time.time)
+    engine = start(file)
     try:
         if how == "old":
             engine.adopt(engine.build(0, None), values.loads_apart(state), None)
@@ -54,12 +61,19 @@ class Base(ebbtide.Job):
 """
 
 
-def go_on(tmp_path, source, old=1, new=1, how="changed", physics="", moves=0):
-    """One step with `X` as `old`, and one with it as `new`. Returns the state or the error, and the log."""
+def go_on(tmp_path, source, old=1, new=1, how="changed", physics="", moves=0, mended=None):
+    """One step with `X` as `old`, and one with it as `new`. Returns the state or the error, and the log.
+
+    A constructor's parameter `x` is `X` too. With `mended`, that is the second script, and the first is in `physics`.
+    """
     for name, value in (("old", old), ("new", new)):
         (tmp_path / name).mkdir(exist_ok=True)
         (tmp_path / name / "job.py").write_text(HEAD + textwrap.dedent(source).replace("X", str(value)))
         (tmp_path / name / "physics.py").write_text(physics.replace("X", str(value)))
+        (tmp_path / name / "job.json").write_text(json.dumps({"x": value} if "(self, x" in source else {}))
+    if mended:
+        (tmp_path / "new/job.py").rename(tmp_path / "new/physics.py")
+        (tmp_path / "new/job.py").write_text(textwrap.dedent(mended))
     words = [sys.executable, "-B", "-c", RUN, tmp_path / "old/job.py", tmp_path / "new/job.py", how, str(moves)]
     environment = {**os.environ, "PYTHONPATH": str(Path(__file__).parent), "TMPDIR": str(tmp_path)}
     done = subprocess.run(words, env=environment, capture_output=True, text=True, check=True)

@@ -9,7 +9,7 @@ JOBS = """
 import numpy as np, runpy, ebbtide
 class Spawns(ebbtide.Job):
     blocks = 1
-    def __init__(self): self.chance = np.random.default_rng(4)
+    def __init__(self, **given): self.chance = np.random.default_rng(given.get("seed", 4))
     def setup(self, block): return {}
     def step(self, block, state): self.seen = self.chance.spawn(1)[0].bit_generator.seed_seq.spawn_key
 class ByPath(Spawns):
@@ -40,22 +40,22 @@ SAVED = {
     ),
 }
 RESUME = """
-engine = Engine(ProgramRanks(Program({folder!r}, "jobs.py:{name}").__enter__(), {{}}), time.time)
+engine = Engine(ProgramRanks(Program({folder!r}, "jobs.py:{name}").__enter__(), {params}, None, {{}}), time.time)
 try:
-    engine.adopt(engine.build(0, None), {{}}, memoryview({saved!r}))
+    engine.adopt(engine.build(0, None), {{}}, memoryview({saved!r}), inherits="changed" if {params} else None)
     perform(Stage.STEP, 1, {{engine: [0]}})
     seen = engine.held[0].rank.job.seen
 except ebbtide.JobError as error:
-    seen = engine.loss_behind(error)
+    seen = engine.loss_behind(error) or f"failed: {{error}}"
 assert {claim}, seen
 """
 
 
-def resume(folder, name, claim):
+def resume(folder, name, claim, **params):
     (folder / "jobs.py").write_text(JOBS)
     (folder / "model.py").write_text(MODEL)
     saved = zlib.decompress(base64.b64decode(SAVED[name]))
-    in_process(folder, RESUME.format(folder=str(folder), name=name, saved=saved, claim=claim))
+    in_process(folder, RESUME.format(folder=str(folder), name=name, saved=saved, claim=claim, params=params))
 
 
 def test_a_generator_remembers_how_many_it_has_spawned(tmp_path):
@@ -63,4 +63,9 @@ def test_a_generator_remembers_how_many_it_has_spawned(tmp_path):
 
 
 def test_the_changed_globals_of_a_module_loaded_by_path_are_lost(tmp_path):
-    resume(tmp_path, "ByPath", "'the job changes t,' in seen")
+    resume(tmp_path, "ByPath", "seen.startswith('the job changes t,')")
+
+
+def test_a_new_seed_is_a_conflict_for_a_job_that_starts_from_one(tmp_path):
+    resume(tmp_path, "Spawns", "'--variables' in seen", seed=5)
+    resume(tmp_path, "Spawns", "seen == (1,)", steps=5)

@@ -33,7 +33,8 @@ def build_job(launch: LaunchSpec, network: Network, folder: Path) -> ProgramRank
     inputs = StoredInputs(launch, network, folder, program.file.parent)
     use_source(inputs, relayed=bool(inputs.by_name))
     imports.start()
-    return ProgramRanks(program.__enter__(), params.unpack(spec), spec.blocks)
+    former = params.unpack(launch.from_spec) if launch.from_spec else None
+    return ProgramRanks(program.__enter__(), params.unpack(spec), spec.blocks, former)
 
 
 class StoredInputs:

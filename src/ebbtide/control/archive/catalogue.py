@@ -104,10 +104,16 @@ class Catalogue:
     def collect(self, root: Root) -> None:
         self._tree.collect(root)
 
-    def note_inherited(self, root: Root, owner: str) -> None:
-        """Stores which of an earlier release's jobs are this owner's, since those jobs do not say so themselves."""
+    def note_inherited(self, root: Root | None, owner: str) -> None:
+        """Stores which of an earlier release's jobs are this owner's, since those jobs do not say so themselves.
+
+        With no `root`, all are.
+        """
         with suppress(DamagedError):
-            keys = [entry.key for entry in self.by_submission(View(root, frozenset()))]
+            if root:
+                keys = {entry.key for entry in self.by_submission(View(root, frozenset()))}
+            else:
+                keys = {original(key) for key in self._blobs.keys("jobs/") if is_stored_job(key)}
             write_document(self._blobs, _inherited_key(owner), keys)
 
     def rebuild(self, record: ArchiveRecord, hidden: Collection[str], owners: Collection[str]) -> ArchiveRecord:

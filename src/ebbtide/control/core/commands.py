@@ -153,7 +153,8 @@ class Commands:
             raise BusyError("the upload of the job's code was given up")
         with core.outbox.all_or_nothing():
             incarnation = "" if upload is None else core.uploads.claim(upload)
-            submitted = SpecRecord(key, spec, code_checksum, now, upload, from_job, origin, incarnation, start)
+            former = source.spec if source and not same_params(source.spec, spec) else None
+            submitted = SpecRecord(key, spec, code_checksum, now, upload, from_job, origin, incarnation, start, former)
             core.machines.reopen()
             job = core.add_job(job_id(key), submitted, source.record.arithmetic if source else "")
             core.keys.reserve(now, key, job)

@@ -85,8 +85,9 @@ class Ownership:
                 await asyncio.to_thread(marks.check_mark, self._blobs, name)
                 self._health.warn("mark", None)
                 if not self._owner.marked:
-                    if knows_its_jobs and self._owner.earlier == ("",):
-                        await asyncio.to_thread(Catalogue(self._blobs).note_inherited, core.archiver.record.root, name)
+                    if self._owner.earlier == ("",):
+                        root = core.archiver.record.root if knows_its_jobs else None
+                        await asyncio.to_thread(Catalogue(self._blobs).note_inherited, root, name)
                     self._owner = structs.replace(self._owner, marked=True)
                     await leadership.commit({OWNER: stored.encode(self._owner)})
             except UnmarkedError as error:

@@ -1,16 +1,20 @@
 """Gives a job that starts from another the variables that the other had changed."""
 
+import os
+from collections import Counter
 from collections.abc import Callable
 from functools import lru_cache
+from types import ModuleType
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from ebbtide.job import values
 from ebbtide.job.api import JobError
-from ebbtide.job.ranks import draws, inventory, objects, resources, sources, structures
-from ebbtide.job.ranks.inventory import CACHE, SCALARS, Inventory
-from ebbtide.job.ranks.objects import Array, Kind
+from ebbtide.job.ranks import draws, inventory, objects, origins, resources, sources, structures
+from ebbtide.job.ranks.derived import derived_once
+from ebbtide.job.ranks.inventory import CACHE, SCALARS, Inventory, Item
+from ebbtide.job.ranks.objects import Array, Kind, Lost
 from ebbtide.job.ranks.restoring import TrustingRestorer
 from ebbtide.job.ranks.saving import Keep, state_parts
 from ebbtide.job.spec import Variables
@@ -20,18 +24,21 @@ _CHOICE = "Say which is wanted, with `submit --from JOB --variables saved` or `-
 
 
 class _Doubt(NamedTuple):
-    """A variable that has been taken, and starts differently in this job, though perhaps only by unseeded draws."""
+    """A variable that has been taken, and may start differently in this job."""
 
     name: str
-    first: bytes  # its `origin` in the saved job
+    first: bytes | None  # its origin in the saved job, if that was saved
     path: str  # of itself, or of what holds it under `label`; or the name of a global generator
-    label: Any
+    here: bytes | None  # its origin in this job
+    label: Any = None
     is_generator: bool = False
 
     def origin_in(self, built: Inventory, start: draws.Start) -> bytes | None:
         if not (item := built.by_path.get(self.path)):
             return start.generators.get(self.path)
-        return item.origin if self.label is None else built.origin_of((item.first or {}).get(self.label))
+        if self.label is None:
+            return item.origin and item.origin[origins.NEAR]
+        return built.origin_of((item.first or {}).get(self.label))
 
 
 class InheritingRestorer(TrustingRestorer):
@@ -48,10 +55,21 @@ class InheritingRestorer(TrustingRestorer):
         self._reordered: set[int] = set()
         self._choice = choice
         self._by_field: set[int] = set()  # the ids of the structures that have been dealt with
+        self._assigned: set[str] = set()  # those of `taken` that have got another object, and were not changed in place
+        self._strays: dict[int, str] = {}  # by id: the path of each saved object that this build does not have there
+        self._changed_strays: dict[int, Any] = {}
+        self._modules: set[str] = set()  # the paths of the saved job's
+        self._unchanged: list[
+            tuple[Item, Any, str, Any]
+        ] = []  # entries left as built: holder, label, name, saved value
+        self._changed_globals: list[tuple[str, Any, Any, bool]] = []  # name, value, first, whether its module has it
+        self._by_path = _as_if_in_script(self._built) | self._by_path
 
     def restore(self, import_modules: Callable[[list[str]], None]) -> Any:
         """The state may have become a part of some variable that was left as built. Its values are the saved ones."""
         saved, settings = self.state, super().restore(import_modules)
+        self._place_globals()
+        self._place_strays()
         if self.state is not saved:
             for old, new in zip(state_parts(saved), state_parts(self.state), strict=False):
                 if type(old) is type(new) is np.ndarray and old.shape == new.shape and new.flags.writeable:
@@ -67,35 +85,86 @@ class InheritingRestorer(TrustingRestorer):
             for path, (first, value) in fields.items():
                 name = ".".join((item.path, *path))
                 if path not in built or (type(value) is bytearray and len(value) != len(built[path])):
-                    raise JobError(f"{name} had changed in the saved job, but has no place in this one. {_CHOICE}")
+                    raise _conflict(name, "has no place in this one")
                 conflict = "" if structures.checksum_of(built[path]) == first else _STARTS_DIFFERENTLY
                 if self._takes(item.path, name, conflict):
                     structures.set_field(obj, path, value)
 
-    def set_origins(self, origins: dict[str, bytes]) -> None:
-        for path in sorted(origins.keys() & self.taken & self._by_path.keys()):
-            if (item := self._by_path[path]).origin not in (None, origins[path]):
-                self._doubts.append(_Doubt(path, origins[path], path, None, objects.is_generator(item.obj)))
+    def set_origins(self, saved: dict[str, bytes]) -> None:
+        for path in sorted(self._built.by_path.keys() & (Counter(self.taken) - Counter(self._assigned))):
+            item, first = self._built.by_path[path], saved.get(path)
+            if item.origin and (first or self.version < 3):
+                near = first and first[origins.NEAR], path, item.origin[origins.NEAR]
+                self._doubts.append(_Doubt(path, *near, is_generator=objects.is_generator(item.obj)))
 
-    def doubt_generators(self, first: dict[str, bytes | None], start: draws.Start) -> None:
+    def doubt_generators(self, first: dict[str, bytes | None]) -> None:
         """`first` has a hash of how each global generator that has been taken had begun in the saved job."""
-        for name, origin in first.items():
-            if origin and start.generators.get(name, origin) != origin:
-                self._doubts.append(_Doubt(f"the state of {name}", origin, name, None, True))
+        self._doubts += [_Doubt(f"the state of {name}", one, name, None, None, True) for name, one in first.items()]
 
-    def settle_doubts(self, build: Callable[[], tuple[Inventory, draws.Start]]) -> None:
-        """`build` makes a new build that draws the saved job's seeds, so that only code and parameters can differ.
+    def settle_doubts(
+        self, start: draws.Start, build: Callable[[bool], tuple[Inventory, draws.Start]], new_params: list[str]
+    ) -> None:
+        """`build` makes a new build that draws the saved job's seeds, and if asked to has that job's parameters.
 
         A generator that even then begins otherwise each time has no seed that a parameter could have changed.
         """
-        trial = lru_cache(lambda _: build())
-        is_by_clock = sources.seeds_from_clock(self._built.own.values())
-        for doubt in self._doubts if self._choice != "saved" else ():
-            if self._built.has_drawn and doubt.origin_in(*trial(0)) == doubt.first:
+        if self._choice == "saved":
+            return
+        modules, trial = self._built.own.values(), lru_cache(lambda which: build(which == "former"))
+        is_by_clock = sources.seeds_from_clock(modules)
+        for doubt in self._doubts:
+            first, here = doubt.first, doubt.here or start.generators.get(doubt.path)
+            if self.version < 3 and new_params:
+                first = _former_origin(doubt, lambda: trial("former"))
+            if not first or here in (None, first) or (self._built.has_drawn and doubt.origin_in(*trial(0)) == first):
                 continue
             if doubt.is_generator and (is_by_clock or doubt.origin_in(*trial(0)) != doubt.origin_in(*trial(1))):
                 continue
-            raise JobError(f"{doubt.name} had changed in the saved job, but {_STARTS_DIFFERENTLY}. {_CHOICE}")
+            raise _conflict(doubt.name, _STARTS_DIFFERENTLY)
+        causes = derived_once(modules, new_params) if new_params and self.taken else {}
+        for name in self.taken:
+            if cause := causes.get(name.partition("[")[0].rpartition(".")[2]):
+                raise _conflict(name, f"is worked out only once from the parameter {cause}, which is new")
+
+    def find(self, path: str, cls: Any) -> Any:
+        """The new code may have given an object's class another name, or a subclass."""
+        item = self._by_path.get(path)
+        is_instance = type(cls) is Lost or (issubclass(type(cls), type) and objects.is_plain(cls))
+        self._modules |= {path} if type(cls) is str and cls == ModuleType.__name__ else set()
+        if item and is_instance and objects.has_only_attributes(item.obj):
+            cls = None
+        if id(found := super().find(path, cls)) not in self._built.items:
+            self._strays[id(found)] = path
+        return found
+
+    def _note_stray(self, obj: Any, is_changed: bool) -> None:
+        if is_changed and id(obj) in self._strays:
+            self._changed_strays[id(obj)] = obj
+
+    def _place_strays(self) -> None:
+        """A variable that seems unchanged may have held a changed object, which this build reaches by another path."""
+
+        def name_of(obj: Any) -> str | None:
+            key = id(objects.root_of(obj) if issubclass(type(obj), np.ndarray) else obj)
+            met.extend([self._strays[key]] if key in self._changed_strays else ())
+            return self._built.name_of(obj)
+
+        for holder, label, name, saved in self._unchanged if self._changed_strays else ():
+            met: list[str] = []
+            objects.Fingerprint([saved], self._built.own, name_of)
+            if met and self._takes(holder.path, name, f"was {met[0]} there, which this job does not have"):
+                objects.assign(holder.obj, old := objects.entries(holder.obj), {**old, label: saved})
+
+    def _place_globals(self) -> None:
+        """The saved job's script may be a module that this job's script imports, or a module may have a new name."""
+        known = set(map(id, self._found.values()))
+        new = [one for one in self._built.own.values() if id(one) not in known and id(one) in self._built.items]
+        for label, value, first, has_place in self._changed_globals[:]:
+            homes = [one for one in new if label in vars(one)]
+            if len(homes) + has_place > 1 and self._choice != "saved":
+                raise _conflict(label, f"is also a global of {homes[0].__name__}, which that job did not have")
+            for home in homes:
+                self.set_entries(home, {label: value}, {label: first})
 
     def note_order(self, obj: Any) -> None:
         if (item := self._built.items.get(id(obj))) and self._takes(item.path, f"the order of {item.path}"):
@@ -111,7 +180,7 @@ class InheritingRestorer(TrustingRestorer):
             self.left.append(name)
             return False
         if conflict and item and self._choice != "saved":
-            raise JobError(f"{name} had changed in the saved job, but {conflict}. {_CHOICE}")
+            raise _conflict(name, conflict)
         self.taken.append(name)
         return True
 
@@ -119,11 +188,14 @@ class InheritingRestorer(TrustingRestorer):
         if self._choice == "saved" and id(cache) not in self._built.items and type(cache) not in SCALARS:
             self.cache = cache
 
+    def private(self, path: str, position: Any, changed: bool) -> Any:
+        return self.handle(path, position if changed else None)
+
     def handle(self, path: str, position: Any) -> Any:
-        reads = position and position[1] is None and not getattr(super().handle(path, None), "writable", bool)()
-        self.left += [path] if position and position[1] else []  # a temporary file or a database in memory
-        self._found.pop(path, None)
-        return super().handle(path, position if reads else None)
+        if position and path not in self._found and (item := self._by_path.get(path)):
+            is_taken = _fits(item.obj, position[0]) if position[1] is None else self._takes(item.path, item.path)
+            return super().handle(path, position if is_taken else None)
+        return super().handle(path, None)
 
     def array(self, path: str | None, checksum: bytes | None, source: Any, scratch: bool, *layout: Any) -> Array:
         item = self._by_path.get(path or "")
@@ -133,10 +205,13 @@ class InheritingRestorer(TrustingRestorer):
                 checksum
                 or source is None
                 or (scratch and not fits)
-                or not self._takes(path, path, "" if fits else "has another shape in this one")
+                or not self._takes(item.path, item.path, "" if fits else "has another shape in this one")
             ):
                 return item.obj if fits else super().array(None, None, source, scratch, *layout)
-        return super().array(path, checksum, source, scratch, *layout)
+        array = super().array(path, checksum, source, scratch, *layout)
+        if path and not item and not checksum and not scratch:
+            self._strays[id(array)], self._changed_strays[id(array)] = path, array
+        return array
 
     def set_contents(self, obj: Any, contents: Any, changed: bool) -> None:
         item = self._built.items.get(id(obj))
@@ -145,30 +220,49 @@ class InheritingRestorer(TrustingRestorer):
 
     def set_members(self, obj: Any, members: Any, changed: bool) -> None:
         item = self._built.items.get(id(obj))
+        self._note_stray(obj, changed)
         if not item or (changed and self._takes(item.path, item.path)):
             super().set_members(obj, members, changed)
 
     def set_entries(self, obj: Any, entries: dict[Any, Any], changed: dict[Any, Any]) -> None:
-        if not (item := self._built.items.get(id(obj))):
+        item, path = self._built.items.get(id(obj)), self._strays.get(id(obj))
+        if (item and item.path == "__main__") or (path and type(obj) is Lost and path in self._modules):
+            moved = [label for label, first in changed.items() if label in entries and (first is not ... or not item)]
+            self._changed_globals += [
+                (one, entries[one], changed[one], bool(item) and one in vars(obj)) for one in moved
+            ]
+        if not item:
+            self._note_stray(obj, bool(changed) and path not in self._modules)
             super().set_entries(obj, entries, changed)
             return
         if id(obj) in self._by_field:
             return
+        built, taken = objects.entries(obj), {}
         if not isinstance(obj, dict) and any(type(label) is tuple for label in changed):  # a sequence is one value
-            if self._takes(item.path, item.path):
+            words = changed.items() if objects.is_c_data(obj) else ()  # the others are left as built
+            differs = any(
+                first not in (..., built.get(at), self._built.origin_of(built.get(at))) for at, first in words
+            )
+            if self._takes(item.path, item.path, _STARTS_DIFFERENTLY * differs):
                 super().set_entries(obj, entries, changed)
             return
-        built, taken = objects.entries(obj), {}
+        self._unchanged += [
+            (item, label, inventory.path_of(item.path, label, place), value)
+            for place, (label, value) in enumerate(entries.items())
+            if label in built and label not in changed and value is not built[label] and objects.can_change(value)
+        ]
         new: dict[Any, Any] = dict.fromkeys(built, Keep)
         for place, (label, first) in enumerate(changed.items()):
             here = built.get(label, first)
-            origin, conflict = self._built.origin_of(here), ""
+            origin, conflict = self._built.origin_of(here) if label in built else None, ""
             is_origin, name = type(first) is bytes, inventory.path_of(item.path, label, place)
             if not is_origin and first is not ... and inventory.is_setting(here) and _differ(first, here):
                 conflict = f"starts at {here!r:.60} in this one, not at {first!r:.60}"
             if self._takes(item.path, name, conflict):
-                if is_origin and origin not in (None, first):
-                    self._doubts.append(_Doubt(name, first, item.path, label))
+                self._assigned.add(name)
+                is_unknown = first is ... and self.version < 3
+                if (is_origin or is_unknown) and id(entries.get(label)) not in self._built.items:
+                    self._doubts.append(_Doubt(name, first if is_origin else None, item.path, origin, label))
                 taken[label] = here if inventory.is_setting(here) else origin or ...
                 new[label] = entries.get(label, Keep)
         deleted = taken.keys() - entries.keys()
@@ -176,8 +270,37 @@ class InheritingRestorer(TrustingRestorer):
         super().set_entries(obj, {label: new[label] for label in order if label in new and label not in deleted}, taken)
 
 
+def _conflict(name: str, why: str) -> JobError:
+    return JobError(f"{name} had changed in the saved job, but {why}. {_CHOICE}")
+
+
+def _fits(resource: Any, position: int | None) -> bool:
+    """A writer goes back to its place only if its file has come along, and so is longer than the build has left it."""
+    file = getattr(resource, "stream", resource)  # of a log handler
+    if position is None or not getattr(file, "writable", bool)():
+        return True
+    here, size = (resources.position_of(resource) or (0,))[0], os.fstat(file.fileno()).st_size
+    return here != size >= position
+
+
+def _former_origin(doubt: _Doubt, build: Callable[[], tuple[Inventory, draws.Start]]) -> bytes | None:
+    """Release 0.4.0 saved no origins, so they are taken from a build with the saved job's parameters."""
+    try:
+        return doubt.origin_in(*build())
+    except JobError:
+        raise _conflict(doubt.name, "may start differently in this one, which needs other parameters") from None
+
+
+def _as_if_in_script(built: Inventory) -> dict[str, Item]:
+    """The variables of the job's modules, by the paths that they would have in its script, where those are distinct."""
+    paths = [(*path.partition(".")[::2], item) for path, item in built.by_path.items()]
+    moved = [(f"__main__.{rest}", item) for module, rest, item in paths if rest and module in built.own]
+    uses = Counter(path for path, _ in moved)
+    return {path: item for path, item in moved if uses[path] == 1}
+
+
 def _differ(first: Any, here: Any) -> bool:
     if type(first) is tuple or type(here) is tuple:
         return type(first) is not type(here) or len(first) != len(here) or any(map(_differ, first, here))
-    are_times = inventory.is_time(first) and inventory.is_time(here)
+    are_times = origins.is_time(first) and origins.is_time(here)
     return bool(first != here) and repr(first) != repr(here) and not are_times  # NaN equals nothing

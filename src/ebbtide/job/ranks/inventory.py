@@ -9,8 +9,8 @@ import gc
 import io
 import marshal
 import os
+import re
 import sys
-import time
 import weakref
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
@@ -27,13 +27,13 @@ from xxhash import xxh3_128_digest
 from ebbtide.job.ranks import native, objects, pages, resources, shared_values, sources, structures, temporary
 from ebbtide.job.ranks.context import memory_at
 from ebbtide.job.ranks.objects import SMALL_BYTES, Array, Fingerprint, Kind
+from ebbtide.job.ranks.origins import Origins
 
 CACHE, CONSTANT = "block.cache", "block.constant"
 LONG = 256  # a list, dict, set or tuple with more items is compared and saved as a whole
 SCALARS = objects.SCALARS
 _FOLLOWED = (np.ndarray, bytearray, io.TextIOWrapper, io.BufferedReader, io.BufferedWriter)
 _BULK = (list, dict, set, tuple, frozenset)
-_YEAR_S = 365 * 86400
 _CHANGEABLE = (list, dict, set)
 _MOST_FIELDS = 8  # a longer collection of numbers is taken for data, and not for a record that may hold a descriptor
 _LEAST_UNIQUE_INT = 257  # Python has one object for each smaller one, so its identity says nothing
@@ -69,7 +69,7 @@ class Item:
     first_contents: bytes = b""  # a hash of `resources.contents_of` a handle
     inner: list[Any] = field(default_factory=list)  # `inner_parts` of a long collection, as they first were
     probe: bytes | None = None  # `memos.probe_of` an object that cannot be saved, once that is known
-    origin: bytes | None = None  # a hash of its first numbers and strings, to compare with another job's
+    origin: bytes | None = None  # see `origins`
     is_late: bool = False  # it belongs to a module that a hook has imported
     offsets: tuple[int, ...] | None = ()  # where the views of an array begin; None if a variable holds the array itself
     has_views: bool = False
@@ -93,7 +93,7 @@ def path_of(holder: str, label: Any, place: int) -> str:
 
 def is_memo(path: str) -> bool:
     """Whether the path leads into the table of a `memos.Memo`, which its function holds in a closure."""
-    return ".memo" in path and "<" in path
+    return bool(re.search(r">\.cell_contents\.memo(_hits|_misses)?\b", path))
 
 
 def is_same(old: Any, new: Any) -> bool:
@@ -105,16 +105,6 @@ def is_setting(value: Any) -> bool:
     if type(value) is tuple:
         return len(value) <= _MOST_FIELDS and all(map(is_setting, value))
     return type(value) in SCALARS or issubclass(type(value), complex | np.number | np.bool_)
-
-
-def is_time(value: Any) -> bool:
-    """Readings of the clock differ between any two builds, whatever their parameters."""
-    return type(value) is float and abs(value - time.time()) < _YEAR_S
-
-
-def _origin_of(entries: Iterable[tuple[Any, Any]]) -> bytes:
-    settings = [(label, value) for label, value in entries if is_setting(value) and not is_time(value)]
-    return xxh3_128_digest(repr([one for one in settings if type(one[0]) is str or is_setting(one[0])]).encode())
 
 
 def is_long(obj: Any) -> bool:
@@ -224,9 +214,7 @@ class Inventory:
 
     def origin_of(self, value: Any) -> bytes | None:
         """As `Item.origin`, for anything that the build has left in a variable."""
-        if item := self.items.get(id(value)):
-            return item.origin
-        return _origin_of(enumerate(value)) if issubclass(type(value), tuple) else None
+        return Origins(self.items, self.folders.values()).of(value)
 
     def name_of(self, obj: Any) -> str | None:
         return item.path if (item := self.items.get(id(obj))) and item.kind is not Kind.OTHER else None
@@ -274,21 +262,17 @@ class Inventory:
                     new.append(item)
             if issubclass(type(met), np.ndarray):
                 self._note_view(met)
-        is_evidence = not sources.seeds_from_clock(self.own.values())
+        is_evidence, inside = not sources.seeds_from_clock(self.own.values()), {}
         for item in new:
-            if item.first is None:
-                item.origin = item.checksum
-            elif objects.is_generator(item.obj):
-                item.origin = xxh3_128_digest(item.first[()])
-            elif not (objects.is_c_data(item.obj) or callable(item.obj) or isinstance(item.obj, ModuleType)):
-                item.origin = _origin_of(one for one in item.first.items() if one[0] not in item.kept)
             if item.kind is Kind.OTHER:
-                item.checksum = Fingerprint(item.obj, self.own, self.name_of).digest
+                found = Fingerprint(item.obj, self.own, self.name_of)
+                item.checksum, inside[id(item.obj)] = found.digest, found.named
             if item.checksum and is_evidence:
                 _builds[item.path, item.checksum] += 1
                 self._counted.append((item.path, item.checksum))
                 if item.kind is Kind.ARRAY and _builds[item.path, item.checksum] > 1 and not item.reproducible:
                     pages.share(item.obj, item.checksum)
+        Origins(self.items, self.folders.values()).note(new, inside)
         return new
 
     def _note_view(self, array: Array) -> None:
@@ -367,6 +351,8 @@ class Inventory:
     def _look_into(self, item: Item, path: str) -> Iterable[tuple[str, Any]]:
         """Notes the item's first contents, and returns the objects that it holds. It was reached by `path`."""
         obj = item.obj
+        if item.kind is Kind.HANDLE and resources.is_private(obj):
+            item.first_contents = resources.checksum_in(resources.position_of(obj))
         if item.kind is Kind.ARRAY:
             if path.startswith(CONSTANT) or id(obj) in objects.shared or resources.is_external(obj):
                 item.kind = Kind.HANDLE

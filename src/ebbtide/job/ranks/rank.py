@@ -12,7 +12,7 @@ import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, nullcontext
-from functools import cache, lru_cache
+from functools import cache, lru_cache, partial
 from importlib.machinery import SourceFileLoader
 from types import ModuleType
 from typing import Any
@@ -25,6 +25,7 @@ from ebbtide.job.engine.fiber import IsolatedBlock, LiveBlock
 from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.program import Program, lies_in
 from ebbtide.job.loading.user_code import is_own_installation, is_users_file
+from ebbtide.job.params import same
 from ebbtide.job.ranks import (
     background,
     c_files,
@@ -177,7 +178,9 @@ class MovableRank(Rank):
 
     context: Context
 
-    def __init__(self, ranks: "ProgramRanks", index: int, again: bool, seeds: draws.Seeds | None = None) -> None:
+    def __init__(
+        self, ranks: "ProgramRanks", index: int, again: bool, seeds: draws.Seeds | None = None, as_former: bool = False
+    ) -> None:
         context = self.context = Context(ranks.first_context, ranks.owns, index, ranks.blocks)
         self.rewrites = rewriting.Rewrites(ranks.folder)
         self.again, self._ranks = again, ranks
@@ -198,7 +201,7 @@ class MovableRank(Rank):
         self._start = draws.Start(draws.record(context, seeds or {}), {})
         variables, drawn = copy_of_context(contextvars.copy_context()), process.entropy_draws
         with self._building():
-            job = variables.run(ranks.construct)
+            job = variables.run(ranks.construct, as_former)
         super().__init__(job, index, ranks.blocks, context)
         self.contextvars = variables
         self._built.has_drawn = drawn != process.entropy_draws or sources.seeds_from_clock(context.modules.values())
@@ -485,8 +488,9 @@ class MovableRank(Rank):
                 name: one for name, one in self._generators().items() if name not in settings["drawn"]
             }
         if isinstance(restorer, InheritingRestorer):
-            restorer.doubt_generators({name: start.generators.get(name) for name in taken}, self._start)
-            restorer.settle_doubts(lambda: self._build_with(start.seeds))
+            restorer.doubt_generators({name: start.generators.get(name) for name in taken})
+            build = partial(self._build_with, start.seeds or self._start.seeds)
+            restorer.settle_doubts(self._start, build, self._ranks.new_params)
             others = [*settings["environ"], *settings["native"], *(f"the generator of {name}" for name in taken)]
             self._ranks.report("taken from the saved job, in which they had changed", restorer.taken + others)
             self._ranks.report("built anew, though the saved job had changed them", restorer.left)
@@ -494,9 +498,9 @@ class MovableRank(Rank):
                 if (now := self._defaults.get(name, former)) != former:
                     self._ranks.warn(f"the default of {name} was {former} in the saved job, and is {now} in this one")
 
-    def _build_with(self, seeds: draws.Seeds) -> tuple[Inventory, draws.Start]:
-        """Builds the block once more, only to see how it would have started with those seeds."""
-        trial = MovableRank(self._ranks, self.block.index, again=True, seeds=seeds)
+    def _build_with(self, seeds: draws.Seeds, as_former: bool) -> tuple[Inventory, draws.Start]:
+        """Builds the block once more, only to see how it would have started with those seeds and parameters."""
+        trial = MovableRank(self._ranks, self.block.index, again=True, seeds=seeds, as_former=as_former)
         trial.make_cache(trial.make_constant_and_save()[0])
         trial.close()
         return trial._built, trial._start
@@ -532,10 +536,24 @@ class ProgramRanks(Ranks):
     """Imports the job's modules and runs its constructor for each block. The program's context must stay entered.
 
     The first block is built at once, before its number is known. `blocks` is what the job was submitted with, if any.
+    `former` are the parameters of the job that it starts from, if they differ.
     """
 
-    def __init__(self, program: Program, params: Mapping[str, Any], blocks: int | None = None) -> None:
+    def __init__(
+        self,
+        program: Program,
+        params: Mapping[str, Any],
+        blocks: int | None = None,
+        former: Mapping[str, Any] | None = None,
+    ) -> None:
         self.program, self._params, self.blocks = program, params, blocks or 1
+        former = params if former is None else former
+        self._former_params = {name: value for name, value in former.items() if name in params}
+        self.new_params = [
+            name
+            for name, value in params.items()
+            if name not in former or not (former is params or same(former[name], value))
+        ]
         self.folder = f"{program.folder.resolve()}/"
         self.left_bytes = 0  # in the arrays of blocks that have left since the last garbage collection
         self.leftovers: dict[str, removals.Version] = {}  # of the first build, if that was discarded
@@ -574,10 +592,10 @@ class ProgramRanks(Ranks):
             raise JobError(f"the job has {self.blocks} blocks when built once, and {rank.job.blocks} the next time")
         return rank
 
-    def construct(self) -> Job:
+    def construct(self, as_former: bool = False) -> Job:
         began = time.perf_counter()
         with construction.unrecorded():
-            job = self.program.build(copy.deepcopy(self._params))
+            job = self.program.build(copy.deepcopy(self._former_params if as_former else self._params))
         for number in (signal.SIGINT, signal.SIGTERM):  # they must end the worker: a handler could stop a step halfway
             signal.signal(number, signal.SIG_DFL)
         self.build_s = time.perf_counter() - began

@@ -30,6 +30,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from xxhash import xxh3_64_digest
 
 from ebbtide.job.api import Request
 from ebbtide.job.loading.import_hooks import after_import
@@ -247,9 +248,7 @@ def position_of(resource: Any) -> Any:
         resource.file.flush()
     elif isinstance(resource, sqlite3.Connection):
         with suppress(sqlite3.Error):
-            if not (file := resource.execute("pragma database_list").fetchone()[2]).startswith("/") or is_temporary(
-                file
-            ):
+            if is_private(resource):
                 resource.commit()  # or the image may lack the last changes
                 return None, resource.serialize()
     elif isinstance(file := _file_in(resource), mmap.mmap):
@@ -263,10 +262,26 @@ def position_of(resource: Any) -> Any:
             return None
         compresses = file.writable() and type(getattr(file, "buffer", file)) not in _FILES
         if file.seekable() and "a" not in str(getattr(file, "mode", "")) and not compresses:
-            name = f"/proc/self/fd/{file.fileno()}" if file.writable() else ""
-            private = name and is_temporary(os.readlink(name))
-            return _tell(file), np.fromfile(name, np.uint8).tobytes() if private else None
+            return _tell(file), Path(f"/proc/self/fd/{file.fileno()}").read_bytes() if is_private(file) else None
     return None
+
+
+def is_private(resource: Any) -> bool:
+    """Whether it is a temporary file or database, whose contents are saved with its position."""
+    if issubclass(type(resource), objects.Lost | tempfile.SpooledTemporaryFile):  # the second would be moved to a file
+        return False
+    with suppress(sqlite3.Error, OSError):
+        if isinstance(resource, sqlite3.Connection):
+            name = resource.execute("pragma database_list").fetchone()[2]
+            return not name.startswith("/") or is_temporary(name)
+        if isinstance(file := _file_in(resource), io.IOBase) and file.writable():
+            return is_temporary(os.readlink(f"/proc/self/fd/{file.fileno()}"))
+    return False
+
+
+def checksum_in(position: Any) -> bytes:
+    """Of the contents in a value of `position_of`."""
+    return xxh3_64_digest((position and position[1]) or b"")
 
 
 def set_position(resource: Any, position: int | None, contents: bytes | None) -> None:

@@ -166,6 +166,10 @@ class Restorer(pickle.Unpickler):
                 resources.set_position(item.obj, *position)
         return self._found[path]
 
+    def private(self, path: str, position: Any, changed: bool) -> Any:
+        """A temporary file or database, whose contents are in its position."""
+        return self.handle(path, position)
+
     def factors(self, path: str, probe: bytes) -> Any:
         """An object that cannot be saved and holds factorisations. They may have been made from other numbers."""
         if path not in self._found and (item := self._by_path.get(path)) and memos.probe_of(item.obj) != probe:
@@ -316,21 +320,25 @@ class Restorer(pickle.Unpickler):
             self._write_once(item)
             item.changed, item.checksum, item.members = changed, None, None
             item.first = {label: value for label, value in new.items() if label not in changed}
-            self._list_copies(item, item.first)
+            self._list_copies(item, item.first, old)
 
-    def _list_copies(self, item: Item, unchanged: dict[Any, Any]) -> None:
+    def _list_copies(self, item: Item, unchanged: dict[Any, Any], old: dict[Any, Any]) -> None:
         """An object that came as a copy takes the place of the build's, so that a later change to it is noticed."""
         built = self._built
-        held = [(inventory.path_of(item.path, label, at), one) for at, (label, one) in enumerate(unchanged.items())]
-        for path, value in held:  # which grows meanwhile
+        held = [
+            (inventory.path_of(item.path, label, at), one, old.get(label, ...))
+            for at, (label, one) in enumerate(unchanged.items())
+        ]
+        for path, value, first in held:  # which grows meanwhile
             value = objects.root_of(value) if type(value) is np.ndarray else value
             if id(value) in built.items or type(value) in objects.SCALARS:
                 continue
             if issubclass(type(value), tuple):
-                held += [(f"{path}<{place}>", one) for place, one in enumerate(value)]
+                firsts = dict(enumerate(first)) if issubclass(type(first), tuple) else {}
+                held += [(f"{path}<{place}>", one, firsts.get(place)) for place, one in enumerate(value)]
             elif objects.kind_of(value, built.own) is Kind.OTHER or objects.is_table_of_objects(value):
                 checksum = objects.Fingerprint(value, built.own, built.name_of).digest
-                built.items[id(value)] = Item(value, path, Kind.OTHER, False, checksum)
+                built.items[id(value)] = Item(value, path, Kind.OTHER, False, checksum, origin=built.origin_of(first))
 
 
 class TrustingRestorer(Restorer):

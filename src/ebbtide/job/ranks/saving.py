@@ -398,7 +398,10 @@ class Saver(pickle.Pickler):
                 self.lost.append(f"{path} holds a {type(obj).__name__} that is being read")
                 return ("child", path, self.lost[-1]) if isinstance(obj, subprocess.Popen) else ("lost", self.lost[-1])
             closed = type(obj) is resources.Descriptor and obj not in self._built.descriptors
-            return "handle", path, None if closed else resources.position_of(obj)
+            position = None if closed else resources.position_of(obj)
+            if position and position[1] is not None and item.first_contents:
+                return "private", path, position, resources.checksum_in(position) != item.first_contents
+            return "handle", path, position
         if item.kind is Kind.OTHER:
             now = Fingerprint(obj, self._built.own, self._built.name_of)
             if now.digest != item.checksum or (now.opaque and not self._built.is_trusting):
@@ -442,6 +445,10 @@ class Saver(pickle.Pickler):
     def _is_listed(self, obj: Any) -> bool:
         return id(objects.root_of(obj) if type(obj) is np.ndarray else obj) in self._items
 
+    def _has_new_mask(self, obj: Any) -> bool:
+        mask = getattr(obj, "_mask", None) if issubclass(type(obj), np.ndarray) else None
+        return type(mask) is np.ndarray and not self._is_listed(mask)
+
     def _is_stale_address(self, value: int) -> bool:
         if value < LEAST_ADDRESS or id(value) in self._items or value in self.aliases.by_id:
             return False
@@ -464,7 +471,7 @@ class Saver(pickle.Pickler):
                 if self.persistent_id(value) is None:
                     self.persistent_id(objects.root_of(value)) if cls is np.ndarray else None
                     self.dump(("ignore", value))  # on its own, so that `where` names whatever is lost
-                    same &= changes == self._changes_met
+                    same &= changes == self._changes_met and not self._has_new_mask(value)
             elif cls is int and self._is_stale_address(value):
                 self.where = inventory.path_of(item.path, label, place)
                 entries[label] = Lost(*self._lose("an address in the worker's memory")[1])

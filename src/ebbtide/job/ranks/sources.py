@@ -104,7 +104,7 @@ def hands_out(modules: Iterable[ModuleType], name: str) -> bool:
 def _hands_out(files: tuple[str, ...], name: str) -> bool:
     nodes = [node for tree in filter(None, map(_tree, files)) for node in ast.walk(tree)]
     defined = {node.name for node in nodes if isinstance(node, ast.FunctionDef | ast.ClassDef)} | vars(builtins).keys()
-    flows = [(last_name(value), target) for node in nodes for value, target in _flows(node)]
+    flows = [(last_name(value), target) for node in nodes for value, target in flows_in(node)]
     names = [name]
     for known in names:  # which grows meanwhile
         names += {target for source, target in flows if source == known}.difference(names, [""])
@@ -120,7 +120,7 @@ def seeds_from_clock(modules: Iterable[ModuleType]) -> bool:
 @lru_cache(maxsize=64)
 def _seeds_from_clock(files: tuple[str, ...]) -> bool:
     nodes = [node for tree in filter(None, map(_tree, files)) for node in ast.walk(tree)]
-    flows = [flow for node in nodes for flow in _flows(node)]
+    flows = [flow for node in nodes for flow in flows_in(node)]
     calls = [node for node in nodes if _calls(node, _SEEDERS) and isinstance(node, ast.Call)]
     sources: list[ast.AST] = [one for call in calls for one in (*call.args, *call.keywords)]
     by_name: dict[str, list[ast.AST]] = {}
@@ -141,7 +141,7 @@ def _calls(node: ast.AST, names: re.Pattern[str]) -> bool:
     return isinstance(node, ast.Call) and bool(names.fullmatch(last_name(node.func)))
 
 
-def _flows(node: ast.AST) -> list[tuple[ast.AST, str]]:
+def flows_in(node: ast.AST) -> list[tuple[ast.AST, str]]:
     """Each value that the node gives a name to. What a function returns has the function's name."""
     if isinstance(node, ast.keyword):
         return [(node.value, node.arg or "")]

@@ -1,0 +1,21 @@
+# `--from` still ignored new parameters, and dropped changes to variables
+
+Status: fixed
+
+**Found by** an independent tester (a model). We then tried 70 kinds of variable with an equal and with a new parameter, and 40 were silently wrong.
+
+**Cause.** Only the plain numbers and strings in a variable were compared, so a parameter in a nested object, a view such as `linspace` makes,
+a library's object, bytes or a closure lost to the old value. So did one from which `setup` had worked out a variable. 0.4.0 saved nothing to compare.
+Changes were dropped if the job's class was renamed or subclassed, if the new code reached an object by another path, in temporary files and databases,
+and in `self.memory`, whose name passed for a memo's.
+
+**Fix.** `job/ranks/origins.py` hashes all that a variable first held. For a source of 0.4.0, the block is built once more with the source's parameters.
+`derived.py` finds what hooks work out only once. An instance is matched by its path whatever its class, and a changed object that finds no place is a conflict.
+
+**What was rejected.** Hashing all that a variable leads to. An object that refers to the job would conflict with every new parameter.
+
+**Cost.** Each build hashes its variables. More jobs are asked to choose with `--variables`.
+
+**Left.** `derived.py` goes by names in the source, and sees new parameters but not edited code. The log names every variable that is taken.
+
+**Test.** `tests/ranks/test_origins.py`, and `test_a_new_seed_is_a_conflict_for_a_job_that_starts_from_one`.

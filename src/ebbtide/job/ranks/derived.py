@@ -1,0 +1,62 @@
+"""Finds, by their names in the source, the variables that a job's hooks work out only once from its parameters.
+
+A job that starts from another runs no `setup`, and finds such a variable set. So it would keep the other job's value.
+"""
+
+import ast
+import re
+from collections.abc import Iterable, Iterator
+from types import ModuleType
+
+from ebbtide.job.ranks import sources
+
+
+def derived_once(modules: Iterable[ModuleType], params: Iterable[str]) -> dict[str, str]:
+    """By the name of each such variable, one of the `params` that its value may depend on."""
+    nodes = [node for tree in sources.trees(modules) for node in ast.walk(tree)]
+    flows = [(node, sources.names_in(value), name) for node in nodes for value, name in sources.flows_in(node) if name]
+    causes = {name: name for name in params}
+    for known in (names := list(causes)):  # which grows meanwhile
+        new = sorted({name for _, used, name in flows if known in used} - causes.keys())
+        causes |= dict.fromkeys(new, causes[known])
+        names += new
+    functions = [node for node in nodes if isinstance(node, ast.FunctionDef)]
+    repeated = set(_reached_from("step", functions))
+    once = {*_reached_from("setup", functions)} - repeated | {one for node in repeated for one in _first_time(node)}
+    renewed = {_changed_by(node) for node in repeated - once}
+    return {
+        name: causes[cause]
+        for node, used, name in flows
+        if node in once and isinstance(node, ast.stmt) and name not in renewed
+        for cause in sorted(used & causes.keys())
+    }
+
+
+def _reached_from(hook: str, functions: list[ast.FunctionDef]) -> Iterator[ast.AST]:
+    names = [hook]
+    for name in names:  # which grows meanwhile
+        for function in (one for one in functions if one.name == name):
+            yield from ast.walk(function)
+            names += sources.names_in(function) - {"__init__", *names}
+
+
+def _first_time(node: ast.AST) -> Iterator[ast.AST]:
+    """The parts of a statement that run only in the first iteration, or while what they assign is not set."""
+    if isinstance(node, ast.If):
+        test, body = node.test, [one for statement in node.body for one in ast.walk(statement)]
+    elif isinstance(node, ast.Assign) and isinstance(node.value, ast.BoolOp | ast.IfExp):
+        test, body = node.value, list(ast.walk(node))
+    else:
+        return
+    name = "|".join({_changed_by(one) for one in body} - {""}) or "$^"
+    unset = rf"\b({name}) (is (not )?None|== None|or )|not (in |hasattr\(\w+, ')?[\w.]*\b({name})\b|iteration == 0"
+    yield from body if re.search(unset, ast.unparse(test)) else ()
+
+
+def _changed_by(node: ast.AST) -> str:
+    """The name that a target of an assignment sets, or sets an item of."""
+    if not isinstance(getattr(node, "ctx", None), ast.Store):
+        return ""
+    while isinstance(node, ast.Subscript):
+        node = node.value
+    return sources.last_name(node)

@@ -1,0 +1,130 @@
+"""A job that starts from another neither ignores a new parameter nor drops a change, whatever holds the value."""
+
+import pytest
+
+from tests.ranks.test_inheriting import HEAD, go_on
+
+JOB = """
+import copy, dataclasses, datetime, enum, fractions, io, itertools, pathlib, sqlite3, tempfile, threading, uuid
+@dataclasses.dataclass
+class Pair:
+    a: object
+    n: int = 0
+Mode = enum.Enum("Mode", "m1 m10")
+def closure(a, n): return lambda: (a, n)
+class Job(Base):
+    def __init__(self, x): self.v = {value}
+    def step(self, block, state):
+        {change}
+        state["u"][0] = {count}
+"""
+DATABASE = "sqlite3.connect(':memory:'); self.v.execute(f'create table t as select {x} as a')"
+
+
+@pytest.mark.parametrize(
+    ("value", "change", "count"),
+    [
+        ("Pair(Pair(x))", "self.v = copy.deepcopy(self.v); self.v.n += 1", "self.v.n"),
+        ("(np.full(2, x), 0)", "self.v = self.v[0] * 1, self.v[1] + 1", "self.v[1]"),
+        ("np.linspace(x, 0, 2)", "self.v = self.v + 1", "self.v[1]"),
+        ("np.zeros((x, 10 // x))", "self.v = self.v + 1", "self.v[0, 0]"),
+        ("np.zeros((0, x))", "self.v = np.ones((len(self.v) + 1, self.v.shape[1]))", "len(self.v)"),
+        ("__import__('pandas').Series([x, 0])", "self.v = self.v + 1", "self.v[1]"),
+        ("zip(itertools.repeat(x), itertools.count(1))", "", "next(self.v)[1]"),
+        ("fractions.Fraction(10 * x)", "self.v += 1", "self.v % 10"),
+        ("bytearray([x, 0])", "self.v[1] += 1", "self.v[1]"),
+        ("ctypes.c_long(10 * x)", "self.v.value += 1", "self.v.value % 10"),
+        ("[Mode[f'm{x}'], 0]", "self.v[1] += 1", "self.v[1]"),
+        ("[functools.partial(abs, x), 0]", "self.v[1] += 1", "self.v[1]"),
+        ("closure(x, 0)", "self.v = closure(self.v()[0], self.v()[1] + 1)", "self.v()[1]"),
+        ("threading.local(); self.v.a, self.v.n = x, 0", "self.v.n += 1", "self.v.n"),
+        (DATABASE, "", "self.v.execute('insert into t values (0)').lastrowid - 1"),
+        ("tempfile.TemporaryFile(); self.v.write(bytes([x]))", "self.v.write(b'a')", "self.v.tell() - 1"),
+    ],
+)
+def test_a_change_is_taken_unless_a_parameter_starts_the_variable_differently(tmp_path, value, change, count):
+    source = JOB.format(value=value, change=change, count=count)
+    assert "self.v had changed" in str(go_on(tmp_path, source, 1, 10)[0])
+    assert go_on(tmp_path, source, moves=1)[0] == 3
+
+
+@pytest.mark.parametrize(
+    ("value", "change", "count", "right"),
+    [
+        ("[Pair(x), 0]", "self.v[1] += 1", "self.v[0].a + self.v[1]", 12),
+        ("Pair(x); self.p = Pair(self.v)", "self.p = Pair(self.v, self.p.n + 1)", "self.p.a.a + self.p.n", 12),
+        ("np.full(2, x); self.w = -self.v", "self.v, self.w = self.w, self.v", "self.v[0]", 10),
+        ("self.memory = (np.zeros(1),); del self.v", "self.memory[0][0] += 1", "self.memory[0][0]", 2),
+        ("np.ma.ones(3)", "self.v[block.iteration] = np.ma.masked", "self.v.count()", 1),
+        ("[0, __file__, uuid.uuid4(), tempfile.mkdtemp(), datetime.datetime.now()]", "self.v[0] += 1", "self.v[0]", 2),
+        (DATABASE, "", "self.v.execute('select * from t').fetchall()[0][0]", 10),
+    ],
+)
+def test_a_new_parameter_and_a_change_beside_it_both_count(tmp_path, value, change, count, right):
+    assert go_on(tmp_path, JOB.format(value=value, change=change, count=count), 1, 10)[0] == right
+
+
+@pytest.mark.parametrize(
+    ("setup", "step", "right"),
+    [
+        ("self.dt = half(self.cfl)", "", None),
+        ("", "if self.dt is None: self.dt = half(self.cfl)", None),
+        ("", "self.dt = self.dt or half(self.cfl)", None),
+        ("", "if block.iteration == 0: self.dt = half(self.cfl)", None),
+        ("self.dt = half(self.cfl)", "self.dt = half(self.cfl)", 5),
+        ("self.dt = 3", "", 3),
+    ],
+)
+def test_a_value_that_a_hook_works_out_once_from_a_new_parameter_is_a_conflict(tmp_path, setup, step, right):
+    source = f"""
+    def half(number): return number / 2
+    class Job(Base):
+        def __init__(self, x): self.cfl, self.dt = x, None
+        def setup(self, block):
+            {setup}
+            return super().setup(block)
+        def step(self, block, state):
+            {step}
+            state["u"][0] = self.dt
+    """
+    found = go_on(tmp_path, source, 1, 10)[0]
+    assert found == right if right else "self.dt had changed" in str(found) and "parameter x" in found
+
+
+COUNTS = """
+CALLS, TABLE = 0, np.zeros(1)
+class Clock: ticks = 0
+class Job(Base):
+    def __init__(self): self.t, self.clock = 0, Clock()
+    def step(self, block, state):
+        global CALLS
+        CALLS, TABLE[0], self.t, self.clock.ticks = CALLS + 1, TABLE[0] + 10, self.t + 100, self.clock.ticks + 1000
+        state["u"][0] = CALLS + TABLE[0] + self.t + self.clock.ticks
+"""
+
+
+@pytest.mark.parametrize(
+    "mended",
+    [
+        HEAD + COUNTS.replace("Clock", "Timer"),
+        HEAD + COUNTS.replace("class Job", "class First") + "class Job(First): pass",
+        "import physics\nclass Job(physics.Job): pass",
+    ],
+    ids=["renamed", "subclass", "imported"],
+)
+def test_changes_are_taken_though_the_classes_are_others_or_the_script_is_now_a_module(tmp_path, mended):
+    assert go_on(tmp_path, COUNTS, mended=mended)[0] == 2222
+
+
+@pytest.mark.parametrize("value", ["[0]", "np.zeros(1)"])
+@pytest.mark.parametrize(("old", "new"), [("", "MADE ="), ("MADE =", "")])
+def test_a_changed_object_that_the_new_code_reaches_another_way_is_not_dropped(tmp_path, value, old, new):
+    source = f"""
+    class Job(Base):
+        def __init__(self):
+            global MADE
+            self.v = X ({value},)
+        def step(self, block, state): state["u"][0] = self.v[0][0] = self.v[0][0] + 1
+    """
+    assert "self.v had changed" in str(go_on(tmp_path, source, old, new)[0])
+    assert go_on(tmp_path, source, old, new, "saved")[0] == 2
