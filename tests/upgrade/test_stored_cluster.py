@@ -186,10 +186,11 @@ def test_an_old_releases_ended_jobs_are_listed_once_the_loss_of_the_records_is_a
             cluster.down()
         else:
             configure(cluster.config)
-        shutil.rmtree(cluster.directory / "records")
-        with accepting_loss(cluster):
-            eventually(lambda: {"notebook-archived", "failed-archived"} <= {job.name for job in client.jobs()})
-            assert_whole_answer(stored, client, "notebook-archived")
+        for _ in range(1 if has_run else 2):
+            shutil.rmtree(cluster.directory / "records")
+            with accepting_loss(cluster):
+                eventually(lambda: {"notebook-archived", "failed-archived"} <= {job.name for job in client.jobs()})
+                assert_whole_answer(stored, client, "notebook-archived")
 
 
 def stored_folders(cluster):

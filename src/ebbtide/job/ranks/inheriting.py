@@ -68,6 +68,8 @@ class InheritingRestorer(TrustingRestorer):
     def restore(self, import_modules: Callable[[list[str]], None]) -> Any:
         """The state may have become a part of some variable that was left as built. Its values are the saved ones."""
         saved, settings = self.state, super().restore(import_modules)
+        if self.version < 3:
+            self.set_origins({})
         self._place_globals()
         self._place_strays()
         if self.state is not saved:
