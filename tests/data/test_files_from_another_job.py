@@ -1,5 +1,6 @@
 """A job that extends a completed one finds the files that the other's steps had written, and no others."""
 
+import shutil
 from pathlib import Path
 
 import numpy as np
@@ -32,8 +33,9 @@ class Keeper(ebbtide.Job):
         return [*lines, self.marks.tolist(), self.table.tolist()]
 
 
-def test_an_extended_job_has_the_answer_of_one_that_ran_straight_through(client):
-    first = client.wait(client.submit(Keeper, {"steps": 2}).id, 100)
-    second = client.wait(client.submit(Keeper, {"steps": 4}, from_job=first.id).id, 100)
+def test_an_extended_job_has_the_answer_of_one_that_ran_straight_through(client, tmp_path):
+    target = f"{shutil.copy(__file__, tmp_path)}:Keeper"  # a submission runs the constructor beside the file
+    first = client.wait(client.submit(target, {"steps": 2}).id, 100)
+    second = client.wait(client.submit(target, {"steps": 4}, from_job=first.id).id, 100)
     assert second.state == "completed", second.error
     assert client.result(second.id) == [list("0123"), list("0123"), [1, 1, 1, 1], [4]]
