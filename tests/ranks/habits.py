@@ -305,6 +305,53 @@ class Decodes(Carried):
         return self.decoder.decode("[1]")
 
 
+class Wing:
+    angle = property(lambda self: vars(self)["angle"], lambda self, degrees: vars(self).update(angle=degrees / 57))
+
+    def __init__(self):
+        self.angle = 10
+
+
+class Borg:
+    def __init__(self, shared):
+        self.__dict__ = shared
+
+
+class UnusualAttributes(Carried):
+    def build(self):
+        self.shared, self.records = {}, np.rec.fromarrays([np.zeros(2)], names="x")
+        self.built, self.x = self.make(), self.records["x"]
+
+    def make(self):
+        return Wing(), np.poly1d([1, 2]), Borg(self.shared), Borg(common := {}), Borg(common)
+
+    def begin(self, block):
+        self.later = self.make()
+
+    def see(self, block):
+        self.shared["n"], seen = block.iteration, []
+        self.x += 1
+        for wing, line, borg, first, second in (self.built, self.later):
+            first.n = block.iteration
+            seen += [wing.angle, line(1), borg.n, second.n]
+        return seen, self.records
+
+
+class PlacesInCollections(Carried):
+    def build(self):
+        self.free = set(range(400))
+
+    def begin(self, block):
+        self.ordered, self.plain = collections.OrderedDict.fromkeys("abcdefg", 0), dict.fromkeys("abcdefg", 0)
+        self.walks = iter(self.ordered.items()), reversed(self.ordered.values()), reversed(self.plain.values())
+
+    def see(self, block):
+        for table in (self.ordered, self.plain):
+            table.update({key: key * block.iteration for key in table})
+        self.free.add(taken := self.free.pop())
+        return taken, [next(walk) for walk in self.walks]
+
+
 class ViewsOfObjects(Carried):
     def build(self):
         self.cells, self.table = np.zeros((3, 4), object, "F"), np.zeros(3, [("name", object), ("x", float)])

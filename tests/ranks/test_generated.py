@@ -37,6 +37,7 @@ def test_a_local_run_gives_each_block_a_true_copy_of_a_graph_of_objects(tmp_path
     seeds = [{"seed": seed} for seed in range(12)]
     assert differences(tmp_path, "graphs.py:Graph", *seeds, preload="pandas scipy.sparse") == []
     assert differences(tmp_path, "habits.py:ModuleByPath", {"folder": str(tmp_path)}) == []
+    assert differences(tmp_path, "habits.py:UnusualAttributes", {"folder": str(tmp_path)}) == []
 
 
 def test_inputs_that_differ_in_any_way_never_share_a_value(tmp_path):
@@ -73,6 +74,7 @@ decimal.getcontext().prec = 5
 class Job(ebbtide.Job):
     blocks = 2
     def __init__(self, kind):
+        self.homeless = type("Homeless", (), {"__module__": None})()  # as SymPy's undefined functions are
         np.set_printoptions(precision=3)
         np.random.set_bit_generator(getattr(np.random, kind)(1))
     def setup(self, block): decimal.getcontext().prec += block.index
@@ -84,6 +86,26 @@ def test_a_local_run_gives_each_block_the_settings_of_the_import_and_the_constru
     monkeypatch.setenv("LOCAL", "1")
     (tmp_path / "job.py").write_text(SETTINGS)
     assert differences(tmp_path, f"{tmp_path}/job.py:Job", {"kind": "PCG64"}, {"kind": "MT19937"}) == []
+
+
+MEMO = """
+import functools, ebbtide
+@functools.lru_cache({options})
+def table(*args, **named): return []
+def tables(): return [table(), table(1), table((1, 2)), table(1, 2.0, a=3), table(a=None, b=4)]
+class Job(ebbtide.Job):
+    blocks = 2
+    def __init__(self): self.tables = tables()
+    def setup(self, block): return {{}}
+    def step(self, block, state): block.emit([[one.append(at) for at, one in enumerate(tables())], repr(self.tables)])
+"""
+
+
+@pytest.mark.parametrize("options", ["None", "8", "8, typed=True"])
+def test_a_local_run_copies_the_memos_that_the_constructor_has_filled(tmp_path, monkeypatch, options):
+    monkeypatch.setenv("LOCAL", "1")
+    (tmp_path / "job.py").write_text(MEMO.format(options=options))
+    assert differences(tmp_path, f"{tmp_path}/job.py:Job", {}) == []
 
 
 LEAVES = """

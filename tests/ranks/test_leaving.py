@@ -42,6 +42,10 @@ def come_and_go(folder, top, made):
     in_process(folder, COME_AND_GO.format(folder=str(folder)))
 
 
-@pytest.mark.parametrize(("top", "made"), [("", "0"), (MEMO, "slow()"), ("", PAIRS)], ids=["plain", "memo", "pages"])
+@pytest.mark.parametrize(
+    ("top", "made"),
+    [("", "0"), (MEMO, "slow()"), ("", PAIRS), (MEMO + "import typing", "typing.Optional[Cell]")],
+    ids=["plain", "memo", "pages", "typing"],
+)
 def test_a_block_that_has_left_frees_its_globals_and_its_descriptors(tmp_path, top, made):
     come_and_go(tmp_path, top, made)

@@ -65,6 +65,11 @@ COPIED = {
     "shape": ("np.arange(12)", "fold(value, by), value.shape", "def fold(array, rows): array.shape = rows, -1"),
     "text": ("Name('a')", "type(value) is Name", "class Name(str): __slots__ = ()"),
     "lossy dict": ("Lossy(1)", "value.n", "class Lossy(dict):\n __getstate__ = int\n def __init__(s, n): s.n = n"),
+    "cached property": ("Lazy()", "value.size", "class Lazy:\n @functools.cached_property\n def size(_): return INDEX"),
+    "method named eval": ("Form()", "value.at()", "class Form:\n def eval(_): pass\n def at(self): self.eval()"),
+    "memo": ("Own(rule(3))", "add(rule(3), by), value.u", "@functools.cache\ndef rule(n): return np.ones(n)"),
+    "unsorted": ("sp.csr_array(([1.0, 2], [1, 0], [0, 2]))", "value.sort_indices(), value.data", SCIPY),
+    "tree": ("Own([x := np.eye(2), KDTree(x)])", "add(value.u[0], by), value.u[1].data", "from scipy.spatial import *"),
     "operator": (
         "sp.linalg.LinearOperator((2, 2), sp.linalg.splu(sp.eye(2).tocsc()).solve)",
         "vars(value).setdefault('user', by), value @ np.ones(2)",
@@ -94,6 +99,8 @@ COMPUTED = {
         "import ctypes\nlibc = ctypes.CDLL(None)\nlibc.calloc.restype = ctypes.c_void_p",
     ),
     "attributes": ("(own := Own([]), vars(own))", "value[1].update(u=block.iteration), value[0].u"),
+    "generated caller": ("eval('lambda: index()', {'index': lambda: INDEX})", "value()"),
+    "kernel that reads a global": ("numba.njit(lambda: INDEX)", "value()", "import numba"),
     "generated": ("(exec('n = []\\nf = lambda: n.append(1) or len(n)', space := {}), space['f'])", "value[1]()"),
     "kernel": ("kernel", "value is kernel", "import numba\n@numba.njit\ndef kernel(): pass"),
     "ids": ("(own := Own([]), id(own))", "id(value[0]) == value[1]"),
@@ -109,6 +116,7 @@ def write(folder, made, used, imports="", call="ebbtide.once(make)"):
 @pytest.mark.parametrize("name", COPIED)
 def test_a_change_to_the_value_is_the_blocks_own_and_moves(tmp_path, monkeypatch, name):
     target = write(tmp_path, *COPIED[name])
+    monkeypatch.setenv("TMP", str(tmp_path))  # each block reads it as its own folder, as it does TMPDIR
     assert differences(tmp_path, target, {}) == []
     assert len((tmp_path / "calls").read_text()) == 3 + 2  # in each process that blocks share, and in each plain one
     monkeypatch.setenv("LOCAL", "1")
@@ -150,12 +158,37 @@ before = private()
 """
 
 
-def test_copies_share_their_large_arrays_and_do_not_save_them(tmp_path):
-    write(tmp_path, "Own(np.ones(5_000_000))", "0")
+@pytest.mark.parametrize("folder", ["tempfile.gettempdir()", "os.path.dirname(__file__)"])
+def test_a_call_is_made_again_for_a_file_with_other_contents(tmp_path, folder):
+    top = f"import tempfile\ndef file(): return Path({folder}, 'n')\ndef read(): return file().read_text()"
+    used = "file().write_text('x' * (by + 2 * block.iteration)), ebbtide.once(read)"
+    assert differences(tmp_path, write(tmp_path, "0", used, top), {}) == []
+
+
+def test_blocks_share_a_tree(tmp_path):
+    write(tmp_path, "KDTree(np.eye(3))", "0", "from scipy.spatial import KDTree")
+    code = "assert engine.build(0, None).rank.job.value is engine.build(1, None).rank.job.value"
+    in_process(tmp_path, BUILDS.format(folder=str(tmp_path)) + code)
+
+
+def test_values_that_differ_in_each_build_do_not_pile_up(tmp_path):
+    write(tmp_path, "0", "0", call="ebbtide.once(np.full, 9, time.time())")
+    code = """
+import weakref
+values = [weakref.ref(engine.build(1, None).rank.job.value) for _ in range(40)]
+private(), private()
+assert sum(value() is not None for value in values) < 20
+"""
+    in_process(tmp_path, BUILDS.format(folder=str(tmp_path)) + code)
+
+
+@pytest.mark.parametrize("arrays", ["[np.ones(5_000_000)]", "[np.ones(50_000) for _ in range(100)]"])
+def test_copies_share_their_large_arrays_and_do_not_save_them(tmp_path, arrays):
+    write(tmp_path, f"Own({arrays})", "0")
     code = """
 assert sum(map(len, engine.build(0, None).save_variables())) < 100_000
 held = [engine.build(1, None) for _ in range(8)]
-assert all(one.rank.job.value.u.all() for one in held) and private() - before < 40e6
+assert all(array.all() for one in held for array in one.rank.job.value.u) and private() - before < 40e6
 """
     in_process(tmp_path, BUILDS.format(folder=str(tmp_path)) + code)
 

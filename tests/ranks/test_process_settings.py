@@ -44,6 +44,10 @@ PACKAGE = """
 _global_config, _options_initialized = {"display": {"precision": 6}}, False
 def set_precision(digits):
     _global_config["display"]["precision"] = digits
+class Context:
+    def __init__(self): self.digits = 3
+    def widen(self, by): self.digits += by
+context = Context()
 def show(number):
     global _options_initialized, _round
     if not _options_initialized:
@@ -135,6 +139,7 @@ def installed(tmp_path, monkeypatch):
         ("import tables, rounder", "block.index == 1 and tables.set_precision(6)", "tables.show(np.pi)"),
         ("import pandas as pd", "pd.set_option('display.precision', 6 - block.index)", "pd.Series([np.pi])"),
         ("import mpmath", "mpmath.mp.dps = 15 + 10 * block.index", "mpmath.sqrt(2)"),
+        ("import tables", "tables.context.widen(block.index)", "tables.context.digits"),
         ("import tables", "tables.set_precision(block.index)", "ebbtide.once(tables.show, np.pi)"),
     ],
 )

@@ -134,6 +134,10 @@ class _Original:
         self.obj = obj
 
 
+class _PlainCopy(_Original):
+    """Stands for a plain array with the memory of one of a subclass."""
+
+
 class _Copier(pickle.Pickler):
     """Pickles a job once, with the user's code by value. Each load gives a copy.
 
@@ -152,6 +156,8 @@ class _Copier(pickle.Pickler):
         self._sets: dict[int, Any] = {}
         self._frames: dict[int, Any] = {}
         self._dicts: set[int] = set()
+        self._holders: dict[int, Any] = {}  # see `objects.by_shared_attributes`
+        self._plain_roots: dict[int, _PlainCopy] = {}
         self._owners: dict[int, Any] = first._owners if first else {}
         self._hosts: list[memory.Span] = first._hosts if first else []
         self._memories = memory.Memories(inventory.Inventory({}, "", ""), self._hosts)
@@ -246,7 +252,7 @@ class _Copier(pickle.Pickler):
         if c_copies.is_pointer(obj) or resources.typed_address(obj) or c_callbacks.function_of(obj) is not None:
             return None
         is_data = (cls in inventory.SCALARS and obj is not np.nan) or cls in (tuple, list, dict)
-        if is_data or cls in _WRAPPERS or cls is MethodType:
+        if is_data or cls in _WRAPPERS or cls in (MethodType, _PlainCopy):
             return None
         if cls is not _Original and not self._is_shared(obj):
             return None
@@ -287,12 +293,15 @@ class _Copier(pickle.Pickler):
 
     def reducer_override(self, obj: Any) -> Any:
         cls = type(obj)
+        if cls is _PlainCopy:
+            return _new_array, (_Original(obj.obj),)
         if cls is MethodType:
             return _new, (MethodType, obj.__func__, obj.__self__)
         if cls in _WRAPPERS:
             return _new, (cls, *(getattr(obj, name) for name in _WRAPPERS[cls]))
         if cls is _LRU_CACHE:
-            return _new_memo, (obj.__wrapped__, obj.cache_parameters())
+            calls = [one for one in memos.calls_in(obj) if objects.Fingerprint(one, self.own).savable]
+            return _new_memo, (obj.__wrapped__, obj.cache_parameters()), calls, None, None, memos.fill
         if cls.__name__ == "CPUDispatcher" or resources.typed_address(obj):
             return resources.recipe(obj)
         if c_copies.is_pointer(obj):
@@ -320,14 +329,18 @@ class _Copier(pickle.Pickler):
         elif cls is CellType:
             made = _new, (CellType,)
         else:
-            return self._reduce(obj)
+            return objects.by_shared_attributes(obj, self._holders) or self._reduce(obj)
         slots = type(FunctionType.__globals__)
         return *made, {k: v for k, v in objects.entries(obj).items() if type(v) is not slots}, None, None, objects.fill
 
     def _array(self, array: Any) -> Any:
         root = self._memories.root_of(array)
-        if not array.size or array.dtype.hasobject or not objects.is_flat(root) or type(root) is not np.ndarray:
+        if not array.size or array.dtype.hasobject or not objects.is_flat(root) or isinstance(root, np.memmap):
             return objects.reduce_with_objects(array)
+        attributes, layout = getattr(array, "__dict__", None) or None, objects.describe_view(array, root)
+        if type(root) is not np.ndarray:
+            plain = self._plain_roots.setdefault(id(root), _PlainCopy(root))
+            return objects.view_of, (plain, *layout), attributes, None, None, objects.fill
         if array is root and (owner := objects.owner_of(root)):
             return objects.view_into, owner
         if (
@@ -338,8 +351,7 @@ class _Copier(pickle.Pickler):
             return _new_c_view, (_Original(root), root.ctypes.data)
         if array is root:
             return _new_array, (_Original(root),)
-        attributes = getattr(array, "__dict__", None) or None
-        return objects.view_of, (root, *objects.describe_view(array, root)), attributes, None, None, objects.fill
+        return objects.view_of, (root, *layout), attributes, None, None, objects.fill
 
 
 def _copier_of(job: Job, extras: Any) -> _Copier:

@@ -24,7 +24,7 @@ from typing import Any
 import numpy as np
 from xxhash import xxh3_128_digest
 
-from ebbtide.job.ranks import native, objects, pages, resources, shared_values, sources, structures, temporary
+from ebbtide.job.ranks import native, objects, pages, resources, sets, shared_values, sources, structures, temporary
 from ebbtide.job.ranks.context import memory_at
 from ebbtide.job.ranks.objects import SMALL_BYTES, Array, Fingerprint, Kind
 from ebbtide.job.ranks.origins import Origins
@@ -73,7 +73,7 @@ class Item:
     is_late: bool = False  # it belongs to a module that a hook has imported
     offsets: tuple[int, ...] | None = ()  # where the views of an array begin; None if a variable holds the array itself
     has_views: bool = False
-    layout: Any = None  # of an array: its first `layout_of`
+    layout: Any = None  # of an array: its first `layout_of`. Of a long set: its first `_table_of`
     order: tuple[Any, ...] = ()  # of a collection: the labels of its first items
     fields: dict[structures.Path, bytes] = field(default_factory=dict)  # a hash of each first field of a structure
 
@@ -155,7 +155,7 @@ def layout_of(array: Array) -> tuple[Any, ...]:
 def is_unchanged(item: Item) -> bool:
     """Whether a long collection is as it was built. One with only scalars in it needs no hashing."""
     members = members_of(item.obj)
-    if item.members is None or len(members) != len(item.members):
+    if item.members is None or len(members) != len(item.members) or item.layout != _table_of(item.obj):
         return False
     if all(map(is_, members, item.members)) and (item.checksum is None or SCALARS.issuperset(map(type, members))):
         return True
@@ -165,7 +165,12 @@ def is_unchanged(item: Item) -> bool:
 def note_members(item: Item) -> None:
     """Takes the present contents of a long collection for its first."""
     item.members, item.checksum = members_of(item.obj), data_checksum_of(item.obj)
-    item.inner = inner_parts(item.obj) if item.checksum else []
+    item.inner, item.layout = inner_parts(item.obj) if item.checksum else [], _table_of(item.obj)
+
+
+def _table_of(collection: Any) -> int | None:
+    """A hash of what decides the order of a set after its next change."""
+    return hash(sets.order_of(collection)[1:]) if type(collection) is set else None
 
 
 def _pointers_in(obj: Any) -> dict[int, int]:

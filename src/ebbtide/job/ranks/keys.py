@@ -10,6 +10,7 @@ import threading
 import weakref
 from collections.abc import Mapping, Set
 from concurrent.futures import Executor
+from functools import cached_property
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any
 
@@ -48,10 +49,14 @@ class Key(Fingerprint):
         self.packages: set[str] = set()  # of the libraries that it names
         self.globals: dict[str, Any] = {}  # the data that it reads, by qualified name
         self._modules, self._same_classes, self._roots = own, same_classes, set[int]()
+        self.tables: list[Any] = []  # the `memos.Memo` of each memoised function
+        self._defined, self._loaded = set[str](), set[str]()  # the names of the functions, and of the globals in them
         self.is_blocks_own = False  # it names an object that is likely to go with the current block
         super().__init__([value], own, _by_identity)
         self.is_blocks_own |= not _blocks_own.isdisjoint(map(id, self.named))
-        is_exact = self.savable and self.names.isdisjoint(_READ_ANY_GLOBAL)
+        has_frames = any(str(name).startswith("pandas") for name in self.packages)  # whose `eval` reads globals
+        own_methods = set() if has_frames else self._defined - self._loaded
+        is_exact = self.savable and self.names.isdisjoint(_READ_ANY_GLOBAL - own_methods)
         self.exact = self.digest if is_exact and process.current.index not in unsharing_blocks else None
 
     def ids(self) -> set[int]:
@@ -99,6 +104,8 @@ class Key(Fingerprint):
             return [self._read(vars(obj), set(objects.entries(obj)), set(objects.entries(obj)))]
         if cls in (staticmethod, classmethod, property, CellType):
             return objects.parts(obj)
+        if cls is cached_property:  # which also holds a lock
+            return [obj.func, obj.attrname]
         if isinstance(obj, ctypes.CDLL | logging.Logger):
             self.packages.add(cls.__module__)
             return [obj.name if isinstance(obj, logging.Logger) else obj._name]
@@ -140,7 +147,8 @@ class Key(Fingerprint):
     def _memo(self, wrapper: Any) -> list[Any]:
         """The job may have changed a value in its table."""
         cells = dict(zip(wrapper.__code__.co_freevars, wrapper.__closure__, strict=True))
-        table = cells["table"].cell_contents.memo.items()
+        self.tables.append(cells["table"].cell_contents)
+        table = self.tables[-1].memo.items()
         return [wrapper.memoized, [one for one in table if type(one[1]) is not tuple or objects.can_change(one[1])]]
 
     def _function(self, function: Any) -> list[Any]:
@@ -151,6 +159,8 @@ class Key(Fingerprint):
             return [code, function.__closure__, attributes, space["__name__"]]
         names, imported = names_in(code), operands(code, "IMPORT_NAME")
         self.names |= names
+        self._defined.add(function.__name__)
+        self._loaded |= operands(code, "LOAD_GLOBAL", "LOAD_NAME")
         self.packages |= imported
         for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
             self._note(f"{function.__qualname__}.{name}", objects.entries(cell).get("cell_contents"))
@@ -189,7 +199,7 @@ class Key(Fingerprint):
 def surroundings() -> str:
     """What any function may read of the current block's settings. Each block has another temporary folder."""
     digits = decimal.getcontext()
-    environment = sorted(one for one in os.environ.items() if one[0] != "TMPDIR")
+    environment = sorted(one for one in os.environb.items() if one[0] != b"TMPDIR")
     return repr(
         (environment, os.getcwd(), digits.prec, digits.rounding, process.current.images.get(packages.REGION) or [])
     )
@@ -204,10 +214,10 @@ def _by_identity(obj: Any) -> str | None:
 def release_with(context: Context, ids: list[int]) -> None:
     """These are in `objects.shared`, though only this block has them. Those still listed when it goes are freed."""
     _blocks_own.update(ids)
-    weakref.finalize(context, _release, ids).atexit = False
+    weakref.finalize(context, release, ids).atexit = False
 
 
-def _release(ids: list[int]) -> None:
+def release(ids: list[int]) -> None:
     for key in ids:
         _blocks_own.discard(key)
         _serials.pop(key, None)

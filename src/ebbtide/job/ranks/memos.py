@@ -7,6 +7,8 @@ nothing of the block's is made once in each process, and each block gets a copy 
 
 import copy
 import functools
+import gc
+import inspect
 import re
 import time
 from collections.abc import Callable, Container
@@ -97,6 +99,32 @@ def _wrap(function: Any, maxsize: int | None, typed: bool, info: Any) -> Any:
     if code is None or process.current.index < 0 or not is_users_file(code.co_filename):
         return _library_wrapper(function, maxsize, typed, info)  # type: ignore[call-arg]
     return memoize(function, maxsize, typed)
+
+
+def calls_in(wrapper: Any) -> list[tuple[Any, ...]]:
+    """The arguments, keywords and value of each entry in one of Python's own tables, oldest first.
+
+    The collector is shown the key, the value and the class of each link of a bounded table, and then the table's dict
+    and the mark that comes before the keywords in a key.
+    """
+    held, parameters = gc.get_referents(wrapper)[1:], wrapper.cache_parameters()
+    links = 0 if parameters["maxsize"] is None else 3 * wrapper.cache_info().currsize
+    table, mark = held[links], next(one for one in held[links:] if type(one) is object)
+    calls = []
+    for key, value in zip(held[:links:3], held[1:links:3], strict=True) if links else table.items():
+        flat = key if type(key) is tuple else (key,)
+        at = next((at for at, one in enumerate(flat) if one is mark), None)
+        if parameters["typed"]:  # then the type of each argument follows
+            flat = flat[: len(flat) // 2 if at is None else at + 1 + 2 * ((len(flat) - 2 * at - 1) // 3)]
+        named = () if at is None else flat[at + 1 :]
+        calls.append((flat[:at], dict(zip(named[::2], named[1::2], strict=True)), value))
+    return calls
+
+
+def fill(wrapper: Any, calls: list[tuple[Any, ...]]) -> None:
+    """Puts what `calls_in` has found into the table of a function from `memoize`."""
+    cells = inspect.getclosurevars(wrapper).nonlocals
+    cells["table"].memo.update({_key(args, named, cells["typed"]): (value,) for args, named, value in calls})
 
 
 def memoize(function: Callable[..., Any], maxsize: int | None, typed: bool) -> Any:

@@ -13,6 +13,7 @@ import operator
 import pickle
 import random
 import sys
+import typing
 from collections import defaultdict, deque
 from collections.abc import Callable, Container
 from contextlib import suppress
@@ -25,6 +26,8 @@ from types import (
     FrameType,
     FunctionType,
     GeneratorType,
+    GetSetDescriptorType,
+    MemberDescriptorType,
     MethodType,
     ModuleType,
     SimpleNamespace,
@@ -151,6 +154,8 @@ def _forget_classes(phase: str, collection: dict[str, int]) -> None:
     if phase == "start" and collection["generation"] == 2:
         is_plain.cache_clear()
         _kind_of_instances.cache_clear()
+        for clear in vars(typing)["_cleanups"]:  # of `Optional[cls]` and the like
+            clear()
 
 
 gc.callbacks.append(_forget_classes)
@@ -244,7 +249,7 @@ def _has_name(obj: Any) -> bool:
 def wraps_others(handle: Any) -> bool:
     """Whether a HANDLE holds objects that must be saved: the function of a callback or a ufunc, or a CSV file."""
     cls = type(handle)
-    return issubclass(cls, ctypes._CFuncPtr) or cls.__module__.startswith(("_csv", "numba.np.ufunc."))  # type: ignore[attr-defined]
+    return issubclass(cls, ctypes._CFuncPtr) or str(cls.__module__).startswith(("_csv", "numba.np.ufunc."))  # type: ignore[attr-defined]
 
 
 def root_of(view: Array) -> Array:
@@ -394,6 +399,13 @@ def _is_bookkeeping(name: str, value: Any) -> bool:
     return name == "_abc_impl" or (dunder and type(value) not in (FunctionType, classmethod, staticmethod))
 
 
+def _belongs_in_dict(cls: type, label: str) -> bool:
+    """Whether `entries` reads it from the `__dict__`. A property of that name would convert the value once more."""
+    found = next((vars(base)[label] for base in cls.__mro__ if label in vars(base)), None)
+    is_field = isinstance(found, MemberDescriptorType | GetSetDescriptorType) or hasattr(cls, "_numba_type_")
+    return bool(cls.__dictoffset__) and not is_field
+
+
 def assign(obj: Any, old: dict[Any, Any], new: dict[Any, Any]) -> None:
     """Changes the entries of a MUTABLE object from `old` to `new`."""
     base: Any = type if isinstance(obj, type) else object
@@ -406,7 +418,7 @@ def assign(obj: Any, old: dict[Any, Any], new: dict[Any, Any]) -> None:
         if type(label) is str and (label not in old or old[label] is not value):
             if label.startswith(GLOBAL):
                 obj.__globals__[label.removeprefix(GLOBAL)] = value
-            elif base is object and label in attributes_of(obj):
+            elif base is object and (label in attributes_of(obj) or _belongs_in_dict(type(obj), label)):
                 attributes_of(obj)[label] = value
             else:
                 base.__setattr__(obj, label, value)
@@ -469,6 +481,19 @@ def by_attributes(obj: Any) -> tuple[Any, ...]:
         most = obj.maxlen if isinstance(obj, deque) else None
         return _new_collection, (type(obj), most), entries(obj), None, None, fill
     return object.__new__, (type(obj),), entries(obj), None, None, fill
+
+
+def by_shared_attributes(obj: Any, holders: dict[int, Any]) -> tuple[Any, ...] | None:
+    """The reduction of an object whose `__dict__` is another's. `holders` has the first one met, by that id."""
+    if not is_plain(cls := type(obj)) or not cls.__dictoffset__:  # type: ignore[arg-type]
+        return None
+    first = holders.setdefault(id(attributes_of(obj)), obj)
+    return None if first is obj else (object.__new__, (cls,), first, None, None, _share_attributes)
+
+
+def _share_attributes(obj: Any, other: Any) -> None:
+    """Pickles name this function. `other` is an object, or the dict itself."""
+    object.__setattr__(obj, "__dict__", other if isinstance(other, dict) else attributes_of(other))
 
 
 def _new_collection(cls: Any, most: int | None) -> Any:
@@ -543,8 +568,13 @@ def reduce_own(obj: Any) -> Any:
     return by_attributes(obj) if has_only_entries(type(obj)) and attributes_of(obj) is not obj else reduce(obj)
 
 
+def is_tree(obj: Any) -> bool:
+    """Whether it is one of SciPy's k-d trees, which no method changes."""
+    return type(obj).__name__ in ("KDTree", "cKDTree") and type(obj).__module__.startswith("scipy.")
+
+
 def is_stateless(cls: type) -> bool:
-    return cls.__name__ in _STATELESS or cls.__module__.startswith("msgspec.")
+    return cls.__name__ in _STATELESS or str(cls.__module__).startswith("msgspec.")
 
 
 def _holds_only_objects(obj: Any) -> bool:
@@ -569,6 +599,9 @@ def reduce(obj: Any) -> Any:
     if issubclass(cls, np.void) and isinstance(obj.base, np.ndarray) and not obj.dtype.hasobject:
         return operator.getitem, (np.asarray(obj).reshape(1), 0)  # a record is a view
     with suppress(Exception):
+        if is_tree(obj):  # SciPy saves a copy of the points, which the tree shares with an array
+            make, args, (nodes, _, *rest) = obj.__reduce_ex__(4)[:3]
+            return make, args, (nodes, obj.data, *rest)
         if reducer := copyreg.dispatch_table.get(cls):
             return reducer(obj)
         return _for_subclass(obj, obj.__reduce_ex__(4)) if is_users_class(cls) else obj.__reduce_ex__(4)

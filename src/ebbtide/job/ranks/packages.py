@@ -14,9 +14,10 @@ import sys
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from types import CodeType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
+from ebbtide.job.ranks import objects
 from ebbtide.job.ranks.context import Region, process
 
 Path = tuple[Any, ...]  # a module's name, and then names and keys
@@ -33,6 +34,8 @@ _noted: set[tuple[int, str]] = set()  # many modules of a package may name one t
 _first: dict[Path, tuple[Any, Any]] = {}  # the holder of each option, and the value that it was first seen with
 _read_code: set[CodeType] = set()
 _named: set[str] = set()  # what the job's code may set
+_used: set[str] = set()  # all the names in the job's code
+_public: dict[int, set[str]] = {}  # by id: the methods of each object that a package offers, such as `mpmath.mp`
 _swapped: dict[Path, tuple[Any, Any]] = {}  # the part of `_first` that each block has to itself
 
 
@@ -68,11 +71,13 @@ def note_code(code: CodeType) -> None:
     if code not in _read_code:
         _read_code.add(code)
         _named.update(name.strip("_").lower() for name in _names_set_by(code) if name)
+        _used.update(objects.operands(code, "LOAD_ATTR", "LOAD_METHOD", "LOAD_GLOBAL", "LOAD_NAME", "IMPORT_FROM"))
         _swap_named()
 
 
 def _swap_named() -> None:
     holders = {id(holder) for path, (holder, _) in _first.items() if path[-1].strip("_").lower() in _named}
+    holders.update(key for key, methods in _public.items() if not _used.isdisjoint(methods))
     found = {path: one for path, one in _first.items() if id(one[0]) in holders and path not in _swapped}
     _swapped.update(
         {path: (holder, _copy(dict.get(_entries(holder), path[-1]))) for path, (holder, _) in found.items()}
@@ -108,10 +113,17 @@ def note(package: str) -> None:
             is_for_options = bool(_OPTIONS.search(name.rpartition(".")[2]))
             for key, value in list(_entries(module).items()):
                 is_public = name == package and key[:1] != "_" and str(type(value).__module__).startswith(package)
+                if is_public and not callable(value) and id(value) not in _public:
+                    _public[id(value)] = _methods_of(type(value), package)
                 if is_for_options or is_public or _OPTIONS.search(key):
                     _note_entry((name, key), module, value)
     if len(_first) != known:
         _swap_named()
+
+
+def _methods_of(cls: type, package: str) -> set[str]:
+    bases = [base for base in cls.__mro__ if str(base.__module__).startswith(package)]
+    return {name for base in bases for name, one in vars(base).items() if type(one) is FunctionType and name[0] != "_"}
 
 
 def _is_plain(value: Any) -> bool:

@@ -22,33 +22,33 @@ _files: weakref.WeakValueDictionary[tuple[bytes, int], "PageFile"] = weakref.Wea
 
 
 class PageFile:
-    """The present contents of an array, as a file in memory. They begin where the array does in its first page."""
+    """The present contents of arrays, as a file in memory. Each begins where its array does in its first page."""
 
-    def __init__(self, root: Array) -> None:
-        self._start, self._layout = root.ctypes.data % mmap.PAGESIZE, (root.shape, root.dtype, root.strides)
-        self._size, self._descriptor = self._start + root.nbytes, linux.memfd_create("shared")
+    def __init__(self, *roots: Array) -> None:
+        self._starts, self._layouts = list[int](), [(root.shape, root.dtype, root.strides) for root in roots]
+        self._size, self._descriptor = 0, linux.memfd_create("shared")
         weakref.finalize(self, os.close, self._descriptor).atexit = False
         with open(self._descriptor, "wb", closefd=False) as file:
-            file.seek(self._start)
-            file.write(objects.bytes_of(root).data)
+            for root in roots:
+                self._starts.append(file.seek(self._size + (root.ctypes.data - self._size) % mmap.PAGESIZE))
+                self._size = self._starts[-1] + file.write(objects.bytes_of(root).data)
 
     def _map(self, address: int, size: int, offset: int) -> None:
         protection, flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_PRIVATE | _MAP_FIXED
         if _mmap(address, size, protection, flags, self._descriptor, offset) != address:
             raise MemoryError("an array's pages could not be mapped")
 
-    def lay_under(self, root: Array) -> None:
-        """For an array that has these contents, and begins at the same place in its page."""
-        skip = -self._start % mmap.PAGESIZE
+    def lay_under(self, root: Array, number: int = 0) -> None:
+        """For an array that has the contents of the one with this number, and begins at the same place in its page."""
+        skip = -self._starts[number] % mmap.PAGESIZE
         if root.flags.owndata and (size := (root.nbytes - skip) // mmap.PAGESIZE * mmap.PAGESIZE) > 0:
-            self._map(root.ctypes.data + skip, size, self._start + skip)
+            self._map(root.ctypes.data + skip, size, self._starts[number] + skip)
             weakref.finalize(root, id, self).atexit = False  # which keeps this object for as long as the array
 
-    def new_array(self) -> Array:
-        shape, dtype, strides = self._layout
-        array: Array = np.ndarray(shape, dtype, mmap.mmap(-1, self._size), self._start, strides)
-        self._map(array.ctypes.data - self._start, self._size, 0)
-        return array
+    def new_arrays(self) -> list[Array]:
+        memory, places = mmap.mmap(-1, self._size), zip(self._starts, self._layouts, strict=True)
+        self._map(np.frombuffer(memory, np.uint8).ctypes.data, self._size, 0)
+        return [np.ndarray(shape, dtype, memory, start, strides) for start, (shape, dtype, strides) in places]
 
 
 def runs_in_use(data: Array) -> list[slice]:
@@ -59,8 +59,8 @@ def runs_in_use(data: Array) -> list[slice]:
     return [slice(start, end) for start, end in edges.reshape(-1, 2).tolist()]
 
 
-def is_worth_sharing(root: Array) -> bool:
-    return root.nbytes >= LEAST_SHARED_BYTES and bool(objects.bytes_of(root).any())  # zeros will be written over
+def is_worth_sharing(root: Array, least_bytes: int = LEAST_SHARED_BYTES) -> bool:
+    return root.nbytes >= least_bytes and bool(objects.bytes_of(root).any())  # zeros will be written over
 
 
 def share(root: Array, checksum: bytes) -> None:

@@ -10,10 +10,12 @@ import socket
 import sqlite3
 import subprocess
 import weakref
+from collections import OrderedDict
 from collections.abc import Iterable, Iterator
 from typing import Any
 
 from ebbtide.job.ranks import objects
+from ebbtide.job.ranks.context import memory_at
 from ebbtide.job.ranks.losses import Lost
 
 _REVIVING = frozenset({"execute", "executemany", "executescript", "close", "connection"})
@@ -90,24 +92,30 @@ class DictWalk:
 
     _VIEWS = {f"dict_{kind}iterator": f"{kind}s" for kind in ("key", "value", "item")}  # noqa: RUF012
 
-    def __init__(self, walked: dict[Any, Any], view: str, done: int) -> None:
-        self._walked, self._view, self._done = walked, view, done
+    def __init__(self, walked: dict[Any, Any], view: str, done: int, is_reversed: bool = False) -> None:
+        self._walked, self._view, self._done, self._is_reversed = walked, view, done, is_reversed
         self._rest: Iterator[Any] | None = None  # made at first use, since the dict may be restored after this
 
     @classmethod
     def of(cls, obj: Any) -> "DictWalk | None":
-        if view := cls._VIEWS.get(type(obj).__name__):
-            for walked in (one for one in gc.get_referents(obj) if isinstance(one, dict)):
-                return cls(walked, view, dict.__len__(walked) - obj.__length_hint__())
+        name = type(obj).__name__
+        view, is_reversed = cls._VIEWS.get(name.replace("reverse", "")), "reverse" in name
+        if name == "odict_iterator":  # its first field has the flags of CPython's `odictobject.c`
+            flags = memory_at(id(obj) + object.__basicsize__, 4).cast("i")[0]
+            view, is_reversed = {2: "keys", 4: "values", 6: "items"}[flags & 6], bool(flags & 1)
+        for walked in (one for one in gc.get_referents(obj) if isinstance(one, dict)) if view else ():
+            return cls(walked, str(view), dict.__len__(walked) - len(obj.__reduce__()[1][0]), is_reversed)
         return None
 
     def __iter__(self) -> "DictWalk":
         return self
 
     def __next__(self) -> Any:
-        self._rest = self._rest or itertools.islice(getattr(dict, self._view)(self._walked), self._done, None)
+        if not self._rest:
+            view = getattr(OrderedDict if isinstance(self._walked, OrderedDict) else dict, self._view)(self._walked)
+            self._rest = itertools.islice(reversed(view) if self._is_reversed else view, self._done, None)
         self._done += 1
         return next(self._rest)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return DictWalk, (self._walked, self._view, self._done)
+        return DictWalk, (self._walked, self._view, self._done, self._is_reversed)

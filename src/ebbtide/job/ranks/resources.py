@@ -44,6 +44,7 @@ _FILES = (io.TextIOWrapper, io.BufferedReader, io.BufferedWriter, io.BufferedRan
 _WEAK_DICTS = (weakref.WeakKeyDictionary, weakref.WeakValueDictionary)
 _HOLDERS = (threading.Event, threading.local, SynchronizedBase, *_WEAK_DICTS)
 _reopened_for_all: dict[str, Any] = {}
+_being_noted: list[set[str]] = []
 _readable: set[str] = set()  # the types of Numba's lists and dicts that have been read
 
 
@@ -63,6 +64,16 @@ def reproducible_memory() -> Iterator[None]:
         _mallopt(_M_MMAP_THRESHOLD, 32 << 20)  # as in ENVIRONMENT
 
 
+@contextmanager
+def noting_reads() -> Iterator[set[str]]:
+    """Collects the paths of the files that Python opens meanwhile, only to read them."""
+    _being_noted.append(paths := set[str]())
+    try:
+        yield paths
+    finally:
+        _being_noted[:] = [one for one in _being_noted if one is not paths]
+
+
 @cache
 def wrap_open() -> None:
     """Called before the job's code in a process whose blocks may move."""
@@ -73,6 +84,8 @@ def wrap_open() -> None:
         return Descriptor(real_os_open(path, flags, mode, dir_fd=dir_fd) if opened is None else opened)
 
     def open(file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
+        for paths in _being_noted if "r" in mode and "+" not in mode and not isinstance(file, int) else ():
+            paths.add(os.path.abspath(os.fsdecode(file)))
         has_opener = len(args) > 5 or options.get("opener")
         if not has_opener and (opened := rewriting.open_for_build(file, rewriting.flags_of(mode))) is not None:
             options["opener"] = lambda *_: opened
@@ -110,7 +123,7 @@ def maps_own_file(root: Any, folder: str) -> bool:
 
 def _is_typed(resource: Any) -> bool:
     """Whether it is one of Numba's lists or dicts."""
-    return type(resource).__module__.startswith("numba.typed") and isinstance(
+    return str(type(resource).__module__).startswith("numba.typed") and isinstance(
         resource, MutableSequence | MutableMapping
     )
 
@@ -121,7 +134,7 @@ def typed_address(obj: Any) -> int | None:
 
 
 def is_kernel(resource: Any) -> bool:
-    return type(resource).__module__.startswith("numba.") and hasattr(resource, "py_func")
+    return str(type(resource).__module__).startswith("numba.") and hasattr(resource, "py_func")
 
 
 def has_contents(resource: Any, own: Container[str]) -> bool:
@@ -301,7 +314,7 @@ def set_position(resource: Any, position: int | None, contents: bytes | None) ->
 
 def recipe(resource: Any) -> tuple[Any, ...] | None:
     """A call that makes again a resource that a hook has made, if its kind allows that."""
-    cls, package = type(resource), type(resource).__module__.partition(".")[0]
+    cls, package = type(resource), str(type(resource).__module__).partition(".")[0]
     if cls in (io.TextIOWrapper, *writers.COMPRESSORS) and (compressor := _compressor_in(_file_in(resource))):
         writers.flush_stream(resource)
         how = {"mode": "at", "encoding": resource.encoding, "errors": resource.errors} if cls in _FILES else {}

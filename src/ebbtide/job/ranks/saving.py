@@ -212,6 +212,7 @@ class Saver(pickle.Pickler):
         self._ordered_sets: dict[int, tuple[Any, Any]] = {}  # by id: the persistent id, and the set
         self._frames: dict[int, Any] = {}
         self._dicts: set[int] = set()  # the ids of those that hooks have made or taken from an object
+        self._holders: dict[int, Any] = {}  # see `objects.by_shared_attributes`
         self._spaces: dict[int, Any] = {}  # what stands for the globals of functions from `exec`
         self._unfilled: deque[tuple[str, Any]] = deque()  # objects whose attributes follow in a pickle of their own
         self._handles = [one.obj for one in built.items.values() if one.kind is Kind.HANDLE]
@@ -551,6 +552,10 @@ class Saver(pickle.Pickler):
             self.resources.append(obj)
             return resources.recipe(obj) or self._lose(f"a {cls.__module__}.{cls.__qualname__}")
         findable = id(cls) in self._items or ("<locals>" not in cls.__qualname__ and self._is_importable(cls))
+        if kind is Kind.MUTABLE and (listed := self._items.get(id(objects.attributes_of(obj)))):
+            self._holders[id(listed.obj)] = listed.obj
+        if findable and (sharing := objects.by_shared_attributes(obj, self._holders)):
+            return sharing
         # The `__reduce__` of a class that the build has made, such as one registry's quantity, may name another class.
         saves_itself = objects.saves_itself(cls) if kind is Kind.MUTABLE else id(cls) in self._items
         if findable and saves_itself and kind in (Kind.MUTABLE, Kind.OTHER) and objects.has_only_entries(cls):

@@ -32,6 +32,7 @@ from ebbtide.job.ranks.objects import Array, Fingerprint, Kind
 from ebbtide.job.ranks.resources import Descriptor
 
 _LEAST_ADDRESS = 1 << 20
+_LEAST_MAPPED_BYTES = 16 << 10
 _CONTAINERS = (tuple, frozenset, slice, list, dict, SimpleNamespace)  # that never change, or that `freeze` can lock
 _STREAMS = frozenset({"zlib", "_bz2", "_lzma", "weakref"})  # and references, which lead to one block's objects
 _POINTERS = frozenset({"PyCapsule", "_CDataBase", "CThunkObject", "flatiter"})
@@ -51,12 +52,13 @@ class _OneBlocksOwn(Exception):
 class _Parts(pickle.Pickler):
     """Pickles a value, less its arrays and what cannot be copied. Those are in `apart`, by their places."""
 
-    def __init__(self, value: Any, key: Key, has_opened: bool) -> None:
+    def __init__(self, value: Any, key: Key, has_opened: bool, shares_trees: bool = True) -> None:
         super().__init__(file := io.BytesIO(), 4)
         self.apart: list[Any] = []
         self.roots: set[int] = set()  # the places of the arrays that own their memory
         self.inputs: dict[int, int] = {}  # by place: the number in `Key.described` of each input that it holds
         self.has_sparse = False
+        self.trees: list[Any] | None = [] if shares_trees else None  # the k-d trees that count as plain data
         self.can_change = False  # in a way that `freeze` cannot prevent
         self._own, self._places = users_modules(), dict[int, int]()
         self._numbers, self._read = {id(one): number for number, one in key.described().items()}, key.ids()
@@ -69,8 +71,9 @@ class _Parts(pickle.Pickler):
             raise _OneBlocksOwn  # it has noted the `id` of one of its parts
         if any(map(heap.is_pointer, self._large_ints)):
             raise _OneBlocksOwn  # compiled code may change or free that memory
-        if any(id(objects.attributes_of(one)) in self._collections for one in self.copied if self._is_own_object(one)):
-            raise _OneBlocksOwn  # it holds the `__dict__` of one of its parts
+        dicts = [id(objects.attributes_of(one)) for one in self.copied if self._is_own_object(one)]
+        if len(set(dicts) - self._collections) < len(dicts):
+            raise _OneBlocksOwn  # one of its parts holds the `__dict__` of another
         has_arrays = any(isinstance(one, np.ndarray) for one in self.apart)
         self.can_change |= has_arrays and sources.recasts_arrays(self._own.values())
         orders = [(one, *sets.order_of(one)) for one in self.copied if isinstance(one, set | frozenset)]
@@ -79,7 +82,7 @@ class _Parts(pickle.Pickler):
         self.pickled = file.getvalue()
 
     def _is_own_object(self, obj: Any) -> bool:
-        return type(obj).__module__ in self._own and objects.has_only_attributes(obj)
+        return type(obj).__module__ in self._own and objects.has_only_attributes(obj) and bool(type(obj).__dictoffset__)
 
     def _is_input(self, obj: Any) -> bool:
         """Whether the function was given it or has read it, and each block has its own."""
@@ -127,8 +130,12 @@ class _Parts(pickle.Pickler):
             return False
         if kind is Kind.ATOM and not isinstance(obj, enum.Enum | np.void) and cls.__module__ not in self._own:
             return False
+        if self.trees is not None and objects.is_tree(obj) and id(objects.root_of(obj.data)) not in self._read:
+            self.trees.append(obj)
+            return False
         if is_sparse(obj) or obj is object.__new__:
             self.has_sparse |= is_sparse(obj)
+            self.can_change |= hasattr(obj, "indptr") and not obj.has_canonical_format  # SciPy will sort it in place
             return True
         is_copied = self._is_copied_object(obj, kind)
         if not is_copied and (_is_used_up(obj) or not self._can_be_shared(obj, kind)):
@@ -138,18 +145,32 @@ class _Parts(pickle.Pickler):
 
     def _can_be_shared(self, obj: Any, kind: Kind) -> bool:
         """For an object that cannot be copied: whether it keeps nothing that one block could change for the others."""
-        if _is_tool(obj) or isinstance(obj, type | ModuleType):
+        if self._is_tool(obj) or isinstance(obj, type | ModuleType):
             return True
         if str(type(obj).__module__).startswith("ebbtide.lab."):  # the synthetic jobs pace a whole process
             return True
         if type(obj) is FunctionType:
-            return not objects.has_loose_globals(obj) or not any(map(self._is_data, objects.entries(obj).values()))
+            keeps_data = obj.__closure__ or objects.operands(obj.__code__, "STORE_GLOBAL")
+            return not objects.has_loose_globals(obj) or (not keeps_data and self._reads_no_variable(obj))
         if kind is Kind.HANDLE and not isinstance(obj, sqlite3.Connection):
             return not resources.has_contents(obj, self._own)
         return self._has_opened  # so it stands for a file or a connection
 
-    def _is_data(self, obj: Any) -> bool:
-        return not callable(obj) and objects.kind_of(obj, self._own) is not Kind.GLOBAL
+    def _is_tool(self, obj: Any) -> bool:
+        """Whether it cannot be copied, and no use changes it. A pointer may lead to memory that does change."""
+        if resources.is_kernel(obj):
+            return self._is_input(obj) or self._reads_no_variable(obj)
+        if issubclass(cls := type(obj), logging.Logger):
+            return True
+        return objects.is_stateless(cls) and cls.__name__ not in _POINTERS and not objects.reduce(obj)
+
+    def _reads_no_variable(self, function: Any) -> bool:
+        key = Key(function, self._own)
+        return not key.is_blocks_own and all(
+            objects.kind_of(one, self._own) is Kind.GLOBAL
+            or not (objects.can_change(one) or name.rpartition(".")[0] in self._own)
+            for name, one in key.globals.items()
+        )
 
     def _is_copied_object(self, obj: Any, kind: Kind) -> bool:
         cls = type(obj)
@@ -166,7 +187,7 @@ class _Parts(pickle.Pickler):
         if isinstance(obj, tuple | CellType | MethodType | BuiltinMethodType | partial) or id(obj) in self._copiable:
             return not hasattr(cls, "__del__")
         # A library's object may keep the addresses of what it holds, so it is copied whole or not at all.
-        found = Fingerprint(obj, self._own, lambda one: "tool" if _is_tool(one) else None)
+        found = Fingerprint(obj, self._own, lambda one: "tool" if self._is_tool(one) else None)
         held = {id(one): one for _, one in found.memo.copy().values()}
         if not found.savable or any(hasattr(type(one), "__del__") for one in held.values()):
             return False
@@ -210,20 +231,12 @@ def _cell() -> CellType:
     return CellType()
 
 
-def _is_tool(obj: Any) -> bool:
-    """Whether it cannot be copied, and no use changes it. A pointer may lead to memory that does change."""
-    cls = type(obj)
-    if issubclass(cls, logging.Logger) or resources.is_kernel(obj):
-        return True
-    return objects.is_stateless(cls) and cls.__name__ not in _POINTERS and not objects.reduce(obj)
-
-
 def _is_used_up(obj: Any) -> bool:
     """Whether its very use changes it, for an object that cannot be copied. Blocks may write to one file."""
     cls = type(obj)
     if isinstance(obj, io.IOBase):
         return isinstance(obj, io.StringIO | io.BytesIO) or not (obj.closed or obj.writable())
-    is_table = cls.__module__.startswith("numba.typed") or hasattr(getattr(cls, "_numba_type_", None), "struct")
+    is_table = "numba.typed" in str(cls.__module__) or hasattr(getattr(cls, "_numba_type_", None), "struct")
     return hasattr(cls, "__next__") or hasattr(cls, "hexdigest") or is_table or cls.__module__ in _STREAMS
 
 
@@ -234,9 +247,13 @@ class SharedValue:
         self.first = value  # for the block that has computed it
         self.shared: list[int] = []  # the ids that it has added to `objects.shared`
         self.maker = weakref.ref(process.current)
+        self.serves_others = False
         self.reaches_outside = has_opened  # through a file, a pool or a connection
         self._makers: list[Callable[[], Any]] = []
         self._inputs: dict[int, int] = {}
+        self._writeable: dict[int, bool] = {}  # by place, of each array that is copied
+        self._mapped: list[int] = []  # the places of those that are in `_file`
+        self._file: pages.PageFile | None = None
         self._pickled: bytes | None = None
         self._is_repeatable, self._parts = is_repeatable, _parts_of(value, key, has_opened)
         if not (parts := self._parts):
@@ -244,6 +261,7 @@ class SharedValue:
         self._is_locked, self._inputs = not parts.can_change, parts.inputs
         if self._is_locked:
             locked = freeze(value)
+            freeze([tree.data for tree in parts.trees or ()])
             if parts.has_sparse:  # whose arrays are now read-only
                 self._parts = parts = _Parts(value, key, has_opened)
             self.first = value if parts.has_sparse else self._share(locked)
@@ -269,32 +287,21 @@ class SharedValue:
         self._pickled = parts.pickled
         for place in parts.inputs:
             parts.apart[place] = None
-        self._makers = [
-            self._copier(part) if place in parts.roots and not self._is_locked else partial(_itself, part)
-            for place, part in enumerate(parts.apart)
-        ]
+        roots = {} if self._is_locked else {place: parts.apart[place] for place in sorted(parts.roots)}
+        self._writeable = {place: root.flags.writeable for place, root in roots.items()}
+        self._mapped = [place for place, root in roots.items() if pages.is_worth_sharing(root, _LEAST_MAPPED_BYTES)]
+        if self._mapped:
+            self._file = pages.PageFile(*(roots[place] for place in self._mapped))
+            for number, place in enumerate(self._mapped):
+                if (root := roots.pop(place)).nbytes >= pages.LEAST_SHARED_BYTES:
+                    self._file.lay_under(root, number)
+                parts.apart[place] = None
+        self._makers = [_copier(part) if at in roots else partial(_itself, part) for at, part in enumerate(parts.apart)]
         try:
             self.take(key)
         except Exception:  # a library cannot read its own pickle
             return False
         return True
-
-    def _copier(self, root: Array) -> Callable[[], Array]:
-        make: Callable[[], Array]
-        if pages.is_worth_sharing(root):
-            (file := pages.PageFile(root)).lay_under(root)
-            make = file.new_array
-        elif root.nbytes >= pages.LEAST_SHARED_BYTES and root.flags.forc:
-            make = partial(np.zeros, root.shape, root.dtype, "C" if root.flags.c_contiguous else "F")
-        else:
-            make = partial(np.array, np.array(root, order="K"), order="K")
-        is_writeable = root.flags.writeable
-
-        def copy() -> Array:
-            (array := make()).flags.writeable = is_writeable
-            return self._note(array)
-
-        return copy
 
     def take(self, key: Key) -> Any:
         """The value for the block whose call has this key."""
@@ -302,6 +309,10 @@ class SharedValue:
         parts = [inputs[self._inputs[at]] if at in self._inputs else make() for at, make in enumerate(self._makers)]
         if self._pickled is None:
             return parts[0]
+        for place, array in zip(self._mapped, self._file.new_arrays() if self._file else (), strict=True):
+            parts[place] = array
+        for place, is_writeable in self._writeable.items():
+            self._note(parts[place]).flags.writeable = is_writeable
 
         class Loader(pickle.Unpickler):
             persistent_load = staticmethod(lambda place: parts[place])
@@ -334,9 +345,17 @@ class SharedValue:
 def _parts_of(value: Any, key: Key, has_opened: bool) -> _Parts | None:
     """None for a value that each block must compute for itself."""
     try:
-        return _Parts(value, key, has_opened)
+        parts = _Parts(value, key, has_opened)
+        return _Parts(value, key, has_opened, shares_trees=False) if parts.trees and parts.can_change else parts
     except (_OneBlocksOwn, pickle.PicklingError, RecursionError, TypeError, AttributeError):
         return None
+
+
+def _copier(root: Array) -> Callable[[], Array]:
+    """For an array that is small, or has only zeros."""
+    if root.nbytes >= _LEAST_MAPPED_BYTES and root.flags.forc:
+        return partial(np.zeros, root.shape, root.dtype, "C" if root.flags.c_contiguous else "F")
+    return partial(np.array, np.array(root, order="K"), order="K")
 
 
 def _itself(value: Any) -> Any:
