@@ -26,5 +26,17 @@ A developer (a model) found more of the kind while checking those fixes.
 | `ebbtide.run` dropped the NumPy and `decimal` settings of the import and the constructor. | A block copied the context variables of its greenlet, which has none. | It copies the caller's. |
 | `ebbtide.run` crashed if the constructor had called `set_bit_generator`. | It took NumPy's bit generator for a Mersenne Twister. | Each block gets a copy of the caller's choice. |
 
+Another independent tester (a model) found these.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A descriptor converted its value again at each move, and `numpy.poly1d` could not be restored. | A new object got its attributes through `__setattr__`. | They go straight into its `__dict__`. |
+| Objects that shared one `__dict__`, or a k-d tree and its points, were parted. | Each was saved with a copy. | Both are saved by identity. |
+| A long set forgot where `pop` had stopped. | It counted as unchanged by its members. | Its table counts too. |
+| An iterator over an `OrderedDict`, or a reversed one, gave stale values. | `pickle` lists what is left. | It walks the restored dict. |
+| `ebbtide.run` parted a view from a `recarray`, emptied memos, and crashed on a SymPy function. | Subclasses were pickled whole, Python hides its tables, and a `__module__` can be `None`. | All three are copied. |
+
+A cycle through sets of objects that are hashed by their attributes, which `pickle` cannot restore either, still starts the job again.
+
 **Tests.** The classes from `SubclassesOfCollections` to `ChoosesItsBitGenerator`, and `HoldsAMethodOfALostObject`, in `tests/ranks/habits.py`; and
 `tests/ranks/test_process_settings.py`.

@@ -35,3 +35,16 @@ other value, an address included, is computed at each call. That costs its time 
 **Inputs.** The copies also copied the call's inputs, so `once(Model, self.config)` missed later changes to `self.config`, and a global in the value failed `is`.
 A developer (a model) and an independent tester (a model) both found that. Equal keys number their objects alike, so each copy now gets its block's own input
 of that number. A list that the value held twice became two, a cycle overflowed the stack, `numpy.nan` lost its identity, and a shape set in place reached other blocks.
+
+**Later finds** of an independent tester (a model), all in `tests/ranks/test_once.py`:
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A kernel or a function from `lambdify` read the first block's globals. | It was shared whatever it led to. | It is shared only if it reads no variable. |
+| Every block got the first block's temporary file. | Files were no part of the key. | A call is repeated if a file that Python opened for it has changed, or is the block's own. |
+| `spsolve` failed on a shared product. | SciPy sorts indices in place. | Such a matrix is copied. |
+| Unlike in 0.4.0, each block made the call if it met a `cached_property`, a method named `eval`, or a memo of arrays. | A lock, a name, and a table that the call fills each spoilt the key. | The first two are described, and the new entries are copied with the value. |
+| Unlike in 0.4.0, a k-d tree or many arrays under 1 MiB took memory in every block. | Only large arrays shared their pages. | A tree counts as plain data, and arrays from 16 KiB share one file. |
+
+Blocks also shared nothing when another variable of the environment equalled `TMPDIR`, since each reads it as its own folder. That showed as two tests
+that failed only after a `cd` from that folder. A call of `once` in each step still copies an object each time, since the step may change it.

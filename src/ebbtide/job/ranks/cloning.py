@@ -300,7 +300,8 @@ class _Copier(pickle.Pickler):
         if cls in _WRAPPERS:
             return _new, (cls, *(getattr(obj, name) for name in _WRAPPERS[cls]))
         if cls is _LRU_CACHE:
-            calls = [one for one in memos.calls_in(obj) if objects.Fingerprint(one, self.own).savable]
+            calls = memos.calls_in(obj) if memos.is_pure(Key(obj.__wrapped__, self.own)) else []
+            calls = [one for one in calls if objects.Fingerprint(one, self.own).savable]
             return _new_memo, (obj.__wrapped__, obj.cache_parameters()), calls, None, None, memos.fill
         if cls.__name__ == "CPUDispatcher" or resources.typed_address(obj):
             return resources.recipe(obj)
@@ -420,6 +421,9 @@ class ClonedRanks(Ranks):
             context, self._record.effects.c_memory if self._record and undoes_c else None
         )
         job, (fields, arguments, patches, callbacks), memo = self.copier.copy(context, addresses)
+        if self.copier.reimport.code or self._per_rank is not None:  # which fill the memos again, for this block
+            for one in (one for one in memo.values() if type(one) is FunctionType and hasattr(one, "memoized")):
+                vars(one)["cache_clear"]()
         vars(context).update(fields, images=self._images | images_for(memo))
         global_generator.give_copy(context, self._bit_generator)
         rank = Rank(job, index, self.blocks, context)

@@ -195,8 +195,12 @@ def _copies_alike(value: Any, taken: set[int]) -> bool:
 def _key_if_pure(function: Any, arguments: Any) -> Key | None:
     process.current.capture()  # or the modules that the build has just imported would pass for libraries
     key = Key([function, arguments, surroundings()], process.current.modules)
-    pure = all(name.partition(".")[0] in _PURE_PACKAGES and "random" not in name for name in key.packages)
-    return key if pure and key.exact and not any(map(_IMPURE_NAMES.fullmatch, key.names)) else None
+    return key if is_pure(key) else None
+
+
+def is_pure(key: Key) -> bool:
+    pure = all(str(name).partition(".")[0] in _PURE_PACKAGES and "random" not in name for name in key.packages)
+    return bool(pure and key.exact) and not any(map(_IMPURE_NAMES.fullmatch, key.names))
 
 
 def replace_lru_cache() -> None:
