@@ -14,6 +14,7 @@ A 0.2.0 log that is away when its job is archived is kept, and read later.
 
 **Test.** `tests/control/test_lost_catalogue.py`, `test_stores_that_are_not_there_yet_are_waited_for`, `tests/store/test_marks.py`.
 
-**Left.** While jobs are missing, their submission ids count as unused (`tests/known_issues/test_controller.py`).
+**Left.** While jobs are missing, a submission id that is remembered as used is refused. Keys are remembered for 7 days, so an older one
+counts as unused (`tests/known_issues/test_controller.py`).
 We first meant to keep the old root too, but the jobs' own
 objects hold all that it does.

@@ -17,11 +17,14 @@ argument, and takes the job's compiled code to change all that it is given.
 An independent tester (a model) found two faults with checkpoints of 0.4.0. A generator forgot how many it had spawned, since the new build's seed
 sequence was put over the saved one. The changed globals of a module loaded by path, which 0.4.0 never saved, now count as lost.
 
-**Cost.** A job that only reuses a work array on `self`, passes a table on `self` to C, or seeds a global generator, starts again too. It resumed under 0.4.0.
-`tests/known_issues/test_variables.py` shows it.
+At first every job that reused a work array or seeded a global generator started again too. `job/ranks/work_space.py` now exempts an attribute or a generator
+that every function sets before it reads it. Filling such arrays with NaN for one step was rejected: a comparison swallows NaN, and one step says nothing of the next.
+
+**Cost.** A job that sets a work array in pieces or in another function, or passes a table on `self` to C, still starts again. It resumed under 0.4.0.
+`tests/known_issues/test_upgrade.py` shows it.
 
 **Test.** `test_a_checkpoint_without_variables_is_a_loss_only_for_a_job_that_changes_some` in `tests/ranks/test_inheriting.py`, and the last test of
-`tests/control/test_replays.py`. The last two tests of the first file cover calls, and `tests/upgrade/test_stored_variables.py` covers 0.4.0.
+`tests/control/test_replays.py`. The later tests of the first file cover calls and work space, and `tests/upgrade/test_stored_variables.py` covers 0.4.0.
 
 **Left.** The checkpoint has no trace of its variables, so this rests on reading the source. A library's function that writes to an argument under
 an unusual name is taken to read it. Only starting every old job again would need no such judgement.

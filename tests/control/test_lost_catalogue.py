@@ -1,8 +1,10 @@
 """The catalogue of ended jobs is rebuilt from a store that is incomplete, shared, or has leftovers."""
 
+import pytest
 from msgspec import structs
 
 from ebbtide.control.core import records
+from ebbtide.control.core.commands import ConflictError
 from ebbtide.control.core.job_log import LogSnapshot
 from ebbtide.control.core.owner import OWNER, OwnerRecord
 from ebbtide.control.core.store_requests import Failed, UpdateArchive
@@ -108,3 +110,14 @@ def test_a_lost_copy_is_written_again_when_it_is_read(world):
             del world.blobs.objects[key]
     with world.restoring(job):
         assert world.blobs.objects == sound
+
+
+def test_the_submission_id_of_a_job_that_is_missing_from_the_store_makes_no_second_job(world):
+    world.commands.cancel(world.now, world.key(), job := world.submit_uploaded("nightly"))
+    archive(world, job)
+    take_away(world, objects(world, job))
+    lose_catalogue(world)
+    world.until(lambda: world.core.archiver.warning)
+    with pytest.raises(ConflictError, match="has made a job before"), world.restoring(job):
+        world.submit_uploaded("nightly")
+    assert job not in world.core.jobs

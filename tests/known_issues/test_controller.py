@@ -26,10 +26,11 @@ def test_a_burst_of_large_jobs_leaves_the_stores_reserve_to_the_jobs_that_run():
 
 
 @pytest.mark.xfail(reason="the catalogue knows only how many jobs are missing, and not which", strict=True)
-def test_the_submission_id_of_a_job_that_is_missing_from_the_store_makes_no_second_job():
+def test_the_submission_id_of_an_old_job_that_is_missing_from_the_store_makes_no_second_job():
     world = World()
     world.commands.cancel(world.now, world.key(), job := world.submit_uploaded("nightly"))
     archive(world, job)
+    world.core.keys.expire(world.now + 8 * 86400)
     take_away(world, objects(world, job))
     lose_catalogue(world)
     world.until(lambda: world.core.archiver.warning)

@@ -4,7 +4,6 @@ import pytest
 
 from ebbtide.job.check import check
 from tests.ranks.test_generated import DRAWS, differences
-from tests.ranks.test_inheriting import go_on
 from tests.ranks.test_leaving import come_and_go
 
 JOB = """
@@ -16,19 +15,6 @@ class Job(ebbtide.Job):
         {step}
         return block.iteration == 5
 """
-
-
-@pytest.mark.xfail(reason="nothing shows that no later step needs what the old checkpoint lacks", strict=True)
-@pytest.mark.parametrize("step", ["np.add(state['u'], 1, out=self.work)", "np.random.seed(block.iteration)"])
-def test_a_job_that_keeps_all_in_its_state_goes_on_from_an_old_checkpoint(tmp_path, step):
-    source = f"""
-    class Job(Base):
-        def __init__(self): self.work = np.zeros(3)
-        def step(self, block, state):
-            {step}
-            state["u"] += 3
-    """
-    assert go_on(tmp_path, source, how="old")[0] == 6
 
 
 @pytest.mark.xfail(reason="`fileno` returns a plain int", strict=True)

@@ -343,3 +343,52 @@ def test_a_variable_that_a_call_may_have_changed_before_an_old_checkpoint_is_a_l
 
 def test_calls_that_only_read_variables_are_no_loss_for_an_old_checkpoint(tmp_path):
     assert go_on(tmp_path, PASSING.replace("STEP", READS), how="old")[0] == 6
+
+
+WORKING = """
+LIBC = ctypes.CDLL(None)
+class Job(Base):
+    def __init__(self):
+        self.work, self.viewed, self.summed = np.zeros(3), np.zeros(3), np.zeros(3)
+        self.view = self.viewed[1:]
+    def total(self): return self.summed.sum()
+    def setup(self, block):
+        np.random.seed(block.index)
+        return {"u": np.zeros(1), "v": np.random.rand(3)}
+    def step(self, block, state):
+        STEP
+        state["u"] += 3
+"""
+
+
+@pytest.mark.parametrize(
+    "step",
+    [
+        "np.add(state['u'], 1, out=self.work); self.work *= 2; state['v'] += self.work",
+        "work = self.work; work[1:-1] = state['u']; state['v'] += work[1:-1]",
+        "self.work[:] = state['v'] + 1; self.work, state['v'] = state['v'], self.work",
+        "self.flux = state['v'] * 2; state['v'] += self.flux",
+        "np.random.seed(block.iteration); state['v'] += np.random.rand()",
+    ],
+)
+def test_work_space_is_no_loss_for_an_old_checkpoint(tmp_path, step):
+    assert go_on(tmp_path, WORKING.replace("STEP", step), how="old")[0] == 6
+
+
+@pytest.mark.parametrize(
+    "step",
+    [
+        "state['v'] += self.work; self.work[:] = 1",
+        "state['v'] += self.total(); self.summed[:] = 1",
+        "state['v'] += self.view[0]; self.viewed[:] = 1",
+        "job = self; state['v'] += job.work; self.work[:] = 1",
+        "self.work[block.iteration] = 1; state['v'] += self.work",
+        "if block.iteration == 0: self.work[:] = 1\n        state['v'] += self.work",
+        "old = self.work; self.work = state['v'] * 2; state['v'] += old",
+        "old, self.work = self.work, state['v'] * 2; state['v'] += old",
+        "self.work[:] = 1; state['v'] = self.work",
+        "state['v'] += np.random.rand(); np.random.seed(1)",
+    ],
+)
+def test_what_may_be_read_before_it_is_set_is_no_work_space(tmp_path, step):
+    assert str(go_on(tmp_path, WORKING.replace("STEP", step), how="old")[0]).startswith("lost")

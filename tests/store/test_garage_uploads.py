@@ -14,7 +14,7 @@ import pytest
 from obstore.store import S3Store
 
 from ebbtide.job.values import checksum
-from ebbtide.store.blobs import open_blobs
+from ebbtide.store.blobs import MissingBlobError, open_blobs
 from ebbtide.store.redundancy import get_checked
 from tests.store.rig import Rig, eventually, running
 
@@ -78,3 +78,5 @@ def test_a_block_that_no_node_has_costs_only_its_own_copy_of_one_object(tmp_path
         rig.ready()
         blobs.put("job/stored.copy", [data])
         assert bytes(get_checked(blobs, "job/stored", checksum([data]))) == data
+        with pytest.raises(MissingBlobError):
+            blobs.get("job/stored")

@@ -13,16 +13,16 @@ from ebbtide.job.ranks import sources
 
 def derived_once(modules: Iterable[ModuleType], params: Iterable[str]) -> dict[str, str]:
     """By the name of each such variable, one of the `params` that its value may depend on."""
-    nodes = [node for tree in sources.trees(modules) for node in ast.walk(tree)]
+    trees = sources.trees(modules)
+    nodes = [node for tree in trees for node in ast.walk(tree)]
     flows = [(node, sources.names_in(value), name) for node in nodes for value, name in sources.flows_in(node) if name]
     causes = {name: name for name in params}
     for known in (names := list(causes)):  # which grows meanwhile
         new = sorted({name for _, used, name in flows if known in used} - causes.keys())
         causes |= dict.fromkeys(new, causes[known])
         names += new
-    functions = [node for node in nodes if isinstance(node, ast.FunctionDef)]
-    repeated = set(_reached_from("step", functions))
-    once = {*_reached_from("setup", functions)} - repeated | {one for node in repeated for one in _first_time(node)}
+    repeated = sources.reached_from("step", trees)
+    once = sources.reached_from("setup", trees) - repeated | {one for node in repeated for one in _first_time(node)}
     renewed = {_changed_by(node) for node in repeated - once}
     return {
         name: causes[cause]
@@ -30,14 +30,6 @@ def derived_once(modules: Iterable[ModuleType], params: Iterable[str]) -> dict[s
         if node in once and isinstance(node, ast.stmt) and name not in renewed
         for cause in sorted(used & causes.keys())
     }
-
-
-def _reached_from(hook: str, functions: list[ast.FunctionDef]) -> Iterator[ast.AST]:
-    names = [hook]
-    for name in names:  # which grows meanwhile
-        for function in (one for one in functions if one.name == name):
-            yield from ast.walk(function)
-            names += sources.names_in(function) - {"__init__", *names}
 
 
 def _first_time(node: ast.AST) -> Iterator[ast.AST]:

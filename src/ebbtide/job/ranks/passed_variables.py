@@ -10,7 +10,7 @@ import ctypes
 import inspect
 import re
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from contextlib import suppress
 from functools import partial
 from types import FunctionType, MethodType, ModuleType
@@ -75,7 +75,8 @@ def _members(values: Values) -> Values:
 class Flow:
     """`changed` has the paths of the variables that the calls which it has followed may change."""
 
-    def __init__(self, built: Inventory) -> None:
+    def __init__(self, built: Inventory, harmless: Container[ast.AST]) -> None:
+        self.harmless = harmless  # the places in the source that stand for work space
         self.changed: list[str] = []
         self._built = built
         self._returned: dict[Any, tuple[Values, Any]] = {}  # by function and arguments, which it keeps alive
@@ -234,7 +235,7 @@ class _Body:
             elif isinstance(node, ast.AugAssign):
                 self._value(node.value)
                 for changed in (getattr(node.target, "value", node.target), node.target):
-                    self._flow.change(self._value(changed))
+                    self._flow.change([] if node.target in self._flow.harmless else self._value(changed))
             elif isinstance(node, ast.Return) and node.value:
                 self._returned += self._value(node.value)
             elif isinstance(node, ast.FunctionDef):
@@ -271,10 +272,12 @@ class _Body:
             each = [self._value(one) for one in getattr(source, "elts", ())] if is_paired else None
             for place, one in enumerate(target.elts):
                 self._assign(one, each[place] if each else _members(values))
-        elif isinstance(target, ast.Attribute | ast.Subscript):
+        elif isinstance(target, ast.Attribute | ast.Subscript) and target not in self._flow.harmless:
             self._flow.change(self._value(target.value))
 
     def _value(self, node: ast.AST) -> Values:
+        if node in self._flow.harmless:
+            return []
         if isinstance(node, ast.Name):
             space = self._space if node.id in self._space else vars(builtins)
             return self._names.get(node.id, _distinct([space.get(node.id)]))

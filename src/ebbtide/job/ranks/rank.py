@@ -65,6 +65,7 @@ from ebbtide.job.ranks.restoring import Restorer, TrustingRestorer
 from ebbtide.job.ranks.saving import Saver
 from ebbtide.job.ranks.settings import Settings, copy_of_context
 from ebbtide.job.ranks.snapshot import LastSave
+from ebbtide.job.ranks.work_space import WorkSpace, work_space_of
 from ebbtide.job.spec import Variables
 from ebbtide.job.values import Parts, dump_state, reloaded, stays_put
 
@@ -361,7 +362,8 @@ class MovableRank(Rank):
                 return [saved]
             parts, is_self_contained = self._save_afresh(state, files, roots, cache, settings)
             if self._lacks_variables:
-                self._refuse_any([*self._built.changed_paths(), *settings["native"], *settings["drawn"]])
+                changed = *self._built.changed_paths(), *settings["native"], *settings["drawn"]
+                self._refuse_any(older_releases.without_work_space(changed, self._work_space(), self.job, state))
             self._last_save.replace(parts, watched if is_self_contained and surroundings else None)
         return parts
 
@@ -508,7 +510,10 @@ class MovableRank(Rank):
     def restore_without_variables(self) -> None:
         self._lacks_variables = True
         with self.entered():
-            self._refuse_any(older_releases.assigned_variables(self._built))
+            self._refuse_any(older_releases.assigned_variables(self._built, self._work_space()))
+
+    def _work_space(self) -> WorkSpace:
+        return work_space_of(tuple(sources.trees(self._built.own.values())))
 
     def _refuse_any(self, changed: Iterable[str]) -> None:
         for variable in changed:

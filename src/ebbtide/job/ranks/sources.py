@@ -62,6 +62,17 @@ def names_in(node: ast.AST) -> set[str]:
     return {getattr(one, "attr", getattr(one, "id", getattr(one, "name", ""))) for one in ast.walk(node)} - {"", None}
 
 
+def reached_from(hook: str, trees: list[ast.Module]) -> set[ast.AST]:
+    """All parts of the functions of this name, and of any function whose name they lead to."""
+    functions = [node for tree in trees for node in ast.walk(tree) if isinstance(node, ast.FunctionDef)]
+    names, reached = [hook], set[ast.AST]()
+    for name in names:  # which grows meanwhile
+        for function in (one for one in functions if one.name == name):
+            reached.update(ast.walk(function))
+            names += names_in(function) - {"__init__", *names}
+    return reached
+
+
 def can_get_descriptors(modules: Iterable[ModuleType]) -> bool:
     """Whether the code may come by the number of a file descriptor, other than through `os.open`."""
     return _may_name(_files(modules), _OPENERS)

@@ -159,14 +159,17 @@ class Admin:
     async def _in_whole_object(self, block: str) -> bool:
         uses = msgspec.json.decode(await self._here("GetBlockInfo", {"blockHash": block}))["versions"]
         for owner in (owner for use in uses for owner in (use["backlink"] or {}).values() if owner["key"]):
-            try:
-                found = await self.call("InspectObject", bucketId=owner["bucketId"], key=owner["key"])
-            except LookupError:  # deleted
-                continue
-            for version in msgspec.json.decode(found, type=_Object).versions:
-                if not (version.uploading or version.aborted) and _Block(block) in version.blocks:
-                    return True
+            if block in await self.blocks_of(owner["bucketId"], owner["key"]):
+                return True
         return False
+
+    async def blocks_of(self, bucket: str, key: str) -> list[str]:
+        """Those of a complete object."""
+        try:
+            found = msgspec.json.decode(await self.call("InspectObject", bucketId=bucket, key=key), type=_Object)
+        except LookupError:  # deleted
+            return []
+        return [block.hash for one in found.versions if not (one.uploading or one.aborted) for block in one.blocks]
 
     async def _here(self, name: str, body: object) -> msgspec.Raw:
         reply = msgspec.json.decode(await self.call(name, body, node="self"), type=_ByNode)

@@ -1,8 +1,11 @@
 """A proxy in front of Garage's S3 port.
 
 It adds TLS, confirms a write only once that is on disk, and turns an absence that may be false into an error.
+Garage fails each read of an object whose data no node has, which would pass for an outage. The proxy calls it missing.
 """
 
+import contextlib
+from collections import deque
 from collections.abc import Mapping
 from typing import Protocol
 from xml.sax.saxutils import escape
@@ -18,6 +21,7 @@ from ebbtide.store.servers.garage.admin import GarageError
 from ebbtide.store.servers.garage.evidence import NodeState
 
 SILENCE_S = 60.0
+_FAILED_READS = 1000
 _HOP_BY_HOP = {"connection", "keep-alive", "transfer-encoding", "expect"}
 
 
@@ -37,6 +41,9 @@ class Nodes(Protocol):
 
     async def observe_nodes(self) -> Mapping[str, NodeState]: ...
 
+    async def has_lost(self, key: str) -> bool:
+        """Whether all three nodes say that they lack one of the object's blocks."""
+
     async def flush_all(self, key: str | None) -> None: ...
 
 
@@ -45,6 +52,7 @@ class S3Proxy:
 
     def __init__(self, socket: str, nodes: Nodes) -> None:
         self._nodes = nodes
+        self._failed_reads: deque[str] = deque(maxlen=_FAILED_READS)
         self.session = aiohttp.ClientSession(
             connector=aiohttp.UnixConnector(socket, limit=0),
             timeout=aiohttp.ClientTimeout(sock_read=SILENCE_S),
@@ -65,7 +73,7 @@ class S3Proxy:
             if "/" in request.path.strip("/"):  # an object; anything else is a listing
                 async with await self._forward(request) as answer:
                     if answer.status != 404:
-                        return await _relay(request, answer)
+                        return await self._relay_object(request, answer)
                 if request.path.endswith(f"/{SPACE_KEY}"):  # Garage's 404 shows that the signature is good
                     return web.Response(body=msgspec.json.encode(await self._nodes.space()))
             return await self._read_and_confirm_absence(request)
@@ -73,6 +81,19 @@ class S3Proxy:
             return _refusal(507, "InsufficientStorage", error)
         except (GarageError, aiohttp.ClientError, OSError) as error:
             return _refusal(503, "ServiceUnavailable", error)
+
+    async def _relay_object(self, request: web.Request, answer: aiohttp.ClientResponse) -> web.StreamResponse:
+        """Garage sends its status before it reads the data, so a loss beyond the first bytes shows at the next try."""
+        key, first = _key_of(request), None
+        with contextlib.suppress(aiohttp.ClientError):
+            first = await answer.content.readany()
+        has_failed = answer.status >= 500 or (answer.ok and (first is None or key in self._failed_reads))
+        if has_failed and await self._nodes.has_lost(key):
+            return _refusal(404, "NoSuchKey", GarageError(f"no node has the data of {key}"))
+        response = await _relay(request, answer, first or b"")
+        if answer.content.exception():
+            self._failed_reads.append(key)
+        return response
 
     async def _write(self, request: web.Request) -> web.StreamResponse:
         async with await self._forward(request) as answer:
@@ -112,10 +133,11 @@ def _refusal(status: int, code: str, error: Exception) -> web.Response:
     return web.Response(status=status, text=body, content_type="application/xml")
 
 
-async def _relay(request: web.Request, answer: aiohttp.ClientResponse) -> web.StreamResponse:
+async def _relay(request: web.Request, answer: aiohttp.ClientResponse, first: bytes = b"") -> web.StreamResponse:
     response = web.StreamResponse(status=answer.status, headers=_end_to_end(answer.headers))
     try:
         await response.prepare(request)
+        await response.write(first)
         async for chunk in answer.content.iter_any():
             await response.write(chunk)
     except (aiohttp.ClientError, OSError):

@@ -208,6 +208,18 @@ class GarageNode(Launcher[GarageSettings]):
         peers = self.settings.peers
         return dict(zip([peer.name for peer in peers], await asyncio.gather(*map(observe, peers)), strict=True))
 
+    async def has_lost(self, key: str) -> bool:
+        with contextlib.suppress(LookupError):
+            for bucket in await self._admin.buckets(self.settings.access_key):
+                for block in await self._admin.blocks_of(bucket.id, key):
+                    if not disk_state.has_block(self.data, block) and await self._others_lack(block):
+                        return True
+        return False
+
+    async def _others_lack(self, block: str) -> bool:
+        others = self.settings.others
+        return [await self.ask(peer, "has-block", bool, SILENT_S, block=block) for peer in others] == [False, False]
+
     async def flush_all(self, key: str | None) -> None:
         """Syncs the nodes' databases to disk. Even with `metadata_fsync`, Garage confirms a write before that.
 
@@ -415,9 +427,9 @@ class GarageNode(Launcher[GarageSettings]):
             await asyncio.sleep(POLL_S)
             workers = [w for w in await self._admin.workers() if w.name.startswith(("Block repair", "Block resync"))]
             quiet_polls = quiet_polls + 1 if all(worker.state in ("idle", "done") for worker in workers) else 0
-        missing, others = await self._admin.missing_blocks(), self.settings.others
+        missing = await self._admin.missing_blocks()
         for block in missing:
-            if [await self.ask(peer, "has-block", bool, SILENT_S, block=block) for peer in others] != [False, False]:
+            if not await self._others_lack(block):
                 return False
         if missing:  # waiting would keep every other object out of reach too
             log.warning("no node has %d blocks, so the objects that hold them are lost", len(missing))
