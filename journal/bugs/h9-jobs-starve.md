@@ -10,11 +10,25 @@ Status: partly fixed
 | beside its barred machine, after `resume` | Only a recovery could use that machine when no other could be bought. | So can a start, a move off a draining machine, and the growth of a job that is there already. |
 | to return to its fixed size, behind a pin | A pin was owed its cores from when it was asked for. Admission ignored pins. | A pin gets only unreserved quota, whole or not at all, and then reserves it. |
 | though enough cores were free, in fractions | Only the balancer joined them, and it spares jobs without slack and keeps jobs spread. | Where no machine can be added, `place_gaps.py` moves whichever workers it takes. |
-| though enough cores were free, in fractions too small for any worker | Only whole workers were moved. In random pools whose fixed sizes fill the quota, the last job never started in 73 of 600. | Jobs that share are narrowed, with their claims kept, and are not widened meanwhile. Now 2 of 2,500 fail. Letting a job that shares narrow others in order to widen made two take turns for ever. |
 
-**Still open.** A job that has grown to the whole quota keeps a new one waiting. Taking cores back would break the fifth promise, and never
-lending them would end growth. The waiting job gets the first cores that come free, and its status now names the job that holds them.
-Fractions also stay apart if no job can be narrowed unless another moves at the same instant.
+**Still open.** A job that has grown to the whole quota keeps a new one waiting, and so do free fractions that are too small for any worker.
+The brief wants no job starved, and promises that a job keeps its size when capacity runs out. Here both cannot hold, and the promise wins:
+the wait ends when a job shrinks or ends, the waiting job gets the first cores that come free, and its status names the job that holds them.
+
+| option | why not |
+| --- | --- |
+| Take lent cores back. | It breaks the fifth promise. |
+| Let the grown job keep its workers, and share its lent cores. | It is a shrink in all but name, and can make that job late. |
+| Never lend the last part of the quota. | A job larger than that part still waits. Lending nothing would end growth. |
+| Start the waiting job on the fractions. | Its time would run while it had half of its cores, so it would be late. |
+| Divide a running job's claim among fewer workers. | We built this, and [took it out again](narrowing-cuts-a-jobs-size.md). |
+| Let moved workers overbook a machine by 5%. | It halved the waits below, but in one pool of 750 the jobs kept moving. |
+
+In 150 random pools of each size, whose fixed sizes filled the quota, the last job waited behind fractions this often:
+
+| cores of a machine | 1 | 2 | 4 | 8 | 16 |
+| --- | --- | --- | --- | --- | --- |
+| pools | 33 | 23 | 8 | 1 | 0 |
 
 **Cost.** Machines that come free are kept idle for a pin that waits for lent cores, as they are for a new job.
 

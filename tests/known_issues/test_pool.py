@@ -1,17 +1,15 @@
 """Known issues of the allocator, the baseline and the simulator."""
 
-import math
 from pathlib import Path
 
 import pytest
 
-from ebbtide.job.spec import Limits
 from ebbtide.lab.simulate.run import simulate
 from ebbtide.lab.workload.format import load
 from tests.autoscale.rig import Solver, Steered
 from tests.autoscale.test_real_cores import baseline_over_truth, with_growing_work
 from tests.scheduler.rig import SLOTS, Pool
-from tests.scheduler.test_quota import place, pool_of, resized
+from tests.scheduler.test_quota import SEEDS_THAT_WAIT, resized, start_the_last_job_that_fits
 
 
 @pytest.mark.xfail(reason="cores are never taken back from a running job", strict=True)
@@ -48,11 +46,7 @@ def test_the_simulated_bill_is_within_3_percent_of_that_measured_on_an_overloade
     assert report.machine_minutes == pytest.approx(352, rel=0.03)
 
 
-@pytest.mark.xfail(reason="no job can give up a worker unless another moves at the same instant", strict=True)
-def test_a_job_starts_at_the_quota_though_no_single_job_can_be_narrowed():
-    pool, m = pool_of(7, slots=2)
-    layouts = [(0.97, m[5:]), (3.84, m[:5]), (0.89, m[5:]), (5.27, m), (0.86, [m[1], m[3]])]
-    for number, (claim, machines) in enumerate(layouts):
-        place(pool, f"j{number}", dict.fromkeys(machines, 1), claim).limits = Limits(math.ceil(claim), 1, 1000)
-    new = pool.submit("new", 1)
-    pool.until(lambda: new.size == 1, within_s=200)
+@pytest.mark.xfail(reason="no worker fits in any free fraction, and no job is made to give one up", strict=True)
+@pytest.mark.parametrize("seed", SEEDS_THAT_WAIT)
+def test_the_last_job_that_fits_the_quota_starts_though_the_free_cores_are_in_small_fractions(seed):
+    start_the_last_job_that_fits(seed)

@@ -222,6 +222,7 @@ class Pool:
         assert all(count > 0 for count in grant.workers.values())
         assert grant.size >= min(job.limits.min_workers, job.wants)
         assert grant.size <= max(job.wants, job.size)
+        assert grant.size >= min(job.wants, job.size) or "preempted" in grant.reason, f"{job.name}'s size was cut"
         assert {self.arithmetic[machine] for machine in [*grant.workers, grant.coordinator]} == {grant.arithmetic}
         assert job.arithmetic in ("", grant.arithmetic), "a job was moved to another arithmetic"
         job.arithmetic = grant.arithmetic

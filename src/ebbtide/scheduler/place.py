@@ -32,8 +32,6 @@ class Placement:
         self.queued = 0.0  # the cores that they wait for
         self.stranded = 0.0  # the part of those with no room anywhere, for a start, a recovery or a preemption
         self._supply, self._occupancy, self._closed, self._tenants = supply, occupancy, closed, tenants
-        self._may_narrow = True  # only before jobs are widened, or the next pass would undo it
-        self._narrows = False  # jobs that share are being narrowed, to make room for one that waits
         self._picker = Picker(occupancy, supply.last_resort)
 
     def run(self) -> Work[None]:
@@ -58,11 +56,10 @@ class Placement:
             yield
         new = [t for t in ready if t.demand.stage is Stage.NEW]
         later = self._start_urgent(new) if supply.starts_first else new
-        for tenant in sorted(running, key=lambda tenant: supply.is_full and tenant.demand.sharing is not None):
+        for tenant in running:
             if tenant.demand.size > tenant.size:
                 self._grow(tenant)
                 yield
-        self._may_narrow = False
         for tenant in later:
             is_left_over = tenant.demand.cores <= self._occupancy.free(tenant.demand.arithmetic) + ROUNDING
             if not (is_left_over and self._start(tenant)):
@@ -147,7 +144,7 @@ class Placement:
             reach = min(goal, size + sum(self._picker.rooms(tenant, goal - size).values())) if goal > size else size
         else:
             free = self._occupancy.free(demand.arithmetic) + size * tenant.wants + ROUNDING
-            reach = goal if (not self._narrows if demand.sharing else goal <= free) else size
+            reach = goal if demand.sharing or goal <= free else size
         # Growing part of the way costs a second resize. So the step must be large, and the missing cores not imminent.
         is_step = not demand.exact and reach - size >= max(size * LEAST_STEP, (goal - size) / 3)
         if reach > size and (reach == goal or (is_step and goal - reach > self._supply.coming_soon)):
@@ -254,12 +251,8 @@ class Placement:
     def _join_gaps(self, tenant: Tenant, count: int) -> None:
         """The cores for these workers are there, but in fractions. So other jobs' workers have to move."""
         occupancy = self._occupancy
-        if self._supply.is_full:
-            joiner = GapJoiner(occupancy, tenant, self._tenants)
-            has_moved = joiner.make_room(count, self._may_narrow)
-            self._narrows |= joiner.narrows
-            if has_moved:
-                return
+        if self._supply.is_full and GapJoiner(occupancy, tenant, self._tenants).make_room(count):
+            return
         # The balancer then moves those that can afford it.
         emptiest = chain.from_iterable(occupancy.vacancies(tenant.demand.arithmetic).groups(0.0))
         for machine in list(islice(emptiest, count)):
