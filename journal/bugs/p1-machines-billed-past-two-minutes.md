@@ -30,8 +30,13 @@ without a steady leader it waits for no boot. A reaper that has never reached a 
 
 **`down` with no controller** knew no ids, and trusted a listing that had been empty for 15 s. It now reads the ledger from the record store.
 
-**Open.** On EC2 a frozen machine's watchdog is frozen too, and only EC2's status check sees it. `down` still trusts the listing for a
-launch that got no answer, or if the record store is down too.
+**A launch that got no answer** was looked for by `down` for 15 s. It now is for 75 s or more, or until its machines are listed. Repeating the
+call would name them at once, but would buy them if the first call had done nothing.
+
+**A frozen EC2 machine** was given 100 s after EC2's status check had noticed it, which itself takes a minute. It now gets 30 s.
+
+**Open.** That check can take longer, and nothing else sees such a machine, since its watchdog is frozen too. A listing can lag for any time, so
+`down` cannot be sure of a machine whose id it has never learned.
 
 **Tests.** `tests/cloud/test_leaks.py` and `tests/cloud/test_reaper.py`; the open cases are in
 `tests/known_issues/test_machines.py`.

@@ -13,9 +13,11 @@ from types import SimpleNamespace
 import pytest
 
 from ebbtide.base import linux
+from ebbtide.base.tomlfile import from_table
 from ebbtide.cloud.provider import CloudError
+from ebbtide.cloud.reaper import FreezeTimer
 from ebbtide.cloud.watchdog import GRACE_S, POLL_S, Watchdog
-from ebbtide.cluster import shutdown
+from ebbtide.cluster import ClusterConfig, configure, shutdown
 from ebbtide.cluster.processes import marked
 from ebbtide.protocol.agent_settings import LEASE_FILE, LEASE_FORMAT
 from ebbtide.scheduler.ledger import PURGED_AFTER_S, Ledger
@@ -193,3 +195,39 @@ def test_down_with_no_controller_waits_for_the_new_machines_that_are_on_record(s
         patch.setattr(shutdown, "sweep_machines", lambda _, known: (waited_for.extend(known), []))
         shutdown.shut_down(cluster, False, print)
     assert waited_for == [machine.id]
+
+
+def test_down_waits_for_the_machines_of_a_launch_that_got_no_answer(ec2, monkeypatch):  # noqa: F811
+    async def launch():
+        async with opened(ec2.spec()) as provider:
+            return [instance.id for instance in await provider.launch("t", 1, BOOTSTRAP)]
+
+    ids = asyncio.run(launch())
+    cluster = SimpleNamespace(name="ours", provider=ec2.spec(), config=SimpleNamespace(speed=1))
+    ec2.errors["DescribeInstances"] += ["lagging"] * 3
+    monkeypatch.setattr(shutdown, "LISTING_LAG_S", 0.1)
+    assert shutdown.sweep_machines(cluster, ["launch t, which the cloud has not answered"]) == (ids, [])
+
+
+def test_a_teardown_ends_the_machines_of_an_unanswered_launch_that_are_listed_a_minute_late():
+    pool = Pool()
+    pool.submit("job", SLOTS)
+    pool.answer = lambda now, ledger, _: ledger.listed(now, [])
+    pool.until(lambda: pool.ledger.launches)
+    (token,) = pool.ledger.launches
+    pool.ledger.close(pool.now, "teardown")
+    pool.run(60)
+    assert not pool.ledger.empty(pool.now)
+    pool.ledger.listed(pool.now, [Sighting("m", token, 0.0)])
+    assert pool.ledger.step(pool.now).terminate == ["m"]
+
+
+def test_a_machine_that_ec2_finds_frozen_after_a_minute_ends_within_two(ec2, tmp_path):  # noqa: F811
+    keys = "region", "image", "instance_type", "subnet", "security_groups", "instance_profile"
+    spec = {key: getattr(ec2.spec(), key) for key in (*keys, "metadata_url", "endpoint")}
+    hosts = {"hosts": ["a.invalid", "b.invalid", "c.invalid"]}
+    table = {"directory": str(tmp_path / "cluster"), "replicated": True, "controllers": hosts, "stores": hosts}
+    table["cloud"] = {"kind": "ec2", "ec2": spec, "host": "a.invalid"}
+    folder = configure(from_table(table, ClusterConfig)).service("reaper").folder
+    freezes = FreezeTimer(json.loads((folder / "settings.json").read_text())["frozen_s"])
+    assert any(freezes.overdue(["m"] if at >= 60 else [], at) for at in range(0, 120, 3))

@@ -28,6 +28,7 @@ CALL_TIMEOUT_S = 10.0  # doubles while calls run out of time, since a large flee
 LONGEST_CALL_S = 160.0
 FORGET_AFTER_S = 600.0  # a machine may drop out of listings for a while, and come back
 LONGEST_GAP_S = 30.0  # between two reports that a machine is frozen; in a longer gap it may have run
+EC2_FROZEN_S = 30.0  # EC2's status check takes a minute or more to notice a frozen machine
 UNLED_S = 100.0  # with no leader for this long, a machine that came up would power off. So no boot is waited for
 
 Seconds = Annotated[float, Meta(gt=0)]

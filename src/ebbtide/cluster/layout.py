@@ -109,6 +109,8 @@ class FolderWriter:
             provider, self._deployment.name, config.history, controllers=controllers, ca_pem=ca_pem
         )
         settings = structs.replace(settings, boot_s=max(settings.boot_s, config.cloud.boot_s[1] / config.speed))
+        if not isinstance(provider, SimulatedSpec):
+            settings = structs.replace(settings, frozen_s=reaper.EC2_FROZEN_S)
         self._service("reaper", "reaper", config.cloud.host, "ebbtide.cloud.reaper", settings)
 
     def _stores(self, folder: Path, members: Stores | None) -> tuple[RecordsSpec, BlobsSpec]:

@@ -3,7 +3,7 @@
 import contextlib
 import signal
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -13,6 +13,7 @@ from ebbtide.client import Client, ClientError
 from ebbtide.cluster import ClusterError, deployment
 from ebbtide.cluster.processes import await_supervisors, marked
 from ebbtide.cluster.services import SETTINGS, stop_all
+from ebbtide.protocol.api import unanswered_launch
 from ebbtide.store.blobs import means_full
 
 if TYPE_CHECKING:
@@ -24,6 +25,7 @@ TERMINATE_S = 5.0
 SWEEP_S = 90.0
 SILENT_CLOUD_S = 15.0
 LISTING_LAG_S = 15.0  # a machine that has just been launched may be missing from the cloud's list for this long
+DOUBT_S = 75.0  # the machines of a launch that got no answer are looked for this long
 STRAY_S = 10.0
 FULL_STORE_S = 30.0  # for the operator to make room for the jobs' checkpoints
 POLL_S = 0.1
@@ -139,12 +141,12 @@ def _await_terminations(client: Client) -> None:
 
 
 def _new_machines_on_record(cluster: "Cluster") -> list[str]:
-    """The ledger's machines that may be too new for the cloud to list. None, if the record store does not answer."""
+    """The ledger's launches and machines that the cloud may not list yet. None, if the record store is down."""
     import asyncio
 
     from ebbtide.control.settings import StoredSettings
     from ebbtide.scheduler.ledger import PURGED_AFTER_S
-    from ebbtide.scheduler.ledger_records import MACHINES, Machine, State, decode
+    from ebbtide.scheduler.ledger_records import LAUNCHES, MACHINES, PREFIX, Launch, Machine, State, decode
     from ebbtide.store.records import DeposedError, RecordsError, open_records
 
     async def load() -> dict[str, bytes]:
@@ -154,38 +156,44 @@ def _new_machines_on_record(cluster: "Cluster") -> list[str]:
             stack.push_async_callback(records.close)
             leadership = await records.lead("down")
             stack.push_async_callback(leadership.resign)
-            return await leadership.load(MACHINES)
+            return await leadership.load(PREFIX)
 
     try:
-        machines = [decode(key, value, Machine) for key, value in asyncio.run(load()).items()]
+        records = asyncio.run(load()).items()
+        machines = [decode(key, value, Machine) for key, value in records if key.startswith(MACHINES)]
+        launches = [decode(key, value, Launch) for key, value in records if key.startswith(LAUNCHES)]
     except (OSError, ValueError, msgspec.DecodeError, RecordsError, DeposedError):
         return []
     since = (time.time() - PURGED_AFTER_S) * cluster.config.speed
-    return [machine.id for machine in machines if machine.state is not State.GONE and machine.launched_at > since]
+    ids = [machine.id for machine in machines if machine.state is not State.GONE and machine.launched_at > since]
+    return ids + [unanswered_launch(launch.token) for launch in launches if launch.asked_at > since]
 
 
-def sweep_machines(cluster: "Cluster", known: Iterable[str] = ()) -> tuple[list[str], list[str]]:
+def sweep_machines(cluster: "Cluster", known: Collection[str] = ()) -> tuple[list[str], list[str]]:
     """Terminates the deployment's machines through the cloud alone. Returns their ids, and what may be left.
 
-    `known` is what the ledger holds. Each machine in it is waited for, though the cloud may not list it yet.
+    `known` is what the ledger holds. Each machine and launch in it is waited for, since the listing may lag.
     """
     import asyncio
 
     from ebbtide.cloud.provider import CloudError
     from ebbtide.cloud.spec import open_provider
 
-    lag_s = LISTING_LAG_S / cluster.config.speed
+    lag_s, doubt_s = LISTING_LAG_S / cluster.config.speed, DOUBT_S / cluster.config.speed
 
     terminated: set[str] = set()
 
     async def sweep() -> list[str]:
         provider = open_provider(cluster.provider, cluster.name)
         began = empty_since = heard = time.monotonic()
-        unlisted = [machine for machine in known if " " not in machine]  # the others are unanswered launches
+        unlisted = [machine for machine in known if " " not in machine]
+        launches = set(known).difference(unlisted)
         try:
             while True:
                 try:
-                    ids = list(dict.fromkeys([*(instance.id for instance in await provider.instances()), *unlisted]))
+                    listed = await provider.instances()
+                    launches -= {unanswered_launch(instance.token) for instance in listed}
+                    ids = list(dict.fromkeys([*(instance.id for instance in listed), *unlisted]))
                     unlisted = await provider.terminate(ids) if ids else []
                     heard = time.monotonic()
                     terminated.update(set(ids) - set(unlisted))
@@ -195,7 +203,8 @@ def sweep_machines(cluster: "Cluster", known: Iterable[str] = ()) -> tuple[list[
                 now = time.monotonic()
                 if left:
                     empty_since = now
-                if now - empty_since > lag_s or now - began > SWEEP_S or now - heard > SILENT_CLOUD_S:
+                is_empty = now - empty_since > lag_s and (not launches or now - began > doubt_s)
+                if is_empty or now - began > SWEEP_S or now - heard > SILENT_CLOUD_S:
                     return left
                 await asyncio.sleep(1.0)
         finally:

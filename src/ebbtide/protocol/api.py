@@ -424,6 +424,11 @@ class Health(Struct, frozen=True):
     came_up: list[str] = []  # if asked for: the `machine_digest` of each machine that has lately come up
 
 
+def unanswered_launch(token: str) -> str:
+    """Stands for the machines of a launch in `Teardown.machines_left`."""
+    return f"launch {token}, which the cloud has not answered"
+
+
 def machine_digest(id: str) -> str:
     """Stands for a machine in an answer that needs no token."""
     return hashlib.sha256(id.encode()).hexdigest()[:12]

@@ -40,6 +40,7 @@ MOST_OPEN_LAUNCHES = 8
 FRESH_LAUNCH_S = 30.0  # a new leader repeats a launch this young at once, before it knows what jobs want
 HURRY_S = 10.0  # for this long, the successor of a short-lived leader releases what it does not need at once
 MERGE_S = 1.0  # needs that arise within this long of a launch call share the next one
+CLOSING_DOUBT_S = 90.0  # a closed ledger looks this long for a launch's machines, since nobody will end them later
 PURGED_AFTER_S = 600.0  # a cloud that does not know a machine this long after its launch has ended and forgotten it
 SERVING = (State.UP, State.DRAINING)
 
@@ -290,7 +291,8 @@ class Ledger:
         # By now the listing shows whatever such a launch started. Should it lag further, those are ended as orphans.
         for token, at in list(self._in_doubt.items()):
             dropped = token not in self._called_at and (self._unwanted or self.errors.rejection(now))
-            if (self.closed or dropped) and now - at > lag_s:
+            wait_s = CLOSING_DOUBT_S if self.closed and not self._by_token[token] else lag_s
+            if (self.closed or dropped) and now - at > wait_s:
                 self._forget_launch(token)
 
     def terminated(self, now: float, ids: Iterable[str]) -> None:

@@ -119,8 +119,7 @@ def machines(core: Controller) -> Work[list[api.MachineView]]:
 
 
 def machines_left(core: Controller) -> list[str]:
-    launches = [f"launch {token}, which the cloud has not answered" for token in core.ledger.launches]
-    return [*core.ledger.machines, *launches]
+    return [*core.ledger.machines, *map(api.unanswered_launch, core.ledger.launches)]
 
 
 def fleet(core: Controller, now: float) -> Work[api.Fleet]:
