@@ -19,6 +19,9 @@ If the job failed or crashed, its files' names are unknown, and any file that a 
 
 `job/ranks/older_restoring.py` puts the old sets in order, and counts the other cases as lost, from the new build and the job's source.
 
+A second tester found more: a job that asks for a file's size, or whose compiled code is reading a file, now starts again, and so does one that
+does not find a folder. No restored writer leaves a hole. An array of `once` that is only passed on, and a set of classes, no longer cost a job its work.
+
 **What was rejected.** Giving the files' contents back. An index names neither a block nor an iteration, and no rollback undid a write, so a
 file may be a piece, or ahead of the checkpoint. Every worker would also have to fetch every file.
 

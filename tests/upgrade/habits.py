@@ -253,6 +253,50 @@ class FrozenGlobal(Base):
         return self.grow(1.0)
 
 
+class LateLog(Base):
+    def setup(self, block):
+        Log.build(self)
+        return super().setup(block)
+
+    see = Log.see
+
+
+class MeasuresAFile(Base):
+    lost = "history.txt"
+
+    def build(self):
+        import sizes
+
+        self.size_of = sizes.size_of
+
+    def see(self, block):
+        with open("history.txt", "a") as file:
+            print(block.iteration, file=file)
+        return self.size_of("history.txt")
+
+
+class EmptyFolder(Base):
+    lost = "results/sum"
+
+    def setup(self, block):
+        os.mkdir("results")
+        return super().setup(block)
+
+    def see(self, block):
+        return block.iteration + 1 == ITERATIONS and Path("results/sum").write_text("1")
+
+
+class ReadsAnOnceValue(Base):
+    def build(self):
+        self.mesh = ebbtide.once(lambda: types.SimpleNamespace(x=np.arange(3.0)))
+        self.kinds = (frozenset({int, float}),)
+
+    def see(self, block):
+        inner = self.mesh.x[self.mesh.x > 0]
+        inner += 1
+        return inner.sum()
+
+
 class ViewFromAKernel(Base):
     def setup(self, block):
         import numba

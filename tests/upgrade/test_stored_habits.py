@@ -36,14 +36,15 @@ def test_a_job_that_needs_what_was_not_saved_starts_again_and_says_why(client, n
     assert getattr(habits, name).lost in line
 
 
-@pytest.mark.parametrize("name", ["Deck", "SetOfObjects", "UnusedMethod"])
+@pytest.mark.parametrize("name", ["Deck", "SetOfObjects", "UnusedMethod", "ReadsAnOnceValue"])
 def test_a_job_that_does_not_keeps_its_work(client, name):
     assert not resumed(client, name).rollbacks
 
 
-def test_an_open_log_goes_on_in_a_second_piece(client, tmp_path):
-    assert not resumed(client, "Log").rollbacks
-    lines = [line for path in client.save_files("Log", tmp_path) for line in path.read_text().split()]
+@pytest.mark.parametrize("name", ["Log", "LateLog"])
+def test_an_open_log_goes_on_in_a_second_piece(client, tmp_path, name):
+    assert not resumed(client, name).rollbacks
+    lines = [line for path in client.save_files(name, tmp_path) for line in path.read_text().split()]
     assert sorted(map(int, lines)) == list(range(habits.ITERATIONS))
 
 

@@ -31,7 +31,7 @@ def with_older_files(blobs: Blobs, ref: CheckpointRef, manifest: Manifest) -> Ma
     }
     files = sorted(versions.values(), key=lambda file: file.modified_ns)
     files[MOST_MISSED // 2 : -MOST_MISSED // 2] = []
-    if ref.unsaved_files or found.losses:
+    if ref.unsaved_files or found.losses or manifest.format < 3:
         files.append(StoredFile(".", -1, ref.term, 0, "", [], mode=stat.S_IFDIR))
     return structs.replace(manifest, files=[_as_missed(file, blocks) for file in files])
 

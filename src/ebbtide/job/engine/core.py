@@ -303,6 +303,9 @@ class Engine:
 
     def loss_behind(self, error: JobError) -> str | None:
         """What a move or a restore has lost, if that may have caused the error."""
+        is_older = any(held.rank.is_from_older_release for held in self.held.values())
+        if is_older and isinstance(cause := error.__cause__, FileNotFoundError):
+            return f"the job may need a file or folder that an earlier release did not save ({cause})"
         return losses.behind(error, [lost for held in self.held.values() for lost in held.rank.lost])
 
     def remove(self, index: int) -> HeldBlock:

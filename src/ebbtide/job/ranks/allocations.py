@@ -72,7 +72,7 @@ class Allocations:
         if roots:
             self._follow(heap.overlap_test(others), deep, may_point_within)
         self._from_mmap = {at for at, start in enumerate(self.starts) if heap.mapped.get(start)}
-        self._streams = {at: c_streams.Stream(self.starts[at]) for at, first in enumerate(self.first) if not first}
+        self.streams = {at: c_streams.Stream(self.starts[at]) for at, first in enumerate(self.first) if not first}
 
     def _follow(
         self, is_others: Callable[[int, int], bool], deep: bool, may_point_within: Callable[[int, int], bool] | None
@@ -172,7 +172,7 @@ class Allocations:
                 continue  # it has been freed
             if not first:
                 if heap.is_file(start, size):
-                    files[number] = c_streams.position_of(start, self._streams[number].position)
+                    files[number] = c_streams.position_of(start, self.streams[number].position)
             elif size > len(first):
                 losses[number] = f"{self._name(number)} has grown since the block was built. {patches.ADVICE}"
             elif (now := view(start, size).tobytes()) != first[:size] or (size <= _SMALL_BYTES and bytes(8) in now):
@@ -323,7 +323,7 @@ class Copy:
         self._original = original
         aligned = {one.target for one in original.pointers if (original.starts[one.target] + one.offset) % 32 == 0}
         self.starts = [
-            _allocate(len(first), start, at in aligned) if first else original._streams[at].copy(self)
+            _allocate(len(first), start, at in aligned) if first else original.streams[at].copy(self)
             for at, (start, first) in enumerate(zip(original.starts, original.first, strict=True))
         ]
         self.values = dict(zip(original.roots, original.values, strict=True))  # what the roots are to hold

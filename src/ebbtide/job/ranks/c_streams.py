@@ -28,6 +28,10 @@ class Stream:
             with suppress(OSError):
                 self._path = os.readlink(b"/proc/self/fd/%d" % libc.fileno(file))
 
+    @property
+    def has_more_to_read(self) -> bool:
+        return os.path.isfile(self._path) and self.position < os.path.getsize(self._path)
+
     def copy(self, owner: object) -> int:
         """A stream that is open for as long as `owner` lives.
 

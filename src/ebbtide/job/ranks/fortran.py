@@ -120,6 +120,13 @@ class Units:
     def note_built(self) -> None:
         self._built = self.positions()
 
+    def has_more_to_read(self) -> bool:
+        sizes = {
+            order: os.fstat(its._gfortran_fnum_i4(byref(c_int(real)))).st_size
+            for real, order, its in self.open.values()
+        }
+        return any(at is not None and 0 <= at < sizes.get(order, 0) for order, (_, at) in self._built.items())
+
     def save(self) -> Positions | str | None:
         now = self.positions()
         for order in now.keys() - self._built.keys():

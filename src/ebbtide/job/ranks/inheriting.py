@@ -279,7 +279,7 @@ def _conflict(name: str, why: str) -> JobError:
 def _fits(resource: Any, position: int | None) -> bool:
     """A writer goes back to its place only if its file has come along, and so is longer than the build has left it."""
     file = getattr(resource, "stream", resource)  # of a log handler
-    if position is None or not getattr(file, "writable", bool)():
+    if position is None or position == resources.AT_END or not getattr(file, "writable", bool)():
         return True
     here, size = (resources.position_of(resource) or (0,))[0], os.fstat(file.fileno()).st_size
     return here != size >= position

@@ -64,6 +64,11 @@ class NativeVariables:
         self._descriptors = c_files.Descriptors(context)
         calls.release(set(self._built.starts))
 
+    def has_more_to_read(self) -> bool:
+        """Whether the build has left a file open, short of its end."""
+        streams = (one for memory in self._all_allocations() for one in memory.streams.values())
+        return any(one.has_more_to_read for one in streams) or self._units.has_more_to_read()
+
     def _is_untouched(self, load: Load) -> bool:
         images, memory = load.share_of(self._context)
         return all(one.image() == image for one, image in images.items()) and memory.is_unchanged()

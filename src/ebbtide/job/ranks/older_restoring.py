@@ -3,6 +3,7 @@
 import gc
 import io
 import os
+import re
 import sqlite3
 import subprocess
 from collections import defaultdict
@@ -11,7 +12,9 @@ from functools import cached_property
 from types import FunctionType
 from typing import Any
 
-from ebbtide.job.ranks import inventory, memos, native, objects, older_releases, readers, sets, sources
+import numpy as np
+
+from ebbtide.job.ranks import inventory, memos, native, objects, older_releases, readers, resources, sets, sources
 from ebbtide.job.ranks.inventory import Item
 from ebbtide.job.ranks.keys import Key
 from ebbtide.job.ranks.losses import LostError
@@ -89,7 +92,7 @@ class OlderRestorer(Restorer):
             return position, contents
         if sources.uses_positions(self._built.own.values()):
             raise older_releases.not_saved(f"the contents of the file that {item.path} has open")
-        return size, contents
+        return resources.AT_END if is_stream else size, contents
 
     def _vouched_for(self, item: Item) -> Any:
         """The build's object, or what stands for it if the saved one may have been unlike it."""
@@ -98,7 +101,8 @@ class OlderRestorer(Restorer):
             return obj
         if item.kind in (Kind.MUTABLE, Kind.ARRAY):  # it was a value of `ebbtide.once`
             for changed in (one for one in self._changed if one.startswith(path)):
-                if changed == path or changed[len(path)] in ".[<":
+                is_array = changed in built.by_path and isinstance(built.by_path[changed].obj, np.ndarray)
+                if (changed == path or changed[len(path)] in ".[<") and (not is_array or self._assigns(changed)):
                     raise older_releases.not_saved(changed)
         elif item.kind is Kind.OTHER:
             now = Fingerprint(obj, built.own, built.name_of)
@@ -116,10 +120,16 @@ class OlderRestorer(Restorer):
             vars(obj)["stdout"] = lost
         return obj
 
+    def _assigns(self, path: str) -> bool:
+        """An array that is only passed on is taken to be read, as the manual of 0.4.0 asks of such a value."""
+        name = re.findall(r"\w+", path)[-1]
+        return any(name in re.findall(r"\w+", one) for one in older_releases.assigned_in_source(self._built))
+
     def reorder(self, obj: Any, *order: Any) -> None:
         super().reorder(obj, *order)
         members = order[0]
-        if type(obj) in (set, frozenset) and len(members) > 1 and any(map(sets.is_hashed_by_address, members)):
+        made = [one for one in members if not isinstance(one, type)]  # a set of classes is there to be looked in
+        if type(obj) in (set, frozenset) and len(members) > 1 and any(map(sets.is_hashed_by_address, made)):
             self._sets.append(obj)
             self._copies[id(obj)] = self.ordered_set(id(obj), type(obj), len(members), members)
 

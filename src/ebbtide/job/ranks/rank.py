@@ -82,6 +82,7 @@ class Rank:
     """
 
     context: Context | None = None
+    is_from_older_release = False  # it has gone on from a checkpoint that held no folders
     _is_entered = False
 
     def __init__(self, job: Job, index: int, count: int, context: Context | None = None) -> None:
@@ -371,6 +372,7 @@ class MovableRank(Rank):
         context, generators = self.context, self._generators()
         return {
             "lacks_variables": self._lacks_variables,
+            "older": self.is_from_older_release,
             "defaults": self._defaults,
             "start": (self._start.seeds if self._built.has_drawn else {}, self._start.generators),
             "generators": generators,
@@ -438,6 +440,8 @@ class MovableRank(Rank):
         context, self._last_save = self.context, LastSave(self._built)
         with self.entered():
             try:
+                if restorer.version < 3 and self._native.has_more_to_read():
+                    raise older_releases.not_saved("the position in a file that compiled code is reading")
                 settings = self.contextvars.run(restorer.restore, self._import)
             except (Exception, objects.LostError) as error:
                 where = f"block {self.block.index} could not be restored"
@@ -452,6 +456,7 @@ class MovableRank(Rank):
             if not inherits and type(restorer) is Restorer:
                 self._start = start
             self._lacks_variables = not inherits and settings.get("lacks_variables", False)
+            self.is_from_older_release = settings.get("older", restorer.version < 3)
             context.install_builtins()
             taken = settings["drawn"] if inherits else settings["generators"]
             for name in taken:
@@ -508,7 +513,7 @@ class MovableRank(Rank):
         return trial._built, trial._start
 
     def restore_without_variables(self) -> None:
-        self._lacks_variables = True
+        self._lacks_variables = self.is_from_older_release = True
         with self.entered():
             self._refuse_any(older_releases.assigned_variables(self._built, self._work_space()))
 

@@ -7,6 +7,7 @@ made is made again here if its kind allows that.
 import builtins
 import bz2
 import ctypes
+import fcntl
 import gc
 import io
 import logging
@@ -34,9 +35,11 @@ from xxhash import xxh3_64_digest
 
 from ebbtide.job.api import Request
 from ebbtide.job.loading.import_hooks import after_import
-from ebbtide.job.ranks import background, hdf5_rewriting, log_handlers, objects, removals, rewriting, writers
+from ebbtide.job.ranks import background, hdf5_rewriting, log_handlers, objects, removals, rewriting, sources, writers
+from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.temporary import is_temporary
 
+AT_END = -1  # the position of a writer whose file has begun anew. It appends, so as to leave no hole
 _M_PERTURB, _M_MMAP_THRESHOLD = -6, -3
 _mallopt = ctypes.CDLL(None).mallopt
 _LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
@@ -275,6 +278,8 @@ def position_of(resource: Any) -> Any:
             return None
         compresses = file.writable() and type(getattr(file, "buffer", file)) not in _FILES
         if file.seekable() and "a" not in str(getattr(file, "mode", "")) and not compresses:
+            if file.writable() and fcntl.fcntl(file, fcntl.F_GETFL) & os.O_APPEND and not is_private(file):
+                return AT_END, None
             return _tell(file), Path(f"/proc/self/fd/{file.fileno()}").read_bytes() if is_private(file) else None
     return None
 
@@ -309,6 +314,12 @@ def set_position(resource: Any, position: int | None, contents: bytes | None) ->
             file.flush()
             np.frombuffer(contents, np.uint8).tofile(f"/proc/self/fd/{file.fileno()}")
             file.seek(0, os.SEEK_END)  # drops what it has buffered
+        elif position and isinstance(file, io.IOBase) and file.writable():
+            file.flush()
+            size = os.fstat(file.fileno()).st_size
+            if position == AT_END or (position > size and not sources.uses_positions(process.current.modules.values())):
+                fcntl.fcntl(file, fcntl.F_SETFL, fcntl.fcntl(file, fcntl.F_GETFL) | os.O_APPEND)
+                position = size
         file.seek(position)
 
 

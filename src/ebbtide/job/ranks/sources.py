@@ -18,7 +18,7 @@ Definition = ast.FunctionDef | ast.Lambda
 _CLOCKS = re.compile(r"time|time_ns|now|utcnow|today|monotonic|perf_counter|getp?pid|gethostname|mktime|strftime")
 _SEEDERS = re.compile(r"seed|srand\d*|default_rng|Random|RandomState|SeedSequence|PCG64|Philox|MT19937|SFC64")
 _OPENERS = re.compile(r"fileno|detach|pipe2?|dup2?|mkstemp|openpty|\w*fd(_\w+)?|CDLL|cdll|dlopen|load_library|FFI")
-_POSITIONS = re.compile(r"l?seek|tell|f?truncate")
+_POSITIONS = re.compile(r"l?seek|tell|f?truncate|getsize|st_size")
 _EXTENSIONS = re.compile(r"overload(_\w+)?|intrinsic|lower_\w+|generated_jit")
 
 
@@ -79,7 +79,7 @@ def can_get_descriptors(modules: Iterable[ModuleType]) -> bool:
 
 
 def uses_positions(modules: Iterable[ModuleType]) -> bool:
-    """Whether the code may ask for a position in a file, or set one."""
+    """Whether the code may ask for a position in a file or for its size, or set one."""
     return _may_name(_files(one for one in modules if not str(vars(one).get("__file__")).endswith(".so")), _POSITIONS)
 
 

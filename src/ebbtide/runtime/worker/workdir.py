@@ -23,6 +23,7 @@ from ebbtide.job.api import JobError
 from ebbtide.job.engine.core import HeldBlock
 from ebbtide.job.ranks import rewriting, writers
 from ebbtide.job.ranks.losses import LostError
+from ebbtide.job.ranks.sources import uses_positions
 from ebbtide.job.spec import ORIGIN_TERM
 from ebbtide.protocol.files import CarriedFile, Share
 from ebbtide.runtime.worker import missed_files, open_files
@@ -278,6 +279,8 @@ class WorkingDirectory(Files):
         merged = {id(file) for file in placed if file.entry.stamps in self._stamps}
         for file in files:
             if id(file) not in done and (not file.entry.is_older or self._misses_older(file, survey, numbers)):
+                if file.entry.is_older and _uses_positions(arrived):
+                    raise _lost(self._path(file))
                 if self._merge(file):
                     merged.add(id(file))
                 self._note_arrival(file if id(file) in merged else self._join(file, survey), numbers)
@@ -486,6 +489,10 @@ def _try_build(build: Build, block: int) -> HeldBlock | None:
         if isinstance(error.__cause__, OSError):
             return None
         raise
+
+
+def _uses_positions(blocks: Held) -> bool:
+    return any(uses_positions(one.rank.context.modules.values()) for one in blocks.values() if one.rank.context)
 
 
 def _lost(path: str) -> JobError:
