@@ -28,4 +28,5 @@ build. If a program's command line names the path, the damage is noticed and the
 
 For a path that only a script names, three ways were weighed, and none was built. Setting the file aside races with the block's old
 owner. A preloaded library needs a compiler on each host. A seccomp filter forbids setuid programs, and would stall the program
-whenever the worker holds the GIL.
+whenever the worker holds the GIL. So the damage is noticed instead: a block keeps the sizes of the files that Python adds to, and
+starts the job again if one shrinks before a move (`emptied_files.py`). What only programs or compiled code write is still not seen.

@@ -57,3 +57,19 @@ class OneHdf5File(Writes):
 class OnceInSteps(Writes):
     def write(self, block, state):
         ebbtide.once(open, "log", "w").write(f"{block.index}-{block.iteration}\n")
+
+
+class OneLog(Writes):
+    def write(self, block, state):
+        with open("appended", "a") as file:
+            file.write(f"{block.index}-{block.iteration}\n")
+
+
+class OneHeader(Writes):
+    def cache(self, block):
+        print("header", file=(file := open("table", "w")))  # noqa: SIM115
+        return file
+
+    def write(self, block, state):
+        if block.index == block.iteration == 0:
+            print("row", file=block.cache, flush=True)

@@ -17,6 +17,7 @@ import h5py
 import numpy as np
 
 import ebbtide
+from ebbtide.runtime.worker.workdir import CODE_FOLDER
 
 MOST_STEPS = 20_000
 
@@ -100,7 +101,8 @@ class Linked(Habit):
 
 class EmptiedByEachBuild(Habit):
     def build(self):
-        Path("log.txt").write_text("")
+        if CODE_FOLDER in os.getcwd():  # submitting runs the constructor too, in the tests' own folder
+            Path("log.txt").write_text("")
 
     def write(self, block, index, iteration):
         with open("log.txt" if index else "0.txt", "a") as file:

@@ -17,8 +17,10 @@ import pytest
 
 from tests.conftest import eventually, quick_cluster
 from tests.data import drawn_files
+from tests.data.test_files_in_checkpoints import kill_a_worker, save_again
 
 KEEPERS = 6  # of each block
+SUSPEND, KILL = 0, -1
 
 
 def submit(client, folder, keepers, params):
@@ -31,11 +33,12 @@ def submit(client, folder, keepers, params):
 
 
 def disturb(client, job, events):
-    """An event is a number of workers, or 0 for a suspension."""
+    """An event is a number of workers, `SUSPEND`, `KILL` or a call."""
+    kills = 0
 
     def status():
         now = client.job(job)
-        assert now.state != "failed" and not now.rollbacks, now.error or client.explain(job)
+        assert now.state != "failed" and now.rollbacks <= kills, now.error or [line.text for line in client.logs(job)]
         return now
 
     def run_on():
@@ -44,7 +47,13 @@ def disturb(client, job, events):
 
     run_on()
     for size in events:
-        if size:
+        if callable(size):
+            size()
+        elif size == KILL:
+            kills += 1
+            save_again(client, job)
+            kill_a_worker(client, job)
+        elif size:
             client.wait_scaled(job, client.scale(job, size).key, 100)
         else:
             client.suspend(job)

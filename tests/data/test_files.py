@@ -106,3 +106,8 @@ def test_no_line_is_lost_to_a_shrink_a_suspension_down_a_cancellation_or_a_typo(
         assert (status.state, status.rollbacks) == ("failed", 0)
         lines = {line for path in client.save_files(job, tmp_path) for line in path.read_text().splitlines()}
         assert lines == {f"{iteration} {block}" for iteration in range(status.iteration) for block in range(4)}
+
+
+def test_what_a_hook_wrote_keeps_its_name_against_a_later_builds_version():
+    written, built = StoredFile("a", 0, 1, 1, "lines", []), StoredFile("a", 1, 1, 2, "header", [], writing="built")
+    assert [(file.name, file.seat) for file in with_distinct_names([written, built])] == [("a", 0), ("a.seat-1", 1)]

@@ -3,7 +3,8 @@
 import h5py
 import pytest
 
-from tests.data.common_files import BLOCKS, OnceInSteps, OneHdf5File, OneMap
+from tests.conftest import found_under
+from tests.data.common_files import BLOCKS, OnceInSteps, OneHdf5File, OneHeader, OneLog, OneMap
 from tests.data.test_drawn_files import disturb
 
 
@@ -38,3 +39,15 @@ def test_an_hdf5_file_from_once_keeps_its_datasets(shared_cluster, tmp_path):
 def test_a_log_that_once_opens_in_a_step_keeps_its_lines(shared_cluster, tmp_path):
     files, names = run(shared_cluster, tmp_path, OnceInSteps, "", (0, 3, 0))
     assert sorted(line for path in files for line in path.read_text().split()) == names
+
+
+def test_another_program_may_read_a_log_that_a_block_misses(shared_cluster, tmp_path):
+    def read_logs():
+        assert [path.read_text() for path in found_under(shared_cluster.directory, "appended")]
+
+    run(shared_cluster, tmp_path, OneLog, "", (3, *[read_logs] * 5))
+
+
+def test_the_version_with_rows_keeps_its_name_against_those_with_only_a_header(shared_cluster, tmp_path):
+    run(shared_cluster, tmp_path, OneHeader, "", (3,))
+    assert (tmp_path / "fetched" / "table").read_text() == "header\nrow\n"

@@ -178,6 +178,30 @@ class ReadsTheHdf5OfAll(OneHdf5ForAll):
         return int(self.marks[index].sum())
 
 
+class GrowsInTheHdf5OfAll(OneHdf5ForAll):
+    def cache(self, block):
+        return self.file.require_dataset(str(block.index), (0,), "u1", maxshape=(None,))
+
+    def write(self, block, index, iteration):
+        block.cache.resize((block.cache.shape[0] + 1,))
+
+    def count(self, block, index):
+        return len(block.cache)
+
+
+class ScriptEmptiesLogElsewhere(Four):
+    def cache(self, block):
+        Path("begin.sh").write_text(f": > {self.until}.$1")
+        shell(f"sh begin.sh {block.index}")
+
+    def write(self, block, index, iteration):
+        with open(f"{self.until}.{index}", "a") as file:
+            file.write("x")
+
+    def count(self, block, index):
+        return os.path.getsize(f"{self.until}.{index}")
+
+
 class AddsToTheHdf5OfAll(Four):
     def write(self, block, index, iteration):
         with h5py.File("marks.h5", "a") as file:

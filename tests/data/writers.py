@@ -13,6 +13,7 @@ import h5py
 import numpy as np
 
 import ebbtide
+from ebbtide.runtime.worker.workdir import CODE_FOLDER
 
 LARGE_BYTES = 20 << 20
 
@@ -80,7 +81,8 @@ class Bookkeeper(ebbtide.Job):
 
     def __init__(self, until):
         self.until = until
-        Path("settings.txt").write_text("the same on every worker")
+        if CODE_FOLDER in os.getcwd():  # submitting runs the constructor too, in the tests' own folder
+            Path("settings.txt").write_text("the same on every worker")
 
     def setup(self, block):
         os.mkdir(folder := f"block-{block.index}")

@@ -97,3 +97,27 @@ def test_the_guarded_calls_can_be_kept_and_sent_to_a_pool(tmp_path):
     """
     moves.write_probe(tmp_path, body, "import pickle")
     assert moves.moved(tmp_path) == moves.plainly(tmp_path)
+
+
+def test_a_script_that_empties_a_file_elsewhere_once_more_is_noticed(tmp_path):
+    (folder := tmp_path / "job").mkdir()
+    (folder / "begin.sh").write_text(f": > {tmp_path}/$1")
+    body = f"""
+        def cache(self, block): os.system(f"sh begin.sh {{block.index}}")
+        def see(self, block):
+            with open(f"{tmp_path}/{{block.index}}", "a") as file:
+                return file.write("x") and file.tell()
+    """
+    moves.write_probe(folder, body)
+    assert moves.moved(folder).startswith("lost: block 0 could not be restored: a program or library")
+
+
+def test_what_a_hook_has_removed_elsewhere_is_removed_again(tmp_path):
+    (folder := tmp_path / "job").mkdir()
+    body = f"""
+        def cache(self, block): return open(path := f"{tmp_path}/{{block.index}}", "w").close() or path
+        def start(self, block): os.remove(block.cache)
+        def see(self, block): return os.path.exists(block.cache)
+    """
+    moves.write_probe(folder, body)
+    assert moves.moved(folder) == moves.plainly(folder)

@@ -317,7 +317,7 @@ class CoordinatorShell(TaskShell):
             case actions.WriteMarker():
                 self.in_background(
                     lambda: self.core.on_marker_written(
-                        markers.announce(self.ground.blobs, self.order.job, action.ref, action.replaced)
+                        markers.announce(self.ground.blobs, self.order.job, action.ref, action.replaced, action.offer)
                     )
                 )
             case actions.DiscardRolledBack():

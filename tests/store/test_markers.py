@@ -7,6 +7,8 @@ import pytest
 
 from ebbtide.store import markers
 from ebbtide.store.checkpoint import CheckpointStore, Draft, Piece
+from ebbtide.store.chunks import ChunkWriter
+from ebbtide.store.files import StoredFile, streams_of
 from tests.sim.tasks import MemoryBlobs
 
 
@@ -103,3 +105,20 @@ def test_one_damaged_marker_loses_nothing(which, damage):
     if damage is not None:
         blobs.objects[key] = damage
     assert markers.adopt(blobs, "j", 1, None) == ref
+
+
+def test_a_replaced_checkpoint_takes_along_the_files_that_no_other_lists():
+    store = CheckpointStore(blobs := MemoryBlobs(), "j")
+
+    def write(iteration):
+        with ChunkWriter(blobs, store.new_files_key(iteration, 1)) as writer:
+            writer.write(b"contents")
+        return StoredFile(str(iteration), 0, 1, 0, "", [writer.span])
+
+    of_the_offer, rewritten, unchanged, newest = map(write, (1, 2, 2, 3))
+    listed = {1: [of_the_offer], 2: [of_the_offer, rewritten, unchanged], 3: [unchanged, newest]}
+    offer, replaced, ref = (save(blobs, iteration, files=files) for iteration, files in listed.items())
+    for _ in range(2):
+        markers.announce(blobs, "j", ref, replaced, offer)
+    left = {key.rpartition(".")[0] for key in blobs.keys("jobs/j/written/")}
+    assert left == streams_of([of_the_offer, unchanged, newest])

@@ -134,7 +134,7 @@ def _run_task(
     began = time.monotonic()
     ranks: Ranks | str | None = failure or None
     if builds_job:
-        workdir.watch()
+        workdir.watch(shipped)
         try:
             ranks = loading.build_job(settings.launch, network, scratch / CODE_FOLDER)
         except JobError as error:

@@ -131,6 +131,7 @@ class WriteMarker:
 
     ref: CheckpointRef
     replaced: CheckpointRef | None
+    offer: CheckpointRef | None = None  # the newest checkpoint that must be kept
 
 
 @dataclass(slots=True)

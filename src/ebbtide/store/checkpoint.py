@@ -324,6 +324,12 @@ class CheckpointStore(CheckpointReader):
         """Deletes the states and manifests of one checkpoint. Its constant data and output stay."""
         self._delete([key for key in self._keys("state") if _name_of(key) == (iteration, attempt)])
 
+    def discard_files(self, ref: CheckpointRef, before: CheckpointRef, after: CheckpointRef) -> None:
+        """Deletes the contents of files that a checkpoint lists, and that the kept ones on either side cannot."""
+        unlisted = streams_of(self.manifest(ref).files) - streams_of(self.manifest(after).files)
+        keys = (key for key in (self._keys_in(_WRITTEN) if unlisted else ()) if _name_of(key)[0] > before.iteration)
+        self._delete([key for key in keys if key.rpartition(".")[0] in unlisted])
+
     def discard_rolled_back(self, attempt: int, restored: CheckpointRef | None) -> None:
         """Deletes what attempts before `attempt` stored after `restored`, the checkpoint that it began from.
 

@@ -56,6 +56,17 @@ class StoredFile(Struct, frozen=True):
     stamps: str = ""  # of a memory map: the name of the stamps by which its versions are merged
     is_map_as_built: bool = False  # those stamps show that no hook has written to it
     is_stamps: bool = False  # it is no file of the job's, but those stamps
+    linked_to: bytes = b""  # the first of its paths, if the job has made hard links to it
+
+    @property
+    def is_removal(self) -> bool:
+        """Whether it only says that a hook has removed what other workers may still have."""
+        return not self.mode
+
+    def removes(self, other: "StoredFile") -> bool:
+        """Whether this removal covers another worker's version of the path, to which no hook has added anything."""
+        is_copy = other.checksum in self.supersedes and other.modified_ns <= self.modified_ns
+        return other.stray or other.writing == "built" or is_copy
 
     @property
     def size(self) -> int:
@@ -89,9 +100,25 @@ def streams_of(files: Iterable[StoredFile]) -> set[str]:
     return {span.key for file in files for span in file.spans}
 
 
+def by_claim(files: Iterable[StoredFile]) -> list[StoredFile]:
+    """Of the versions of one name, that which a hook wrote last comes first."""
+    return sorted(
+        files, key=lambda one: (not one.stray, one.writing != "built", one.term, one.modified_ns), reverse=True
+    )
+
+
+def without_removed(files: list[StoredFile]) -> list[StoredFile]:
+    """A folder or symbolic link that a hook has made counts as the removal of whatever had its name."""
+    removals: defaultdict[str, list[StoredFile]] = defaultdict(list)
+    for file in files:
+        if not (stat.S_ISREG(file.mode) or file.stray or file.writing == "built"):
+            removals[file.name].append(file)
+    return [file for file in files if not any(one.removes(file) for one in removals.get(file.name, ()))]
+
+
 def list_files(blobs: Blobs, job: str, saved: StoredFiles) -> StoredFiles:
     """The files of a checkpoint, and any that an older release stored for the job, each under a name of its own."""
-    files = [file for file in saved.files if stat.S_ISREG(file.mode) and not file.is_stamps]
+    files = [file for file in without_removed(saved.files) if stat.S_ISREG(file.mode) and not file.is_stamps]
     older = indexed_files(blobs, job)
     return StoredFiles(with_distinct_names([*files, *older.files]), [*saved.losses, *older.losses])
 
@@ -110,7 +137,7 @@ def indexed_files(blobs: Blobs, job: str) -> StoredFiles:
 
 
 def with_distinct_names(files: list[StoredFile]) -> list[StoredFile]:
-    """Resolves clashes of name: the file written last keeps the name, and the others get their task's number added.
+    """Resolves clashes of name: the file that a hook wrote last keeps it, and the others get their task's number.
 
     Files with the same name and contents are listed once. An empty file is dropped if another of that name is not
     empty, and so is a stray if another of that name is no stray. So is a copy that a newer version supersedes. A
@@ -118,7 +145,7 @@ def with_distinct_names(files: list[StoredFile]) -> list[StoredFile]:
     """
     versions: defaultdict[str, dict[str, StoredFile]] = defaultdict(dict)
     superseded: set[tuple[str, str]] = set()
-    for file in sorted(files, key=lambda file: (not file.stray, file.term, file.modified_ns), reverse=True):
+    for file in by_claim(files):
         if (file.name, file.checksum) not in superseded:
             versions[file.name].setdefault(file.checksum, file)
         superseded.update((file.name, checksum) for checksum in file.supersedes)
@@ -126,8 +153,12 @@ def with_distinct_names(files: list[StoredFile]) -> list[StoredFile]:
     taken = {*versions, *folders}
     named = []
     for name, distinct in sorted(versions.items()):
-        filled = [file for file in distinct.values() if file.size] or [*distinct.values()]
+        is_written = any(file.blocks and not (file.by_build or file.missed_by) for file in distinct.values())
+        kept = [file for file in distinct.values() if not (is_written and file.stray)]
+        filled = [file for file in kept if file.size] or kept
         newest, *others = [file for file in filled if not file.stray] or filled
+        if newest.by_build:  # its time may be that of a checkpoint, which has flushed a mere header
+            newest, *others = sorted([newest, *others], key=lambda file: (file.writing == "built", -file.size))
         named += [] if name in folders else [newest]
         for file in [newest, *others] if name in folders else others:
             path = PurePosixPath(name)

@@ -19,7 +19,7 @@ from msgspec import Struct
 
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.job.values import checksum
-from ebbtide.store.blobs import Blobs
+from ebbtide.store.blobs import Blobs, MissingBlobError
 from ebbtide.store.checkpoint import CheckpointStore
 from ebbtide.store.redundancy import DamagedError, from_either_copy, get_unchecked, original, put_twice, verify
 
@@ -34,9 +34,12 @@ class _Marker(Struct, frozen=True):
     checksum: str = ""
 
 
-def announce(blobs: Blobs, job: str, ref: CheckpointRef, replaced: CheckpointRef | None) -> bool:
-    """Writes a marker for `ref`, and deletes the checkpoint `replaced`.
+def announce(
+    blobs: Blobs, job: str, ref: CheckpointRef, replaced: CheckpointRef | None, kept: CheckpointRef | None = None
+) -> bool:
+    """Writes a marker for `ref`, and deletes the checkpoint `replaced`, with the files that it alone lists.
 
+    `kept` is the newest earlier checkpoint that stays.
     If a controller has closed the attempt, deletes nothing and returns True.
     """
     folder, name = _folder(job, ref.term), _name(ref)
@@ -48,6 +51,9 @@ def announce(blobs: Blobs, job: str, ref: CheckpointRef, replaced: CheckpointRef
         return True
     blobs.delete([key for key in keys if key < folder + name])
     if replaced is not None:
+        if kept is not None:
+            with contextlib.suppress(MissingBlobError, DamagedError):  # an earlier try has deleted it
+                CheckpointStore(blobs, job).discard_files(replaced, kept, ref)
         CheckpointStore(blobs, job).discard(replaced.iteration, replaced.term)
     return False
 

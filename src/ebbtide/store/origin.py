@@ -15,7 +15,7 @@ from ebbtide.job.spec import ORIGIN_TERM, CheckpointRef, Variables
 from ebbtide.store.blobs import Blobs
 from ebbtide.store.checkpoint import CheckpointReader, CheckpointStore, Draft, Extent, Manifest
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, Span, with_parity
-from ebbtide.store.files import StoredFile, indexed_files
+from ebbtide.store.files import StoredFile, indexed_files, without_removed
 from ebbtide.store.older_files import with_older_files
 from ebbtide.store.redundancy import DamagedError, undoing_writes
 
@@ -36,7 +36,8 @@ def _files_of(blobs: Blobs, ref: CheckpointRef, manifest: Manifest) -> list[Stor
     files = with_older_files(blobs, ref, manifest).files_of_states
     listed = {(file.name, file.checksum) for file in files}
     older = {(file.name, file.checksum): file for file in indexed_files(blobs, ref.job).files}
-    by_hooks = [file for file in files if not (file.by_build and (file.writing == "built" or file.is_map_as_built))]
+    present = (file for file in without_removed(files) if not file.is_removal)
+    by_hooks = [file for file in present if not (file.by_build and (file.writing == "built" or file.is_map_as_built))]
     return [*by_hooks, *(older[key] for key in older if key not in listed)]
 
 

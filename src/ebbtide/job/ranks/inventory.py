@@ -24,7 +24,18 @@ from typing import Any
 import numpy as np
 from xxhash import xxh3_128_digest
 
-from ebbtide.job.ranks import native, objects, pages, resources, sets, shared_values, sources, structures, temporary
+from ebbtide.job.ranks import (
+    absences,
+    native,
+    objects,
+    pages,
+    resources,
+    sets,
+    shared_values,
+    sources,
+    structures,
+    temporary,
+)
 from ebbtide.job.ranks.context import memory_at
 from ebbtide.job.ranks.objects import SMALL_BYTES, Array, Fingerprint, Kind
 from ebbtide.job.ranks.origins import Origins
@@ -202,6 +213,7 @@ class Inventory:
         self.pointers: dict[str, int] = {}  # the addresses that it has left in variables, by path
         self.numbers: dict[str, tuple[int, bool]] = {}  # each int that it has made, and whether `_is_local`, by path
         self.folders = {"<job>": folder} | ({"<tmp>": os.path.dirname(tmp), "<own>": tmp} if tmp else {})
+        self.folders |= {"<top>": absences.top} if folder.startswith(f"{absences.top or None}/") else {}
 
     def trust(self, large_values: bool) -> None:
         """For a save that is a part of the build, which takes the next build's word for all that cannot be saved."""

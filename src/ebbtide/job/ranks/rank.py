@@ -27,15 +27,18 @@ from ebbtide.job.loading.program import Program, lies_in
 from ebbtide.job.loading.user_code import is_own_installation, is_users_file
 from ebbtide.job.params import same
 from ebbtide.job.ranks import (
+    absences,
     background,
     c_files,
     c_settings,
     compiled_mpi,
     construction,
     draws,
+    emptied_files,
     finalizers,
     fortran,
     heap,
+    held_files,
     late_imports,
     library_loads,
     losses,
@@ -53,10 +56,12 @@ from ebbtide.job.ranks import (
     sharing,
     sources,
     temporary,
+    temporary_objects,
     writers,
 )
 from ebbtide.job.ranks.allocator_calls import AllocatorCalls
 from ebbtide.job.ranks.context import Context, process
+from ebbtide.job.ranks.handle_settings import HandleSettings
 from ebbtide.job.ranks.inheriting import InheritingRestorer
 from ebbtide.job.ranks.inventory import CACHE, CONSTANT, Inventory, Item, checksum_of
 from ebbtide.job.ranks.native_variables import NativeVariables
@@ -153,6 +158,12 @@ class Rank:
         """Returns the state and the cache to go on with. `inherits` is set if another job has saved the variables."""
         return state, cache
 
+    def follow_files(self, data: memoryview, is_own: Callable[[str], bool]) -> None:
+        """Renames, removes and closes the build's open files as the saved block had. Call it before its files come.
+
+        `is_own` tells that no other block needs a file.
+        """
+
     def restore_without_variables(self) -> None:
         """The block goes on from a checkpoint of an older release. Raises JobError if it needs its variables."""
 
@@ -184,12 +195,15 @@ class MovableRank(Rank):
         self, ranks: "ProgramRanks", index: int, again: bool, seeds: draws.Seeds | None = None, as_former: bool = False
     ) -> None:
         context = self.context = Context(ranks.first_context, ranks.owns, index, ranks.blocks)
-        self.rewrites = rewriting.Rewrites(ranks.folder)
+        self.rewrites = rewriting.Rewrites(top := f"{absences.top}/")
         self.again, self._ranks = again, ranks
         self._stages = self._slices = 0  # of its build; there are more of the second if it gave way to other blocks
-        self.removals = removals.Removals(ranks.folder, rewriting.is_as_shipped, again)
+        self.removals = removals.Removals(top, rewriting.is_as_shipped, again)
+        self.removals.replaces = self.rewrites.replaces
+        self.removals.before_program = self.rewrites.stand_ins.write_through
         if index == 0:
             self.removals.clear_away(ranks.leftovers)
+        self.removals.lend_shipped()
         if again:
             self.rewrites.protect_others()
         if "TMPDIR" in os.environ:  # or the process has no supervisor to remove it
@@ -218,6 +232,10 @@ class MovableRank(Rank):
 
     def _list_resources(self) -> None:
         self._resources = [item.obj for item in self._built.items.values() if item.kind is objects.Kind.HANDLE]
+
+    def _handles(self) -> dict[str, Any]:
+        found = {item.path: item.obj for item in self._built.items.values() if item.kind is objects.Kind.HANDLE}
+        return found | self._settings.handlers()
 
     def _has_hook(self, name: str) -> bool:
         return getattr(getattr(self.job, name), "__func__", None) is not getattr(Job, name)
@@ -311,6 +329,10 @@ class MovableRank(Rank):
                 self.rewrites.note_written()
             self._end_build()
             self.removals.note_built()
+            if self.removals.has_started_program or native.has_libraries():
+                emptied_files.watch()
+                for descriptor, path in writers.open_descriptors("").items():
+                    emptied_files.add(path if descriptor in built.descriptors else "")
             self._note_surroundings()
         draws.conclude(context, self._start, self._first_generators)
         self.overhead_s += time.perf_counter() - began
@@ -330,6 +352,8 @@ class MovableRank(Rank):
             self._settings = self.contextvars.run(Settings)
             self._late_modules: list[str] = []
             self._first_files = temporary.checksums(context.temporary)
+            self._handle_settings = HandleSettings(handles := self._handles())
+            self._held_files = held_files.HeldFiles(built.descriptors, handles)
             self._list_resources()
 
     def _list_import(self) -> list[Item]:
@@ -384,6 +408,10 @@ class MovableRank(Rank):
             },
             "c": dict(sorted(c_settings.read().items() - self._first_c_settings.items())),
             "folders": renaming.hidden(self._built.folders),
+            "held_files": self._held_files.save(handles := self._handles(), self._built.folders),
+            "handles": self._handle_settings.save(handles),
+            "changed_files": self.removals.changed_since(),
+            "sizes": dict(emptied_files.look()),
             "removed": self.removals.removed_since(),
             "packages": (options := packages.changes()),
             "options_as_built": [
@@ -429,12 +457,24 @@ class MovableRank(Rank):
         for path in self._ranks.destroyed if not inherits else ():
             loss = losses.LostError(f"a program that the job's build starts has emptied or removed {path} once more")
             raise JobError(f"block {self.block.index} could not be restored: {loss}") from loss
+        if not inherits:
+            self.follow_files(data, self.removals.is_own)
+        self._held_files.share_unnamed()
         arguments = self._built, data, self.block, state, cache
         plain = OlderRestorer if data[0] < 3 else Restorer
         restorer = InheritingRestorer(inherits, *arguments) if inherits else plain(*arguments)
         self._restore(restorer, inherits)
         self.saved_bytes = len(data)
         return restorer.state, restorer.cache
+
+    def follow_files(self, data: memoryview, is_own: Callable[[str], bool]) -> None:
+        saved = saving.held_files_in(data)
+        try:
+            with self.entered(), writers.own_work():
+                self._held_files.follow(saved, self._handles(), self._built.folders, is_own)
+        except (OSError, losses.LostError) as error:
+            text = f"block {self.block.index} could not be restored: {error}"
+            raise JobError(text) from losses.LostError(text)
 
     def _restore(self, restorer: Restorer, inherits: Variables | None) -> None:
         context, self._last_save = self.context, LastSave(self._built)
@@ -443,6 +483,9 @@ class MovableRank(Rank):
                 if restorer.version < 3 and self._native.has_more_to_read():
                     raise older_releases.not_saved("the position in a file that compiled code is reading")
                 settings = self.contextvars.run(restorer.restore, self._import)
+                if not inherits and (loss := emptied_files.loss_since(settings.get("sizes", {}))):
+                    raise losses.LostError(loss)
+                self._handle_settings.restore(settings.get("handles", {}), self._handles(), bool(inherits))
             except (Exception, objects.LostError) as error:
                 where = f"block {self.block.index} could not be restored"
                 if isinstance(error, JobError | losses.LostError):
@@ -471,6 +514,10 @@ class MovableRank(Rank):
                 process.must_swap = True
                 c_settings.change(c_settings.read(), changed)
             if not inherits:
+                self.removals.changed.update(settings.get("changed_files", ()))
+                if type(restorer) is Restorer:
+                    self.rewrites.stand_ins.write_through(self.removals.changed)
+                    self.rewrites.stand_ins.discard()
                 self.removals.remove_again(settings.get("removed", []))
                 c_settings.set_float_mode(settings.get("float_mode", c_settings.float_mode()))
                 if settings["directory"] != context.directory and os.path.isdir(settings["directory"]):
@@ -535,10 +582,13 @@ class MovableRank(Rank):
         with self.entered():
             self._end_build()
             background.wait()
+            for resource in self._resources if self.saved_bytes else ():
+                temporary_objects.keep_file(resource)
             for resource in (*self._resources, *self.context.own_handlers(self._ranks.first_context)):
                 if id(resource) not in objects.shared:  # the blocks that stay may still use it
                     resources.close(resource)
             fortran.units_of(self.context).close()
+        held_files.retire(self.descriptors)
         temporary.remove(self._saved_files)
 
 
@@ -572,6 +622,7 @@ class ProgramRanks(Ranks):
         self.first_context = process.start(swap_all=False)
         adapt_libraries()
         resources.wrap_open()
+        emptied_files.began_ns()
         rewriting.note_shipped(self.folder)
         self._spare: MovableRank | None = MovableRank(self, 0, again=True)
         self.job, self.blocks = self._spare.job, count_blocks(self._spare.job)

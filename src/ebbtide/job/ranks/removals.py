@@ -24,7 +24,7 @@ from functools import cache, partial, update_wrapper, wraps
 from pathlib import Path
 from typing import Any
 
-from ebbtide.job.ranks import reopening, writers
+from ebbtide.job.ranks import absences, reopening, writers
 from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.temporary import is_temporary
 
@@ -52,7 +52,18 @@ def name_of(path: Any, dir_fd: int | None = None) -> str:
     return ""
 
 
-def _under(folder: str) -> Iterator[str]:
+def is_workers(path: str) -> bool:
+    """Whether the path lies in a folder that no other process has."""
+    return path.startswith(f"{absences.top}/") or is_temporary(path)
+
+
+def place_beside(path: str) -> str:
+    """An unused name on the same file system as one of the worker's files, in a folder that the job leaves alone."""
+    folder = absences.top if path.startswith(f"{absences.top}/") else process.current.temporary
+    return f"{folder}/.lifted-{secrets.token_hex(8)}"
+
+
+def under(folder: str) -> Iterator[str]:
     """Each folder comes before what it holds."""
     for parent, folders, files in os.walk(folder):
         folders[:] = [name for name in folders if name != "__pycache__"]
@@ -80,20 +91,30 @@ class Removals:
 
     def __init__(self, folder: str, is_as_shipped: Callable[[str], bool], again: bool) -> None:
         self.made: set[str] = set()
-        self.written: set[str] = set()  # in the worker's folder, whether or not they were there before
+        self.written: set[str] = set()  # outside the temporary folder, whether or not they were there before
         self.spared: set[str] = set()  # all that the build was told are gone
+        self.changed: set[str] = set()  # see `changed_since`
+        self.replaces: Callable[[str, str], bool] = lambda *_: True  # whether to rename a file over one that must stay
+        self.before_program: Callable[[], None] = lambda: None
         self.has_given_way = False  # so other blocks may have made files meanwhile
         self._folder, self.again, self._began_ns = folder, again, time.time_ns()
         self._is_as_shipped = is_as_shipped
-        self._found = set(_under(folder))
+        self._found = set(under(folder))
+        self._shipped = {
+            one for one in self._found & absences.originals.keys() if os.path.isdir(one) or is_as_shipped(one)
+        }
         self._gone: set[str] = set()  # spared, and not made again since
         self._held: dict[str, str] = {}  # by path: a link to the file, or nothing for a folder
         self._links = f"{os.path.dirname(folder[:-1])}/.held-{secrets.token_hex(8)}"  # the folder of those
         self._opened: set[str] = set()  # when the first of them was made
         self._leftovers: set[str] = set()  # of a discarded build, which come back only if this one makes none
         self._named: dict[str, int] = {}  # the size of each file elsewhere that a program may have reached
-        self._has_started_program = False
+        self.has_started_program = False
         self._built: dict[str, Version] = {}  # what it has written, as it left it
+        self._new: set[str] = set()  # all that it has added to the worker's folder, by whatever means
+        self._removed = absences.removed()
+        self._lent: dict[str, Version] = {}  # the shipped files that are back only for this build
+        self._taken: set[str] = set()  # what it was seen to remove or rename
 
     @contextmanager
     def in_force(self) -> Iterator[None]:
@@ -106,19 +127,19 @@ class Removals:
     @property
     def holds_files(self) -> bool:
         """Whether other blocks must wait until the build has ended, since they may miss a file."""
-        return any(reversed(self._held.values()))
+        return bool(self._lent) or any(reversed(self._held.values()))
 
     def _is_local(self, path: str) -> bool:
         return path.startswith(self._folder)
 
-    def _must_stay(self, path: str) -> bool:
+    def must_stay(self, path: str) -> bool:
         if not (self.again and path) or path in self.made or self._is_local(path) or is_temporary(path):
             return False
         return bool(status := _status(path)) and stat.S_IFMT(status.st_mode) in (stat.S_IFREG, stat.S_IFDIR)  # type: ignore[union-attr]
 
     def creates(self, path: str) -> bool:
         """The build opens the path to write, or makes it. Returns True if it is there, though it seems absent."""
-        if self._is_local(path):
+        if self._is_local(path) or (path and not is_temporary(path)):
             self.written.add(path)
         if path and not os.path.lexists(path):
             self.made.add(path)
@@ -135,8 +156,9 @@ class Removals:
 
     def removes(self, path: str, is_folder: bool) -> bool:
         """Returns whether to remove it. Raises OSError as the call would."""
-        if not self._must_stay(path):
+        if not self.must_stay(path):
             self.hold([path])
+            self._taken.add(path)
             return True
         if path in self._gone:
             raise _error(errno.ENOENT, path)
@@ -150,12 +172,16 @@ class Removals:
 
     def renames(self, source: str, target: str) -> bool:
         """Returns whether to rename it. A file that has just changed may be one that a program has made."""
-        if self._must_stay(source) and not (
-            self._has_started_program and os.lstat(source).st_ctime_ns > self._began_ns
-        ):
-            self._spare([source, *_under(source)])
+        if self.must_stay(source) and not (self.has_started_program and os.lstat(source).st_ctime_ns > self._began_ns):
+            self._spare([source, *under(source)])
             return False
-        self.hold([target, source, *(_under(source) if self._is_local(source) else ())])
+        if self.must_stay(target):
+            if not self.replaces(source, target):
+                self.creates(target)
+                return False
+            self._watch(target)
+        self._taken.update(moved := [source, *(under(source) if self._is_local(source) else ())])
+        self.hold([target, *moved])
         self.creates(target)
         return True
 
@@ -171,8 +197,9 @@ class Removals:
             self._gone.remove(path)
 
     def starts_program(self, words: Iterable[Any], folder: Any = None) -> None:
-        self._has_started_program = True
-        self.hold(_under(self._folder))
+        self.has_started_program = True
+        self.before_program()
+        self.hold(under(self._folder))
         texts = [os.fsdecode(word) for word in words]
         parts = {*texts, *(part for text in texts for part in _SEPARATORS.split(text))} if self.again else set()
         clears = not _CLEARING.isdisjoint(map(os.path.basename, parts))
@@ -186,8 +213,8 @@ class Removals:
                     self._watch(path)
 
     def _watch(self, top: str) -> None:
-        if self._must_stay(top) and not self._folder.startswith(f"{top}/"):
-            for path in (top, *itertools.islice(_under(top), _MOST_WATCHED)):
+        if self.must_stay(top) and not self._folder.startswith(f"{top}/"):
+            for path in (top, *itertools.islice(under(top), _MOST_WATCHED)):
                 if path not in self.made and (status := _status(path)) and stat.S_ISREG(status.st_mode):
                     self._named.setdefault(path, status.st_size)
 
@@ -200,14 +227,15 @@ class Removals:
         """Those that the build has found in the worker's folder will be there when it has ended."""
         if new := [path for path in paths if self._is_found(path) and path not in self._held]:
             with writers.own_work():
-                self._opened = _in_use() if not self.holds_files else self._opened  # no other block has run since
+                self._opened = self._opened or in_use()  # no other block has run since
                 for path in new:
                     with suppress(OSError):  # a warm-up may write nothing, and removes nothing
                         self._hold(path, path in self._opened)
 
     def _is_found(self, path: str) -> bool:
         is_found = path in self._found or (self.has_given_way and self._is_local(path) and path not in self.made)
-        return is_found and not self._is_as_shipped(path)
+        is_shipped = self._is_as_shipped(path) or (path in self._shipped and not self.has_given_way)
+        return is_found and not is_shipped
 
     def _hold(self, path: str, is_open: bool) -> None:
         if stat.S_ISDIR(os.lstat(path).st_mode):
@@ -229,9 +257,21 @@ class Removals:
                 self._leftovers.add(path)
                 _libc.remove(os.fsencode(path))
 
+    def lend_shipped(self) -> None:
+        """The build finds every shipped file, as the first did, even one that the job has removed or taken away."""
+        if missing := sorted(absences.absent() & absences.originals.keys()):
+            with writers.own_work():
+                self._lent = {path: version_of(path) for path in missing if absences.bring_back(path)}
+            self.made.update(self._lent)
+
     def leftovers(self) -> list[str]:
-        """All that is in the worker's folder, and was not when this build began. Call it before `close`."""
-        return [path for path in _under(self._folder) if path not in self._found]
+        """All in the worker's folder that is not as it was shipped. Call it before the first build's `close`."""
+        found = ((path, path in self._found) for path in under(self._folder))
+        return [path for path, is_old in found if not (is_old and (os.path.isdir(path) or self._is_as_shipped(path)))]
+
+    def is_own(self, path: str) -> bool:
+        """Whether nothing is lost if the file is replaced, but what this build has written."""
+        return path in self._new or self._is_as_shipped(path) or not os.path.isfile(path)
 
     def note_built(self) -> None:
         self._built = {path: version for path in sorted(self.written) if (version := version_of(path))}
@@ -240,20 +280,44 @@ class Removals:
         """The names of what the build wrote, and the next one will, but which a hook has removed or renamed."""
         return [path.removeprefix(self._folder) for path in self._built if not os.path.lexists(path)]
 
+    def changed_since(self) -> list[str]:
+        """The files elsewhere that the build wrote, and that are no longer as one of the block's builds left them."""
+        elsewhere = (path for path in self._built if not self._is_local(path))
+        self.changed.update(path for path in elsewhere if version_of(path) != self._built[path])
+        return sorted(self.changed)
+
     def remove_again(self, names: list[str]) -> None:
-        for path in (self._folder + name for name in reversed(names)):
-            if path in self.made and version_of(path) == self._built.get(path):
+        for path in (os.path.join(self._folder, name) for name in reversed(names)):
+            if path in self.made and (not self._is_local(path) or version_of(path) == self._built.get(path)):
                 _libc.remove(os.fsencode(path))
 
     def close(self) -> None:
         """The build has ended."""
-        held, self._held, self._found = self._held, {}, set()
-        if held:
-            with writers.own_work():
+        held, found, self._held, self._found = self._held, self._found, {}, set()
+        if not found:
+            return
+        with writers.own_work():
+            if held:
                 self._bring_all_back(held)
+            self._settle_absences(found, held)
+
+    def _settle_absences(self, found: set[str], held: dict[str, str]) -> None:
+        """What was absent before the build is so again, unless the build has it open."""
+        present = set(under(self._folder))
+        self._new = present - (found - self._leftovers)
+        absences.expected.update(self._new, self.written & present)
+        if self.has_given_way:  # so the rest may be the work of other blocks' hooks
+            self._new &= self.made
+        lent, self._lent = self._lent, {}
+        unwanted = {path for path, version in lent.items() if version_of(path) == version and path not in held}
+        unwanted |= self._removed & self._new if self.again else set()
+        for path in sorted(unwanted and unwanted - in_use(), reverse=True):
+            _libc.remove(os.fsencode(path))
+        absences.once_absent.update(found - present)
+        absences.excused.update((found - present) & self._taken if self.has_given_way else found - present)
 
     def _bring_all_back(self, held: dict[str, str]) -> None:
-        opened, missing = _in_use(), {}
+        opened, missing = in_use(), {}
         for path, link in held.items():
             if not (link and _is_same_file(path, link)):
                 missing[path] = link
@@ -269,7 +333,7 @@ class Removals:
 
     def _remove_new_names(self, held: dict[str, str]) -> None:
         inodes = {status.st_ino for link in held.values() if (status := _status(link))}
-        for path in _under(self._folder):
+        for path in under(self._folder):
             if path not in held and (status := _status(path)) and status.st_ino in inodes and status.st_nlink > 1:
                 _libc.unlink(os.fsencode(path))
 
@@ -278,8 +342,10 @@ class Removals:
         for end in (*(match.start() for match in re.finditer("/", path)), *([] if link else [len(path)])):
             if end >= len(self._folder):
                 _libc.mkdir(os.fsencode(path[:end]), 0o777)
-        if not link or (
-            (not self.again or path in self._leftovers) and (os.path.lexists(path) or os.lstat(link).st_nlink > 1)
+        if (
+            not link
+            or (path in self._leftovers and path in self._lent)
+            or ((not self.again or path in self._leftovers) and (os.path.lexists(path) or os.lstat(link).st_nlink > 1))
         ):
             return
         self.made.discard(path)
@@ -299,7 +365,7 @@ def _is_same_file(path: str, link: str) -> bool:
     return bool(status := _status(path)) and os.path.samestat(status, os.lstat(link))  # type: ignore[arg-type]
 
 
-def _in_use() -> set[str]:
+def in_use() -> set[str]:
     """The paths of the files that this process has open or mapped."""
     maps = os.fsdecode(Path("/proc/self/maps").read_bytes())
     return {
@@ -330,24 +396,26 @@ class _Function(partial[Any]):
         return vars(self)["__name__"]
 
 
+def guard(owner: Any, name: str, allows: Callable[..., object]) -> None:
+    """A build's call of the function is left out if `allows` returns False."""
+    real = getattr(owner, name)
+
+    def call(*args: Any, **options: Any) -> Any:
+        is_left_out = (removals := current()) and allows(removals, *args, **options) is False
+        return None if is_left_out else real(*args, **options)
+
+    if isinstance(owner, type):
+        setattr(owner, name, wraps(real)(call))
+        return
+    setattr(owner, name, function := update_wrapper(_Function(call), real))
+    function.__module__ = owner.__name__
+    if real in os.supports_dir_fd:
+        os.supports_dir_fd.add(function)
+
+
 @cache
 def watch() -> None:
     """Called before the job's code in a process whose blocks may move."""
-
-    def guard(owner: Any, name: str, allows: Callable[..., object]) -> None:
-        real = getattr(owner, name)
-
-        def call(*args: Any, **options: Any) -> Any:
-            is_left_out = (removals := current()) and allows(removals, *args, **options) is False
-            return None if is_left_out else real(*args, **options)
-
-        if isinstance(owner, type):
-            setattr(owner, name, wraps(real)(call))
-            return
-        setattr(owner, name, function := update_wrapper(_Function(call), real))
-        function.__module__ = owner.__name__
-        if real in os.supports_dir_fd:
-            os.supports_dir_fd.add(function)
 
     def remove(is_folder: bool) -> Callable[..., bool]:
         return lambda removals, path, dir_fd=None: removals.removes(name_of(path, dir_fd), is_folder)

@@ -4,6 +4,7 @@ A block's files are put in place after its build, which may have opened them. HD
 know of a file in memory, and would write that over the new contents.
 """
 
+import fcntl
 import os
 import posix
 import shutil
@@ -13,11 +14,12 @@ import tempfile
 import zipfile
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
-from typing import Any
+from typing import Any, BinaryIO
 
 from ebbtide.job.ranks import hdf5_flags, writers
 
 _SQLITE = b"SQLite format 3"
+hdf5_descriptors: dict[int, int] = {}  # by inode, of the files that have been opened again
 
 
 def put(path: str, write: Callable[[str], None]) -> None:
@@ -40,12 +42,29 @@ def put(path: str, write: Callable[[str], None]) -> None:
 
 
 def put_copy(path: str, source: str) -> None:
-    def write(target: str) -> None:
-        with open(source, "rb") as old, open(posix.open(target, os.O_WRONLY | os.O_CREAT), "wb") as new:
-            shutil.copyfileobj(old, new)
-            new.truncate()
+    with open(source, "rb") as contents:
+        put(path, lambda target: overwrite(target, contents))
 
-    put(path, write)
+
+def overwrite(path: str, contents: BinaryIO) -> None:
+    """The file is never shorter meanwhile, since it may be mapped."""
+    contents.seek(0)
+    with open(posix.open(path, os.O_WRONLY | os.O_CREAT), "wb") as file:
+        shutil.copyfileobj(contents, file)
+        file.truncate()
+
+
+def point_at(descriptor: int, path: str) -> None:
+    """Makes the descriptor stand for another file, at the same position."""
+    other = posix.open(path, fcntl.fcntl(descriptor, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND))
+    os.lseek(other, os.lseek(descriptor, 0, os.SEEK_CUR), os.SEEK_SET)
+    os.dup2(other, descriptor, inheritable=os.get_inheritable(descriptor))
+    os.close(other)
+
+
+def is_database_or_hdf5(path: str) -> bool:
+    with open(path, "rb") as file:
+        return file.read(len(_SQLITE)).startswith((_SQLITE, b"\x89HDF"))
 
 
 def _is_database(path: str) -> bool:
@@ -97,6 +116,7 @@ def _hdf5_closed(path: str, descriptors: list[int]) -> Iterator[None]:
         file.seek(0)
         file.write(start)
     reopened = {key: h5f.open(os.fsencode(path), h5f.ACC_RDWR, access) for key in {one[1] for one in held}}
+    hdf5_descriptors.update((os.stat(path).st_ino, file.get_vfd_handle()) for file in reopened.values())
     for one, key, name, options in held:
         with suppress(KeyError, TypeError):  # the object has been removed, or never had a name
             if isinstance(one._id, h5f.FileID):

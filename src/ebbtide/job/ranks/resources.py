@@ -6,6 +6,7 @@ made is made again here if its kind allows that.
 
 import builtins
 import bz2
+import csv
 import ctypes
 import fcntl
 import gc
@@ -28,6 +29,7 @@ from functools import cache, partial, update_wrapper
 from multiprocessing.pool import Pool
 from multiprocessing.sharedctypes import SynchronizedBase
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -35,7 +37,20 @@ from xxhash import xxh3_64_digest
 
 from ebbtide.job.api import Request
 from ebbtide.job.loading.import_hooks import after_import
-from ebbtide.job.ranks import background, hdf5_rewriting, log_handlers, objects, removals, rewriting, sources, writers
+from ebbtide.job.ranks import (
+    background,
+    handle_settings,
+    hdf5_rewriting,
+    held_files,
+    log_handlers,
+    objects,
+    removals,
+    rewriting,
+    sources,
+    sqlite_settings,
+    temporary_objects,
+    writers,
+)
 from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.temporary import is_temporary
 
@@ -44,6 +59,7 @@ _M_PERTURB, _M_MMAP_THRESHOLD = -6, -3
 _mallopt = ctypes.CDLL(None).mallopt
 _LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
 _FILES = (io.TextIOWrapper, io.BufferedReader, io.BufferedWriter, io.BufferedRandom, io.FileIO)
+_CSV_WRITER = type(csv.writer(io.StringIO()))
 _WEAK_DICTS = (weakref.WeakKeyDictionary, weakref.WeakValueDictionary)
 _HOLDERS = (threading.Event, threading.local, SynchronizedBase, *_WEAK_DICTS)
 _reopened_for_all: dict[str, Any] = {}
@@ -100,7 +116,9 @@ def wrap_open() -> None:
     vars(os)["open"] = update_wrapper(partial(os_open), real_os_open)
     os.supports_dir_fd.add(os.open)
     after_import("h5py", hdf5_rewriting.wrap)
+    sqlite_settings.watch()
     removals.watch()
+    rewriting.watch()
     background.watch()
 
 
@@ -266,7 +284,7 @@ def position_of(resource: Any) -> Any:
         with suppress(sqlite3.Error):
             if is_private(resource):
                 resource.commit()  # or the image may lack the last changes
-                return None, resource.serialize()
+                return (None, image) if (image := sqlite_settings.image(resource, "main")) else None
     elif isinstance(file := _file_in(resource), mmap.mmap):
         return file.tell(), None
     elif file is not None:
@@ -277,8 +295,9 @@ def position_of(resource: Any) -> Any:
         if _is_written_by_all(file):
             return None
         compresses = file.writable() and type(getattr(file, "buffer", file)) not in _FILES
-        if file.seekable() and "a" not in str(getattr(file, "mode", "")) and not compresses:
-            if file.writable() and fcntl.fcntl(file, fcntl.F_GETFL) & os.O_APPEND and not is_private(file):
+        appends = "a" in str(getattr(file, "mode", ""))
+        if file.seekable() and (file.readable() or not appends) and not compresses:
+            if file.writable() and fcntl.fcntl(file, fcntl.F_GETFL) & os.O_APPEND and not (appends or is_private(file)):
                 return AT_END, None
             return _tell(file), Path(f"/proc/self/fd/{file.fileno()}").read_bytes() if is_private(file) else None
     return None
@@ -290,7 +309,7 @@ def is_private(resource: Any) -> bool:
         return False
     with suppress(sqlite3.Error, OSError):
         if isinstance(resource, sqlite3.Connection):
-            name = resource.execute("pragma database_list").fetchone()[2]
+            name = sqlite_settings.rows(resource, "pragma database_list")[0][2]
             return not name.startswith("/") or is_temporary(name)
         if isinstance(file := _file_in(resource), io.IOBase) and file.writable():
             return is_temporary(os.readlink(f"/proc/self/fd/{file.fileno()}"))
@@ -313,8 +332,9 @@ def set_position(resource: Any, position: int | None, contents: bytes | None) ->
         if contents is not None:
             file.flush()
             np.frombuffer(contents, np.uint8).tofile(f"/proc/self/fd/{file.fileno()}")
+        if contents is not None or type(getattr(file, "buffer", file)) in _FILES:
             file.seek(0, os.SEEK_END)  # drops what it has buffered
-        elif position and isinstance(file, io.IOBase) and file.writable():
+        if contents is None and position and isinstance(file, io.IOBase) and file.writable():
             file.flush()
             size = os.fstat(file.fileno()).st_size
             if position == AT_END or (position > size and not sources.uses_positions(process.current.modules.values())):
@@ -328,19 +348,24 @@ def recipe(resource: Any) -> tuple[Any, ...] | None:
     cls, package = type(resource), str(type(resource).__module__).partition(".")[0]
     if cls in (io.TextIOWrapper, *writers.COMPRESSORS) and (compressor := _compressor_in(_file_in(resource))):
         writers.flush_stream(resource)
-        how = {"mode": "at", "encoding": resource.encoding, "errors": resource.errors} if cls in _FILES else {}
-        path = os.readlink(f"/proc/self/fd/{resource.fileno()}")
+        how = {"mode": "at", **_text_options(resource)} if cls in _FILES else {}
+        if isinstance(path := held_files.place_of(resource.fileno()), int):
+            return None
         return _call, (sys.modules[type(compressor).__module__].open, {"filename": path, "mode": "ab"} | how)
-    if cls in _FILES and (resource.closed or isinstance(getattr(resource, "name", None), str)):
+    if cls in _FILES and (resource.closed or _can_be_reopened(getattr(resource, "name", None))):
         if resource.closed:
             return _closed_file, ()
         with suppress(OSError):
-            text = {"encoding": resource.encoding, "errors": resource.errors} if cls is io.TextIOWrapper else {}
+            text = _text_options(resource)
             buffering = 0 if cls is io.FileIO else 1 if getattr(resource, "line_buffering", False) else -1
-            path = os.readlink(f"/proc/self/fd/{resource.fileno()}")
+            path, mode = held_files.place_of(resource.fileno()), _mode_of(resource)
+            if isinstance(path, int):
+                opening = mode, buffering, text, position_of(resource)
+                return _reopen_unnamed, (path, Path(f"/proc/self/fd/{resource.fileno()}").read_bytes(), *opening)
             if _is_written_by_all(resource):
-                return _reopen_for_all, (path, resource.mode, buffering, text, position_of(resource))
-            return _reopen, (path, resource.mode, buffering, text, position_of(resource))
+                return _reopen_for_all, (path, mode, buffering, text, position_of(resource))
+            name = "" if isinstance(resource.name, int) else resource.name
+            return _reopen, (path, mode, buffering, text, position_of(resource), name)
     elif _is_typed(resource):
         described = pickle.dumps(resource._numba_type_) if resource._typed else None
         return _new_typed, (cls, described), contents_of(resource), None, None, set_contents
@@ -352,8 +377,12 @@ def recipe(resource: Any) -> tuple[Any, ...] | None:
         return weakref.ref, (resource(), resource.__callback__)
     elif isinstance(resource, logging.Logger):
         return logging.getLogger, (resource.name,)
-    elif made := log_handlers.recipe(resource):
+    elif made := log_handlers.recipe(resource) or temporary_objects.recipe(resource):
         return made
+    elif cls is _CSV_WRITER:
+        write = next(one for one in gc.get_referents(resource) if callable(one) and one is not cls)
+        dialect = {name: getattr(resource.dialect, name) for name in dir(resource.dialect) if name[0] != "_"}
+        return _csv_writer, (write, dialect)
     elif cls is Future:  # this waits for it
         return _finished_future, (None if resource.exception() else resource.result(), resource.exception())
     elif package == "tqdm" and hasattr(resource, "n"):
@@ -363,6 +392,25 @@ def recipe(resource: Any) -> tuple[Any, ...] | None:
         made = cls, resource.py_func, resource.locals, resource.targetoptions, cached
         return _new_kernel, made, contents_of(resource), None, None, set_contents
     return None
+
+
+def _can_be_reopened(name: object) -> bool:
+    """A stream that was made from a descriptor has that for its name."""
+    return isinstance(name, str | bytes) or (isinstance(name, int) and name > 2 and os.path.isfile(name))
+
+
+def _text_options(stream: Any) -> dict[str, Any]:
+    found = handle_settings.of_text(stream) if type(stream) is io.TextIOWrapper else {}
+    return {name: value for name, value in found.items() if name in ("encoding", "errors", "newline")}
+
+
+def _mode_of(stream: Any) -> str:
+    """Text that the job has wrapped round a binary file has no mode."""
+    return str(getattr(stream, "mode", None) or stream.buffer.mode.replace("b", ""))
+
+
+def _csv_writer(write: Any, dialect: dict[str, Any]) -> Any:
+    return csv.writer(SimpleNamespace(write=write), **dialect)
 
 
 def _new_kernel(cls: Any, function: Any, types: Any, options: Any, cached: bool) -> Any:
@@ -385,10 +433,19 @@ def _closed_file() -> Any:
         return file
 
 
-def _reopen(path: str, mode: str, buffering: int, text: dict[str, Any], position: Any) -> Any:
-    file = open(path, mode, buffering, opener=_open_without_emptying, **text)  # noqa: SIM115
+def _reopen(path: str, mode: str, buffering: int, text: dict[str, Any], position: Any, name: str = "") -> Any:
+    file = open(name or path, mode, buffering, opener=lambda _, flags: _open_without_emptying(path, flags), **text)  # noqa: SIM115
     if position:
         set_position(file, *position)
+    return file
+
+
+def _reopen_unnamed(inode: int, contents: bytes, *how: Any) -> Any:
+    """A file that was removed while it was open."""
+    with tempfile.NamedTemporaryFile() as new:
+        Path(new.name).write_bytes(contents)
+        file = _reopen(held_files.unnamed.get(inode, new.name), *how)
+    held_files.unnamed[inode] = f"/proc/self/fd/{file.fileno()}"
     return file
 
 

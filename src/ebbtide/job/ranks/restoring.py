@@ -56,7 +56,7 @@ class Restorer(pickle.Unpickler):
 
     def restore(self, import_modules: Callable[[list[str]], None]) -> Any:
         """Returns the settings that were saved."""
-        names, folders = self.load()
+        names, folders, *_ = self.load()
         sys.path[:0] = [folder for folder in folders if folder not in sys.path]
         import_modules(names)
         for variable in older_releases.unsaved_before_format_3(self._built) if self.version < 3 else ():
@@ -136,7 +136,8 @@ class Restorer(pickle.Unpickler):
     def path(self, cls: type, folder: str, rest: str, is_temporary_folder: bool) -> Any:
         path = self._built.folders.get(folder, folder) + rest
         if is_temporary_folder:
-            os.makedirs(path, exist_ok=True)
+            with suppress(FileExistsError, NotADirectoryError):  # the build's file, which `set_files` removes
+                os.makedirs(path, exist_ok=True)
         return cls(path)
 
     def text(self, cls: type, *pieces: str) -> str | bytes:

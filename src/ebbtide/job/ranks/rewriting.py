@@ -4,9 +4,11 @@ A build may open a log with "w" and write its header, and steps then add to it. 
 read it back. So a later build must read what it has written, and yet leave a file that it finds as it was.
 
 A file in the worker's copy of the job's folder is really written, and gets its old contents back when the build ends.
-Any other may be in use by the block's old owner. It is written over without being emptied, and Python reads a copy.
+Any other may be in use by the block's old owner, so the build writes and reads a stand-in. If it could reach the real
+file unseen, that is written over without being emptied, and Python reads a copy.
 """
 
+import fcntl
 import filecmp
 import os
 import shutil
@@ -20,11 +22,11 @@ from typing import Any
 
 from ebbtide.base import linux
 from ebbtide.job.api import JobError
-from ebbtide.job.ranks import removals, reopening, writers
+from ebbtide.job.ranks import absences, removals, reopening, unseen_access, writers
 from ebbtide.job.ranks.context import process
+from ebbtide.job.ranks.stand_ins import COMPRESSED, StandIns, begins_with
 from ebbtide.job.ranks.temporary import is_temporary
 
-_COMPRESSED = (".gz", ".bz2", ".xz")  # such a stream cannot be written over, but another may follow it
 _WRITES = os.O_WRONLY | os.O_RDWR
 _real_open, _real_os_open = open, os.open
 _current = threading.local()
@@ -58,12 +60,18 @@ def note_shipped(folder: str) -> None:
     _shipped.clear()
     _linked.clear()
     _folder[:], _is_first_build[0] = [folder], True
+    absences.top = absences.top if absences.originals else folder[:-1]
     for parent, _, names in os.walk(folder):
         for path in (os.path.join(parent, name) for name in names):
             with suppress(OSError):  # a link to nothing
                 _shipped[path] = _version(path)
                 if os.lstat(path).st_nlink > 1:
                     _linked.add(path)
+
+
+def is_shared(path: str) -> bool:
+    """Whether it is a shipped file that the machine's other workers may have links to."""
+    return path in _linked
 
 
 def unshare(path: Any) -> None:
@@ -98,7 +106,7 @@ def is_as_shipped(path: str) -> bool:
 
 def is_new(path: str) -> bool:
     """Whether the job has made the file while it ran in this process."""
-    return path not in _shipped and (is_temporary(path) or path.startswith(tuple(_folder)))
+    return path not in _shipped and (is_temporary(path) or path.startswith(f"{absences.top or None}/"))
 
 
 def current() -> "Rewrites | None":
@@ -126,9 +134,28 @@ def open_for_build(path: Any, flags: int, mode: int = 0o666) -> int | None:
             rewrites.paths.add(os.path.realpath(os.fsdecode(path)))
     if flags & _WRITES and (rewrites := current()):
         rewrites.protect(path, only_maps=True)
-    if not flags & os.O_EXCL and (rewrites := current()) and rewrites.concerns(path, bool(flags & os.O_TRUNC)):
+    if not flags & os.O_EXCL and (rewrites := current()) and rewrites.concerns(path, flags):
         return rewrites.open(path, flags, mode)
     return None
+
+
+def watch() -> None:
+    """Called once, before the job's code."""
+
+    def truncate(_: object, path: Any, length: int) -> bool:
+        return not (rewrites := current()) or rewrites.truncates(path, length)
+
+    def lock(*_: Any) -> None:
+        if rewrites := current():
+            rewrites.stand_ins.leave()
+
+    for owner, name, allows in (
+        (os, "truncate", truncate),
+        (os, "ftruncate", truncate),
+        (fcntl, "flock", lock),
+        (fcntl, "lockf", lock),
+    ):
+        removals.guard(owner, name, allows)
 
 
 @contextmanager
@@ -137,7 +164,7 @@ def going_on_in_once() -> Iterator[None]:
     if current() or not left_open_by_once:
         yield
         return
-    with closing(rewrites := Rewrites(_folder[0], only=left_open_by_once)), rewrites.in_force():
+    with closing(rewrites := Rewrites(f"{absences.top}/", only=left_open_by_once)), rewrites.in_force():
         yield
     left_open_by_once.difference_update(rewrites.paths)
     for descriptor in (one for path in rewrites.paths for one in writers.descriptors_of(path)):
@@ -154,7 +181,8 @@ class Rewrites:
         self.set_aside: set[str] = set()  # no other block may run until these have their contents back
         self._folder, self._began_ns = folder, time.time_ns()
         self._mapped = writers.mapped(folder[:-1]) if folder and only is None else set()  # by earlier builds
-        self._stand_ins: dict[str, str] = {}
+        self._stand_ins: dict[str, str] = {}  # of HDF5 files
+        self.stand_ins = StandIns()
         self._found = {path: _version_in(status) for path, status in _files_in(folder)}
         self._hdf5_made: set[tuple[str, str]] = set()  # the objects that it has created in files that it found
         self._emptied: set[str] = set()  # or would have been, had they not been kept
@@ -201,6 +229,7 @@ class Rewrites:
         self._hdf5_calls.clear()
         with writers.own_work():
             self._at_end.close()
+            self.stand_ins.leave()
 
     def keeps(self, path: Any) -> bool:
         """Whether emptying the file would lose something."""
@@ -231,24 +260,64 @@ class Rewrites:
     def _is_local(self, real: str) -> bool:
         return bool(self._folder) and real.startswith(self._folder)
 
-    def concerns(self, path: Any, empties: bool) -> bool:
-        if empties:
-            return self.keeps(path)
-        return not isinstance(path, int) and os.path.realpath(os.fsdecode(path)) in self._written
+    def concerns(self, path: Any, flags: int) -> bool:
+        real = os.path.realpath(os.fsdecode(path))
+        if flags & os.O_TRUNC:
+            if not self._only and (build := removals.current()) and build.must_stay(real) and os.path.isfile(real):
+                self.paths.add(real)  # even if it is empty, as it is while its block writes it anew
+            return self.keeps(path) or real in self.stand_ins
+        if flags & os.O_APPEND and flags & os.O_WRONLY and not self._only and not removals.is_workers(real):
+            if flags & os.O_CREAT and not os.path.lexists(real) and _is_first_build[0] and process.current.asked_rank:
+                os.close(_real_os_open(real, flags, 0o666))
+                self.stand_ins.path(real)
+            elif os.path.isfile(real) and not ((build := removals.current()) and real in build.made):
+                self.paths.add(real)
+                return True
+        return real in self._written or real in self.stand_ins
+
+    def replaces(self, source: str, target: str) -> bool:
+        """Returns whether to rename a file that the build has made over one elsewhere that it has found."""
+        if not (os.path.isfile(target) and os.path.isfile(source)) or os.path.islink(source):
+            return True
+        writers.flush(descriptors := writers.descriptors_of(source))
+        is_bound = descriptors and reopening.is_database_or_hdf5(source)
+        if is_bound or source in writers.mapped(os.path.dirname(source)):
+            return True
+        if unseen_access.by_compiled_code() and not begins_with(target, source):
+            return True
+        self.paths.add(target)
+        self.stand_ins.take(source, target)
+        return False
+
+    def truncates(self, path: Any, length: int) -> bool:
+        """Returns whether to make the call."""
+        if isinstance(path, int):
+            return not self.keeps_end(path, length)
+        unshare(path)
+        if not self.keeps(path):
+            return True
+        self.protect(path)
+        with _real_open(path, "rb") as file:
+            return not self.keeps_end(file.fileno(), length)
 
     def open(self, path: Any, flags: int, mode: int = 0o666) -> int:
         """As `os.open`, for a file that it `concerns`."""
         real = os.path.realpath(os.fsdecode(path))
+        if real in self.stand_ins and flags & os.O_RDWR:  # it may be mapped
+            self.stand_ins.write_through()
+        elif real in self.stand_ins or (flags & os.O_APPEND and flags & os.O_WRONLY and not self._is_local(real)):
+            if real not in self.stand_ins and real in self._written:
+                shutil.copyfile(self._written[real](), self.stand_ins.path(real, "over"))
+            return _real_os_open(self.stand_ins.path(real), flags & ~os.O_EXCL, mode)
         if not flags & os.O_TRUNC:
             return _real_os_open(real if flags & _WRITES else self._written[real](), flags, mode)
         if self._is_local(real):
             self._set_aside(real)
             return _real_os_open(real, flags, mode)
-        if real.endswith(_COMPRESSED) or flags & os.O_APPEND:
-            descriptor = linux.memfd_create("rewritten")
-            self._at_end.callback(_append_to, real, descriptor, os.fstat(descriptor))
-        else:
-            descriptor = _real_os_open(real, flags & ~(os.O_TRUNC | os.O_EXCL), mode)
+        is_seen = flags & os.O_WRONLY and not unseen_access.by_compiled_code()
+        if is_seen or real.endswith(COMPRESSED) or flags & os.O_APPEND:
+            return _real_os_open(self.stand_ins.path(real, "over"), flags & ~os.O_EXCL, mode)
+        descriptor = _real_os_open(real, flags & ~(os.O_TRUNC | os.O_EXCL), mode)
         self._at_end.callback(os.close, twin := os.dup(descriptor))  # which shares its position
         self._written[real] = lambda: self._copy(f"/proc/self/fd/{twin}", os.lseek(twin, 0, os.SEEK_CUR))
         return descriptor
@@ -310,19 +379,10 @@ def _put_back(path: str, copy: str, status: os.stat_result) -> None:
         os.makedirs(os.path.dirname(path), exist_ok=True)
         reopening.put_copy(path, copy)
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
-    for descriptor in descriptors if path.endswith(_COMPRESSED) else ():
+    for descriptor in descriptors if path.endswith(COMPRESSED) else ():
         os.lseek(descriptor, 0, os.SEEK_END)
 
 
 def _is_equal(path: str, other: str) -> bool:
     filecmp.clear_cache()
     return filecmp.cmp(path, other, shallow=False)
-
-
-def _append_to(path: str, descriptor: int, status: os.stat_result) -> None:
-    """A compressed or appending stream that the build has left open goes on at the end of the real file."""
-    with suppress(OSError):  # the build has closed it
-        if os.path.samestat(os.fstat(descriptor), status):
-            writers.flush([descriptor])
-            os.dup2(real := _real_os_open(path, os.O_WRONLY | os.O_APPEND), descriptor, inheritable=False)
-            os.close(real)

@@ -101,6 +101,16 @@ def unpack(data: memoryview) -> tuple[bytes | memoryview, memoryview]:
     return zlib.decompress(body) if any(compressed) else body, arrays
 
 
+def held_files_in(data: memoryview) -> bytes:
+    """What `HeldFiles.save` gave, which is needed before the variables are restored."""
+
+    class Reader(pickle.Unpickler):
+        def persistent_load(self, pid: Any) -> None:
+            pass
+
+    return b"".join(Reader(io.BytesIO(unpack(data)[0])).load()[2:])
+
+
 def ids_in_state(parts: list[Any], root_of: Callable[[Array], Array] = objects.root_of) -> set[int]:
     """The ids of the objects in `state_parts`. An array counts as the array that owns its memory."""
     inner = [
@@ -235,7 +245,7 @@ class Saver(pickle.Pickler):
 
     def save(self, imports: list[str], files: Any, roots: list[Any], cache: Any, settings: Any) -> Parts:
         """`imports` names the modules that hooks have imported. It comes first, and `settings` last."""
-        self.dump((list(imports), sys.path if imports else []))
+        self.dump((list(imports), sys.path if imports else [], settings["held_files"]))
         self.dump(("set_files", files))
         self.where = inventory.CACHE
         self.dump(("set_cache", cache))

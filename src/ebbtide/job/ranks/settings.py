@@ -46,6 +46,10 @@ class Settings:
             for place, handler in enumerate(handlers):
                 yield (name, place), getattr(handler, "target", handler)
 
+    def handlers(self) -> dict[str, Any]:
+        """The build's, to which no variable need lead."""
+        return {f"<handler {place} of {name}>": handler for (name, place), handler in self._handlers()}
+
     def _files(self) -> Iterator[tuple[tuple[str, int], Any]]:
         """The files behind the build's streams and log handlers, which no variable need lead to."""
         streams = {(name, -1): stream for name, stream in self._streams.items()}

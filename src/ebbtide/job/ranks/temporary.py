@@ -20,12 +20,12 @@ from ebbtide.job.ranks.context import FOLDER_SUFFIX_BYTES, Context, process
 Entry = tuple[Any, ...] | str | None
 
 _libc = ctypes.CDLL(None)
-_workers_folder = tempfile._gettempdir  # type: ignore[attr-defined]
+workers_folder = tempfile._gettempdir  # type: ignore[attr-defined]
 
 
 def is_temporary(path: str) -> bool:
     """Whether the path is in the worker's own temporary folder, and so ends with the worker."""
-    return "TMPDIR" in os.environ and path.startswith(f"{_workers_folder()}/")
+    return "TMPDIR" in os.environ and path.startswith(f"{workers_folder()}/")
 
 
 @cache
@@ -38,9 +38,9 @@ def _redirect() -> None:
     def for_block(value: str) -> str:
         return process.current.temporary if value and value == process.current.temporary.rpartition("/")[0] else value
 
-    vars(tempfile)["_gettempdir"] = lambda: for_block(_workers_folder())
+    vars(tempfile)["_gettempdir"] = lambda: for_block(workers_folder())
     vars(os.environ)["decodevalue"] = lambda value: for_block(os.fsdecode(value))
-    start, put = os.fsencode(f"TMPDIR={_workers_folder()}"), os.putenv
+    start, put = os.fsencode(f"TMPDIR={workers_folder()}"), os.putenv
     variable = ctypes.create_string_buffer(start, len(start) + FOLDER_SUFFIX_BYTES + 1)
     process.folder_suffix = memoryview(variable).cast("B")[len(start) : -1]
 
@@ -50,14 +50,14 @@ def _redirect() -> None:
             _libc.putenv(variable)
 
     vars(os)["putenv"] = putenv
-    if os.environb.get(b"TMPDIR") == os.fsencode(_workers_folder()):
+    if os.environb.get(b"TMPDIR") == os.fsencode(workers_folder()):
         _libc.putenv(variable)
 
 
 def give_folder(context: Context) -> None:
     _redirect()
     context.folder_suffix = f"/{secrets.token_urlsafe(FOLDER_SUFFIX_BYTES)}".encode()[:FOLDER_SUFFIX_BYTES]
-    context.temporary = folder = _workers_folder() + context.folder_suffix.decode()
+    context.temporary = folder = workers_folder() + context.folder_suffix.decode()
     with suppress(PermissionError):  # a warm-up may not make it, and `os.mkdir` would count as a write of the job's
         posix.mkdir(folder)
 

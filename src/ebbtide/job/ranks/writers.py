@@ -73,7 +73,7 @@ def flush(descriptors: Collection[int], close: bool = False) -> None:
             if _descriptor_of(archive.fileobj) in descriptors:
                 with suppress(Exception):
                     archive.close()
-    for stream in sorted(streams_over(descriptors), key=lambda one: _FLUSH_ORDER.get(type(one), 1)):
+    for stream in sorted(streams_over(descriptors), key=layer_of):
         with suppress(Exception):  # it is closed, or is of a class of the job's own
             stream.close() if close else flush_stream(stream)
     if h5py := sys.modules.get("h5py"):
@@ -83,6 +83,10 @@ def flush(descriptors: Collection[int], close: bool = False) -> None:
     for library in set(re.findall(rb"(/.*/libgfortran[^/ \n]*)\n", Path("/proc/self/maps").read_bytes())):
         ctypes.CDLL(os.fsdecode(library))._gfortran_flush_i4(None)
     _libc.fflush(None)
+
+
+def layer_of(stream: Any) -> int:
+    return _FLUSH_ORDER.get(type(stream), 1)
 
 
 def instances(bases: Any) -> list[Any]:

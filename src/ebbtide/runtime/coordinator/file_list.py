@@ -8,7 +8,7 @@ from msgspec import structs
 
 from ebbtide.protocol.files import CarriedFile, Share
 from ebbtide.protocol.peer import FilesLeft
-from ebbtide.store.files import StoredFile
+from ebbtide.store.files import StoredFile, by_claim, without_removed
 
 
 class FileList:
@@ -36,9 +36,7 @@ class FileList:
         of which the one that a hook wrote last comes first.
         """
         carried: defaultdict[int, dict[object, CarriedFile]] = defaultdict(dict)
-        for file in sorted(
-            self.files, key=lambda one: (one.writing != "built", one.term, one.modified_ns), reverse=True
-        ):
+        for file in by_claim(without_removed(self.files)):
             tasks = list(dict.fromkeys(owners[block] for block in file.blocks))
             if len(tasks) > 1 and file.writing != "appended":
                 file = structs.replace(file, supersedes=sorted({*file.supersedes, file.checksum}))
@@ -46,7 +44,9 @@ class FileList:
                 share: Share = "own" if task == tasks[0] else "name" if file.writing == "appended" else "copy"
                 one = CarriedFile(file, "name" if file.is_unfinished else share)
                 one = one.for_blocks([block for block in file.blocks if owners[block] == task])
-                may_merge = file.writing in ("built", "whole") and not (file.positions or one.entry.missed_by)
+                may_merge = file.writing in ("built", "whole") and not (
+                    file.positions or one.entry.missed_by or file.is_removal
+                )
                 key = (file.path, file.checksum, stat.S_IFMT(file.mode)) if may_merge else id(one)
                 carried[task][key] = _merged(carried[task][key], one) if key in carried[task] else one
         return {task: [*files.values()] for task, files in carried.items()}

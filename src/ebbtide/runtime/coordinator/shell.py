@@ -128,10 +128,10 @@ class CoordinatorShell(Shell):
                 io.start(lambda store: io.answer(_timed(core.on_manifest), *_reopen(store, ref, most_bytes)))
             case Commit(draft):
                 io.start(lambda store: io.answer(_timed(core.on_committed), *store.commit(draft)))
-            case WriteMarker(ref, replaced):
+            case WriteMarker(ref, replaced, offer):
                 io.start(
                     lambda store: io.answer(
-                        core.on_marker_written, markers.announce(store.blobs, order.job, ref, replaced)
+                        core.on_marker_written, markers.announce(store.blobs, order.job, ref, replaced, offer)
                     )
                 )
             case Sweep():

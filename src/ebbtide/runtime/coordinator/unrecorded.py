@@ -67,4 +67,4 @@ class Unrecorded:
 
     def _write_marker(self, ref: CheckpointRef, replaced: CheckpointRef | None) -> list[WriteMarker]:
         self._markers_in_flight += 1
-        return [WriteMarker(ref, replaced)]
+        return [WriteMarker(ref, replaced, replaced and self.offer)]

@@ -6,13 +6,14 @@ import secrets
 import shutil
 import stat
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import BinaryIO
 
 from msgspec import structs
 
-from ebbtide.job.ranks import reopening
+from ebbtide.job.ranks import removals, reopening, rewriting
 from ebbtide.protocol.files import CarriedFile
 from ebbtide.store.blobs import Buffer
 
@@ -75,6 +76,12 @@ def add_piece(folder: Path, name: str, piece: Buffer) -> None:
         file.write(piece)
 
 
+def remove(path: str) -> None:
+    """A folder stays unless it is empty."""
+    with suppress(OSError):
+        os.rmdir(path) if stat.S_ISDIR(os.lstat(path).st_mode) else os.unlink(path)
+
+
 class Unpacker:
     """Reads the contents of files that have arrived. `folder` is the worker's own."""
 
@@ -101,16 +108,19 @@ class Unpacker:
     def write(self, path: str, file: CarriedFile, is_last_use: bool = True) -> None:
         """Writes in place, since the build may have opened or mapped the file."""
         entry = file.entry
-        os.makedirs(path if stat.S_ISDIR(entry.mode) else os.path.dirname(path), exist_ok=True)
-        if stat.S_ISDIR(entry.mode):
-            return
+        os.makedirs(os.path.dirname(path), exist_ok=True)
         if os.path.lexists(path):
             status = os.lstat(path)
-            # Other workers share a shipped file that has several links.
-            if stat.S_ISREG(status.st_mode) and stat.S_ISREG(entry.mode) and status.st_nlink == 1:
+            has_links = stat.S_ISREG(status.st_mode) and status.st_nlink > 1
+            is_shared = has_links and (rewriting.is_shared(path) or path not in removals.in_use())
+            if stat.S_ISREG(status.st_mode) and stat.S_ISREG(entry.mode) and not is_shared:
                 os.chmod(path, stat.S_IMODE(status.st_mode) | stat.S_IWUSR)
-            else:
-                os.unlink(path)
+            elif not (stat.S_ISDIR(status.st_mode) and stat.S_ISDIR(entry.mode)):
+                remove(path)
+        if stat.S_ISDIR(entry.mode):
+            os.makedirs(path, exist_ok=True)
+            os.chmod(path, stat.S_IMODE(entry.mode) | stat.S_IRWXU)
+            return
         if stat.S_ISLNK(entry.mode):
             os.symlink(file.data, os.fsencode(path))
             return
@@ -128,9 +138,8 @@ class Unpacker:
             (self._folder / file.staged).unlink(missing_ok=True)
 
     def _fill(self, file: CarriedFile, path: str) -> None:
-        with self.open(file) as source, open(os.open(path, os.O_WRONLY | os.O_CREAT), "wb") as destination:
-            shutil.copyfileobj(source, destination)
-            destination.truncate()
+        with self.open(file) as source:
+            reopening.overwrite(path, source)
 
     def open(self, file: CarriedFile) -> BinaryIO:
         return open(self._folder / file.staged, "rb") if file.staged else io.BytesIO(file.data)

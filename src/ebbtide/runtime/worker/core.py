@@ -266,8 +266,11 @@ class Worker:
             constant = constants[block]
             return engine.build(block, constant and values.loads_apart(constant), self._new_constants)
 
+        saved = {} if self._new_constants else {block: pieces.get(("variables", block)) for block in blocks}
         try:
-            for block, held in self._host.files.receive(files, dict.fromkeys(blocks), build, engine.held).items():
+            arrived = self._host.files.receive(files, dict.fromkeys(blocks), build, engine.held, saved)
+            saved.clear()
+            for block, held in arrived.items():
                 state, variables = (
                     values.loads_apart(pieces.pop(("state", block))),
                     pieces.pop(("variables", block), None),
@@ -295,6 +298,8 @@ class Worker:
 
     def _enter(self, go: peer.Go) -> None:
         """Crosses a boundary: copies blocks if a checkpoint is ordered, changes epoch, and starts the round."""
+        if go.new:
+            self._host.files.note_move()
         if go.save and self._mine:
             self._copy(go.iteration, go.save, go.new.owners if go.new else self._owners)
         if go.new:

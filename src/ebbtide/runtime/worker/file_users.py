@@ -5,6 +5,7 @@ Once the job loads compiled code of its own or starts a program, the kernel repo
 down to the block that was running.
 """
 
+import copy
 import itertools
 import os
 import sys
@@ -21,20 +22,22 @@ from weakref import WeakKeyDictionary
 from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.process.position import tracker
-from ebbtide.job.ranks import sharing, writers
+from ebbtide.job.ranks import absences, removals, sharing, unseen_access, writers
 from ebbtide.job.ranks.background import is_building
 from ebbtide.job.ranks.context import Context, process
+from ebbtide.job.ranks.emptied_files import STARTS
 from ebbtide.runtime.worker.file_events import FileEvents, Seen
 from ebbtide.runtime.worker.missed_files import MissedFiles
 from ebbtide.store.files import Writing
 
 _RENAMES = frozenset({"os.rename", "os.link", "os.symlink"})  # the second argument is the new path
+_REMOVALS = frozenset({"os.remove", "os.rmdir"})
+_CHANGES = frozenset({"os.truncate", "os.chmod", "os.utime"})
 _HDF5 = "ebbtide.open_hdf5"
-_EVENTS = frozenset({"open", _HDF5, "sqlite3.connect", "mmap.__new__", "os.mkdir", "os.remove"}) | _RENAMES
-_STARTS = frozenset({"subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"})
+_EVENTS = frozenset({"open", _HDF5, "sqlite3.connect", "mmap.__new__", "os.mkdir"}) | _RENAMES | _REMOVALS | _CHANGES
 _LOADS = frozenset({"ctypes.dlopen", "import"})
 _THREADS = frozenset({"_thread.start_new_thread", "_thread.start_joinable_thread"})
-_WATCHED = _EVENTS | _STARTS | _LOADS | _THREADS
+_WATCHED = _EVENTS | STARTS | _LOADS | _THREADS
 _WRITING_MODULES = frozenset({"_cffi_backend", "netCDF4", "tables"})
 _WRITES = os.O_WRONLY | os.O_RDWR
 _REPLACES, _ADDS = os.O_WRONLY | os.O_TRUNC, os.O_RDWR | os.O_APPEND
@@ -55,6 +58,7 @@ class _Use:
     only_grows: bool = True  # with each write that only the kernel has seen
     is_seen: bool = False  # Python has opened it for writing, and the kernel's reports have not been read since
     is_hdf5: bool = False
+    may_be_read: bool = False  # Python has opened it in a way that allows that
 
 
 class FileUsers:
@@ -64,8 +68,10 @@ class FileUsers:
         self._root = f"{root}/"
         self._uses: defaultdict[str, _Use] = defaultdict(_Use)
         self._seen: list[_Use] = []
+        self.removers: defaultdict[str, set[int]] = defaultdict(set)  # of each path that other workers may have
         self._events: FileEvents | None = None
         self._has_asked_kernel = self._is_own_work = False
+        self._may_have_children = False
         self._switched_at = 0.0
         self._held_open: Container[str] = ()
         self._numbers: WeakKeyDictionary[Context, int] = WeakKeyDictionary()
@@ -83,6 +89,8 @@ class FileUsers:
         def on_event(event: str, args: tuple[Any, ...]) -> None:
             if event not in _WATCHED:
                 return
+            if event == "ctypes.dlopen" and _is_called_by_user():
+                unseen_access.loaded.add(args[0])
             if threading.get_ident() != main:
                 self._on_event_in_thread(event, args)
             elif not tracker.in_job or self._is_own_work:
@@ -91,7 +99,8 @@ class FileUsers:
                 self._on_event(event, args)
             elif event in _THREADS:
                 self._note_thread(args[0], self.number(process.current))
-            elif not self._has_asked_kernel and (event in _STARTS or _may_open_files(event, args)):
+            elif event in STARTS or (not self._has_asked_kernel and _may_open_files(event, args)):
+                self._may_have_children |= event in STARTS
                 self.ask_kernel()
 
         sys.addaudithook(on_event)
@@ -141,6 +150,12 @@ class FileUsers:
         finally:
             self._catch_up(discard=True)
             process.before_switch = self._before_switch if self._events else None
+
+    @contextmanager
+    def building(self) -> Iterator[None]:
+        """What the kernel has to report of a build is put down to it, and not to a later hook or build."""
+        yield
+        self._catch_up()
 
     @contextmanager
     def _own_work(self) -> Iterator[None]:
@@ -226,12 +241,18 @@ class FileUsers:
             if use.writing == "whole":  # so it is being written anew
                 self.missed.users.pop(path, None)
         elif seen in (Seen.READ, Seen.OPENED_TO_READ):
-            if self.missed.has(path, user) and not is_building() and not (use.is_hdf5 and seen is Seen.READ):
+            counts = self.missed.has(path, user) and not is_building() and not (use.is_hdf5 and seen is Seen.READ)
+            if counts and self._may_have_read(path, use):
                 self.missed.note_read(path)
         else:
             self._infer(path, user)
             if seen is Seen.WRITTEN and path not in self.held_since_build:
                 self._note_unseen_write(path, use, user)
+
+    def _may_have_read(self, path: str, use: _Use) -> bool:
+        """The kernel does not say who has read a file, and it may have been `tail` or a backup."""
+        is_open = use.may_be_read or unseen_access.is_open_to_read(path)
+        return is_open or self._may_have_children or unseen_access.by_compiled_code()
 
     def _note_unseen_write(self, path: str, use: _Use, user: int) -> None:
         """Only its size shows whether a program appends to a file."""
@@ -267,6 +288,7 @@ class FileUsers:
 
     def _on_event_in_thread(self, event: str, args: tuple[Any, ...]) -> None:
         """Several blocks may share the thread, so its user is only inferred."""
+        self._may_have_children |= event in STARTS
         if (user := self._threads.get(threading.current_thread())) is None:
             return
         if event in _THREADS:
@@ -284,14 +306,19 @@ class FileUsers:
             with suppress(OSError):
                 if self.missed.has(path := os.readlink(f"/proc/self/fd/{args[0]}"), self._running()):
                     self.missed.refuse(path)
-        elif event == "os.remove":
-            if path and args[1] == -1 and self._running() is not None:  # the second is a folder's descriptor
-                self.missed.users.pop(path, None)
+        elif event in _REMOVALS:
+            if self._running() is not None:  # the second argument is a folder's descriptor
+                self._note_removal(removals.name_of(args[0], None if args[1] == -1 else args[1]), user)
+        elif event in _CHANGES:
+            if path and (user not in self.of(path) or self.writing(path) == "built"):
+                self._on_opening(path, user, os.O_WRONLY)
         elif event in _RENAMES:
             if target := self._within(args[1]):
                 self._on_opening(target, user, _REPLACES)
                 if path and event == "os.rename":
-                    self._rename(path, target)
+                    self._rename(path, target, user)
+                elif path and event == "os.link":
+                    self._on_opening(path, user, os.O_WRONLY)
         elif path:
             flags = args[2] if event in ("open", _HDF5) else _REPLACES if event == "os.mkdir" else _ADDS
             self._uses[path].is_hdf5 |= event == _HDF5
@@ -310,6 +337,7 @@ class FileUsers:
     def _on_opening(self, path: str, user: int, flags: int) -> None:
         use = self._uses[path]
         use.certain.add(user)
+        use.may_be_read |= not flags & os.O_WRONLY
         self._share_folders(path, [user], certain=True)
         if flags & _WRITES and _is_within_once():
             writers.opened_for_all.add(path)
@@ -336,14 +364,25 @@ class FileUsers:
             use.writing = "appended" if flags & os.O_APPEND or use.writing == "appended" else "in_place"
             use.emptied_by = None
 
-    def _rename(self, former: str, path: str) -> None:
-        inside = [one for one in self._uses if one.startswith(f"{former}/")] if os.path.isdir(former) else []
+    def _note_removal(self, path: str, user: int) -> None:
+        self.missed.users.pop(path, None)
+        if path in absences.expected:
+            self.removers[path].add(user)
+
+    def _rename(self, former: str, path: str, user: int) -> None:
+        """It is about to be tried, and may fail."""
+        inside = [] if os.path.islink(former) else list(removals.under(former))
         for one in inside:
-            self._uses[path + one.removeprefix(former)] = self._uses.pop(one)
+            use = self._uses[path + one.removeprefix(former)] = copy.deepcopy(self._uses[one])
+            (use.certain or use.inferred or use.certain).add(user)
+            if use.writing == "built" and self._running() is not None:
+                use.writing = "whole"
         for one in (former, *inside):
             if users := self.missed.users.pop(one, None):
                 self.missed.add(renamed := path + one.removeprefix(former), users)
                 self.add(renamed, users, "appended")
+            if path != former:
+                self._note_removal(one, user)
 
     def _within(self, name: object) -> str | None:
         if not isinstance(name, str | bytes | os.PathLike):
@@ -357,6 +396,12 @@ class FileUsers:
 
 def _is_within_once() -> bool:
     return any(frame.f_code is sharing.once.__code__ for frame, _ in traceback.walk_stack(sys._getframe()))
+
+
+def _is_called_by_user() -> bool:
+    """Of the call that is being audited, which may pass through a few frames of a library."""
+    frames = itertools.islice(traceback.walk_stack(sys._getframe(2)), 5)
+    return any(is_users_file(frame.f_code.co_filename) for frame, _ in frames)
 
 
 def _size(path: str) -> int | None:

@@ -166,8 +166,9 @@ class Migration:
                 (built, built.constant) if isinstance(built, HeldBlock) else (None, values.loads_apart(built))
             )
             build = partial(self._engine.build, constant=constant)
-            (held,) = self._files.receive(files, {head.block: early}, build, self._engine.held).values()
             state, variables = body[: end - head.variable_bytes], body[end - head.variable_bytes : end]
+            saved = {head.block: variables}
+            (held,) = self._files.receive(files, {head.block: early}, build, self._engine.held, saved).values()
             self._engine.adopt(held, values.loads_apart(state), variables, outputs)
 
     def measure(self, blocks: Iterable[int]) -> dict[int, int]:

@@ -6,6 +6,7 @@ counts as a loss, and the job starts again at a fixed size.
 """
 
 import os
+import sys
 from collections import defaultdict
 from collections.abc import Callable, Collection
 from functools import wraps
@@ -19,6 +20,7 @@ _HDF5_READS = {
     "Group": ("__iter__", "__reversed__", "__len__", "visit", "visititems"),
     "AttributeManager": ("__getitem__", "__iter__", "__len__"),
 }
+_HDF5_EXTENTS = ("shape", "size", "nbytes", "len", "__len__")
 
 
 class MissedFiles:
@@ -71,12 +73,25 @@ class MissedFiles:
                     return method(held, *args, **options)
                 try:
                     returned = method(held, *args, **options)
-                except KeyError:
+                except (KeyError, IndexError):
                     self.refuse(path)
                 after(path, returned)
                 return returned
 
             setattr(cls, name, call)
+
+        def watch_extent(name: str) -> None:
+            """The length of a dataset that can grow is a part of its contents. h5py itself reads it to write."""
+            original = getattr(h5py.Dataset, name)
+            read = getattr(original, "fget", original)
+
+            def call(held: Any) -> Any:
+                is_own_use = sys._getframe(1).f_globals.get("__name__", "").startswith("h5py.")
+                if not is_own_use and (path := missed(held)) and held.chunks and held.maxshape != held.id.shape:
+                    self.refuse(path)
+                return read(held)
+
+            setattr(h5py.Dataset, name, call if read is original else property(call))
 
         def looked(path: str, found: bool) -> None:
             """To look for a name and then create it is only to write."""
@@ -88,6 +103,8 @@ class MissedFiles:
                 wrap(getattr(h5py, kind), name, lambda path, _: self.refuse(path))
         wrap(h5py.Group, "__getitem__", lambda *_: None)
         wrap(h5py.Group, "__contains__", looked)
+        for name in _HDF5_EXTENTS:
+            watch_extent(name)
         for name in ("create_dataset", "create_group", "__setitem__"):
             wrap(h5py.Group, name, lambda *_: self._forget_search())
 

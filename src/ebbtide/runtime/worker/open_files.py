@@ -177,7 +177,8 @@ class AsBuilt:
     def _note(self, path: str) -> None:
         """The file's time is put back a little, so that a write in the same tick of the clock changes it."""
         if (version := _size_and_time(path)) and version not in self._versions[path]:
-            os.utime(path, ns=(version[1], version[1] - 1000))
+            with writers.own_work():
+                os.utime(path, ns=(version[1], version[1] - 1000))
             self._versions[path].add(_size_and_time(path) or version)
 
 

@@ -21,13 +21,13 @@ from msgspec import structs
 from ebbtide.base.other_writers import may_have_writer
 from ebbtide.job.api import JobError
 from ebbtide.job.engine.core import HeldBlock
-from ebbtide.job.ranks import rewriting, writers
+from ebbtide.job.ranks import absences, emptied_files, removals, rewriting, writers
 from ebbtide.job.ranks.losses import LostError
 from ebbtide.job.ranks.sources import uses_positions
 from ebbtide.job.spec import ORIGIN_TERM
 from ebbtide.protocol.files import CarriedFile, Share
 from ebbtide.runtime.worker import missed_files, open_files
-from ebbtide.runtime.worker.carried_files import Packer, Unpacker
+from ebbtide.runtime.worker.carried_files import Packer, Unpacker, remove
 from ebbtide.runtime.worker.file_copies import FileCopier, FileCopy, Source, checksum_of, older_checksum_of, version_of
 from ebbtide.runtime.worker.file_users import FileUsers
 from ebbtide.runtime.worker.map_stamps import MapStamps
@@ -39,6 +39,8 @@ CODE_FOLDER = f"{WALKED_FOLDER}/_/_/_/code"
 
 Held = Mapping[int, HeldBlock]
 Build = Callable[[int], HeldBlock]
+Variables = Mapping[int, memoryview | None]  # as they were saved, by block
+Identity = tuple[int, ...]
 
 
 class Files:
@@ -55,10 +57,18 @@ class Files:
         return {}
 
     def receive(
-        self, files: list[CarriedFile], built: Mapping[int, HeldBlock | None], build: Build, held: Held
+        self,
+        files: list[CarriedFile],
+        built: Mapping[int, HeldBlock | None],
+        build: Build,
+        held: Held,
+        saved: Variables,
     ) -> Held:
         """Puts the files of arriving blocks in place, and builds each block that is not built. Raises JobError."""
         return {block: one or build(block) for block, one in built.items()}
+
+    def note_move(self) -> None:
+        """Some of the job's blocks move at this boundary, so other workers may have built any of them."""
 
     def loss(self) -> str | None:
         """Why the blocks cannot go on, if one has read a file that is not as it had left it."""
@@ -78,29 +88,40 @@ class WorkingDirectory(Files):
         self._as_built = open_files.AsBuilt(self._root)
         self.users.held_since_build = self._as_built
         self._left: set[str] = set()  # written by blocks that have left
-        self._given: dict[str, tuple[int, int, int]] = {}  # gone with a block but still open, and stored if they change
+        self._given: dict[str, Identity] = {}  # gone with a block but still open, and stored if they change
         self._aside: dict[str, StoredFile] = {}  # by where each version that is set aside is
         self._copied: defaultdict[str, set[str]] = defaultdict(set)  # the checksums that a file had when it was copied
+        self._copied_ns: dict[str, int] = {}  # and the latest of its times
+        self._behind: defaultdict[int, dict[str, Identity]] = defaultdict(dict)  # by block: its own, and still here
+        self._first_names: dict[int, bytes] = {}  # by inode, of the files that had several when last listed
         self._maps = MapStamps(self._scratch)
         self._stamps: dict[str, CarriedFile] = {}  # by name, those of the maps that are arriving
         self._numbers = itertools.count()
         self._had_files = False
+        self._emptied: str | None = None
 
-    def watch(self) -> None:
-        """Begins to watch this process, for good."""
+    def watch(self, shipped: Path) -> None:
+        """Begins to watch this process, for good. `shipped` is the machine's copy of the job's files."""
+        absences.top = str(self._root)
+        absences.note_shipped(str(shipped), str(self._scratch / CODE_FOLDER))
         self.users.watch()
         writers.around_build = self._building
 
     @contextmanager
     def _building(self) -> Iterator[None]:
-        with self._as_built.building():
+        with self.users.building(), self._as_built.building():
             yield
         if mapped := open_files.mapped(self._root):
             with writers.own_work():
                 self._maps.note_built(mapped)
 
+    def note_move(self) -> None:
+        emptied_files.look()
+        self._emptied = emptied_files.loss_at_move()
+
     def loss(self) -> str | None:
-        return self.users.loss()
+        emptied_files.look()
+        return self._emptied or self.users.loss()
 
     def copy(self, held: Held, closing: bool = False) -> FileCopy | None:
         began = time.thread_time()
@@ -111,7 +132,8 @@ class WorkingDirectory(Files):
     def _copy(self, held: Held, opened: set[str], began: float) -> FileCopy | None:
         torn = self._torn() if opened else set()
         written = dict(self._written())
-        if not (written or self._had_files):
+        gone = self._removals(self._blocks_by_user(held))
+        if not (written or gone or self._had_files):
             return None
         self._had_files, survey, sources = True, self._survey(written, held, torn), list[Source]()
         endings = open_files.endings(self._root)
@@ -126,6 +148,7 @@ class WorkingDirectory(Files):
             target = self._target(path) if stat.S_ISLNK(status.st_mode) else b""
             sources.append(Source(path, entry, version_of(status), path in opened, ending or [], target))
         sources += (Source(place, entry, version_of(os.stat(place))) for place, entry in self._aside.items())
+        sources += (Source(path, entry, (0, 0, 0, 0)) for path, entry in gone.items())
         looked_s = time.thread_time() - began
         copy = self.copier.copy(sources)
         copy.cpu_s += looked_s
@@ -172,6 +195,7 @@ class WorkingDirectory(Files):
             missed_by=sorted(survey.blocks[user] for user in missing if user in survey.blocks),
             supersedes=sorted(self._copied.get(path, ())),
             positions=survey.positions.get(path, {}),
+            linked_to=self._first_names.get(status.st_ino, b""),
         )
 
     def _writing(self, path: str, survey: open_files.Survey) -> Writing:
@@ -194,6 +218,7 @@ class WorkingDirectory(Files):
             for path, entry in entries.items():
                 if entry.is_vital:
                     entries[path] = structs.replace(entry, checksum=checksum_of(path))
+            gone = self._removals(survey.blocks)
         super().take(leaving, staying)
         writers.settle(self._root, final=False)
         with self.users.handling_files(were_open):
@@ -202,7 +227,12 @@ class WorkingDirectory(Files):
                 entry = entries.get(path) or self._describe(path, status, survey)
                 for block in entry.blocks:
                     by_block[block].append((path, structs.replace(entry, modified_ns=status.st_mtime_ns)))
-            return self._take(by_block, leaving, self._blocks_by_user({**staying, **leaving}))
+            taken = self._take(by_block, leaving, self._blocks_by_user({**staying, **leaving}))
+        for entry in gone.values():
+            for block in leaving.keys() & entry.blocks:
+                taken[block].append(CarriedFile(entry).for_blocks([block]))
+        absences.excused |= absences.absent() - {path for path, one in gone.items() if staying.keys() & one.blocks}
+        return taken
 
     def _take(
         self, by_block: Mapping[int, list[tuple[str, StoredFile]]], leaving: Held, remaining: dict[int, int]
@@ -226,6 +256,8 @@ class WorkingDirectory(Files):
                 taken[block].append(
                     self._pick_up(path, file, packer, not remaining.keys().isdisjoint(self.users.of(path)))
                 )
+                if share == "own" and (status := _status(path)):
+                    self._behind[block][path] = _identity(status)
         return taken
 
     def _pick_up(self, path: str, file: CarriedFile, packer: Packer, is_used: bool) -> CarriedFile:
@@ -235,8 +267,10 @@ class WorkingDirectory(Files):
             if file.share == "own":
                 os.unlink(path)
         elif stat.S_ISREG(entry.mode) and file.share == "copy":
-            self._copied[path].add(checksum_of(path))
-            entry = structs.replace(entry, supersedes=sorted(self._copied[path]))
+            entry = structs.replace(
+                entry, checksum=(now := checksum_of(path)), supersedes=sorted({now, *entry.supersedes})
+            )
+            self._note_copied(path, entry)
             file = packer.take(structs.replace(file, entry=entry), path, remove=False)
         elif stat.S_ISREG(entry.mode) and file.share == "own":
             self._left.discard(path)
@@ -255,26 +289,110 @@ class WorkingDirectory(Files):
         return os.fsencode(os.path.relpath(target, os.path.dirname(link)) if inside else target)
 
     def receive(
-        self, files: list[CarriedFile], built: Mapping[int, HeldBlock | None], build: Build, held: Held
+        self,
+        files: list[CarriedFile],
+        built: Mapping[int, HeldBlock | None],
+        build: Build,
+        held: Held,
+        saved: Variables,
     ) -> Held:
+        def is_own(path: str) -> bool:
+            is_used = path in self._left or not self.users.sharers(path).isdisjoint(self._blocks_by_user(held))
+            return not (is_used and os.path.isfile(path) and self._is_written(path, os.lstat(path)))
+
+        def followed(block: int, one: HeldBlock | None = None) -> HeldBlock:
+            one = one or build(block)
+            if variables := saved.get(block):
+                one.rank.follow_files(variables, is_own)
+            return one
+
+        self._remove_left_behind(built, {self._path(file) for file in files if not file.entry.is_removal}, held)
         if not files:
-            return super().receive(files, built, build, held)
+            return super().receive(files, built, build, held, saved)
         with self.users.handling_files(self._opened()):
-            return self._receive(files, built, build, held)
+            built = {block: one and followed(block, one) for block, one in built.items()}
+            return self._receive(files, built, followed, held)
+
+    def _remove_left_behind(self, returning: Iterable[int], brought: set[str], held: Held) -> None:
+        """A block that comes back may have removed what it had left here."""
+        here = self._blocks_by_user(held)
+        for block in returning:
+            for path, identity in sorted(self._behind.pop(block, {}).items(), reverse=True):
+                is_as_left = (status := _status(path)) and _identity(status) == identity
+                if is_as_left and identity == self._given.get(path) and not self.users.is_certain(path):
+                    self.users.forget(path)  # it was closed while another block ran
+                if path not in brought and is_as_left and self.users.sharers(path).isdisjoint(here):
+                    remove(path)
+
+    def _apply_removals(self, gone: list[CarriedFile], held: Held, arriving: Held) -> None:
+        """What the blocks here have written or hold open stays, and so does what departed blocks have left."""
+        here, opened = self._blocks_by_user(held), removals.in_use() if gone else set()
+        bringers = self._blocks_by_user(arriving)
+        for file in sorted(gone, key=self._path, reverse=True):
+            absences.expected.add(path := self._path(file))
+            absences.excused.discard(path)
+            if removals.name_of(path) != path or not (status := _status(path)):
+                continue
+            if path in opened and self.users.of(path) - bringers.keys():
+                continue
+            is_used = not self.users.sharers(path).isdisjoint(here)
+            if (is_used or path in self._left) and self._is_written(path, status):
+                is_as_built = self.users.writing(path) == "built" and not self._as_built.has_changed(path, False)
+                entry = structs.replace(self._entry(path, status), checksum=_checksum(path) or "")
+                if not (is_as_built or file.entry.removes(entry)):
+                    continue
+            remove(path)
+
+    def _removals(self, blocks: Mapping[int, int]) -> dict[str, StoredFile]:
+        """An entry for each path that hooks have removed, and that would otherwise come back. `blocks` is by user."""
+        found = {}
+        for path in sorted(absences.removed()):
+            self.users.share(path, (), is_written=True)
+            removers = self.users.removers.get(path, set()) & blocks.keys()
+            users = self.users.of(path) | removers if removers else blocks
+            entry = self._named(path, 0, self._copied_ns.get(path, 0))
+            its, copies = sorted(blocks[one] for one in users if one in blocks), sorted(self._copied.get(path, ()))
+            found[path] = structs.replace(entry, blocks=its, by_build=True, supersedes=copies)
+        return {path: entry for path, entry in found.items() if entry.blocks}
+
+    def _note_copied(self, path: str, entry: StoredFile) -> None:
+        self._copied[path].update(entry.supersedes)
+        self._copied_ns[path] = max(entry.modified_ns, self._copied_ns.get(path, 0))
+        absences.expected.add(path)
+
+    def _link(self, placed: list[CarriedFile]) -> None:
+        """Makes one file again of those that were hard links to one."""
+        groups = defaultdict[bytes, list[str]](list)
+        for file in placed:
+            if file.entry.linked_to:
+                groups[file.entry.linked_to].append(self._path(file))
+        opened = removals.in_use() if groups else set()
+        for paths in groups.values():
+            first, *others = sorted(paths, key=lambda path: path not in opened)
+            for path in others:
+                if not os.path.samefile(first, path) and _checksum(first) == _checksum(path):
+                    os.unlink(path)
+                    os.link(first, path)
 
     def _receive(
         self, files: list[CarriedFile], built: Mapping[int, HeldBlock | None], build: Build, held: Held
     ) -> Held:
         """Of several versions of one path, the first has the best claim to its place."""
         self._had_files, self._stamps = True, {file.entry.stamps: file for file in files if file.entry.is_stamps}
-        files = [file for file in files if not file.entry.is_stamps]
+        gone, gone_here = [file for file in files if file.entry.is_removal], self._removals(self._blocks_by_user(held))
+        files = [file for file in files if not (file.entry.is_stamps or file.entry.is_removal)]
+        files = [one for one in files if not ((entry := gone_here.get(self._path(one))) and entry.removes(one.entry))]
         blocks = {block: one or _try_build(build, block) for block, one in built.items()}
         first = {file.entry.path: file for file in reversed(files) if file.share != "name"}
-        placed = self._put_in_place([*first.values()], blocks, build, held)
+        placed = self._put_in_place([*first.values()], gone, blocks, build, held)
         arrived = {block: one for block, one in blocks.items() if one}
         numbers = {block: self.users.number(one.rank.context) for block, one in arrived.items()}
         for file in placed:
             self._note_arrival(file, numbers)
+        for file in gone:
+            self.users.removers[self._path(file)].update(numbers[block] for block in file.entry.blocks)
+            self._note_copied(self._path(file), file.entry)
+        self._link(placed)
         done, survey = set(map(id, placed)), self._survey({}, {**held, **arrived}, set())
         merged = {id(file) for file in placed if file.entry.stamps in self._stamps}
         for file in files:
@@ -339,12 +457,18 @@ class WorkingDirectory(Files):
         if entry.by_once and path not in writers.opened_for_all:
             rewriting.left_open_by_once.add(path)
         if entry.supersedes:
-            self._copied[path].update(entry.supersedes)
+            self._note_copied(path, entry)
+        absences.excused.discard(path)
         if entry.missed_by:
             self.users.miss(path, [numbers[block] for block in entry.missed_by])
 
     def _put_in_place(
-        self, files: list[CarriedFile], blocks: dict[int, HeldBlock | None], build: Build, held: Held
+        self,
+        files: list[CarriedFile],
+        gone: list[CarriedFile],
+        blocks: dict[int, HeldBlock | None],
+        build: Build,
+        held: Held,
     ) -> list[CarriedFile]:
         """A block is built once more, in `blocks`, if it has failed for want of its files, or must find one of them."""
         writers.settle(self._root, final=False)
@@ -372,6 +496,8 @@ class WorkingDirectory(Files):
                 if not (status := _status(path)) or not os.path.samestat(status, before):
                     raise _lost(path)
         writers.settle(self._root, final=False)
+        brought, arriving = set(map(self._path, files)), {block: one for block, one in blocks.items() if one}
+        self._apply_removals([file for file in gone if self._path(file) not in brought], held, arriving)
         needed, done = open_files.must_be_found(self._root), set(map(id, first))
         for file in placed:  # the build may have written in it what the first build wrote
             if self._path(file) not in needed:
@@ -381,7 +507,7 @@ class WorkingDirectory(Files):
     def _place(self, files: Iterable[CarriedFile], held: Held, is_last_use: bool = True) -> list[CarriedFile]:
         """Returns those that got their place. A file that the blocks here are using keeps it."""
         placed, here, opened = [], self._blocks_by_user(held), self._opened()
-        for file in files:
+        for file in sorted(files, key=self._path):
             path = self._path(file)
             status = _status(path)
             if status is not None and stat.S_ISREG(status.st_mode) and self._is_written(path, status):
@@ -460,18 +586,26 @@ class WorkingDirectory(Files):
                     yield path, status
 
     def _written(self) -> Iterator[tuple[str, os.stat_result]]:
+        self._first_names = {}
         for path, status in self._walk():
+            if stat.S_ISREG(status.st_mode) and status.st_nlink > 1 and not rewriting.is_shared(path):
+                self._first_names.setdefault(status.st_ino, self._relative(path))
+                self._shipped.pop(path, None)
             if self._is_written(path, status) and not open_files.is_databases_own(path, status):
                 yield path, status
 
     def _is_written(self, path: str, status: os.stat_result) -> bool:
-        return _identity(status) not in (self._shipped.get(path), self._given.get(path))
+        shipped = None if path in absences.once_absent else self._shipped.get(path)
+        return _identity(status) not in (shipped, self._given.get(path))
 
     def _entry(self, path: str, status: os.stat_result) -> StoredFile:
+        return self._named(path, status.st_mode, status.st_mtime_ns)
+
+    def _named(self, path: str, mode: int, modified_ns: int) -> StoredFile:
         relative = self._relative(path)
         parts = (ABOVE.encode() if part == b".." else part for part in relative.split(b"/"))
         name = b"/".join(parts).decode(errors="backslashreplace")
-        return StoredFile(name, 0, 0, status.st_mtime_ns, "", [], relative, status.st_mode)
+        return StoredFile(name, 0, 0, modified_ns, "", [], relative, mode)
 
     def _relative(self, path: str) -> bytes:
         start = f"{self._start}/"
@@ -511,6 +645,10 @@ def _checksum(path: str) -> str | None:
     return checksum_of(path) if os.path.isfile(path) else None
 
 
-def _identity(status: os.stat_result) -> tuple[int, int, int]:
+def _identity(status: os.stat_result) -> Identity:
     """Changes when a file is written or replaced, but not when a link to it is made, or a folder gains a file."""
-    return (status.st_size, status.st_mtime_ns, status.st_ino) if not stat.S_ISDIR(status.st_mode) else (-1, 0, 0)
+    return (
+        (status.st_mode,)
+        if stat.S_ISDIR(status.st_mode)
+        else (status.st_mode, status.st_size, status.st_mtime_ns, status.st_ino)
+    )

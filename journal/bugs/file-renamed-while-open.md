@@ -1,0 +1,19 @@
+# A file that was renamed, removed or closed after the build was wrong after a move
+
+Status: fixed
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Lines went to a new file under the first name, after a run of NUL bytes. The same befell a name drawn from the clock.
+A file that a step had opened and removed made the restore fail.
+
+**Cause.** The rebuild opened the first name, and got only the saved position.
+
+**Fix.** A block saves what has become of each file that its build left open, and that is done to the rebuild's before the files get their
+contents (`held_files.py`). Renaming the file serves HDF5, SQLite and memory maps too. If another block uses it, the descriptor is pointed
+at the right file instead, and where that cannot work the job starts again. A first version lost track of HDF5 files, which get another
+descriptor when they are given their contents.
+
+**Cost.** The contents of an open file that has no name are saved with the variables.
+
+**Test.** `Renamed`, its subclasses, `Unnamed` and `Closed` in `tests/data/ordinary_files.py`, and `tests/data/test_drawn_operations.py`.

@@ -1,0 +1,12 @@
+# A dataset in an HDF5 file that blocks shared ended with the wrong length
+
+Status: fixed
+
+**Found by** an independent tester (a model).
+
+**Cause.** A block that [misses](shared-hdf5-reads-zeros-after-move.md) such a file may not read it, but asking for a dataset's length did
+not count as reading. So a block that appended began again at 0.
+
+**Fix.** It counts, if the dataset can grow. The job starts again at a fixed size.
+
+**Test.** `GrowsInTheHdf5OfAll` in `tests/data/test_travelling_files.py`.

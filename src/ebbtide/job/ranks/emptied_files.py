@@ -1,0 +1,92 @@
+"""Notices that a rebuild has emptied or removed a file outside the worker's folder, in a way that cannot be watched.
+
+A script or a threaded library may do that, on any worker. So a block whose build has run one keeps the sizes of the
+files that it adds to there. If one shrinks for no cause that the block has seen, and a move follows, that is a loss.
+"""
+
+import os
+import sys
+import time
+from collections.abc import Mapping
+from contextlib import suppress
+from functools import cache
+from typing import Any
+
+from ebbtide.job.process.position import tracker
+from ebbtide.job.ranks import removals
+
+STARTS = frozenset({"subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"})
+_CHANGES = frozenset({"os.remove", "os.rename", "os.truncate"})
+_MOST_FILES = 64  # the newest
+_SLACK_NS = 2_000_000_000  # by which another worker of the same attempt may have begun earlier
+
+_sizes: dict[str, int] = {}
+_shrunk: list[str] = []
+_is_explained = [False]  # a hook has started a program since the sizes were read
+
+
+@cache
+def began_ns() -> int:
+    """First called before the job's code runs in this process."""
+    return time.time_ns() - _SLACK_NS
+
+
+@cache
+def watch() -> None:
+    """Begins to watch this process, for good."""
+    sys.addaudithook(_on_event)
+
+
+def _on_event(event: str, args: tuple[Any, ...]) -> None:
+    if event == "open":
+        if args[2] & (os.O_WRONLY | os.O_RDWR) and tracker.in_hook and not removals.current():
+            add(removals.name_of(args[0]), empties=bool(args[2] & os.O_TRUNC))
+    elif event in STARTS:
+        _is_explained[0] |= not removals.current()
+    elif event in _CHANGES and _sizes and not removals.current():
+        named = tuple(f"{name}/" for name in map(removals.name_of, args[:2]) if name)
+        for path in [path for path in _sizes if f"{path}/".startswith(named)]:
+            _sizes.pop(path, None)
+
+
+def add(path: str, empties: bool = False) -> None:
+    """A file that is written anew time and again has no size to keep."""
+    if path and not removals.is_workers(path) and not path.startswith(("/dev/", "/proc/")):
+        _sizes[path] = -1 if empties and path in _sizes else _sizes.get(path, 0)
+        if len(_sizes) > _MOST_FILES:
+            del _sizes[next(iter(_sizes))]
+
+
+def _size(path: str) -> int:
+    with suppress(OSError):
+        return os.path.getsize(path)
+    return 0
+
+
+def look() -> dict[str, int]:
+    """Call it between rounds. Returns the sizes."""
+    for path, before in list(_sizes.items()):
+        if before >= 0:
+            _sizes[path] = now = _size(path)
+            if now < before and not _is_explained[0]:
+                _shrunk[:] = [path]
+    _is_explained[0] = False
+    return _sizes
+
+
+def loss_at_move() -> str | None:
+    return _explain(_shrunk[0]) if _shrunk else None
+
+
+def loss_since(saved: Mapping[str, int]) -> str | None:
+    """Of a block that has been built again. A file that somebody cleared away before that is no loss."""
+    for path, size in saved.items():
+        with suppress(OSError):  # this host lacks its folder
+            changed_ns = os.stat(path if os.path.exists(path) else os.path.dirname(path)).st_ctime_ns
+            if _size(path) < size and changed_ns > began_ns():
+                return _explain(path)
+    return None
+
+
+def _explain(path: str) -> str:
+    return f"a program or library that the job's build runs has emptied or removed {path} once more"

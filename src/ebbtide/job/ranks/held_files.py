@@ -1,0 +1,250 @@
+"""Follows the files that a build has left open, which a hook may then rename, remove or close.
+
+The next build opens them again under their first names. So the same is done to them there, before the block's files get
+their contents back. A file whose name each build draws anew is renamed too.
+"""
+
+import fcntl
+import io
+import logging
+import os
+import pickle
+import shutil
+import stat
+import sys
+import tempfile
+from collections import Counter
+from collections.abc import Callable, Collection, Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from ebbtide.job.ranks import objects, removals, renaming, reopening, writers
+from ebbtide.job.ranks.losses import LostError
+from ebbtide.job.ranks.temporary import is_temporary
+
+Key = str | tuple[str, int]  # the variable that holds the file, or else its first name and its place among its like
+Place = str | int  # a file's name, or its inode if it has none
+
+_STREAMS: Any = (io.IOBase, tempfile._TemporaryFileWrapper)
+unnamed: dict[int, str] = {}  # by its saved inode: a path to each file with no name that the current restore has made
+
+
+@dataclass
+class _Held:
+    descriptor: int
+    name: str
+    status: os.stat_result
+    variable: str | None
+    had_name: bool
+
+    @property
+    def link(self) -> str:
+        return f"/proc/self/fd/{self.descriptor}"
+
+    @property
+    def is_open(self) -> bool:
+        with suppress(OSError):
+            return os.path.samestat(os.fstat(self.descriptor), self.status)
+        return False
+
+    @property
+    def flags(self) -> int:
+        return fcntl.fcntl(self.descriptor, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND)
+
+
+_retired: list[_Held] = []
+
+
+def retire(descriptors: Collection[int]) -> None:
+    """Their block has gone, but a memory map keeps its descriptor until it is collected."""
+    _retired[:] = [one for one in _retired if one.is_open]
+    for descriptor in descriptors:
+        with suppress(OSError):
+            _retired.append(_Held(descriptor, "", os.fstat(descriptor), None, False))
+
+
+def place_of(descriptor: int) -> Place:
+    """The kernel knows a file only by the name that it was opened by, though another link to it may be left."""
+    name, status = os.readlink(f"/proc/self/fd/{descriptor}"), os.fstat(descriptor)
+    if not name.endswith(" (deleted)") or os.path.exists(name):
+        return name
+    for folder in Path(name).parents if status.st_nlink else ():
+        if not removals.is_workers(f"{folder}/"):
+            return name.removesuffix(" (deleted)")
+        for path in removals.under(str(folder)):
+            if removals.version_of(path)[:1] == (status.st_ino,):
+                return path
+    return status.st_ino
+
+
+def _descriptor_of(handle: Any) -> int | None:
+    with suppress(Exception):  # it is closed, or has none
+        if issubclass(type(handle), _STREAMS):
+            return None if isinstance(handle, tempfile.SpooledTemporaryFile) else int(handle.fileno())
+        if issubclass(type(handle), logging.FileHandler):
+            return int(handle.stream.fileno())
+        if _is_hdf5(handle):
+            return int(handle.id.get_vfd_handle())
+    return None
+
+
+def _is_hdf5(handle: Any) -> bool:
+    return "h5py" in sys.modules and issubclass(type(handle), sys.modules["h5py"].File)
+
+
+def _is_closed(handle: Any) -> bool:
+    with suppress(ValueError):  # a stream has been detached
+        return handle.closed is True if issubclass(type(handle), _STREAMS) else _is_hdf5(handle) and not handle
+    return False
+
+
+class HeldFiles:
+    """One block's. `descriptors` are those that its build has opened, and `handles` are by variable."""
+
+    def __init__(self, descriptors: Collection[int], handles: Mapping[str, Any]) -> None:
+        shared = {_descriptor_of(one) for one in objects.shared.values()}
+        variables = {_descriptor_of(one): path for path, one in sorted(handles.items(), reverse=True)}
+        self._open = {path for path, one in handles.items() if _descriptor_of(one) not in (None, *shared)}
+        self._closed: set[str] = set()
+        self._held: list[_Held] = []
+        self._has_followed = False
+        self._unnamed: dict[int, str] = {}
+        for descriptor in sorted(set(descriptors) - shared):
+            with suppress(OSError):  # it has been closed
+                name, status = os.readlink(f"/proc/self/fd/{descriptor}"), os.fstat(descriptor)
+                is_file = stat.S_ISREG(status.st_mode) and not name.startswith(("/memfd:", "/dev/", "/proc/"))
+                if is_file and name not in writers.opened_for_all:
+                    name = place if isinstance(place := place_of(descriptor), str) else name
+                    self._held.append(_Held(descriptor, name, status, variables.get(descriptor), status.st_nlink > 0))
+
+    def _by_key(self) -> dict[Key, _Held]:
+        found, counts = dict[Key, _Held](), Counter[str]()
+        for one in self._held:
+            if not one.is_open:
+                one.descriptor = reopening.hdf5_descriptors.get(one.status.st_ino, one.descriptor)
+            counts[one.name] += not one.variable
+            found[one.variable or (one.name, counts[one.name])] = one
+        return {key: one for key, one in found.items() if one.is_open and key not in self._closed}
+
+    def save(self, handles: Mapping[str, Any], folders: Mapping[str, str]) -> bytes:
+        self._closed |= {path for path in self._open & handles.keys() if _is_closed(handles[path])}
+        self._closed |= {one.variable for one in self._held if one.variable} - self._by_key().keys() - handles.keys()
+        places, contents = dict[Key, tuple[Place, bool]](), dict[int, bytes]()
+        for key, one in self._by_key().items():
+            place = place_of(one.descriptor)
+            has_moved = place != one.name and one.had_name
+            if has_moved or (one.variable and one.flags != os.O_RDONLY and not is_temporary(one.name)):
+                places[key] = place, place != one.name and os.path.lexists(one.name)
+                if isinstance(place, int):
+                    writers.flush([one.descriptor] * (one.flags != os.O_RDONLY))
+                    contents[place] = Path(one.link).read_bytes()
+        if not (places or self._closed):
+            return b""
+        return pickle.dumps((sorted(self._closed), places, contents, renaming.hidden(folders)))
+
+    def follow(
+        self, saved: bytes, handles: Mapping[str, Any], folders: Mapping[str, str], is_own: Callable[[str], bool]
+    ) -> None:
+        """Does what the hooks had done. `is_own` tells that a file holds nothing but what this build has written."""
+        if self._has_followed or not saved:
+            return
+        self._has_followed = True
+        closed, places, contents, old_folders = pickle.loads(saved)
+        self._close([handles[path] for path in self._open.intersection(closed) & handles.keys()])
+        self._closed.update(closed)
+        renamed, by_key, moves = renaming.Renaming(old_folders, folders), self._by_key(), []
+        for key, (place, name_stays) in renamed.in_state(list(places.items())):
+            if (one := by_key.get(key)) and place != one.name:
+                moves.append((one, place, name_stays))
+        self._unnamed = {place: one.link for one, place, _ in moves if isinstance(place, int)}
+        _Mover({one.descriptor for one, *_ in moves}, contents, is_own).move(moves)
+
+    def share_unnamed(self) -> None:
+        """A hook may have opened the same files."""
+        unnamed.clear()
+        unnamed.update(self._unnamed)
+
+    def _close(self, handles: list[Any]) -> None:
+        descriptors = set(map(_descriptor_of, handles))
+        for one in self._held:  # nothing would undo what closing writes to a file elsewhere
+            if one.descriptor in descriptors and not (removals.is_workers(one.name) or _is_bound(one)):
+                with tempfile.TemporaryFile() as nowhere:
+                    os.dup2(nowhere.fileno(), one.descriptor, inheritable=False)
+        for handle in sorted(handles, key=writers.layer_of):
+            handle.close()
+
+
+class _Mover:
+    """Brings open files to other places. If that would disturb another block, it opens the other place instead."""
+
+    def __init__(self, descriptors: set[int], contents: Mapping[int, bytes], is_own: Callable[[str], bool]) -> None:
+        descriptors |= {one.descriptor for one in _retired if one.is_open}
+        self._others = {name for one, name in writers.open_descriptors("").items() if one not in descriptors}
+        self._contents, self._is_unused = contents, is_own
+        self._made: dict[Place, str] = {}  # a path to each file that is in its place
+
+    def _is_own(self, path: str) -> bool:
+        return path not in self._others and removals.is_workers(path) and (is_temporary(path) or self._is_unused(path))
+
+    def move(self, moves: list[tuple[_Held, Place, bool]]) -> None:
+        """Files may have swapped names, so all give theirs up first."""
+        lifted: dict[int, str] = {}
+        for one, place, name_stays in moves:
+            is_free = isinstance(place, int) or self._is_own(place)
+            if is_free and one.status.st_ino not in lifted and os.path.exists(one.name) and self._is_own(one.name):
+                os.rename(one.name, lifted.setdefault(one.status.st_ino, removals.place_beside(one.name)))
+                if name_stays:
+                    shutil.copy2(one.link, one.name)
+        for one, place, _ in moves:
+            if path := lifted.pop(one.status.st_ino, None):
+                self._set_down(path, place)
+                self._made[place] = one.link
+            elif place not in self._made or not os.path.samefile(self._made[place], one.link):
+                self._open_instead(one, place)
+
+    def _set_down(self, path: str, place: Place) -> None:
+        if isinstance(place, int):
+            if Path(path).read_bytes() != self._contents[place]:  # other workers may share a shipped file
+                reopening.put(path, lambda target: reopening.overwrite(target, io.BytesIO(self._contents[place])))
+            os.unlink(path)
+            return
+        self._clear_way(place)
+        if os.path.exists(place) and is_temporary(place):  # where only what differs from the build is restored
+            reopening.put_copy(path, place)
+        os.rename(path, place)
+
+    def _open_instead(self, one: _Held, place: Place) -> None:
+        if isinstance(place, int) and not one.had_name and not reopening.is_database_or_hdf5(one.link):
+            reopening.overwrite(one.link, io.BytesIO(self._contents[place]))
+            return
+        if _is_bound(one):
+            raise LostError(f"the file {one.name} was renamed or removed while open, and is not the block's alone")
+        writers.flush([one.descriptor] * (one.flags != os.O_RDONLY))
+        with tempfile.NamedTemporaryFile() as new:
+            if isinstance(place, int):
+                Path(new.name).write_bytes(self._contents[place])
+            elif removals.is_workers(place) and not os.path.isfile(place):
+                self._clear_way(place)
+                shutil.copy2(one.link, place)
+            path = self._made.get(place) or (new.name if isinstance(place, int) else place)
+            reopening.point_at(one.descriptor, path)
+        one.status, self._made[place] = os.fstat(one.descriptor), one.link
+
+    def _clear_way(self, path: str) -> None:
+        """For a regular file. A hook may have put a folder in the place of a file of the build's, or the reverse."""
+        for folder in reversed(Path(path).parents):
+            if removals.is_workers(str(folder)) and (folder.is_symlink() or not folder.is_dir()):
+                folder.unlink(missing_ok=True)
+                folder.mkdir()
+        if os.path.islink(path):
+            os.unlink(path)
+        elif os.path.isdir(path):
+            (shutil.rmtree if all(map(self._is_own, removals.under(path))) else os.rmdir)(path)
+
+
+def _is_bound(one: _Held) -> bool:
+    """Whether its user would not notice that the descriptor has come to stand for another file."""
+    maps = os.fsdecode(Path("/proc/self/maps").read_bytes())
+    return reopening.is_database_or_hdf5(one.link) or f" {os.readlink(one.link)}\n" in maps
