@@ -100,7 +100,7 @@ class FileUsers:
             elif event in _THREADS:
                 self._note_thread(args[0], self.number(process.current))
             elif event in STARTS or (not self._has_asked_kernel and _may_open_files(event, args)):
-                self._may_have_children |= event in STARTS
+                self._may_have_children |= event in STARTS and not _is_within_librarys_import()
                 self.ask_kernel()
 
         sys.addaudithook(on_event)
@@ -402,6 +402,13 @@ def _is_called_by_user() -> bool:
     """Of the call that is being audited, which may pass through a few frames of a library."""
     frames = itertools.islice(traceback.walk_stack(sys._getframe(2)), 5)
     return any(is_users_file(frame.f_code.co_filename) for frame, _ in frames)
+
+
+def _is_within_librarys_import() -> bool:
+    """h5py runs `uname` there."""
+    codes = (frame.f_code for frame, _ in traceback.walk_stack(sys._getframe()))
+    below = itertools.takewhile(lambda code: not is_users_file(code.co_filename), codes)
+    return any(code.co_name == "_find_and_load" for code in below)
 
 
 def _size(path: str) -> int | None:
