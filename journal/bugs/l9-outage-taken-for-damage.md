@@ -13,5 +13,6 @@ remembers it and looks for it every 2 s. If it comes back before the job has pas
 **Test.** `tests/store/test_marks.py`, `tests/control/test_missing_checkpoint.py`, and
 `test_a_job_whose_checkpoints_were_away_goes_on_from_them_when_they_are_back`.
 
-**Left.** A job fails if both copies of its code stay missing from a marked store for 3 s. It keeps its work, and can be resumed.
+**Left.** A job fails if both copies of its code stay missing from a marked store for 30 s; at first it was 3 s. It keeps its work, and can be resumed.
+A loss looks the same, and must end in a failure that names it, so the wait cannot be endless.
 `tests/known_issues/test_runtime.py` shows it.

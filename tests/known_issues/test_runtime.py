@@ -5,18 +5,15 @@ import ctypes
 import subprocess
 import sys
 import threading
-from types import SimpleNamespace
 
 import pytest
 
-from ebbtide.agent import code
-from ebbtide.job import values
 from ebbtide.transport.authority import Authority
 from ebbtide.transport.bulk import BulkListener, BulkSender
 from ebbtide.transport.network import Network
+from tests.agent.test_missing_code import download_after
 from tests.ranks import test_fortran_output as printing
 from tests.ranks.test_compiled import build
-from tests.sim.tasks import MemoryBlobs
 
 
 @pytest.mark.xfail(reason="Python's TLS needs the GIL for every 16 KiB", strict=False)
@@ -32,20 +29,9 @@ def test_an_encrypted_transfer_goes_on_while_a_kernel_keeps_the_gil():
     assert has_arrived
 
 
-@pytest.mark.xfail(reason="code that a marked store lacks for 3 s counts as lost", strict=True)
-def test_a_job_waits_for_code_that_is_missing_for_ten_seconds(tmp_path, monkeypatch):
-    data, pauses = b"code", []
-    blobs = MemoryBlobs()
-
-    def pause(seconds):
-        pauses.append(seconds)
-        if sum(pauses) >= 10:
-            blobs.put("code.zip", [data])
-
-    monkeypatch.setattr(code, "time", SimpleNamespace(sleep=pause))
-    blobs.retry = lambda call: call()
-    launch = SimpleNamespace(code_key="code.zip", code_checksum=values.checksum([data]))
-    assert code._download(blobs, launch, print) == data
+@pytest.mark.xfail(reason="code that a marked store lacks for 30 s counts as lost", strict=True)
+def test_a_job_waits_for_code_that_is_missing_for_ten_minutes(monkeypatch):
+    download_after(600, monkeypatch)
 
 
 @pytest.mark.xfail(

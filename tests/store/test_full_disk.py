@@ -1,8 +1,10 @@
 """The history and the SQLite records on a file system that is really full."""
 
+import asyncio
 import json
 import os
 import subprocess
+from contextlib import AsyncExitStack
 
 import pytest
 
@@ -126,3 +128,28 @@ async def test_a_new_leader_starts_on_a_disk_that_has_no_inodes_left(tmp_path):
         for number in range(os.statvfs(tmp_path).f_ffree):
             (tmp_path / f"other-{turn}-{number}").touch()
     assert not os.statvfs(tmp_path).f_ffree
+
+
+async def replace_two_paused_leaders(tmp_path, standbys):
+    disk = SmallDisk(tmp_path, 80)
+    spec = SqliteSpec(sqlite.create(tmp_path / "records").path, lease_s=0.3, standbys=standbys)
+    async with AsyncExitStack() as stack, asyncio.timeout(60):
+        first, second, third = controllers = [open_records(spec) for _ in range(3)]
+        for records in controllers:
+            stack.push_async_callback(records.close)
+
+        async def pause(leadership):
+            await leadership._run(leadership._tidy)
+            leadership._heartbeat.cancel()
+
+        leadership = await first.lead("first")
+        await leadership.commit({f"old/{number}": os.urandom(10_000) for number in range(600)})
+        await pause(leadership)
+        with disk.kept_full():
+            await pause(await second.lead("second"))
+            await third.lead("third")
+
+
+@may_mount
+async def test_each_standby_can_replace_a_paused_leader_on_a_full_disk(tmp_path):
+    await replace_two_paused_leaders(tmp_path, standbys=2)

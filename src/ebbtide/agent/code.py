@@ -8,6 +8,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
+from itertools import chain, takewhile
 from pathlib import Path
 
 from ebbtide.job.api import JobError
@@ -21,6 +22,7 @@ from ebbtide.transport.network import Network
 
 # The pause before each try at a bundle that seems missing or damaged. Another replica may have it whole.
 PAUSES_S = 0, 0.05, 0.1, 0.2, 0.4, 0.8, 1.6
+FURTHER_PAUSES_S = (3,) * 9  # while it is missing, since the store may be being copied back
 READ_AHEAD_BYTES = 4 * CHUNK_BYTES
 _FAULTS_OF_A_BUNDLE = errno.ENAMETOOLONG, errno.ENOTDIR, errno.EISDIR, errno.EEXIST  # no machine would do better
 
@@ -57,7 +59,8 @@ def fetch(launch: LaunchSpec, network: Network, folder: Path) -> None:
 
 
 def _download(store: RetryingStore, launch: LaunchSpec, on_trouble: Callable[[str], None]) -> memoryview:
-    for pause_s in PAUSES_S:
+    trouble = ""
+    for pause_s in chain(PAUSES_S, takewhile(lambda _: "missing" in trouble, FURTHER_PAUSES_S)):
         time.sleep(pause_s)
         try:
             return store.retry(lambda: get_checked(store, launch.code_key, launch.code_checksum))

@@ -116,7 +116,7 @@ class FolderWriter:
     def _stores(self, folder: Path, members: Stores | None) -> tuple[RecordsSpec, BlobsSpec]:
         """As seen by the controller that runs from `folder`."""
         config = self._config
-        records: RecordsSpec = SqliteSpec(str(self._root / RECORDS))
+        records: RecordsSpec = SqliteSpec(str(self._root / RECORDS), standbys=max(1, len(config.controller_hosts) - 1))
         blobs: BlobsSpec = DirectorySpec(str(self._checkpoints))
         if members:
             files = map(str, write_certificates(folder / "etcd", members.identity))

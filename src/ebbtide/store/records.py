@@ -80,6 +80,7 @@ class SqliteSpec(Struct, frozen=True, tag="sqlite", tag_field="kind"):
 
     path: str  # a folder on a local disk
     lease_s: float = 5.0  # how long a leader may be silent; a dead one is replaced at once
+    standbys: int = 1  # room is kept for each to copy the database of a paused leader
 
 
 class EtcdSpec(Struct, frozen=True, tag="etcd", tag_field="kind"):

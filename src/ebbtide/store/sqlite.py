@@ -6,7 +6,7 @@ leader term writes a database of its own, which starts as a copy of the previous
     N.claim    created by the winner of leader term N; locked while that process lives, and rewritten as its heartbeat
     N.sqlite   the records, twice over (see `sqlite_files`); complete once the file has this name
     reserve    no data: disk space set aside, so that commits and a change of leader go on when the disk is full
-    spare/     no data: inodes set aside likewise, and room for one copy of the database
+    spare/     no data: inodes set aside likewise, and room for each standby to copy the database
 
 A successor claims first and copies afterwards. A leader commits first, and afterwards checks that its claim is still
 the highest. So every confirmed write is in the copy, and a late write lands in a file that nobody reads again.
@@ -79,7 +79,7 @@ class SqliteRecords:
 
     def __init__(self, spec: SqliteSpec) -> None:
         self._folder = Path(spec.path).absolute()
-        self._lease_s = spec.lease_s
+        self._lease_s, self._standbys = spec.lease_s, spec.standbys
         self._term: _LeaderTerm | None = None
         self.trouble: str | None = None
 
@@ -97,7 +97,7 @@ class SqliteRecords:
             try:
                 last = await self._wait_for_vacancy()
                 check_folder(self._folder)
-                self._term = term = _LeaderTerm(self._folder, last + 1, name)
+                self._term = term = _LeaderTerm(self._folder, last + 1, name, self._standbys)
             except FileExistsError:
                 continue  # another standby was quicker
             except OSError as error:
@@ -136,10 +136,10 @@ class SqliteRecords:
 class _LeaderTerm(CheckedTerm):
     """Implements `Leadership`. The constructor raises `FileExistsError` if another process has claimed the number."""
 
-    def __init__(self, folder: Path, number: int, name: str) -> None:
+    def __init__(self, folder: Path, number: int, name: str, standbys: int = 1) -> None:
         super().__init__(copies=len(TABLES), least=len(TABLES))
         self.number = number
-        self._folder = folder
+        self._folder, self._standbys = folder, standbys
         self._path = folder / f"{number}.sqlite"
         self._reserve = reserve_in(folder)
         self._claim = self._reserve.spend_on(lambda: _claim(folder, number))
@@ -261,7 +261,7 @@ class _LeaderTerm(CheckedTerm):
         assert self._database is not None
         with contextlib.suppress(sqlite3.Error):  # a commit will report it
             sqlite_files.restart_log(self._database)
-            sqlite_files.keep_room_for_copy(self._database, self._path)
+            sqlite_files.keep_room_for_copies(self._database, self._path, self._standbys)
 
     def _release(self) -> None:
         try:

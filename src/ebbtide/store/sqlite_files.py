@@ -88,16 +88,16 @@ def restart_log(database: sqlite3.Connection) -> None:
     database.execute(f"PRAGMA user_version = {FORMAT}")  # only a write begins the log anew
 
 
-def keep_room_for_copy(database: sqlite3.Connection, path: Path) -> None:
+def keep_room_for_copies(database: sqlite3.Connection, path: Path, count: int) -> None:
     """The room is an empty database with a long tail, so that a copy can overwrite it without ever freeing it."""
     (size,) = database.execute("SELECT page_count * page_size FROM pragma_page_count, pragma_page_size").fetchone()
-    room, draft = path.parent / _ROOM_FOR_COPY, path.with_suffix(".room")
     with contextlib.suppress(OSError, sqlite3.Error):
-        if not room.exists():
-            with _new_database(draft, journal="OFF") as empty:
-                empty.execute("PRAGMA user_version = 0")
-            draft.rename(room)
-        Reserve(room, size + size // 8, is_full).fill()
+        for room in (path.parent / f"{_ROOM_FOR_COPY}{number or ''}" for number in range(count)):
+            if not room.exists():
+                with _new_database(draft := path.with_suffix(".room"), is_room=True) as empty:
+                    empty.execute("PRAGMA user_version = 0")
+                draft.rename(room)
+            Reserve(room, size + size // 8, is_full).fill()
 
 
 def means_full(folder: Path, error: BaseException) -> bool:
@@ -200,16 +200,17 @@ def _written(files: Mapping[str, bytes], path: Path) -> Iterator[Path]:
 
 
 @contextlib.contextmanager
-def _new_database(path: Path, journal: str = "WAL") -> Iterator[sqlite3.Connection]:
+def _new_database(path: Path, is_room: bool = False) -> Iterator[sqlite3.Connection]:
     """Yields an empty database, which gets its name once it is filled. If that fails, no file is left."""
     with _removed_afterwards(draft := path.with_suffix(".draft")):
-        with contextlib.suppress(FileNotFoundError):
-            (path.parent / _ROOM_FOR_COPY).rename(draft)
+        if not is_room and (room := min(path.parent.glob(f"{_ROOM_FOR_COPY}*"), default=None)):
+            with contextlib.suppress(FileNotFoundError):
+                room.rename(draft)
         with contextlib.closing(sqlite3.connect(draft)) as database:
             database.execute("PRAGMA journal_mode = OFF")
             yield database
             database.commit()
-            database.execute(f"PRAGMA journal_mode = {journal}")
+            database.execute(f"PRAGMA journal_mode = {'OFF' if is_room else 'WAL'}")
         disk.sync(draft)
         draft.rename(path)
 
