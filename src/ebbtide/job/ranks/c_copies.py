@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 
 from ebbtide.job.loading.user_code import is_own_installation
-from ebbtide.job.ranks import c_callbacks, heap, library_loads, native, patches
+from ebbtide.job.ranks import c_callbacks, c_pools, heap, library_loads, native, patches
 from ebbtide.job.ranks.allocations import Allocations, Root
 from ebbtide.job.ranks.allocator_calls import AllocatorCalls
 from ebbtide.job.ranks.context import Context
@@ -96,6 +96,7 @@ class ConstructorsEffects:
         find_libraries(modules)
         self.before = _snapshot({}, [one for one in objects if owns_memory(one)])
         self.calls = AllocatorCalls()
+        self.pools_before = c_pools.started_outside()
 
     def watching(self) -> AbstractContextManager[None]:
         return self.calls.watching()
@@ -103,6 +104,7 @@ class ConstructorsEffects:
     def conclude(self) -> None:
         self.calls.release(set(_shallow().starts))
         self.after = {one: one.image() for one in native.libraries()}
+        self.has_started_pool = c_pools.started_outside() != self.pools_before
         self._checksum = hash(tuple(_shallow().first))
 
     def later_changes(self) -> dict[native.Library, patches.Patch] | None:
@@ -127,7 +129,9 @@ class CallersMemory:
         self._snapshot = _snapshot(self._handles, [*buffers.values(), *shared])
 
     def misses_memory_of(self, constructor: ConstructorsEffects) -> bool:
-        """Whether no plain pointer leads to something that it has allocated, so that a copy would share that."""
+        """Whether a copy would share threads that it has started, or memory to which no plain pointer leads."""
+        if constructor.has_started_pool:
+            return True
         reached, is_viewed = set(self._snapshot.allocations.starts), heap.overlap_test(self._views)
         sizes = constructor.calls.allocations().items()
         return any(start not in reached and not is_viewed(start, start + size) for start, size in sizes)
@@ -142,6 +146,7 @@ class CallersMemory:
         copy = self._snapshot.copy() if self._handles or not undone else None
         earlier = undone.before.copy() if undone else None
         _kept[context] = [copy, earlier]
+        c_pools.share(context, undone.pools_before if undone else c_pools.started_outside())
 
         def images_for(memo: Memo) -> Images:
             starts, ends = np.array([(0, 0), *(span[:2] for span in self._spans)], np.uint64).T

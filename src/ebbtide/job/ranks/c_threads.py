@@ -4,8 +4,10 @@ import os
 import re
 import threading
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
@@ -14,12 +16,70 @@ from ebbtide.job.ranks.heap import Words
 
 _STARTS = re.compile(r"pthread_create|thrd_create|.*_M_start_thread")
 _NOT_WAITING = ("running", "-1")  # the second is blocked outside any system call, as by a page fault
-_PAUSE_S, _PATIENCE_S = 0.001, 1.0
+_PAUSE_S, _PATIENCE_S = 0.0001, 1.0
+_RUNTIMES_THREAD = re.compile("tokio|libuv")
+# A condition variable ends with the words on which threads wait. Its size, before glibc 2.41 and since, and where the
+# word before those counts the waiters.
+_CONDITION_BYTES, _WAITERS_SHIFT = (48, 40), 35
+_WAIT_FRAME_BYTES = 512  # of the stack, in which `pthread_cond_wait` keeps the variable's address
 _DESCRIPTOR_WORDS = 512  # glibc's record of a thread, which lies above its stack, is smaller
 
 
 def is_start(function: str) -> bool:
     return bool(_STARTS.match(function))
+
+
+class Wait(NamedTuple):
+    address: int  # of the word on which a thread waits
+    condition: memoryview | None  # the condition variable that holds it, if one does
+
+
+class Started:
+    """The threads that compiled code may have started."""
+
+    def __init__(self) -> None:
+        self._seen: set[int] = set()
+        self._threads: set[int] = set()
+
+    def settle(self) -> dict[int, list[int]]:
+        """Waits until all wait, and returns their `_registers`. One that takes too long is not waited for again."""
+        if new := (now := set(map(int, os.listdir("/proc/self/task")))) - self._seen:
+            new -= {one.native_id for one in threading.enumerate()}
+            self._threads |= {one for one in new if not _RUNTIMES_THREAD.match(_name_of(one))}
+        self._seen, deadline, before = now, time.monotonic() + _PATIENCE_S, None
+        while True:  # one may wake another that has been looked at
+            found = {one: registers for one in self._threads if (registers := _registers(one, deadline))}
+            self._threads = set(found)
+            if found == before or not found or time.monotonic() > deadline:
+                return found
+            before = found
+
+    def waits(self) -> list[Wait]:
+        waits = []
+        for address, *_, stack, _ in self.settle().values():
+            end = (address & -8) + 8
+            held = _stack(stack & -8, (stack & -8) + _WAIT_FRAME_BYTES).tolist()
+            size = next((size for size in _CONDITION_BYTES if end - size in held), 0) if heap.is_address(address) else 0
+            is_awaited = size and heap.word_at(end - 16) >> _WAITERS_SHIFT in range(1, len(self._seen))
+            waits.append(Wait(address, heap.view(end - size, size) if is_awaited else None))
+        return waits
+
+
+@contextmanager
+def conditions_kept(threads: Started) -> Iterator[None]:
+    """A condition variable counts the threads that wait on it here, so a restore must leave it as it is."""
+    kept = [(one.condition, one.condition.tobytes()) for one in threads.waits() if one.condition]
+    try:
+        yield
+    finally:
+        for condition, contents in kept:
+            condition[:] = contents
+
+
+def _name_of(thread: int) -> str:
+    with suppress(OSError):
+        return Path(f"/proc/self/task/{thread}/comm").read_text()
+    return ""
 
 
 def held_words(path: str = "") -> list[int] | None:

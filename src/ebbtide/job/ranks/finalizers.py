@@ -10,7 +10,7 @@ import weakref
 from types import FunctionType, ModuleType
 from typing import Any
 
-from ebbtide.job.ranks import compiled_modules, garbage, native
+from ebbtide.job.ranks import c_pools, compiled_modules, garbage, native
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.objects import is_plain
 
@@ -49,9 +49,11 @@ def free_dropped() -> None:
     while _dropped and not _collecting[0] and threading.get_ident() == process.thread:
         context, holder = _dropped.pop()
         former = process.current
+        c_pools.hand_over(context, context)
         context.enter()
         context.capture()
         bare = context.bare_copy()
+        c_pools.hand_over(context, bare)
         bare.enter()
         context.forget_objects()
         holder.clear()

@@ -27,6 +27,7 @@ from ebbtide.job.ranks import (
     allocator_calls,
     c_files,
     c_mappings,
+    c_pools,
     c_settings,
     c_threads,
     compiled_mpi,
@@ -82,6 +83,7 @@ class Library(Region):
     other_roots: dict[Root, int]  # in the variables that are not the user's
     pinned: dict[int, Pinned] = field(default_factory=dict)  # by part
     has_freed_pinned: bool = False
+    pools: c_pools.Pools | None = None
 
     def __eq__(self, other: object) -> bool:
         return self is other
@@ -107,20 +109,28 @@ class Library(Region):
             offset += len(self.parts[-1])
         self.signature = xxh3_64_hexdigest(repr((self.signature, self.variables)).encode())
 
-    def _forget_freed(self) -> None:
+    def _prepare_read(self) -> None:
+        if self.pools:
+            self.pools.leave()
+        if not self.pinned:
+            return
         memory = Heap()
         for at in [at for at, one in self.pinned.items() if one.is_freed(memory)]:
             self.parts[at], self.has_freed_pinned = memoryview(bytearray(len(self.parts[at]))), True
             del self.pinned[at]
 
     def read(self) -> list[bytes]:
-        if self.pinned:
-            self._forget_freed()
+        self._prepare_read()
         return super().read()
 
     def image(self) -> bytes:
-        self._forget_freed()
+        self._prepare_read()
         return b"".join(self.parts)
+
+    def write(self, image: list[bytes]) -> None:
+        super().write(image)
+        if self.pools:
+            self.pools.enter()
 
     def split(self, image: bytes) -> list[bytes]:
         ends = np.cumsum([len(part) for part in self.parts]).tolist()
@@ -353,6 +363,8 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
     words = words_of(b"".join(heap.view(base + start, end - start) for start, end, _ in others))
     other_roots = {("", "", word): word for word in words[heap.candidates(words)].tolist()}
     library: Library = Library(path, parts, reset, variables, signature, frozenset(imports), load, other_roots)
+    if c_pools.may_have_any(imports) and groups[0]:
+        library.pools = c_pools.Pools(path, base, imports, parts[: len(groups[0])])
     load.images[library] = library.image()
 
 

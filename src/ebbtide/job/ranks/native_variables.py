@@ -7,6 +7,7 @@ that the build allocated. A word that has come to hold an address cannot.
 import re
 import weakref
 from collections.abc import Iterator, Mapping
+from contextlib import nullcontext
 from typing import Any
 
 import numpy as np
@@ -15,6 +16,8 @@ from ebbtide.job.api import JobError
 from ebbtide.job.ranks import (
     allocations,
     c_files,
+    c_pools,
+    c_threads,
     compiled_modules,
     fortran,
     garbage,
@@ -147,7 +150,9 @@ class NativeVariables:
     def restore(self, saved: Saved, inherits: Any) -> None:
         """Raises LostError, or JobError if `inherits` says that another job has saved them and they do not fit."""
         self._pending, self._inherits = saved, inherits
-        self._restore_pending()
+        has_pools = any(one.pools for one in native.libraries())
+        with c_threads.conditions_kept(c_pools.threads) if has_pools else nullcontext():
+            self._restore_pending()
         if self._pending:
             native.awaited[self._context] = weakref.WeakMethod(self._restore_pending)
 

@@ -62,9 +62,9 @@ class Log:
     def __init__(self, capacity: int) -> None:
         self.capacity = capacity
         # The next record and the end. For frees: the budget, the address of the heap's end, and its ceiling.
-        self._header = (ctypes.c_size_t * 5).from_address(_map(40))
+        self._header = (ctypes.c_size_t * 5).from_address(lasting_memory(40))
         self.address, self._size = ctypes.addressof(self._header), 8 * len(Record._fields)
-        self._header[0] = self._start = _map(capacity * self._size)
+        self._header[0] = self._start = lasting_memory(capacity * self._size)
         self._header[3] = address_of(heap.libc["__curbrk"])
 
     def open(self, room: int) -> None:
@@ -109,11 +109,20 @@ def sieve(real: int, callback: Any, starts: Iterable[int]) -> int:
     ordered = np.array(sorted(starts))
     for group in np.split(ordered, np.flatnonzero(np.diff(ordered) > _MOST_GAP_BYTES) + 1):
         places = (group - group[0]) // 16
-        table = _map(size := int(places[-1]) + 1)
+        table = lasting_memory(size := int(places[-1]) + 1)
         np.frombuffer(heap.view(table, size), np.uint8)[places] = 1
         atexit.register(ctypes.memset, table, 0, size)  # destructors run after the interpreter has gone
         real = _place("sieve", real, address_of(callback), int(group[0]), size, table)
     return real
+
+
+def shifting(real: Any, low: int, high: int, by: ctypes.c_size_t) -> int:
+    """What calls `real`, and first adds `by` to its first argument if that lies between the two addresses."""
+    return _place("shift", address_of(real), low, high, ctypes.addressof(by))
+
+
+def new_word() -> ctypes.c_size_t:
+    return ctypes.c_size_t.from_address(lasting_memory(8))
 
 
 def _follow_thread() -> None:
@@ -137,13 +146,13 @@ def code_of(routine: str, processor: str = platform.machine()) -> bytes:
 
 def _place(routine: str, *settings: int) -> int:
     image = struct.pack(f"{len(settings)}Q", *settings).ljust(_SETTINGS_BYTES, b"\0") + code_of(routine)
-    heap.view(start := _map(len(image)), len(image))[:] = image
+    heap.view(start := lasting_memory(len(image)), len(image))[:] = image
     if heap.libc.mprotect(start, len(image), mmap.PROT_READ | mmap.PROT_EXEC):
         raise PermissionError("this system does not let a process make its memory executable")
     return start + _SETTINGS_BYTES
 
 
-def _map(size: int) -> int:
+def lasting_memory(size: int) -> int:
     """The memory outlasts the interpreter, since libraries free memory as the process ends."""
     ctypes.pythonapi.Py_IncRef(ctypes.py_object(memory := mmap.mmap(-1, size, mmap.MAP_PRIVATE)))
     return heap.span_of(memory)[0]

@@ -26,6 +26,18 @@ sieve:
     br x17                              // 20 02 1f d6
 1:  br x16                              // 00 02 1f d6
 
+shift:
+    adr x11, shift - 64                 // 0b fe ff 10
+    ldp x16, x9, [x11]                  // 70 25 40 a9
+    ldp x10, x12, [x11, 16]             // 6a 31 41 a9
+    cmp x0, x9                          // 1f 00 09 eb
+    b.lo 1f                             // a3 00 00 54
+    cmp x0, x10                         // 1f 00 0a eb
+    b.hs 1f                             // 62 00 00 54
+    ldr x12, [x12]                      // 8c 01 40 f9
+    add x0, x0, x12                     // 00 00 0c 8b
+1:  br x16                              // 00 02 1f d6
+
 record:
     adr x11, record - 64                // 0b fe ff 10
     ldr x10, [x11, 8]                   // 6a 05 40 f9

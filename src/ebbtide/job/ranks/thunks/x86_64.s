@@ -24,6 +24,15 @@ sieve:
     jmp [rip + sieve - 56]              // ff 25 9f ff ff ff
 1:  jmp [rip + sieve - 64]              // ff 25 91 ff ff ff
 
+shift:
+    cmp rdi, [rip + shift - 56]         // 48 3b 3d c1 ff ff ff
+    jb 1f                               // 72 13
+    cmp rdi, [rip + shift - 48]         // 48 3b 3d c0 ff ff ff
+    jae 1f                              // 73 0a
+    mov rax, [rip + shift - 40]         // 48 8b 05 bf ff ff ff
+    add rdi, [rax]                      // 48 03 38
+1:  jmp [rip + shift - 64]              // ff 25 9e ff ff ff
+
 record:
     lea r11, [rip + record - 64]        // 4c 8d 1d b9 ff ff ff
     mov r10, [r11 + 8]                  // 4d 8b 53 08
