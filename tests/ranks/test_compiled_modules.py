@@ -2,6 +2,7 @@
 
 import sysconfig
 
+import cffi
 import pytest
 
 from tests.ranks import moves
@@ -92,4 +93,52 @@ def test_the_pointer_that_f2py_sets_to_read_an_allocatable_array_does_not_lose_t
     step = "(save_def = &save_def, Py_DecRef(PyCapsule_New(x, 0, 0)), total += PyLong_AsLong(x))"
     build_module(tmp_path, "static double total; static void *volatile save_def;" + MODULE % (step, "", ""))
     moves.write_probe(tmp_path, SEE, "import k")
+    assert_right(tmp_path)
+
+
+IN_CPP = """
+#include <Python.h>
+#include <vector>
+namespace pybind11 { struct array { long x; }; }
+%s
+static PyObject *go(PyObject *, PyObject *x) { return PyFloat_FromDouble(step({PyLong_AsLong(x)})); }
+static PyMethodDef __pyx_methods[] = {{"go", go, METH_O}, {NULL}};
+static PyModuleDef __pyx_moduledef = {PyModuleDef_HEAD_INIT, "k", "%s", -1, __pyx_methods};
+PyMODINIT_FUNC PyInit_k(void) { return PyModule_Create(&__pyx_moduledef); }
+"""
+
+
+@pytest.mark.parametrize(
+    ("source", "mark"),
+    [
+        ("double step(pybind11::array a) { static double total; return total += a.x; }", ""),
+        (
+            "auto pybind11_init_k() { return [](long x) { static double total; return total += x; }; }"
+            "auto step = pybind11_init_k();",
+            "",
+        ),
+        ("std::vector<double> u(9); double step(long x) { return u[3] += x; }", "cython_runtime"),
+        (
+            "static std::vector<long> __pyx_v_1k_u(9); long step(long x) { return __pyx_v_1k_u[3] += x; }",
+            "cython_runtime",
+        ),
+    ],
+    ids=["pybind11's argument", "pybind11's lambda", "wrapped by Cython", "Cython's own"],
+)
+def test_a_cpp_variable_is_not_taken_for_a_generators_bookkeeping(tmp_path, source, mark):
+    build(tmp_path, IN_CPP % (source, mark), "k.so", "-I", sysconfig.get_path("include"), language="c++")
+    moves.write_probe(tmp_path, SEE, "import k")
+    assert_right(tmp_path)
+
+
+def test_a_module_that_cffi_has_made_may_be_asked_for_new_types(tmp_path):
+    (maker := cffi.FFI()).cdef("typedef struct { double x; } Step; double go(Step *);")
+    maker.set_source(
+        "k", "typedef struct { double x; } Step; static double t; double go(Step *s) { return t += s->x; }"
+    )
+    maker.emit_c_code(str(tmp_path / "k.c"))
+    build_module(tmp_path, (tmp_path / "k.c").read_text())
+    moves.write_probe(
+        tmp_path, "def see(self, b): return lib.go(ffi.new('Step *', [b.index]))", "from k import ffi, lib"
+    )
     assert_right(tmp_path)

@@ -96,6 +96,7 @@ class ConstructorsEffects:
         find_libraries(modules)
         self.before = _snapshot({}, [one for one in objects if owns_memory(one)])
         self.calls = AllocatorCalls()
+        self.teams_before = {one: one.team.images() for one in native.libraries() if one.team}
         self.pools_before = c_pools.started_outside()
 
     def watching(self) -> AbstractContextManager[None]:
@@ -146,6 +147,9 @@ class CallersMemory:
         copy = self._snapshot.copy() if self._handles or not undone else None
         earlier = undone.before.copy() if undone else None
         _kept[context] = [copy, earlier]
+        for library in native.libraries():
+            if undone and library.team:
+                library.team.start_from(context, undone.teams_before.get(library, {}))
         c_pools.share(context, undone.pools_before if undone else c_pools.started_outside())
 
         def images_for(memo: Memo) -> Images:

@@ -16,7 +16,7 @@ from types import ModuleType
 from typing import Any
 
 from ebbtide.job.api import JobError
-from ebbtide.job.ranks import heap, native
+from ebbtide.job.ranks import heap, native, symbols
 from ebbtide.job.ranks.allocations import Root
 from ebbtide.job.ranks.context import Context
 from ebbtide.job.ranks.heap import Heap, word_at
@@ -52,7 +52,7 @@ def note_built() -> None:
 def refuse_changed_modules() -> None:
     for module, first in _module_marks.values():
         if not native.is_scratch(name := os.path.basename(str(module.__file__))):
-            if native.cython_globals.get(name, {}) is None:
+            if symbols.cython_globals.get(name, {}) is None:
                 raise JobError(
                     f"the symbols of the Cython module {module.__name__} have been stripped, hiding its variables. "
                     f'Build it with them. If it keeps nothing, say so with `ebbtide.scratch_library("{name}")`'
@@ -67,8 +67,9 @@ def refuse_changed_modules() -> None:
 
 def _marks_of(module: ModuleType) -> dict[str, bytes]:
     data = {name: value for name, value in vars(module).items() if name[:2] != "__" and not callable(value)}
+    data = {name: one for name, one in data.items() if type(one).__module__ != "_cffi_backend"}  # which caches types
     memory = Heap()
-    for symbol, address in (native.cython_globals.get(os.path.basename(str(module.__file__))) or {}).items():
+    for symbol, address in (symbols.cython_globals.get(os.path.basename(str(module.__file__))) or {}).items():
         if address % 8 == 0 and memory.is_object(word_at(address)):
             data[re.sub(rf"^__pyx_v_.*?{module.__name__.rpartition('.')[2]}_", "", symbol)] = (
                 ctypes.py_object.from_address(address).value

@@ -42,9 +42,9 @@ def add_library(path: str, base: int, imports: Imports) -> None:
         return
     library = open_loaded(path)  # through which its own runtime is found
     if any("random_" in name for name in used):
-        _add_generator("random_number", library._gfortran_random_seed_i4, _RandomNumber, library)
+        add_region("fortran.random_number", library._gfortran_random_seed_i4, _RandomNumber, library)
     if not used.isdisjoint(("rand", "irand", "srand")):
-        _add_generator("rand", library._gfortran_srand, _Rand, library)
+        add_region("fortran.rand", library._gfortran_srand, _Rand, library)
     if "st_open" in used:
         _opening_units.append(path)
         # Allows all that Fortran 2018 does, which is to open one file on the units of several blocks.
@@ -57,10 +57,10 @@ def add_library(path: str, base: int, imports: Imports) -> None:
         heap.divert(base, imports[_PREFIX + name], ctypes.CFUNCTYPE(None, c_size_t)(call))
 
 
-def _add_generator(name: str, seed: Any, kind: Callable[[str, ctypes.CDLL], Region], library: ctypes.CDLL) -> None:
+def add_region(name: str, seed: Any, kind: Callable[[str, ctypes.CDLL], Region], library: ctypes.CDLL) -> None:
+    """Adds one for each copy of a runtime library, which is known by `seed`, one of its functions."""
     if (address := ctypes.cast(seed, ctypes.c_void_p).value or 0) not in _generators:
         _generators.add(address)
-        name = f"fortran.{name}"
         process.add(region := kind(name + "'" * sum(one.rstrip("'") == name for one in process.regions), library))
         if image := process.current.images.get(region.name):  # the block was restored before it loaded the library
             region.write(image)

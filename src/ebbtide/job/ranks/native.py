@@ -35,12 +35,14 @@ from ebbtide.job.ranks import (
     fortran,
     heap,
     loaded_memory,
+    openmp,
+    symbols,
 )
 from ebbtide.job.ranks.allocations import Allocations, Root
 from ebbtide.job.ranks.allocator_calls import AllocatorCalls
 from ebbtide.job.ranks.context import Context, Region, memory_at, process
 from ebbtide.job.ranks.elf import Variable
-from ebbtide.job.ranks.heap import Heap, Span, word_at, words_of
+from ebbtide.job.ranks.heap import Heap, Span, words_of
 from ebbtide.job.ranks.heap import is_address as is_address
 from ebbtide.job.ranks.heap import is_pointer as is_pointer
 from ebbtide.job.ranks.loaded_memory import Pinned
@@ -48,10 +50,6 @@ from ebbtide.job.ranks.objects import is_compiled
 
 _TLS_MODULE = 9
 _STATE_SIZE_AT = object.__basicsize__ + 40  # in a `PyModuleDef`
-# The bookkeeping of the C runtime and of binding generators belongs to the process. Cython's `__pyx_v_` are the user's.
-_GENERATED = re.compile(
-    r"completed\.|__dso_handle|__[pP]yx_(?!v_)|_cffi|.*(pybind11|nanobind|moduledef|f2py|PyArray_API)"
-)
 _SYSTEM_FOLDERS = ("/usr/", "/lib/", "/lib64/", f"{sys.prefix}/lib/", f"{sys.base_prefix}/lib/")
 _RUNTIMES = re.compile(r"lib(gfortran|stdc\+\+|c\+\+|gcc_s|quadmath|gomp|i?omp|.*blas|lapack|mkl|mpi|hdf5|python|z\b)")
 
@@ -66,7 +64,6 @@ _scratch: set[str] = set()
 _callers_modules: list[ModuleType] = []  # kept, since their states are swapped
 # For each block that was restored before some library was loaded: what finishes that.
 awaited: weakref.WeakKeyDictionary[Context, weakref.WeakMethod[Callable[[], None]]] = weakref.WeakKeyDictionary()
-cython_globals: dict[str, dict[str, int] | None] = {}  # addresses, by library and symbol; None if it is stripped
 
 
 @dataclass(eq=False)
@@ -84,6 +81,7 @@ class Library(Region):
     pinned: dict[int, Pinned] = field(default_factory=dict)  # by part
     has_freed_pinned: bool = False
     pools: c_pools.Pools | None = None
+    team: openmp.Team | None = None
 
     def __eq__(self, other: object) -> bool:
         return self is other
@@ -319,24 +317,26 @@ def find_libraries(
 
 def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) -> None:
     imports, is_module = file.imports(), b"PyInit_" in file.data
+    is_runtime = _RUNTIMES.match(os.path.basename(path))
     fortran.add_library(path, base, imports)
+    openmp.add_settings(path, imports)
     compiled_mpi.add_library(path, base, imports)
     for name in imports.keys() & c_settings.ENVIRONMENT_CALLS.keys():
         heap.divert(base, imports[name], c_settings.ENVIRONMENT_CALLS[name])
-    if not any(map(c_threads.is_start, imports)) and not _RUNTIMES.match(os.path.basename(path)):
+    if not any(map(c_threads.is_start, imports)) and not is_runtime:
         c_files.add_library(base, imports)
     allocator_calls.add_library(path, base, imports)
     c_mappings.add_library(base, imports)
-    statics, later = _statics(path, base, file, is_module, memory)
+    statics, later = symbols.statics(path, base, file, memory)
     if is_module and process.current.index < 0:  # the blocks of `ebbtide.run` share their caller's module object
         _callers_modules.extend(modules := {one for one in sys.modules.copy().values() if _is_module_at(path, one)})
         later += [
             Variable(start - base, end - start, "module state") for start, end in filter(None, map(state_of, modules))
         ]
         later.sort()
-    thread_locals = [one for one in file.variables(elf.THREAD_LOCAL) if not _GENERATED.match(one.name)]
+    thread_locals, later_locals = symbols.thread_locals(file)
     # Formats 1 and 2 had none of the later ones, and name words by their places.
-    groups = _spans(statics), _spans(thread_locals), _spans(later)
+    groups = _spans(statics), _spans(thread_locals) + _spans(later_locals), _spans(later)
     variables, counts, size = [], dict[str, int](), 0
     for start, end, members in (span for group in groups for span in group):
         for at, length, name in members:
@@ -348,8 +348,11 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
     parts = [memory_at(base + start, end - start) for group in groups for start, end, _ in group]
     local_parts = slice(len(groups[0]), len(groups[0]) + len(groups[1]))
 
+    def own_parts() -> list[memoryview]:
+        return [memory_at(thread_locals_of(path) + at, end - at) for at, end, _ in groups[1]]
+
     def follow_thread() -> None:
-        parts[local_parts] = [memory_at(thread_locals_of(path) + at, end - at) for at, end, _ in groups[1]]
+        parts[local_parts] = own_parts()
 
     def reset() -> None:
         library.write(library.split(load.share_of(process.current)[0][library]))
@@ -365,6 +368,8 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
     library: Library = Library(path, parts, reset, variables, signature, frozenset(imports), load, other_roots)
     if c_pools.may_have_any(imports) and groups[0]:
         library.pools = c_pools.Pools(path, base, imports, parts[: len(groups[0])])
+    if groups[1] and any(name.startswith("GOMP_parallel") for name in imports) and not is_runtime:
+        library.team = openmp.Team(path, base, imports, own_parts)
     load.images[library] = library.image()
 
 
@@ -382,33 +387,6 @@ def _tls_module(path: str) -> Any:
     module = (ctypes.c_size_t * 2)()  # its number, and an offset
     heap.libc.dlinfo(ctypes.c_void_p(fortran.open_loaded(path)._handle), _TLS_MODULE, module)
     return module
-
-
-def _statics(
-    path: str, base: int, file: elf.Elf, is_module: bool, memory: Heap
-) -> tuple[list[Variable], list[Variable]]:
-    """The variables that are the user's, in two groups."""
-    everything = file.variables(elf.OBJECT)
-    statics = [one for one in everything if not _GENERATED.match(one.name)]
-    later = [one for one in everything if _GENERATED.match(one.name) and _only_seems_generated(one, is_module)]
-    if [one.size for one in later if one.name.startswith("completed.")] == [1]:  # that of the C runtime
-        later = [one for one in later if not one.name.startswith("completed.")]
-    if b"cython_runtime" in file.data:  # it counts its references to Python's objects, so none may be duplicated
-        globals_ = {name: base + at for at, _, name in statics if name.startswith("__pyx_v_")}
-        cython_globals[os.path.basename(path)] = globals_ if all(one.name for one in statics) else None
-        pointers = [
-            one for one in statics if one.name and heap.addresses(words_of(memory_at((base + one.offset) & -8, 8)))
-        ]
-        statics = [one for one in statics if one.name and one not in pointers]
-        later += [
-            one for one in pointers if one.name in globals_ and not memory.is_object(word_at((base + one.offset) & -8))
-        ]
-    return statics, sorted(later)
-
-
-def _only_seems_generated(variable: Variable, is_module: bool) -> bool:
-    name = variable.name
-    return "_MOD_" in name or name.startswith("completed.") or not (is_module or name.startswith(("__", "_cffi")))
 
 
 def _spans(variables: list[Variable]) -> list[list[Any]]:

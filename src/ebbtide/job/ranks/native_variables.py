@@ -23,6 +23,7 @@ from ebbtide.job.ranks import (
     garbage,
     heap,
     native,
+    openmp,
     patches,
     rewriting,
     unreached,
@@ -38,6 +39,7 @@ from ebbtide.job.ranks.objects import Array
 Saved = dict[str, Any]  # by a name for the log. A text says why something could not be saved
 
 _UNITS, _DESCRIPTORS = "its Fortran units", "the descriptors of its compiled code"
+_PRIVATE = "a threadprivate variable of {}"
 _COMPILED = "<compiled>"  # begins the key of a library that the job has made, whose path says nothing
 _OLD_NAME = re.compile(r"(?:.* of (?P<library>.+) \(word (?P<word>\d+)\)|(?P<handle>.+?))(?P<words>(?:->\d+)*)")
 
@@ -56,6 +58,9 @@ class NativeVariables:
         compiled_modules.note_built()
         self._states = compiled_modules.States(context)
         roots |= self._states.roots
+        self._teams = {one: one.team.images() for one in native.libraries() if one.team}
+        for library, images in self._teams.items():
+            roots |= openmp.roots_of(images, _PRIVATE.format(self._keys()[library]))
         for library, image in self._first.items():
             roots |= {root: int(words_of(image)[at // 8]) for root, at in library.roots(image, library.name).items()}
         owned, views = ([heap.span_of(one) for one in arrays if one.flags.owndata == owns] for owns in (True, False))
@@ -122,6 +127,10 @@ class NativeVariables:
                 )
             elif images[library] != first:
                 saved[key] = _save_statics(library, first, images[library])
+            name = _PRIVATE.format(key)
+            if library.team and (threads := library.team.save(self._teams.get(library, {}), name)):
+                facts = key, library.signature, library.file_name
+                saved[name] = threads if isinstance(threads, str) else {"team": facts, "threads": threads}
         if units := self._units.save():
             saved[_UNITS] = units
         if positions := self._descriptors.save():
@@ -166,6 +175,8 @@ class NativeVariables:
                 continue
             if not isinstance(changes, dict):
                 is_done = self._restore_old(name, changes)
+            elif "team" in changes:
+                is_done = self._restore_team(name, changes)
             elif "roots" in changes:
                 is_done = self._restore_memory(changes)
             elif library := self._find(name, *changes["library"]):
@@ -191,6 +202,15 @@ class NativeVariables:
             return next(iter(own or (alike if len(alike) == 1 else ())), None)
         moved = [one for one in keys if self._inherits and one.file_name == file_name]
         return moved[0] if len(moved) == 1 else None
+
+    def _restore_team(self, name: str, changes: Saved) -> bool:
+        _, signature, file_name = changes["team"]
+        if not (library := self._find(*changes["team"])):
+            return native.is_scratch(file_name)
+        if not library.team or library.signature != signature:
+            raise LostError(f"{name} had changed in the saved job, but cannot be told in this build of the library")
+        library.team.restore(changes["threads"], name)
+        return True
 
     def _restore_memory(self, changes: Saved) -> bool:
         libraries = {key: self._find(key, *facts) for key, facts in changes["libraries"].items()}

@@ -121,6 +121,12 @@ def shifting(real: Any, low: int, high: int, by: ctypes.c_size_t) -> int:
     return _place("shift", address_of(real), low, high, ctypes.addressof(by))
 
 
+def preceded(real: Any, callback: Any) -> int:
+    """What calls `callback` and then `real`, which finds the GIL as its caller left it. Neither may take a float."""
+    _kept.append(callback)
+    return _place("precede", address_of(real), address_of(callback))
+
+
 def new_word() -> ctypes.c_size_t:
     return ctypes.c_size_t.from_address(lasting_memory(8))
 

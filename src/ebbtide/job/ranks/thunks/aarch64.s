@@ -38,6 +38,22 @@ shift:
     add x0, x0, x12                     // 00 00 0c 8b
 1:  br x16                              // 00 02 1f d6
 
+precede:
+    stp x0, x1, [sp, -80]!              // e0 07 bb a9
+    stp x2, x3, [sp, 16]                // e2 0f 01 a9
+    stp x4, x5, [sp, 32]                // e4 17 02 a9
+    stp x6, x7, [sp, 48]                // e6 1f 03 a9
+    str x30, [sp, 64]                   // fe 23 00 f9
+    ldr x16, precede - 56               // b0 fd ff 58
+    blr x16                             // 00 02 3f d6
+    ldr x30, [sp, 64]                   // fe 23 40 f9
+    ldp x6, x7, [sp, 48]                // e6 1f 43 a9
+    ldp x4, x5, [sp, 32]                // e4 17 42 a9
+    ldp x2, x3, [sp, 16]                // e2 0f 41 a9
+    ldp x0, x1, [sp], 80                // e0 07 c5 a8
+    ldr x16, precede - 64               // 90 fc ff 58
+    br x16                              // 00 02 1f d6
+
 record:
     adr x11, record - 64                // 0b fe ff 10
     ldr x10, [x11, 8]                   // 6a 05 40 f9

@@ -33,6 +33,24 @@ shift:
     add rdi, [rax]                      // 48 03 38
 1:  jmp [rip + shift - 64]              // ff 25 9e ff ff ff
 
+precede:
+    push rdi                            // 57
+    push rsi                            // 56
+    push rdx                            // 52
+    push rcx                            // 51
+    push r8                             // 41 50
+    push r9                             // 41 51
+    push rax                            // 50
+    call [rip + precede - 56]           // ff 15 b9 ff ff ff
+    pop rax                             // 58
+    pop r9                              // 41 59
+    pop r8                              // 41 58
+    pop rcx                             // 59
+    pop rdx                             // 5a
+    pop rsi                             // 5e
+    pop rdi                             // 5f
+    jmp [rip + precede - 64]            // ff 25 a2 ff ff ff
+
 record:
     lea r11, [rip + record - 64]        // 4c 8d 1d b9 ff ff ff
     mov r10, [r11 + 8]                  // 4d 8b 53 08

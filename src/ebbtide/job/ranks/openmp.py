@@ -1,0 +1,124 @@
+"""Gives each block its own settings of OpenMP, and its own `threadprivate` variables in the team's other threads."""
+
+import ctypes
+import weakref
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from ctypes import CFUNCTYPE, byref, c_int, c_size_t, c_uint
+
+from ebbtide.job.ranks import fortran, heap, patches, thunks
+from ebbtide.job.ranks.allocations import Root
+from ebbtide.job.ranks.context import Context, Region, process
+from ebbtide.job.ranks.heap import words_of
+from ebbtide.job.ranks.losses import LostError
+
+_OUTSIDE = process.current  # stands for every context that is no block's
+
+
+def add_settings(path: str, imports: Mapping[str, list[int]]) -> None:
+    library = fortran.open_loaded(path)
+    if any(name.startswith("omp_set_") for name in imports) and hasattr(library, "omp_set_num_threads"):
+        fortran.add_region("openmp", library.omp_set_num_threads, _Settings, library)
+
+
+class _Settings(Region):
+    """The number of threads, whether that is dynamic, and the kind and the chunk size of the schedule."""
+
+    def __init__(self, name: str, library: ctypes.CDLL) -> None:
+        self._library, self._values = library, (c_int * 4)()
+        super().__init__(name, [memoryview(self._values).cast("B")], lambda: self.write(first))
+        first = self.read()
+
+    def read(self) -> list[bytes]:
+        self._values[:2] = [self._library.omp_get_max_threads(), self._library.omp_get_dynamic()]
+        self._library.omp_get_schedule(byref(self._values, 8), byref(self._values, 12))
+        return super().read()
+
+    def write(self, image: list[bytes]) -> None:
+        super().write(image)
+        self._library.omp_set_num_threads(self._values[0])
+        self._library.omp_set_dynamic(self._values[1])
+        self._library.omp_set_schedule(*self._values[2:])
+
+
+class Team:
+    """One library's variables in the threads other than the first. They are swapped as a parallel region begins."""
+
+    def __init__(
+        self, path: str, base: int, imports: Mapping[str, list[int]], own_parts: Callable[[], list[memoryview]]
+    ) -> None:
+        """`own_parts` gives the variables of the thread that calls it."""
+        self._library, self._own_parts = fortran.open_loaded(path), own_parts
+        self._images: weakref.WeakKeyDictionary[Context, dict[int, bytes]] = weakref.WeakKeyDictionary()  # by thread
+        self._in_place, self._size = self._images.setdefault(_OUTSIDE, {}), 1  # whose the threads have, and how many
+        with ThreadPoolExecutor(1) as pool:
+            self._unused = pool.submit(lambda: b"".join(own_parts())).result()
+        if process.current.index < 0:  # the caller of `ebbtide.run` may have set some already
+            self._size = self._library.omp_get_max_threads()
+        begin = CFUNCTYPE(None, c_size_t, c_size_t, c_uint)(self._begin_region)
+        for name in imports:
+            if name.startswith("GOMP_parallel") and name != "GOMP_parallel_end":
+                real = self._library[name]
+                heap.divert(base, imports[name], thunks.gate(real, thunks.preceded(real, begin), imports))
+
+    def _own_images(self) -> dict[int, bytes]:
+        context = process.current if process.current.index >= 0 else _OUTSIDE
+        return self._images.setdefault(context, dict(self._images[_OUTSIDE]))
+
+    def _begin_region(self, _function: int, _data: int, size: int) -> None:
+        size = size or self._library.omp_get_max_threads()
+        if size == 1 or self._library.omp_get_level():
+            return
+        if self._own_images() is not self._in_place or size != self._size:
+            self._store()
+            self._in_place, self._size = self._own_images(), size
+            self._load()
+
+    def _in_each_thread(self, function: Callable[[int], None]) -> None:
+        def run(_: int) -> None:
+            if thread := self._library.omp_get_thread_num():
+                function(thread)
+
+        if self._size > 1:
+            self._library.GOMP_parallel(CFUNCTYPE(None, c_size_t)(run), None, self._size, 0)
+
+    def _store(self) -> None:
+        self._in_each_thread(lambda thread: self._in_place.update({thread: b"".join(self._own_parts())}))
+
+    def _load(self) -> None:
+        def load(thread: int) -> None:
+            image = memoryview(self._in_place.get(thread, self._unused))
+            for part in self._own_parts():
+                part[:], image = image[: len(part)], image[len(part) :]
+
+        self._in_each_thread(load)
+
+    def images(self) -> dict[int, bytes]:
+        """The current block's."""
+        self._store()
+        return dict(sorted(self._own_images().items()))
+
+    def start_from(self, context: Context, images: dict[int, bytes]) -> None:
+        """Otherwise a block starts with those that were set outside any block."""
+        self._images[context] = dict(images)
+
+    def save(self, built: dict[int, bytes], name: str) -> dict[int, patches.Patch] | str:
+        saved = {}
+        for thread, image in self.images().items():
+            if image != (first := built.get(thread, self._unused)):
+                saved[thread] = patches.between(words_of(first), words_of(image))
+        return patches.holds_address(name) if any(heap.addresses(patch[1]) for patch in saved.values()) else saved
+
+    def restore(self, saved: dict[int, patches.Patch], name: str) -> None:
+        built = self.images()
+        for thread, patch in saved.items():
+            if (image := patches.apply(patch, built.get(thread, self._unused))) is None:
+                raise LostError(f"{name} has another size in this build of the library")
+            self._own_images()[thread] = image
+        self._load()
+
+
+def roots_of(images: dict[int, bytes], name: str) -> dict[Root, int]:
+    words = {thread: words_of(image) for thread, image in images.items()}
+    places = [(thread, at) for thread in words for at in heap.candidates(words[thread]).tolist()]
+    return {("", f"{name} in thread {thread}", 8 * at): int(words[thread][at]) for thread, at in places}
