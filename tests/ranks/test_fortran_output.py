@@ -33,8 +33,9 @@ EXPECTED = sorted(2 * [f"block {block}  3.0" for block in range(3)])
 
 
 @pytest.mark.parametrize(("unit", "stream"), [(6, "stdout"), (0, "stderr")])
-def test_a_block_may_communicate_within_a_fortran_print(tmp_path, unit, stream):
-    build(tmp_path, SOURCE.format(unit=unit), language="f95")
+@pytest.mark.parametrize("threads", ["", "subroutine other()\n!$omp parallel\ncall sleep(0)\n!$omp end parallel\nend"])
+def test_a_block_may_communicate_within_a_fortran_print(tmp_path, unit, stream, threads):
+    build(tmp_path, SOURCE.format(unit=unit) + threads, "libk.so", "-fopenmp", language="f95")
     (tmp_path / "job.py").write_text(JOB)
     command = [sys.executable, "-c", "import ebbtide, job; ebbtide.run(job.Prints())"]
     with open(tmp_path / "printed", "w") as file:
@@ -42,10 +43,20 @@ def test_a_block_may_communicate_within_a_fortran_print(tmp_path, unit, stream):
     assert sorted((tmp_path / "printed").read_text().splitlines()) == EXPECTED
 
 
+def test_on_a_file_that_the_blocks_share_it_stops_the_job_by_name(client, tmp_path):
+    build(tmp_path, SOURCE.format(unit=10), language="f95")
+    (tmp_path / "job.py").write_text(JOB)
+    named = "communicating within a statement on the Fortran unit 10"
+    command = [sys.executable, "-c", "import ebbtide, job; ebbtide.run(job.Prints())"]
+    assert named in subprocess.run(command, cwd=tmp_path, timeout=100, capture_output=True, text=True).stderr
+    job = client.submit(f"{tmp_path}/job.py:Prints", include=["libk.so"], workers=1, policy="fixed").id
+    assert named in str(client.wait(job, 100).error)
+
+
 def test_a_workers_blocks_may_too(client, tmp_path):
     build(tmp_path, SOURCE.format(unit=6), language="f95")
     (tmp_path / "job.py").write_text(JOB)
     job = client.submit(f"{tmp_path}/job.py:Prints", include=["libk.so"], workers=1, policy="fixed").id
     assert client.wait(job, 100).state == "completed"
-    lines = "".join(line.text for line in client.logs(job)).splitlines()
+    lines = "".join(line.text for line in client.logs(job, follow=True)).splitlines()
     assert sorted(line for line in lines if line.startswith("block")) == EXPECTED

@@ -196,6 +196,22 @@ def test_a_reduction_that_compiled_code_makes_through_mpi_is_refused(tmp_path):
     assert "libk.so calls `MPI_Allreduce` on MPI_COMM_WORLD" in moves.moved(tmp_path)
 
 
+@pytest.mark.parametrize("passed", ["MPI.COMM_WORLD", "MPI.COMM_SELF"])
+def test_so_is_one_in_an_installed_library_if_the_job_has_passed_it_the_world(tmp_path, monkeypatch, passed):
+    (installed := tmp_path / "site-packages").mkdir()
+    build_with_mpi(installed, "int one = 1; MPI_Allreduce(&one, &y, 1, MPI_INT, MPI_SUM, x)")
+    (installed / "probe.py").unlink()
+    total = "def total(comm): return library.go(comm.handle)"
+    (installed / "sums.py").write_text(f"import ctypes\n{LOADS}library = load('{installed}/libk.so')\n{total}")
+    monkeypatch.setenv("PYTHONPATH", str(installed), prepend=":")
+    (folder := tmp_path / "job").mkdir()
+    moves.write_probe(folder, f"def see(self, _): return sums.total({passed})", "from mpi4py import MPI\nimport sums")
+    if passed.endswith("WORLD"):
+        assert "installed package, and libk.so calls `MPI_Allreduce`" in moves.moved(folder)
+    else:
+        assert moves.moved(folder) == [["1.0"] * moves.STEPS] * moves.BLOCKS
+
+
 def test_compiled_code_may_ask_for_its_rank_and_work_alone(tmp_path):
     build_with_mpi(
         tmp_path, "MPI_Comm_rank(MPI_COMM_WORLD, &x); MPI_Allreduce(&x, &y, 1, MPI_INT, MPI_SUM, MPI_COMM_SELF)"
@@ -225,7 +241,8 @@ def linking(copytree):
     return lambda source, destination: copytree(source, destination, copy_function=os.link)
 
 
-def test_a_build_does_not_empty_a_file_that_compiled_code_has_written_for_another_block(tmp_path):
+@pytest.mark.parametrize("threads", ["", "#include <pthread.h>\nvoid start(void) { pthread_create(0, 0, 0, 0); }"])
+def test_a_build_does_not_empty_a_file_that_compiled_code_has_written_for_another_block(tmp_path, threads):
     source = """
         #include <stdio.h>
         void init(void) { fclose(fopen("history", "w")); }
@@ -237,7 +254,7 @@ def test_a_build_does_not_empty_a_file_that_compiled_code_has_written_for_anothe
             return x;
         }
     """
-    build(tmp_path, source)
+    build(tmp_path, source + threads)
     moves.write_probe(tmp_path, CALLS, LOADS)
     assert moves.moved(tmp_path)[1][: moves.STEPS_IN_A_PROCESS] == ["1.0", "2.0", "3.0", "4.0"]
 

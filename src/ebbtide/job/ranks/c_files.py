@@ -15,7 +15,7 @@ from functools import cache
 from pathlib import Path
 from typing import Any
 
-from ebbtide.job.ranks import elf, heap, removals, rewriting
+from ebbtide.job.ranks import c_threads, elf, heap, removals, rewriting, thunks
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.losses import LostError
 from ebbtide.job.ranks.removals import Removals, name_of
@@ -37,28 +37,31 @@ _opened: weakref.WeakKeyDictionary[Context, list[tuple[int, os.stat_result]]] = 
 
 
 def add_library(base: int, imports: Imports) -> None:
-    """It must start no threads. One that calls `fdopen` has its positions in its streams."""
+    """One that calls `fdopen` has its positions in its streams."""
+    starts = tuple(filter(c_threads.is_start, imports))  # the calls of those threads cannot come to Python
     stream, bare = _STREAM_OPENER(_fopen), _OPENER(_open if "fdopen" in imports else _open_noted)
     for name, function in {"fopen": stream, "fopen64": stream, "open": bare, "open64": bare}.items():
         if name in imports:
-            heap.divert(base, imports[name], function)
-    _divert_in_builds(base, imports, _OTHER_CALLS)
+            heap.divert(base, imports[name], thunks.gate(_libc[name], function, starts))
+    _divert_in_builds(base, imports, _OTHER_CALLS, starts)
     for runtime, use in _RUNTIMES.items():
         if any(map(use.search, imports)):
             loaded = rf"(?m)^(\w+)-\S+ r\S+ 0+ \S+ \S+ +(/.*/{re.escape(runtime)}[^/ \n]*)$"
             for start, path in re.findall(loaded, os.fsdecode(Path("/proc/self/maps").read_bytes())):
-                _add_runtime(int(start, 16), path)
+                _add_runtime(int(start, 16), path, starts)
 
 
 @cache
-def _add_runtime(base: int, path: str) -> None:
-    _divert_in_builds(base, elf.Elf(Path(path).read_bytes()).imports(), _OPENERS | _OTHER_CALLS)
+def _add_runtime(base: int, path: str, starts: tuple[str, ...]) -> None:
+    _divert_in_builds(base, elf.Elf(Path(path).read_bytes()).imports(), _OPENERS | _OTHER_CALLS, starts)
 
 
-def _divert_in_builds(base: int, imports: Imports, calls: Mapping[str, Any]) -> None:
+def _divert_in_builds(base: int, imports: Imports, calls: Mapping[str, Any], starts: tuple[str, ...]) -> None:
     for name in imports.keys() & calls.keys():
         for slot in heap.writable_slots(base, imports[name]):
-            _slots[slot] = heap.word_at(slot), ctypes.cast(calls[name], ctypes.c_void_p).value or 0
+            if starts or slot not in _slots:
+                first = _slots[slot][0] if slot in _slots else heap.word_at(slot)
+                _slots[slot] = first, thunks.address_of(thunks.gate(_libc[name], calls[name], starts))
             if removals.current():
                 heap.set_word(slot, _slots[slot][1])
 

@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 from ctypes import byref, c_int, c_int64, c_size_t, c_ssize_t
 from typing import Any
 
-from ebbtide.job.ranks import fortran_printing, heap
+from ebbtide.job.ranks import fortran_printing, heap, thunks
 from ebbtide.job.ranks.context import Context, Region, process
 from ebbtide.job.ranks.losses import LostError
 
@@ -17,6 +17,7 @@ Positions = dict[
     int, tuple[int, int | None]
 ]  # by the order of opening: a unit's number, and its position if it is open
 
+_Statement = ctypes.CFUNCTYPE(None, c_size_t)
 _PREFIX = "_gfortran_"
 # The first argument of each points to the unit's number, or to a structure that has it at this offset.
 _STATEMENTS = ("open", "close", "inquire", "read", "write", "rewind", "backspace", "endfile", "flush")
@@ -50,11 +51,12 @@ def add_library(path: str, base: int, imports: Imports) -> None:
         # Allows all that Fortran 2018 does, which is to open one file on the units of several blocks.
         library._gfortran_set_options(4, (c_int * 4)(0, -1, 0, 0))
     calls = {name: _with_own_unit(name, library) for name in (used & _UNIT_AT.keys() if _opening_units else ())}
-    if not any(name.startswith(("GOMP_", "pthread_create")) for name in imports):  # a thread would need the GIL
-        for name in used & fortran_printing.CALLS:
-            calls[name] = fortran_printing.wrap(name, calls.get(name), library)
-    for name, call in calls.items():
-        heap.divert(base, imports[_PREFIX + name], ctypes.CFUNCTYPE(None, c_size_t)(call))
+    for name in calls.keys() | (used & fortran_printing.CALLS):
+        function = _Statement(calls[name]) if name in calls else library[_PREFIX + name]
+        if name in fortran_printing.CALLS:
+            wrapped = fortran_printing.wrap(name, calls.get(name), library, _is_own_unit)
+            function = thunks.gate(function, _Statement(wrapped), imports)
+        heap.divert(base, imports[_PREFIX + name], function)
 
 
 def add_region(name: str, seed: Any, kind: Callable[[str, ctypes.CDLL], Region], library: ctypes.CDLL) -> None:
@@ -161,6 +163,10 @@ _units: weakref.WeakKeyDictionary[Context, Units] = weakref.WeakKeyDictionary()
 def units_of(context: Context) -> Units:
     context = context if context.index >= 0 else _OUTSIDE
     return _units.get(context) or _units.setdefault(context, Units())
+
+
+def _is_own_unit(number: int) -> bool:
+    return number in units_of(process.current).open
 
 
 def _with_own_unit(name: str, library: ctypes.CDLL) -> Callable[[int], None]:

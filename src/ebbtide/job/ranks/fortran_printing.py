@@ -1,7 +1,8 @@
 """Lets a block communicate within a Fortran statement that prints, as in `print *, norm(u)`.
 
 GNU Fortran locks the unit until the statement ends, and the worker's other blocks run meanwhile. One of them that
-prints too is given a unit of its own for that statement, which writes to the same descriptor.
+prints too is given a unit of its own for that statement, which writes to the same descriptor. Any other
+statement on a locked unit would wait for ever, so it stops the job.
 """
 
 import ctypes
@@ -10,17 +11,18 @@ import os
 from collections.abc import Callable
 from ctypes import byref, c_char_p, c_int, c_int64, c_size_t
 
+from ebbtide.job.api import JobError
 from ebbtide.job.ranks.context import process
 
-CALLS = frozenset({"st_write", "st_write_done", "st_flush", "flush_i4"})
+_TRANSFERS = ("st_write", "st_read")
+_FLUSHES = ("st_flush", "flush_i4")
+CALLS = {*_TRANSFERS, *_FLUSHES, "st_write_done", "st_read_done", "st_rewind", "st_backspace", "st_endfile"}
 _DESCRIPTORS = {6: 1, 0: 2}  # of the standard units
 _UNIT_AT = 4  # in the argument of a statement
 _OPEN_HAS_FILE = 1 << 8
 _GLOBAL_LOCALE = ctypes.c_void_p(-1)
 
-_printing: dict[
-    int, tuple[int, object]
-] = {}  # by standard unit: the argument of the statement under way, and its block
+_under_way: dict[int, tuple[int, object]] = {}  # by unit: the argument of its statement, and that one's block
 _lent: set[int] = set()
 _numbers = itertools.count(1 << 25)
 
@@ -39,21 +41,29 @@ class _Open(ctypes.Structure):
     )
 
 
-def wrap(name: str, inner: Callable[[int], None] | None, library: ctypes.CDLL) -> Callable[[int], None]:
-    """`inner` stands for the library's own function, if that has been replaced already."""
+def wrap(
+    name: str, inner: Callable[[int], None] | None, library: ctypes.CDLL, is_own: Callable[[int], bool]
+) -> Callable[[int], None]:
+    """`inner` stands for the library's own function, if anything does. `is_own` says if the block has opened a unit."""
     own = library[f"_gfortran_{name}"]
     own.argtypes, own.restype = [c_size_t], None
     function = inner or own
 
     def begin(argument: int) -> None:
         unit = c_int.from_address(argument + _UNIT_AT)
-        if _is_locked_by_another(unit.value):
+        is_locked = _is_locked_by_another(unit.value) and not is_own(unit.value)
+        if is_locked and name == "st_write" and unit.value in _DESCRIPTORS:
             unit.value = _lend(library, _DESCRIPTORS[unit.value])
             own(argument)
-            return
-        function(argument)
-        if unit.value in _DESCRIPTORS:
-            _printing.setdefault(unit.value, (argument, process.current))
+        elif is_locked:
+            raise JobError(
+                f"another block is communicating within a statement on the Fortran unit {unit.value}, which the blocks "
+                "share. Compute the value before the statement, or have each block open the unit"
+            )
+        else:
+            function(argument)
+            if name in _TRANSFERS and unit.value >= 0:
+                _under_way.setdefault(unit.value, (argument, process.current))
 
     def end(argument: int) -> None:
         number = c_int.from_address(argument + _UNIT_AT).value
@@ -62,20 +72,21 @@ def wrap(name: str, inner: Callable[[int], None] | None, library: ctypes.CDLL) -
             _lent.remove(number)
             library._gfortran_st_close(byref(_Open(unit=number)))
             ctypes.CDLL(None).uselocale(_GLOBAL_LOCALE)  # it has put back the one that the other statement had set
-        elif _printing.get(number) == (argument, process.current):
-            del _printing[number]
+        elif _under_way.get(number) == (argument, process.current):
+            del _under_way[number]
 
     def flush(argument: int) -> None:
         """A lent unit has been closed, so the block has nothing to flush."""
         number = c_int.from_address(argument + _UNIT_AT * (name == "st_flush")).value if argument else None
-        if not any(map(_is_locked_by_another, _DESCRIPTORS if number is None else [number])):
+        shared = list(_under_way) if number is None else [] if is_own(number) else [number]
+        if not any(map(_is_locked_by_another, shared)):
             function(argument)
 
-    return {"st_write": begin, "st_write_done": end}.get(name, flush)
+    return flush if name in _FLUSHES else end if name.endswith("_done") else begin
 
 
 def _is_locked_by_another(unit: int) -> bool:
-    return unit in _printing and _printing[unit][1] is not process.current
+    return unit in _under_way and _under_way[unit][1] is not process.current
 
 
 def _lend(library: ctypes.CDLL, descriptor: int) -> int:

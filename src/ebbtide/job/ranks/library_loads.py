@@ -54,7 +54,10 @@ def watch() -> None:
         if _made_once.get(path := os.path.realpath(loader.path)) is module:
             return
         if not _is_watched(path):
-            return execute(loader, module)
+            execute(loader, module)
+            if _is_in_job():
+                native.guard_installed()
+            return
         before, calls = _loading.pop(path, (set(native.loaded_libraries()), AllocatorCalls()))
         # A plain module is executed in every build. What pybind11 and nanobind allocate here is their own bookkeeping.
         generator = native.generator_of(path)

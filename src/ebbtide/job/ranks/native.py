@@ -300,6 +300,7 @@ def find_libraries(
                 if (data := Path(path).read_bytes()).startswith(b"\x7fELF\x02"):
                     _seen.add(path)
                     _add_library(path, base, elf.Elf(data), load, memory)
+    guard_installed()
     if load.images:
         arrays = [one for one in vars(module or ModuleType("")).values() if type(one) is np.ndarray]
         load.follow(list(map(heap.span_of, arrays)), calls or AllocatorCalls())
@@ -315,6 +316,11 @@ def find_libraries(
                     former.enter()
 
 
+def guard_installed() -> None:
+    if "mpi4py.MPI" in sys.modules:  # or the job has no communicator to pass
+        compiled_mpi.add_installed({path: base for path, base in loaded_libraries().items() if not could_be_own(path)})
+
+
 def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) -> None:
     imports, is_module = file.imports(), b"PyInit_" in file.data
     is_runtime = _RUNTIMES.match(os.path.basename(path))
@@ -323,7 +329,7 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
     compiled_mpi.add_library(path, base, imports)
     for name in imports.keys() & c_settings.ENVIRONMENT_CALLS.keys():
         heap.divert(base, imports[name], c_settings.ENVIRONMENT_CALLS[name])
-    if not any(map(c_threads.is_start, imports)) and not is_runtime:
+    if not is_runtime:
         c_files.add_library(base, imports)
     allocator_calls.add_library(path, base, imports)
     c_mappings.add_library(base, imports)
@@ -359,7 +365,7 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
 
     follow_thread()
     process.thread_followers.append(follow_thread)
-    if threading.get_ident() != process.thread:  # this thread's memory will not outlast it
+    if threading.get_ident() != (process.thread or threading.main_thread().ident):  # its memory will not outlast it
         parts[local_parts] = [memoryview(bytearray(one)) for one in parts[local_parts]]
     signature = xxh3_64_hexdigest(repr(variables).encode() if all(one.name for one in statics) else file.data)
     others = _spans(sorted(set(file.variables(elf.OBJECT)) - {*statics, *later}))

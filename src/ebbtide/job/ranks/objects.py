@@ -139,7 +139,7 @@ def _kind_of_instances(cls: Any, own: bool) -> Kind:
         return Kind.MUTABLE
     if issubclass(cls, _MEMORY_FILES):
         return Kind.MUTABLE
-    is_cffi_library = cls.__name__ == "Lib" and "_cffi_backend" in packages  # it passes itself off as a module
+    is_cffi_library = cls.__name__ in ("Lib", "FFI") and "_cffi_backend" in packages  # both fill caches
     if issubclass(cls, _HANDLE_TYPES) or packages & _HANDLE_PACKAGES or is_cffi_library:
         return Kind.HANDLE
     if cls is CellType or (issubclass(cls, _GENERATORS) and cls is not random.SystemRandom):

@@ -99,7 +99,7 @@ def gate(real: Any, callback: Any, imports: Iterable[str]) -> Any:
     if _follow_thread not in process.thread_followers:
         process.thread_followers.append(_follow_thread)
         _follow_thread()
-    _kept.append(callback)
+    _kept.append((real, callback))
     return _place("gate", address_of(real), address_of(callback), ctypes.addressof(_blocks_thread))
 
 
