@@ -200,12 +200,13 @@ def test_memory_that_cannot_travel_counts_as_lost(tmp_path, source, named):
         ('d = open("probe.py", O_RDONLY)', "read(d, &x, 1)"),
         ('errno = 0, fopen("absent", "r"), d = errno, errno = 0, open("absent", 0), d += errno', "x = d"),
         ("d = open(path, O_RDWR | O_CREAT | O_TRUNC, 0600)", 'write(d, "x", 1), x = ones(path)'),
+        ('if (!(f = fopen(path, "w"))) pthread_create(0, 0, 0, 0)', "fputc('x', f), fflush(f), x = ones(path)"),
         ('f = fopen(path, "w")', "fputc('x', f), fflush(f), x = ones(path)"),
     ],
 )
 def test_a_file_that_c_has_opened_in_the_build_keeps_its_contents_and_position(tmp_path, opens, step):
     (folder := tmp_path / "job").mkdir()
-    heads = "".join(f"#include <{name}.h>\n" for name in ("errno", "fcntl", "stdio", "unistd"))
+    heads = "".join(f"#include <{name}.h>\n" for name in ("errno", "fcntl", "pthread", "stdio", "unistd"))
     source = f"""
         static int d; static FILE *f; static char path[400];
         static int ones(char *name) {{

@@ -83,6 +83,13 @@ def test_a_change_within_a_shared_modules_class_or_function_stops_the_job(tmp_pa
     assert (outcome := moves.moved(tmp_path)).startswith("failed: ") and f"the global {named} of" in outcome
 
 
+def test_a_table_that_starts_empty_in_a_shared_modules_class_is_each_blocks_own_and_moves(tmp_path):
+    code = r"class Grid: seen = {}\ndef go(x): return Grid.seen.setdefault(len(Grid.seen), x + sum(Grid.seen.values()))"
+    build_module(tmp_path, SHARED % code)
+    moves.write_probe(tmp_path, SEE, "import k")
+    assert_right(tmp_path)
+
+
 def test_every_build_may_set_a_shared_modules_class_attribute_alike(tmp_path):
     build_module(tmp_path, SHARED % r"class Clock: dt = 0\ndef go(x): return Clock.dt * x")
     moves.write_probe(tmp_path, f"def build(self): k.Clock.dt = 5\n{SEE}", "import k")

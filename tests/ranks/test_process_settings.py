@@ -241,8 +241,7 @@ def linking(copytree):
     return lambda source, destination: copytree(source, destination, copy_function=os.link)
 
 
-@pytest.mark.parametrize("threads", ["", "#include <pthread.h>\nvoid start(void) { pthread_create(0, 0, 0, 0); }"])
-def test_a_build_does_not_empty_a_file_that_compiled_code_has_written_for_another_block(tmp_path, threads):
+def test_a_build_does_not_empty_a_file_that_compiled_code_has_written_for_another_block(tmp_path):
     source = """
         #include <stdio.h>
         void init(void) { fclose(fopen("history", "w")); }
@@ -254,7 +253,7 @@ def test_a_build_does_not_empty_a_file_that_compiled_code_has_written_for_anothe
             return x;
         }
     """
-    build(tmp_path, source + threads)
+    build(tmp_path, source)
     moves.write_probe(tmp_path, CALLS, LOADS)
     assert moves.moved(tmp_path)[1][: moves.STEPS_IN_A_PROCESS] == ["1.0", "2.0", "3.0", "4.0"]
 

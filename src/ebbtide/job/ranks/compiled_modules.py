@@ -4,6 +4,9 @@ The blocks of a process share most such modules, so none may change their object
 import has a state of its own, which travels with its block.
 """
 
+import abc
+import builtins
+import copy
 import ctypes
 import enum
 import gc
@@ -18,8 +21,9 @@ from typing import Any
 from ebbtide.job.api import JobError
 from ebbtide.job.ranks import heap, native, symbols
 from ebbtide.job.ranks.allocations import Root
-from ebbtide.job.ranks.context import Context
+from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.heap import Heap, word_at
+from ebbtide.job.ranks.module_attributes import replace_members
 from ebbtide.job.ranks.objects import Fingerprint, is_compiled
 
 _module_marks: dict[str, tuple[ModuleType, dict[str, bytes]]] = {}
@@ -38,8 +42,33 @@ def is_compiled_class(cls: type) -> bool:
 def watch_module(module: ModuleType, afresh: bool = False) -> None:
     """Python loads a compiled module only once, so the blocks share its globals."""
     if afresh or module.__name__ not in _module_marks:
+        _make_tables_private(module)
         _module_marks[module.__name__] = module, _marks_of(module) | _inner_marks_of(module)
         _being_built.add(module.__name__)
+
+
+class _PrivateTable:
+    """Stands for a class's dict, list or set. Each block gets a copy, which is kept among its builtins."""
+
+    def __init__(self, name: str, first: Any) -> None:
+        self._name, self._first = name, first
+
+    def __get__(self, instance: Any, owner: type) -> Any:
+        if process.current.index < 0:
+            return self._first
+        if self._name not in vars(builtins):
+            process.note_builtin(self._name)
+            vars(builtins)[self._name] = copy.deepcopy(self._first)
+        return vars(builtins)[self._name]
+
+
+def _make_tables_private(module: ModuleType) -> None:
+    """Those that start empty, as a memo does, and that nothing else refers to."""
+    for name, cls in list(vars(module).items()):
+        if type(cls) in (type, abc.ABCMeta) and cls.__module__ == module.__name__:
+            for key in [key for key in vars(cls) if type(vars(cls)[key]) in (dict, list, set) and key[:2] != "__"]:
+                if not vars(cls)[key] and sys.getrefcount(vars(cls)[key]) == 2:
+                    replace_members(cls, {key: _PrivateTable(f"<{cls.__module__}.{name}.{key}>", vars(cls)[key])})
 
 
 def note_built() -> None:
