@@ -17,6 +17,8 @@ function, and that address replaces the old one in its C memory.
 **Test.** `test_each_block_has_its_own_extern_function_of_cffi`, `tests/ranks/test_hidden_c_memory.py`, and `tests/ranks/test_fortran_output.py`. The expected failure before it had
 never shown the stall, since its Fortran did not compile.
 
-**Still open.** A Fortran statement still
-stalls on a unit that the blocks share, such as one that was never opened, since two units on one file would write over each other. It
-does so too in a library with threads, which could not call into Python (`tests/known_issues/test_runtime.py`).
+**Later.** A library with threads may print so too, on the thread that runs blocks. A statement on any other unit that another block has locked
+stops the job by name, since two units on one file would write over each other.
+
+**Still open.** A library's other threads cannot be lent a unit, since they may wait for the GIL for ever. One that prints while another block has the
+unit locked stalls the worker (`tests/known_issues/test_compiled_code_and_processes.py`). To lend a unit for every `print` would break `advance='no'`.

@@ -10,7 +10,7 @@ Status: partly fixed
 | A shipped file over 1 MiB was linked, so a change reached other workers. | Up to 16 MiB in all are copied. Beyond that Python copies a file before it writes, and any other change stops the job by name. |
 | A library upgraded under a running agent went unnoticed. | The agent's fingerprint follows it, and a worker that would import it ends. |
 | Under `ebbtide.run` the blocks shared the temporary folder. | Each has its own. |
-| An installed package that uses MPI sees one rank. | One that asks for the size stops the job by name, if the job's code hands `COMM_WORLD` on. The rest is open, with a line in the log: the same code serves a job that wants one rank in each block, and 0.4.0 promised that. |
+| An installed package that uses MPI sees one rank. | One that asks for the size, or uses it from compiled code, stops the job by name, if the job's code hands `COMM_WORLD` on. The rest is open, with a line in the log: the same code serves a job that wants one rank in each block, and 0.4.0 promised that. |
 | `ebbtide.run` has the caller's hash seed. | Open. Writing zeros over `_Py_HashSecret` gave new strings the cluster's order, but old strings keep their hashes, so look-ups in every dict then failed. A job object cannot in general be sent to another interpreter, and to stop at a walk would refuse jobs for which the order does not matter. |
 
 **Cost.** Up to 16 MiB more disk for each worker, and a few `stat` calls for each heartbeat.

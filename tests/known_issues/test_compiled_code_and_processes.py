@@ -7,6 +7,7 @@ import sys
 import pytest
 
 from tests.ranks import moves
+from tests.ranks import test_fortran_output as printing
 from tests.ranks.test_allocator_calls import REUSES
 from tests.ranks.test_compiled import CALLS, LOADS, build
 from tests.ranks.test_hidden_c_memory import HEADS, whose_memory_travels
@@ -72,13 +73,14 @@ def test_a_run_walks_a_set_of_strings_as_a_worker_does(tmp_path):
     assert len({subprocess.check_output(command, cwd=tmp_path, env=one) for one in environments}) == 1
 
 
-@pytest.mark.xfail(reason="libgfortran holds a unit's lock until the statement ends", strict=True)
-def test_a_block_may_communicate_within_a_fortran_print(tmp_path):
-    source = "subroutine go(total) bind(c)\nreal(8), external :: total\nprint *, total()\nend"
-    build(tmp_path, source, language="f95")
-    total = "ctypes.CFUNCTYPE(ctypes.c_double)(lambda: block.allreduce(1))"
-    moves.write_probe(tmp_path, f"def see(self, block): ctypes.CDLL('./libk.so').go({total})")
-    command = [sys.executable, "-c", "import ebbtide, probe; ebbtide.run(probe.Probe())"]
+@pytest.mark.xfail(
+    reason="a thread cannot be lent a unit, since that needs the GIL", raises=subprocess.TimeoutExpired, strict=True
+)
+def test_a_thread_may_print_while_another_block_communicates_within_a_fortran_print(tmp_path):
+    prints = "!$omp parallel num_threads(2)\nprint *\n!$omp end parallel\nwrite(6"
+    build(tmp_path, printing.SOURCE.format(unit=6).replace("write(6", prints), "libk.so", "-fopenmp", language="f95")
+    (tmp_path / "job.py").write_text(printing.JOB)
+    command = [sys.executable, "-c", "import ebbtide, job; ebbtide.run(job.Prints())"]
     subprocess.run(command, cwd=tmp_path, capture_output=True, timeout=10, check=True)
 
 

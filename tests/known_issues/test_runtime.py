@@ -2,8 +2,6 @@
 
 import contextlib
 import ctypes
-import subprocess
-import sys
 import threading
 
 import pytest
@@ -12,8 +10,6 @@ from ebbtide.transport.authority import Authority
 from ebbtide.transport.bulk import BulkListener, BulkSender
 from ebbtide.transport.network import Network
 from tests.agent.test_missing_code import download_after
-from tests.ranks import test_fortran_output as printing
-from tests.ranks.test_compiled import build
 
 
 @pytest.mark.xfail(reason="Python's TLS needs the GIL for every 16 KiB", strict=False)
@@ -32,13 +28,3 @@ def test_an_encrypted_transfer_goes_on_while_a_kernel_keeps_the_gil():
 @pytest.mark.xfail(reason="code that a marked store lacks for 30 s counts as lost", strict=True)
 def test_a_job_waits_for_code_that_is_missing_for_ten_minutes(monkeypatch):
     download_after(600, monkeypatch)
-
-
-@pytest.mark.xfail(
-    reason="libgfortran locks a unit until the statement ends", raises=subprocess.TimeoutExpired, strict=True
-)
-def test_a_block_may_communicate_while_it_writes_to_a_fortran_unit_that_was_never_opened(tmp_path):
-    build(tmp_path, printing.SOURCE.format(unit=10), language="f95")
-    (tmp_path / "job.py").write_text(printing.JOB)
-    command = [sys.executable, "-c", "import ebbtide, job; ebbtide.run(job.Prints())"]
-    subprocess.run(command, cwd=tmp_path, timeout=10, check=True)

@@ -1,5 +1,6 @@
 """Each block has its own share of the job's compiled libraries, and it moves with the block."""
 
+import array
 import subprocess
 import sys
 import sysconfig
@@ -237,6 +238,34 @@ def test_an_address_within_an_array_does_not_travel_as_a_number(tmp_path, holder
     assert (outcome := moves.moved(tmp_path)) == moves.plainly(tmp_path) or outcome.startswith("lost: ")
 
 
+@pytest.mark.parametrize(
+    ("opens", "step"),
+    [
+        ('static std::ifstream one("table"); f = &one', "double b[2048]; f->read((char *)b, sizeof b); x = *b"),
+        ("fputc(1, t = tmpfile())", "rewind(t), x += fgetc(t), rewind(t), fputc(x, t)"),
+    ],
+    ids=["ifstream", "tmpfile"],
+)
+def test_a_cpp_stream_and_a_nameless_file_go_on_after_a_move(tmp_path, opens, step):
+    (tmp_path / "table").write_bytes(array.array("d", range(2048 * moves.STEPS)))
+    source = f'extern "C" {{ void init() {{ {opens}; }} double go(int x) {{ {step}; return x; }} }}'
+    build(tmp_path, f"#include <fstream>\nstd::ifstream *f; FILE *t; {source}", language="c++")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert_right(tmp_path)
+
+
+@pytest.mark.parametrize("kind", ["int32", "int64"])
+def test_a_pointer_that_the_build_keeps_in_an_array_of_integers_moves(tmp_path, kind):
+    go = "double go(double **u, int x) { return **u += x + ((int *)u)[2]++; }"
+    build(tmp_path, f"#include <stdlib.h>\nvoid init(void **u) {{ *u = calloc(9, 8); }} {go}")
+    body = f"""
+        def build(self): library.init(vars(self).setdefault("handle", np.zeros(4, "{kind}")).ctypes)
+        def see(self, block): return library.go(self.handle.ctypes, block.index)
+    """
+    moves.write_probe(tmp_path, body, LOADS + "library = load('./libk.so')")
+    assert_right(tmp_path)
+
+
 def test_another_job_takes_the_variables_of_a_mended_library_by_name(tmp_path):
     build(tmp_path, COUNTER)
     moves.write_probe(tmp_path, CALLS, LOADS)
@@ -306,6 +335,14 @@ def test_fortrans_variables_generators_and_units_are_each_blocks_own_and_move(tm
     (tmp_path / "numbers").write_text("".join(f"{number}\n" for number in range(100)))
     moves.write_probe(tmp_path, CALLS, LOADS)
     assert_right(tmp_path, also_by_run=not init)
+
+
+def test_a_fortran_scratch_file_that_a_step_changes_counts_as_lost(tmp_path):
+    step = "rewind(unit); read(unit, *) go; rewind(unit); write(unit, *) go + x"
+    build(tmp_path, FORTRAN % ("open(unit, status='scratch'); write(unit, *) 1d0", step), language="f95")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert (outcome := moves.moved(tmp_path)).startswith("lost: ") and "scratch file of the Fortran unit 10" in outcome
+    assert moves.by_run(tmp_path) == [moves.plainly(tmp_path)] * 2
 
 
 def test_a_fortran_unit_that_a_step_opens_counts_as_lost(tmp_path):

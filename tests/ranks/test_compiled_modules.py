@@ -138,6 +138,37 @@ def test_a_cpp_variable_is_not_taken_for_a_generators_bookkeeping(tmp_path, sour
     assert_right(tmp_path)
 
 
+def test_a_cache_of_cythons_under_a_cpp_name_is_no_loss(tmp_path):
+    source = "long sum; long __pyx_pf_go(long x) { static void *volatile cached; cached = &sum; return sum += x; }"
+    source = IN_CPP % (f"{source} long step(long x) {{ return __pyx_pf_go(x); }}", "cython_runtime")
+    build(tmp_path, source, "k.so", "-I", sysconfig.get_path("include"), language="c++")
+    moves.write_probe(tmp_path, SEE, "import k")
+    assert_right(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("start", "step"),
+    [
+        ("state->u = PyMem_Calloc(9, 8)", "state->u[3] += PyLong_AsLong(x)"),
+        (
+            '*(void **)state->u = PyObject_CallMethod(PyImport_ImportModule("numpy"), "zeros", "i", 9)',
+            "(*(double ***)state->u)[2][3] += PyLong_AsLong(x)",
+        ),
+    ],
+    ids=["PyMem", "NumPy"],
+)
+def test_memory_that_a_module_has_from_python_moves(tmp_path, start, step):
+    build_module(tmp_path, MODULE % (f"(x == Py_None ? ({start}, 0) : ({step}))", "", ""))
+    moves.write_probe(tmp_path, f"def cache(self, _): k.go(None)\n{SEE}", "import k")
+    assert_right(tmp_path)
+
+
+def test_each_block_sets_its_own_callback_on_a_module_that_keeps_its_first_object_as_f2pys_do(tmp_path):
+    build_module(tmp_path, SHARED % r"__f2py_numpy_version__ = 2\ndef go(x): return hook()")
+    moves.write_probe(tmp_path, "def see(self, block):\n k.hook = [block.index].copy\n return k.go(0)", "import k")
+    assert_right(tmp_path)
+
+
 def test_a_module_that_cffi_has_made_may_be_asked_for_new_types(tmp_path):
     (maker := cffi.FFI()).cdef("typedef struct { double x; } Step; double go(Step *);")
     maker.set_source(

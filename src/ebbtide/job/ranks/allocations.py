@@ -56,10 +56,12 @@ class Allocations:
         others: Iterable[Span] = (),
         deep: bool = True,
         may_point_within: Callable[[int, int], bool] | None = None,
+        through_arrays: bool = False,
     ) -> None:
         """Nothing is followed into `others`, which is memory that Python's objects own.
 
         `may_point_within` is asked about an allocation's start and any other address that would lead to it.
+        With `through_arrays`, a pointer to a NumPy array that nothing else holds leads to its data.
         """
         self.roots, self.values = list(roots), list(roots.values())
         self.starts: list[int] = []
@@ -68,6 +70,7 @@ class Allocations:
         self.unknown: list[Root] = []  # that lead to memory from `mmap`, whose size nothing tells
         self.order: dict[int, int] = {}  # if pointers may mislead: the sizes by address, in the order of allocation
         self._restored: dict[int, bytes] = {}  # the small ones, as a restore left them
+        self._through_arrays = through_arrays
         self._found_by: list[Pointer] = []
         if roots:
             self._follow(heap.overlap_test(others), deep, may_point_within)
@@ -84,6 +87,8 @@ class Allocations:
             holder, word, address, is_doubtful = (sure or doubtful).popleft()
             if strays and (self.roots[~holder][2] // 8 if holder < 0 else word, address) in strays:
                 continue
+            if self._through_arrays and address not in numbers:
+                address = memory.data_of_lone_array(address) or address
             if address not in numbers and address not in heap.mapped and is_others(address - 1, address + 1):
                 continue
             if address in numbers:
@@ -152,6 +157,9 @@ class Allocations:
         return all(
             view(start, len(first)).tobytes() == first for start, first in zip(self.starts, self.first, strict=True)
         )
+
+    def has_nameless_file(self) -> bool:
+        return any(one.is_nameless for one in self.streams.values())
 
     def copy(self) -> "Copy":
         return Copy(self)

@@ -10,6 +10,7 @@ Someone else may free one unseen, so each ends with a mark, where its next owner
 import ctypes
 import os
 import re
+import sys
 from collections.abc import Container, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import cache
@@ -39,6 +40,10 @@ _RECIPES = {
     "calloc": Recipe("calloc", Operand.ONE, Operand.SECOND, Operand.FIRST),
     "realloc": Recipe("realloc", Operand.FIRST, Operand.SECOND),
 }
+# Python keeps small allocations in pools, where they could not be followed. It can free what `malloc` has made.
+_POOLED = {"PyMem_Malloc": _RECIPES["malloc"], "PyMem_Calloc": _RECIPES["calloc"]}
+if not (sys.flags.dev_mode or "debug" in os.environ.get("PYTHONMALLOC", "") or hasattr(sys, "gettotalrefcount")):
+    _RECIPES |= _POOLED
 
 _names: dict[int, str] = {}  # of the function that each thunk stands for
 _slots: dict[int, str] = {}  # and of that which each diverted word in a table of imports is for
@@ -75,7 +80,10 @@ class AllocatorCalls:
             if _names.get(one.thunk) == "realloc":
                 self.made.pop(one.first_argument, None)
             self.made.pop(one.start, None)
-            self.made[one.start] = one
+            if _names.get(one.thunk) in _POOLED:  # which is freed unseen
+                self.has_gaps = True
+            else:
+                self.made[one.start] = one
         for one in frees:
             self.made.pop(one.start, None)
             self.held.append(one.start)

@@ -14,10 +14,10 @@ from typing import Any
 import numpy as np
 
 from ebbtide.job.loading.user_code import is_own_installation
-from ebbtide.job.ranks import c_callbacks, c_pools, heap, library_loads, native, patches
+from ebbtide.job.ranks import c_callbacks, c_pools, fortran, heap, library_loads, native, patches
 from ebbtide.job.ranks.allocations import Allocations, Root
 from ebbtide.job.ranks.allocator_calls import AllocatorCalls
-from ebbtide.job.ranks.context import Context
+from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.heap import words_of
 from ebbtide.job.ranks.objects import CTYPES
 
@@ -97,6 +97,7 @@ class ConstructorsEffects:
         self.before = _snapshot({}, [one for one in objects if owns_memory(one)])
         self.calls = AllocatorCalls()
         self.teams_before = {one: one.team.images() for one in native.libraries() if one.team}
+        self._scratch_files = fortran.units_of(process.current).scratch_files().keys()
         self.pools_before = c_pools.started_outside()
 
     def watching(self) -> AbstractContextManager[None]:
@@ -105,7 +106,8 @@ class ConstructorsEffects:
     def conclude(self) -> None:
         self.calls.release(set(_shallow().starts))
         self.after = {one: one.image() for one in native.libraries()}
-        self.has_started_pool = c_pools.started_outside() != self.pools_before
+        has_scratch_file = fortran.units_of(process.current).scratch_files().keys() != self._scratch_files
+        self.cannot_be_copied = has_scratch_file or c_pools.started_outside() != self.pools_before
         self._checksum = hash(tuple(_shallow().first))
 
     def later_changes(self) -> dict[native.Library, patches.Patch] | None:
@@ -130,8 +132,8 @@ class CallersMemory:
         self._snapshot = _snapshot(self._handles, [*buffers.values(), *shared])
 
     def misses_memory_of(self, constructor: ConstructorsEffects) -> bool:
-        """Whether a copy would share threads that it has started, or memory to which no plain pointer leads."""
-        if constructor.has_started_pool:
+        """Whether a copy would share its threads, a file with no name, or memory to which no plain pointer leads."""
+        if constructor.cannot_be_copied or self._snapshot.allocations.has_nameless_file():
             return True
         reached, is_viewed = set(self._snapshot.allocations.starts), heap.overlap_test(self._views)
         sizes = constructor.calls.allocations().items()

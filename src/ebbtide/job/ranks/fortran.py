@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 from ctypes import byref, c_int, c_int64, c_size_t, c_ssize_t
 from typing import Any
 
-from ebbtide.job.ranks import fortran_printing, heap, thunks
+from ebbtide.job.ranks import c_streams, fortran_printing, heap, thunks
 from ebbtide.job.ranks.context import Context, Region, process
 from ebbtide.job.ranks.losses import LostError
 
@@ -110,6 +110,7 @@ class Units:
         self.open: dict[int, tuple[int, int, ctypes.CDLL]] = {}  # by number: the real one, the order, and the runtime
         self.opened = 0
         self._built: Positions = {}
+        self._scratch: dict[int, int] = {}
 
     def positions(self) -> Positions:
         found: Positions = {}
@@ -120,7 +121,13 @@ class Units:
         return found
 
     def note_built(self) -> None:
-        self._built = self.positions()
+        self._built, self._scratch = self.positions(), self.scratch_files()
+
+    def scratch_files(self) -> dict[int, int]:
+        """A hash of each, by its unit's number. They must have been flushed."""
+        descriptors = {number: one[2]._gfortran_fnum_i4(byref(c_int(one[0]))) for number, one in self.open.items()}
+        contents = {number: c_streams.nameless_contents(one) for number, one in descriptors.items()}
+        return {number: hash(one) for number, one in contents.items() if one is not None}
 
     def has_more_to_read(self) -> bool:
         sizes = {
@@ -136,6 +143,8 @@ class Units:
                 f"the Fortran unit {now[order][0]} was opened after the block was built, and is still open. Open it in "
                 "the constructor or the cache hook, or close it within the step"
             )
+        for number, _ in self.scratch_files().items() - self._scratch.items():
+            return f"the scratch file of the Fortran unit {number} has changed since the block was built"
         closed: Positions = {order: (number, None) for order, (number, _) in self._built.items()}
         return None if now == self._built else closed | now
 

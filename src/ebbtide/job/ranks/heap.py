@@ -24,6 +24,7 @@ _MOST_INDEX, _SIMILAR_INDEX, _FEWEST_SIMILAR, _NEIGHBOUR_WORDS = 1 << 24, 1024, 
 _WALKS = 5
 _IS_MAPPED, _IN_THREADS_HEAP = 2, 4  # flags in the header of a chunk
 _CACHED_SIZES = [*range(24, 1040, 16)] * 7  # of the freed chunks that glibc keeps for each thread
+_DATA_AT, _FLAGS_AT, _OWNS_DATA = 16, 64, 4  # in a NumPy array
 _STDIO_MAGIC = b"\xad\xfb"  # in the flags of a C `FILE`
 
 libc = ctypes.CDLL(None)
@@ -240,6 +241,17 @@ class Heap:
             if (address := word_at(address + 8)) == id(type):
                 return True
         return False
+
+    def data_of_lone_array(self, address: int) -> int:
+        """If a NumPy array lies there, owns its data and has one reference, the address of the data. Otherwise 0."""
+        if (
+            address % 16
+            or self._main[0] <= address < self._main[1]
+            or not self._can_read(address, address + _FLAGS_AT + 8)
+        ):
+            return 0
+        is_lone = (word_at(address), word_at(address + 8)) == (1, id(np.ndarray))
+        return word_at(address + _DATA_AT) if is_lone and word_at(address + _FLAGS_AT) & _OWNS_DATA else 0
 
     def _can_read(self, start: int, end: int) -> bool:
         """Unlike `is_address`, this notices a gap or a guard page."""

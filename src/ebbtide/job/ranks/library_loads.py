@@ -17,6 +17,7 @@ from ebbtide.job.ranks import (
     c_settings,
     compiled_modules,
     construction,
+    elf,
     fortran,
     native,
     rewriting,
@@ -31,7 +32,8 @@ _modes: dict[str, tuple[int, int]] = {}
 _loaded: weakref.WeakKeyDictionary[Context, set[str]] = weakref.WeakKeyDictionary()
 # By the path of a compiled module that is being imported: the libraries that were loaded before it, and its calls.
 _loading: dict[str, tuple[set[str], AllocatorCalls]] = {}
-_made_once: dict[str, ModuleType] = {}  # by path. nanobind would leave its classes out of a second module object
+# By path. nanobind would leave its classes out of a second module object, and f2py looks for callbacks in the first.
+_made_once: dict[str, ModuleType] = {}
 
 
 @cache
@@ -61,9 +63,12 @@ def watch() -> None:
         before, calls = _loading.pop(path, (set(native.loaded_libraries()), AllocatorCalls()))
         # A plain module is executed in every build. What pybind11 and nanobind allocate here is their own bookkeeping.
         generator = native.generator_of(path)
+        if generator == "cython_runtime" and not native.is_known(path) and not native.is_scratch(path):
+            imports = elf.Elf(Path(path).read_bytes()).imports()
+            allocator_calls.add_library(path, native.loaded_libraries(afresh=True)[path], imports)
         with (calls if generator == "cython_runtime" else AllocatorCalls()).watching() if generator else nullcontext():
             execute(loader, module)
-        if generator == "nanobind":
+        if generator == "nanobind" or "__f2py_numpy_version__" in vars(module):
             _made_once[path] = module
         _note(path, before, calls, module)
         compiled_modules.watch_module(module)

@@ -11,7 +11,7 @@ import sys
 import threading
 import weakref
 from bisect import bisect_right
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cache, lru_cache
@@ -351,8 +351,10 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
         size += end - start
     if not size:
         return
-    parts = [memory_at(base + start, end - start) for group in groups for start, end, _ in group]
-    local_parts = slice(len(groups[0]), len(groups[0]) + len(groups[1]))
+    caches = list(filter(symbols.is_generated, statics))
+    parts = [part for start, end, _ in groups[0] for part in _without(caches, base, start, end)]
+    local_parts = slice(len(parts), len(parts) + len(groups[1]))
+    parts += [memory_at(base + start, end - start) for start, end, _ in groups[1] + groups[2]]
 
     def own_parts() -> list[memoryview]:
         return [memory_at(thread_locals_of(path) + at, end - at) for at, end, _ in groups[1]]
@@ -373,10 +375,20 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
     other_roots = {("", "", word): word for word in words[heap.candidates(words)].tolist()}
     library: Library = Library(path, parts, reset, variables, signature, frozenset(imports), load, other_roots)
     if c_pools.may_have_any(imports) and groups[0]:
-        library.pools = c_pools.Pools(path, base, imports, parts[: len(groups[0])])
+        library.pools = c_pools.Pools(path, base, imports, [memory_at(base + at, end - at) for at, end, _ in groups[0]])
     if groups[1] and any(name.startswith("GOMP_parallel") for name in imports) and not is_runtime:
         library.team = openmp.Team(path, base, imports, own_parts)
     load.images[library] = library.image()
+
+
+def _without(left_out: list[Variable], base: int, start: int, end: int) -> Iterator[memoryview]:
+    """A span of the library, with spare memory in place of those variables, so that the others keep their offsets."""
+    for offset, size, _ in left_out:
+        if start <= offset < end:
+            yield from [memory_at(base + start, offset - start)] * (offset > start)
+            yield memoryview(bytearray(size))
+            start = offset + size
+    yield from [memory_at(base + start, end - start)] * (end > start)
 
 
 def _is_module_at(path: str, module: Any) -> bool:

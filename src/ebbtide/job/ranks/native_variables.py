@@ -16,6 +16,7 @@ from ebbtide.job.api import JobError
 from ebbtide.job.ranks import (
     allocations,
     c_files,
+    c_handles,
     c_pools,
     c_threads,
     compiled_modules,
@@ -39,6 +40,7 @@ from ebbtide.job.ranks.objects import Array
 Saved = dict[str, Any]  # by a name for the log. A text says why something could not be saved
 
 _UNITS, _DESCRIPTORS = "its Fortran units", "the descriptors of its compiled code"
+_HANDLES = "the pointers in its arrays"
 _PRIVATE = "a threadprivate variable of {}"
 _COMPILED = "<compiled>"  # begins the key of a library that the job has made, whose path says nothing
 _OLD_NAME = re.compile(r"(?:.* of (?P<library>.+) \(word (?P<word>\d+)\)|(?P<handle>.+?))(?P<words>(?:->\d+)*)")
@@ -47,7 +49,14 @@ _OLD_NAME = re.compile(r"(?:.* of (?P<library>.+) \(word (?P<word>\d+)\)|(?P<han
 class NativeVariables:
     """One block's static variables and C memory. Its context must be the current one in every call."""
 
-    def __init__(self, context: Context, handles: dict[str, int], arrays: list[Array], calls: AllocatorCalls) -> None:
+    def __init__(
+        self,
+        context: Context,
+        handles: dict[str, int],
+        arrays: list[Array],
+        by_path: dict[str, Array],
+        calls: AllocatorCalls,
+    ) -> None:
         """`handles` are the addresses that the job's variables hold. `arrays` are those that Python carries."""
         self._context, self._inherits = context, None
         self._lasting = garbage.collect(context)  # the build's objects are never garbage, since they are listed
@@ -55,6 +64,8 @@ class NativeVariables:
         # The libraries that the build has not used are kept apart, since another worker may not have loaded them.
         self._first = {one: one.image() for one in native.libraries() if not self._is_untouched(one.load)}
         roots = {("", path, 0): address for path, address in handles.items() if native.has_libraries()}
+        self._handles = c_handles.ArrayHandles(by_path)
+        roots |= self._handles.roots if native.has_libraries() else {}
         compiled_modules.note_built()
         self._states = compiled_modules.States(context)
         roots |= self._states.roots
@@ -131,6 +142,8 @@ class NativeVariables:
             if library.team and (threads := library.team.save(self._teams.get(library, {}), name)):
                 facts = key, library.signature, library.file_name
                 saved[name] = threads if isinstance(threads, str) else {"team": facts, "threads": threads}
+        if handles := self._handles.save():
+            saved[_HANDLES] = handles
         if units := self._units.save():
             saved[_UNITS] = units
         if positions := self._descriptors.save():
@@ -170,6 +183,9 @@ class NativeVariables:
         for name, changes in saved.items():
             if isinstance(changes, str):
                 raise LostError(changes)
+            if name == _HANDLES:
+                self._handles.restore(changes)
+                continue
             if name in (_UNITS, _DESCRIPTORS):
                 (self._units if name == _UNITS else self._descriptors).restore(changes, bool(self._inherits))
                 continue

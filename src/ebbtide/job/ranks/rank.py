@@ -345,7 +345,8 @@ class MovableRank(Rank):
         with self.entered():
             self._first_options = packages.changes()
             context.capture()
-            self._native = NativeVariables(context, built.pointers, built.arrays(), self._allocator_calls)
+            arrays = {item.path: item.obj for item in built.items.values() if isinstance(item.obj, np.ndarray)}
+            self._native = NativeVariables(context, built.pointers, built.arrays(), arrays, self._allocator_calls)
             built.native_spans = self._native.spans
             self._first_c_settings = c_settings.read()
             self._first_environ, self._first_generators = context.environ, self._generators()

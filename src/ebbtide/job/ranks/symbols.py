@@ -31,9 +31,14 @@ def statics(path: str, base: int, file: elf.Elf, memory: Heap) -> tuple[list[Var
         places = {one: (base + one.offset) & -8 for one in first if one.name}
         pointers = {one for one, at in places.items() if heap.addresses(words_of(heap.view(at, 8)))}
         first = [one for one in places if one not in pointers]
-        own = [one for one in pointers if not _GENERATED.match(_outermost(one.name))]
+        own = [one for one in pointers if not is_generated(one)]
         later += [one for one in own if not memory.is_object(word_at(places[one]))]
     return first, sorted(later)
+
+
+def is_generated(variable: Variable) -> bool:
+    """Some that formats 1 and 2 had are Cython's caches, under their C++ names."""
+    return bool(_GENERATED.match(_outermost(variable.name)))
 
 
 def thread_locals(file: elf.Elf) -> tuple[list[Variable], list[Variable]]:

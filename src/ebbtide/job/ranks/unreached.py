@@ -8,7 +8,7 @@ import secrets
 from collections import Counter
 from collections.abc import Container, Iterable, Mapping
 
-from ebbtide.job.ranks import c_threads, heap
+from ebbtide.job.ranks import c_threads, compiled_modules, heap
 from ebbtide.job.ranks.allocations import Allocations, Root
 from ebbtide.job.ranks.allocator_calls import AllocatorCalls
 from ebbtide.job.ranks.heap import Span
@@ -20,7 +20,8 @@ def follow(
     roots: Mapping[Root, int], arrays: list[Span], views: Iterable[Span], calls: AllocatorCalls, loaded: Container[int]
 ) -> Allocations:
     """`arrays` and `views` are memory that Python carries. `loaded` has the pointers set as libraries loaded."""
-    found, sizes = Allocations(roots, arrays), calls.allocations()
+    uses_python = compiled_modules.has_compiled_modules()
+    found, sizes = Allocations(roots, arrays, through_arrays=uses_python), calls.allocations()
     is_viewed = heap.overlap_test([*arrays, *views])
     reached = set(found.starts)
     listed = {start: size for start, size in sizes.items() if start in reached or not is_viewed(start, start + size)}
@@ -37,7 +38,12 @@ def follow(
     # What several threads may allocate at one place in the code has no order, and so no name that lasts.
     kinds = {start: (size, calls.made[start].caller) for start, size in listed.items()}
     threaded = {kind for start, kind in kinds.items() if calls.is_another_threads(start)}
-    found = Allocations({**_names(hidden, reached, kinds, threaded), **roots}, arrays, may_point_within=is_own)
+    found = Allocations(
+        {**_names(hidden, reached, kinds, threaded), **roots},
+        arrays,
+        may_point_within=is_own,
+        through_arrays=uses_python,
+    )
     found.order = {start: size for start, size in listed.items() if kinds[start] not in threaded}
     return found
 

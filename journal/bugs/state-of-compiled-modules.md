@@ -1,0 +1,21 @@
+# Blocks shared some state of compiled modules, and correct ones were refused
+
+Status: fixed
+
+**Found by** an independent tester (a model), with modules from pybind11, nanobind, Cython, cffi and f2py.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A module's state, from `PyModule_GetState`, started again after a move. A change to a class's attribute reached other blocks. | Neither was looked at. | The state travels, and such a change stops the job by name. |
+| That stop then refused a memo in a Cython class, which 0.4.0 ran correctly. | A memo looks like state. | Each block has its own copy of a class's table that starts empty. |
+| A static variable of a function that takes a `py::array_t`, or of a lambda in `PYBIND11_MODULE`, was shared and never saved. | Its symbol holds the word `pybind11`. | Only the outermost name in a C++ symbol says whose it is. |
+| So were a Cython module's variables under `language=c++`, and the vectors of code that it wraps. | Their symbols did not begin with `__pyx_v_`. | The same. |
+| A module from cffi failed with "the global ffi has changed". | `ffi` caches the types that it is asked for. | It counts as a handle. |
+| A Cython module under `language=c++` that kept nothing counted as lost. | Its caches of globals were taken for the user's variables. | They are left alone. |
+| Small memory from `PyMem_Malloc`, and a NumPy array that only C++ holds, started again after a move. | Python's pools are not followed. | In a build that memory comes from `malloc`, and such an array's data is followed. |
+| A callback set on an f2py module reached only the first block. | Python copies such a module at each import. | All blocks get the first. |
+| A handle in an array of integers, as f90wrap keeps, crashed the job after a move. | It travelled as a number. | The new build's pointer is put back. |
+| A `std::ifstream` lost its position. | `fseek` read ahead, and C++ uses only the descriptor. | A `FILE` with no buffer is moved by `lseek`. |
+| A `tmpfile` and a Fortran scratch file went back to the build's contents. | They have no name. | The first travels. A change to the second counts as lost, since libgfortran keeps its length and state apart. |
+
+**Tests.** `tests/ranks/test_compiled_modules.py` and `tests/ranks/test_compiled.py`.
