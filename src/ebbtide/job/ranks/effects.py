@@ -2,6 +2,7 @@
 
 import builtins
 import copy
+import io
 import logging
 import os
 import random
@@ -15,6 +16,7 @@ import numpy as np
 
 from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.ranks import c_copies, inventory, objects, sharing
+from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.objects import Fingerprint, Kind
 
 Entries = dict[Any, Any]  # as in `objects.entries`. In a difference, `Absent` stands for an entry that is absent
@@ -39,6 +41,8 @@ def own_modules(job: Any) -> dict[str, ModuleType]:
 def read(obj: Any) -> Entries:
     if obj is sys or obj is os.environ:
         return {"stdout": sys.stdout, "stderr": sys.stderr} if obj is sys else dict(os.environ)
+    if obj is builtins:  # those with two underscores, such as `__import__`, belong to the process
+        return {name: value for name, value in vars(builtins).copy().items() if name[:2] != "__"}
     return {(): objects.bytes_of(obj).tobytes()} if isinstance(obj, np.ndarray) else objects.entries(obj)
 
 
@@ -54,6 +58,8 @@ def write(obj: Any, changes: Entries) -> None:
         for name, value in changes.items():
             obj.pop(name, None) if value is Absent else obj.update({name: value})
     elif changes:
+        for name in changes if obj is builtins else ():
+            process.note_builtin(name)  # so that the caller gets its own back
         old = read(obj)
         kept = {label: value for label, value in (old | changes).items() if value is not Absent}
         objects.assign(obj, old, kept)
@@ -107,6 +113,8 @@ class Effects:
             if Fingerprint([first], ()).digest != Fingerprint([entries[label]], ()).digest:
                 entries[label] = first
         before = {id(obj): (obj, old) for obj, old in [*((one, {}) for one in _handler_lists()), *self._before]}
+        if builtins.open is io.open:  # the process's first run may have wrapped both meanwhile
+            before[id(builtins)][1]["open"] = builtins.open
         self._changes = [(obj, old, new) for obj, old in before.values() if difference(old, new := read(obj))]
         self.c_memory.conclude()
         del self._before, self._iterators
