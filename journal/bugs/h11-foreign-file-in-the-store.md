@@ -8,4 +8,5 @@ Status: fixed
 
 **Fix.** A listing has only valid keys. Sweeps, markers, the catalogue and the records' folder pass over names that do not parse.
 
-**Test.** `test_foreign_files_are_passed_over`, and `test_a_file_systems_own_files_are_not_listed`.
+**Test.** `test_foreign_files_are_passed_over`, and `test_a_file_systems_own_files_are_not_listed`. On a real cluster,
+`test_a_foreign_file_among_the_checkpoints_rolls_nothing_back_and_does_not_stop_delete` in `tests/faults/test_stored_objects.py`.

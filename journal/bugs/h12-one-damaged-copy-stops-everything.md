@@ -14,4 +14,6 @@ Status: fixed
 **Cost.** A read in an outage fails twice before it waits. A Garage node reads its whole database at each start.
 
 **Test.** `tests/data/test_one_damaged_object.py`, `test_a_database_with_one_damaged_page_is_set_aside_and_rebuilt`, and
-`test_a_block_that_no_node_has_costs_only_its_own_copy_of_one_object`.
+`test_a_block_that_no_node_has_costs_only_its_own_copy_of_one_object`. On a real cluster,
+`test_a_copy_on_a_bad_sector_stops_neither_a_result_nor_a_resume` in `tests/faults/test_stored_objects.py`.
+Its EIO comes from a preloaded library, since the tester's FUSE mount needs a device that not every host has.

@@ -11,6 +11,7 @@ state, so saving takes only the parity's memory more. A checkpoint's size counts
 
 **Cost.** A worker's state takes twice its size up to 8 MiB, and an eighth more from 64 MiB on.
 
-**Test.** `tests/data/test_one_damaged_object.py`.
+**Test.** `tests/data/test_one_damaged_object.py`. On a real cluster,
+`test_a_flipped_bit_loses_neither_a_saved_state_nor_a_final_one` in `tests/faults/test_stored_objects.py`.
 
 **Left.** What earlier releases saved stays as it is, until the job saves again.

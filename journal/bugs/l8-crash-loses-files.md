@@ -22,4 +22,5 @@ files. The audit hook adds a Python call to each audited event, `id()` included.
 or child programs makes a system call at each switch between blocks.
 
 **Test.** `tests/data/test_files_in_checkpoints.py`, `tests/runtime/test_files.py`, `tests/data/test_files.py`,
-`tests/data/test_travelling_files.py`.
+`tests/data/test_travelling_files.py`. On a real cluster,
+`test_the_loss_of_both_copies_of_the_list_of_files_is_named` in `tests/faults/test_stored_objects.py`.

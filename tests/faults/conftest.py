@@ -12,7 +12,7 @@ from tests.conftest import eventually
 
 
 class Scenario:
-    """One running job on a cluster of its own, with an injector. The job is slow until `assert_ends_right`."""
+    """One running job on a cluster of its own, with an injector. The job is slow until `assert_completes`."""
 
     def __init__(self, cluster, brake, workers, words, plan):
         self.cluster, self.client = cluster, cluster.client()
@@ -42,11 +42,14 @@ class Scenario:
     def scale(self, workers):
         assert self.client.wait_scaled(self.job, self.client.scale(self.job, workers).key, 90).state == "granted"
 
-    def assert_ends_right(self, rollbacks):
+    def assert_completes(self, rollbacks):
         self._brake.unlink()
         status = self.client.wait(self.job, 120)
         assert (status.state, status.rollbacks) == ("completed", rollbacks), status.error
         assert differences(self.client, self.job, self._plan.reference()) == []
+
+    def assert_ends_right(self, rollbacks):
+        self.assert_completes(rollbacks)
         self.cluster.down()
         assert audit(self.cluster.history).complaints + crashes(self.cluster) == []
 
