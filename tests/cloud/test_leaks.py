@@ -231,3 +231,13 @@ def test_a_machine_that_ec2_finds_frozen_after_a_minute_ends_within_two(ec2, tmp
     folder = configure(from_table(table, ClusterConfig)).service("reaper").folder
     freezes = FreezeTimer(json.loads((folder / "settings.json").read_text())["frozen_s"])
     assert any(freezes.overdue(["m"] if at >= 60 else [], at) for at in range(0, 120, 3))
+
+
+def test_a_repeated_down_does_not_count_a_machine_that_had_already_ended(ec2):  # noqa: F811
+    async def launch():
+        async with opened(ec2.spec()) as provider:
+            return [instance.id for instance in await provider.launch("t", 1, BOOTSTRAP)]
+
+    ids = asyncio.run(launch())
+    cluster = SimpleNamespace(name="ours", provider=ec2.spec(), config=SimpleNamespace(speed=100))
+    assert [shutdown.sweep_machines(cluster, ids) for _ in range(2)] == [(ids, []), ([], [])]

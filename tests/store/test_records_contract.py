@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from ebbtide.store import sqlite
+from ebbtide.store import etcd, sqlite, sqlite_files
 from ebbtide.store.records import DeposedError, Records, RecordsSpec, SqliteSpec, open_records
 
 LEASE_S = 2.0
@@ -166,3 +166,12 @@ async def test_a_leader_that_has_not_heard_of_its_successor_writes_nothing(contr
         await first.commit({"late": b"1"})
     await second.resign()
     assert await (await controller().lead("third")).load("") == {}
+
+
+async def test_another_format_is_told_without_converting_it(controller, monkeypatch):
+    await (await controller().lead("first")).resign()
+    with monkeypatch.context() as next_release:
+        for backend in etcd, sqlite_files:
+            next_release.setattr(backend, "FORMAT", backend.FORMAT + 1)
+        assert not await controller().has_current_format()
+    assert await controller().has_current_format()

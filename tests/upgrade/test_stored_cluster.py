@@ -8,13 +8,14 @@ import shutil
 import sqlite3
 import tarfile
 from pathlib import Path
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 
 import ebbtide
 from ebbtide.client import RefusedError, upload
-from ebbtide.cluster import attach, configure, deployment
+from ebbtide.cluster import attach, configure, deployment, shutdown
 from ebbtide.job.loading import shipping
 from ebbtide.protocol.api import ENDED
 from ebbtide.transport.authority import Authority
@@ -267,3 +268,16 @@ def test_all_is_still_there_after_this_version_has_run_and_restarted(stored, tmp
                 resume(client, name)
             for name in "cancelled", "cancelled-archived":
                 assert_whole_answer(stored, client, name)
+
+
+def test_down_with_no_controller_leaves_the_records_as_the_earlier_release_can_open_them(stored, tmp_path, monkeypatch):
+    def records():
+        return {path: path.read_bytes() for path in (cluster.directory / "records").iterdir() if path.is_file()}
+
+    cluster, swept = unpack(stored, tmp_path), Mock(return_value=([], []))
+    local = [service for service in cluster.local_services() if service.kind != "cloud"]  # as with EC2
+    monkeypatch.setattr(cluster, "local_services", lambda: local)
+    monkeypatch.setattr(shutdown, "sweep_machines", swept)
+    before = records()
+    cluster.down()
+    assert swept.called and before and records() == before

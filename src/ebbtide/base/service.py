@@ -14,6 +14,8 @@ import uvloop
 
 from ebbtide.base.linux import raise_file_limit
 
+_CLOSED_SOCKET = "the handler is closed"  # in the `RuntimeError` that uvloop raises
+
 S = TypeVar("S")
 
 
@@ -24,10 +26,15 @@ class ServiceError(Exception):
 def log_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
     """uvloop reports a TLS connection that was closed under it, as after a pause, as if it were a bug of ours."""
     transport = context.get("transport")
-    if transport is not None and transport.is_closing() and "the handler is closed" in str(context.get("exception")):
+    if transport is not None and transport.is_closing() and _CLOSED_SOCKET in str(context.get("exception")):
         logging.info("a connection was closed while it still had data to send")
     else:
         loop.default_exception_handler(context)
+
+
+def _is_worth_logging(record: logging.LogRecord) -> bool:
+    """uvloop closes a half-accepted connection without telling aiohttp, whose reply then fails. The client retries."""
+    return not (record.msg == "Unhandled exception" and record.exc_info and _CLOSED_SOCKET in str(record.exc_info[1]))
 
 
 def run_service(kind: type[S], serve: Callable[[S], Coroutine[None, None, None]]) -> None:
@@ -39,6 +46,7 @@ def run_service(kind: type[S], serve: Callable[[S], Coroutine[None, None, None]]
     except (OSError, msgspec.DecodeError) as error:
         sys.exit(f"{sys.argv[1]}: {error}")
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    logging.getLogger("aiohttp.server").addFilter(_is_worth_logging)
     raise_file_limit()
 
     async def until_signalled() -> None:

@@ -141,7 +141,10 @@ def _await_terminations(client: Client) -> None:
 
 
 def _new_machines_on_record(cluster: "Cluster") -> list[str]:
-    """The ledger's launches and machines that the cloud may not list yet. None, if the record store is down."""
+    """The ledger's launches and machines that the cloud may not list yet.
+
+    There are none if the record store is down, or is an earlier release's, since reading that would convert it.
+    """
     import asyncio
 
     from ebbtide.control.settings import StoredSettings
@@ -154,6 +157,8 @@ def _new_machines_on_record(cluster: "Cluster") -> list[str]:
         records = open_records(msgspec.json.decode(settings, type=StoredSettings).records)
         async with contextlib.AsyncExitStack() as stack, asyncio.timeout(LEADER_S):
             stack.push_async_callback(records.close)
+            if not await records.has_current_format():
+                return {}
             leadership = await records.lead("down")
             stack.push_async_callback(leadership.resign)
             return await leadership.load(PREFIX)
@@ -182,13 +187,17 @@ def sweep_machines(cluster: "Cluster", known: Collection[str] = ()) -> tuple[lis
     lag_s, doubt_s = LISTING_LAG_S / cluster.config.speed, DOUBT_S / cluster.config.speed
 
     terminated: set[str] = set()
+    ended_before: set[str] = set()
 
     async def sweep() -> list[str]:
         provider = open_provider(cluster.provider, cluster.name)
-        began = empty_since = heard = time.monotonic()
         unlisted = [machine for machine in known if " " not in machine]
         launches = set(known).difference(unlisted)
         try:
+            if unlisted:  # the ledger has not heard what an earlier `down`, or the reaper, has ended
+                with contextlib.suppress(CloudError):
+                    ended_before.update(await provider.ended_ago_s(unlisted))
+            began = empty_since = heard = time.monotonic()
             while True:
                 try:
                     listed = await provider.instances()
@@ -211,7 +220,7 @@ def sweep_machines(cluster: "Cluster", known: Collection[str] = ()) -> tuple[lis
             await provider.close()
 
     left = asyncio.run(sweep())
-    return sorted(terminated), left
+    return sorted(terminated - ended_before), left
 
 
 def _kill_strays(name: str) -> list[str]:

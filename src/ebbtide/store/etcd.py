@@ -151,6 +151,9 @@ class EtcdRecords:
     def trouble(self) -> str | None:
         return self._members.trouble
 
+    async def has_current_format(self) -> bool:
+        return any(self._decode(pair).format == FORMAT for pair in await self._read_leader())
+
     async def lead(self, name: str) -> Leadership:
         while True:
             last, revision = await self._wait_for_vacancy()
@@ -173,7 +176,7 @@ class EtcdRecords:
     async def _wait_for_vacancy(self) -> tuple[int, int]:
         """Waits until the leader resigns or is silent. Returns its term's number and its last heartbeat's revision."""
         seen, silent_s, asked = 0, 0.0, time.monotonic()
-        while pairs := (await self._members.transact([], [_get(self._leader_key)], [])).ranges[0].kvs:
+        while pairs := await self._read_leader():
             holder, revision, now = self._decode(pairs[0]), pairs[0].mod_revision, time.monotonic()
             # A long gap was etcd's outage or our own pause, and says little about the leader.
             silent_s = silent_s + min(now - asked, 2 * POLL_S) if revision == seen else 0.0
@@ -183,6 +186,9 @@ class EtcdRecords:
                 return holder.number, revision
             await asyncio.sleep(POLL_S)
         return 0, 0
+
+    async def _read_leader(self) -> list[Pair]:
+        return (await self._members.transact([], [_get(self._leader_key)], [])).ranges[0].kvs
 
     def _decode(self, pair: Pair) -> _Holder:
         try:

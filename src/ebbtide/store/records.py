@@ -69,6 +69,9 @@ class Records(Protocol):
     def trouble(self) -> str | None:
         """Why the store cannot be used at present, if it cannot."""
 
+    async def has_current_format(self) -> bool:
+        """Ask before leading. If not, leading converts the store, and no earlier release can open it again."""
+
     async def lead(self, name: str) -> Leadership:
         """Waits, as a standby, until this process leads."""
 

@@ -83,6 +83,9 @@ class SqliteRecords:
         self._term: _LeaderTerm | None = None
         self.trouble: str | None = None
 
+    async def has_current_format(self) -> bool:
+        return sqlite_files.has_current_format(_newest_database(self._folder))
+
     async def lead(self, name: str) -> Leadership:
         try:
             leadership = await self._win(name)
@@ -224,7 +227,7 @@ class _LeaderTerm(CheckedTerm):
     def _inherit(self) -> None:
         # Delete old claims first, or a disk that stays full would collect one for each failed takeover.
         self._delete_older(keep=".sqlite")
-        source = self._folder / f"{_highest(self._folder, '.sqlite')}.sqlite"
+        source = _newest_database(self._folder)
         self._reserve.spend_on(lambda: sqlite_files.pass_on(source, self._path))
         self._reserve.fill()
         disk.sync(self._folder)
@@ -284,6 +287,10 @@ def _numbers(names: Iterable[str], suffix: str) -> set[int]:
 
 def _highest(folder: Path, suffix: str) -> int:
     return max(_numbers(os.listdir(folder), suffix), default=0)
+
+
+def _newest_database(folder: Path) -> Path:
+    return folder / f"{_highest(folder, '.sqlite')}.sqlite"
 
 
 def _claim(folder: Path, number: int) -> int:

@@ -19,6 +19,7 @@ SPARE = "spare"
 _ROOM_FOR_COPY = f"{SPARE}/copy"
 _PAGE_BYTES = 4096
 _PAGE_COUNT = slice(28, 32)  # in SQLite's header; zero makes it go by the file's length
+_USER_VERSION = slice(60, 64)
 _MODES = slice(18, 20)  # of writing and reading; 2 is with a write-ahead log
 _NOT_DAMAGE = ("SQLITE_BUSY", "SQLITE_CANTOPEN", "SQLITE_FULL", "SQLITE_IOERR", "SQLITE_NOMEM", "SQLITE_PROTOCOL")
 
@@ -33,6 +34,12 @@ def connect(path: Path) -> sqlite3.Connection:
 def create(path: Path) -> None:
     with _new_database(path) as database:
         _make_tables(database)
+
+
+def has_current_format(path: Path) -> bool:
+    """Reads the header itself, since opening the database would merge its log. Not for a database that is open here."""
+    with path.open("rb") as file:
+        return int.from_bytes(file.read(_PAGE_BYTES)[_USER_VERSION]) == FORMAT
 
 
 def transact(database: sqlite3.Connection, steps: Iterable[Step]) -> None:
