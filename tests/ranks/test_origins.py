@@ -128,3 +128,17 @@ def test_a_changed_object_that_the_new_code_reaches_another_way_is_not_dropped(t
     """
     assert "self.v had changed" in str(go_on(tmp_path, source, old, new)[0])
     assert go_on(tmp_path, source, old, new, "saved")[0] == 2
+
+
+def test_a_variable_that_only_the_new_constructor_sets_is_taken(tmp_path):
+    source = """
+    class Job(Base):
+        def __init__(self): X
+        def step(self, block, state): state["u"][0] = self.t = getattr(self, "t", 0) + 1
+    """
+    assert go_on(tmp_path, source, "pass", "self.t = 0")[0] == 2
+
+
+def test_a_variable_with_two_names_is_no_conflict(tmp_path):
+    value = "Pair(x); self.w = Pair(x); self.w.__dict__ = vars(self.v)"
+    assert go_on(tmp_path, JOB.format(value=value, change="self.v.n += 1", count="self.w.n"))[0] == 2

@@ -255,7 +255,7 @@ class InheritingRestorer(TrustingRestorer):
         ]
         new: dict[Any, Any] = dict.fromkeys(built, Keep)
         for place, (label, first) in enumerate(changed.items()):
-            here = built.get(label, first)
+            here = (item.first or {}).get(label, built.get(label, first))  # it may have been set by another name
             origin, conflict = self._built.origin_of(here) if label in built else None, ""
             is_origin, name = type(first) is bytes, inventory.path_of(item.path, label, place)
             if not is_origin and first is not ... and inventory.is_setting(here) and _differ(first, here):

@@ -55,7 +55,9 @@ class Origins:
                 later.add(id(item.obj))
 
     def of(self, value: Any) -> bytes | None:
-        """For anything that the build has left in a variable."""
+        """For anything that the build has left in a variable. `...` stands for a variable that it has not set."""
+        if value is ...:
+            return None
         if item := self._items.get(id(value)):
             return item.origin
         held: list[Item] = []
