@@ -63,3 +63,20 @@ def test_a_job_that_will_never_grow_waits_for_its_fixed_size_if_that_can_come(ca
     world.until(lambda: world.status(job).rollbacks)
     world.until(lambda: world.status(job).state == "running", 100)
     assert world.status(job).workers == workers
+
+
+@pytest.mark.parametrize("is_granted", [True, False])
+def test_a_pinned_job_that_has_lost_machines_takes_those_that_can_be_replaced(is_granted: bool) -> None:
+    world = World(max_machines=3)
+    job = world.start(2 * SLOTS)
+    if not is_granted:
+        world.start(SLOTS, name="neighbour")
+    world.scale(job, 3 * SLOTS)
+    if is_granted:
+        world.until(lambda: world.status(job).request.state == "granted")
+        world.core.machines.set_limits(2, None)
+    for machine in sorted({task.machine for task in world.tasks(job)})[1:]:
+        world.kill_machine(machine)
+    world.until(lambda: world.status(job).workers == SLOTS)
+    world.until(lambda: world.status(job).workers == 2 * SLOTS, 100)
+    assert (world.status(job).request.state == "granted") == is_granted

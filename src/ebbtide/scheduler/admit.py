@@ -49,7 +49,7 @@ def within_quota(demands: Sequence[Demand], has: Sequence[float], quota_slots: i
     for n in sorted(pins, key=lambda n: demands[n].submitted_at):
         demand, more = demands[n], demands[n].cores - owed[n]
         if more > unused + ROUNDING:
-            wanted[n] = has[n] if has[n] and demand.claim is None else owed[n]
+            wanted[n] = max(has[n], demand.regains) if has[n] and demand.claim is None else owed[n]
         # A pin that waits only for lent cores keeps others from borrowing them again.
         if more <= unreserved + ROUNDING:
             owed[n], unreserved, unused = demand.cores, unreserved - more, unused - more

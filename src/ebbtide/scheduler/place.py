@@ -137,16 +137,19 @@ class Placement:
     def _grow(self, tenant: Tenant) -> None:
         """Adds workers. A sharing job divides its claim among them; any other job needs a free core for each."""
         demand, size = tenant.demand, tenant.size
-        goal = tenant.allowed
+        goal, exact = tenant.allowed, demand.exact
+        if exact and tenant.whole and size < demand.regains:
+            goal, exact = min(goal, demand.regains), False
         if not demand.sharing:
-            goal = goal if goal == demand.size or (goal >= size * (1 + LEAST_STEP) and not demand.exact) else size
+            is_final = goal == demand.size or (demand.exact and goal == demand.regains > size)
+            goal = goal if is_final or (goal >= size * (1 + LEAST_STEP) and not exact) else size
         if tenant.whole:
             reach = min(goal, size + sum(self._picker.rooms(tenant, goal - size).values())) if goal > size else size
         else:
             free = self._occupancy.free(demand.arithmetic) + size * tenant.wants + ROUNDING
             reach = goal if demand.sharing or goal <= free else size
         # Growing part of the way costs a second resize. So the step must be large, and the missing cores not imminent.
-        is_step = not demand.exact and reach - size >= max(size * LEAST_STEP, (goal - size) / 3)
+        is_step = not exact and reach - size >= max(size * LEAST_STEP, (goal - size) / 3)
         if reach > size and (reach == goal or (is_step and goal - reach > self._supply.coming_soon)):
             self._resize(tenant, reach)
         if tenant.size < demand.size:

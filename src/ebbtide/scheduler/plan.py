@@ -55,6 +55,7 @@ class Demand(Struct):
     fallback: Slots = {}  # the workers that it keeps if the assignment in flight is declined; empty if none is
     size_before_pin: int = 0  # if `size` has yet to be granted: what it starts with where that does not fit the quota
     granted_pin: int = 0  # the last size that a person asked for, and was granted
+    regains: int = 0  # though `exact`, it returns to this size in any steps, since no waiting request is about those
     immovable: bool = False  # its workers cannot leave their machines
     kept_quota: float = 0.0  # the cores that stay reserved for it while it wants no workers
 

@@ -288,6 +288,8 @@ class Job:
             claim=None if record.lost_variable and not self.has_tasks else tasks.record.claim,
         )
         demand.granted_pin, demand.immovable = record.granted_pin or 0, self.is_immovable
+        advised = self.sizing.recommendation.size if self.sizing.recommendation else record.limits.workers
+        demand.regains = min(record.granted_pin or min(advised, record.limits.workers), demand.size)
         if self._awaits_full_size(now):
             least = max(record.limits.min_workers, record.granted_pin or record.limits.workers, record.memory_floor)
             demand.limits = structs.replace(demand.limits, min_workers=min(least, demand.size))
