@@ -61,7 +61,7 @@ class Client(Process):
         origin = copy(job_id(key))
         self.world.judge.jobs[job_id(key)].origin = origin
         spec = self.jobs[job_id(key)] = structs.replace(self.jobs[source], name=key)
-        known = SimpleNamespace(id=source, record=self.world.judge.jobs[source].record)
+        known = SimpleNamespace(id=source, spec=self.jobs[source], record=self.world.judge.jobs[source].record)
         self._make(Request(key, "submit", (spec, "checksum", None, known, origin)))
 
     def ask(self, verb, *args, then=None):
