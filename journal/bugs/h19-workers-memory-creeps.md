@@ -20,5 +20,6 @@ through 320 requests, with no trend in the second half, and held about 38 descri
 **Test.** `tests/ranks/test_leaving.py`, and the last test of `tests/ranks/test_once.py`.
 
 **Left.** A library that holds one of a block's classes or functions keeps that block's module globals, though not its job object or its state.
-Numba does for `vectorize` and for a named tuple as an argument, ctypes for `POINTER`, and `atexit` for a handler. Emptying the modules of a block that
+Numba does for `vectorize` and for a named tuple as an argument, in registries that have no way to remove one. A block that leaves is now taken out of those of
+`POINTER` and `atexit`. That did not help for `CFUNCTYPE`, whose argument types the collector cannot see. Emptying the modules of a block that
 leaves would end this, but a kernel or a library's object from `once` may still run that block's code. `tests/known_issues/test_variables.py` shows it.

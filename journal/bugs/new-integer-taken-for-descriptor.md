@@ -1,6 +1,6 @@
 # An unseeded small integer could be taken for a file descriptor
 
-Status: partly fixed
+Status: fixed
 
 **Admitted** in the manual. A drawn number that equalled an open descriptor in two builds was replaced by the second.
 
@@ -10,4 +10,6 @@ Status: partly fixed
 
 **Test.** `test_a_drawn_number_is_no_descriptor_in_code_that_asks_for_none` in `tests/ranks/test_generated.py`.
 
-**Left.** Code that both asks for descriptors and draws small integers; see `tests/known_issues/test_variables.py`.
+**Later.** That left code that both asks for descriptors and draws. Before such a number is replaced, the source is now followed from the calls that
+give descriptors and from those that draw. A number that only a draw leads to is kept. If both or neither lead to it, the block counts as lost. The
+two tests after the one above show this. The expected failure before them drew nothing: it read a real descriptor's number from `/dev/fd`.

@@ -9,6 +9,7 @@ Status: partly fixed
 **Fix.** The sender now waits. Whether the other machine still answers is asked of the kernel, on the link between the same two workers.
 
 **Still open.** The transfer stands still until the call returns, so a resize can take one call longer. The cure is kernel TLS, which
-Python 3.11 does not expose, or a helper process for each transfer. Both are work on speed.
+Python 3.11 does not expose, or a helper process for each transfer. Both are work on speed. One call of `SSL_write` through ctypes would send without the
+GIL, but `SSL_read` returns after each record, so the receiver would need a compiled loop. Nothing is lost meanwhile.
 
 **Test.** `tests/runtime/test_mesh.py`, and for the open part `tests/known_issues/test_runtime.py`.

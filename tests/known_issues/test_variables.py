@@ -3,7 +3,6 @@
 import pytest
 
 from ebbtide.job.check import check
-from tests.ranks.test_generated import DRAWS, differences
 from tests.ranks.test_leaving import come_and_go
 
 JOB = """
@@ -17,12 +16,6 @@ class Job(ebbtide.Job):
 """
 
 
-@pytest.mark.xfail(reason="`fileno` returns a plain int", strict=True)
-def test_a_drawn_number_is_no_descriptor_in_code_that_asks_for_one(tmp_path):
-    (tmp_path / "draws.py").write_text(f"{DRAWS}\ndef descriptor_of(file): return file.fileno()")
-    assert differences(tmp_path, f"{tmp_path}/draws.py:Draws", {}) == []
-
-
 @pytest.mark.xfail(reason="both of its runs hold all blocks in one process", strict=True)
 def test_check_finds_a_count_that_the_blocks_keep_in_a_package_within_one_iteration(tmp_path):
     count = "(seen := np.lib.__all__).append(0); block.Barrier(); block.emit(seen.count(0))"
@@ -30,6 +23,6 @@ def test_check_finds_a_count_that_the_blocks_keep_in_a_package_within_one_iterat
     assert not check(f"{tmp_path}/job.py:Job").ok
 
 
-@pytest.mark.xfail(reason="a library keeps the block's function, and so its globals", strict=True)
-def test_a_block_that_has_left_frees_its_globals_though_a_library_holds_its_function(tmp_path):
-    come_and_go(tmp_path, "import atexit\natexit.register(lambda: None)", "0")
+@pytest.mark.xfail(reason="Numba keeps the block's function, and so its globals", strict=True)
+def test_a_block_that_has_left_frees_its_globals_though_numba_holds_its_function(tmp_path):
+    come_and_go(tmp_path, "import numba\ndouble = numba.vectorize(lambda x: 2 * x)", "0")

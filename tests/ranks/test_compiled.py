@@ -266,6 +266,22 @@ def test_a_pointer_that_the_build_keeps_in_an_array_of_integers_moves(tmp_path, 
     assert_right(tmp_path)
 
 
+@pytest.mark.parametrize(("init", "first_step"), [("initstate(9, table, 256)", ""), ("", "initstate(x, table, 256)")])
+def test_the_table_that_a_library_chooses_for_random_is_its_blocks_own_and_moves(tmp_path, init, first_step):
+    source = f"void init(void) {{ {init}; }} double go(int x) {{ if (!steps++) {first_step}; return random(); }}"
+    build(tmp_path, f"#include <stdlib.h>\nstatic char table[256], steps; {source}")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert_right(tmp_path)
+
+
+def test_a_block_may_communicate_within_a_cpp_catch(tmp_path):
+    body = "try { try { throw x; } catch (...) { wait(); throw; } } catch (int y) { return y; }"
+    build(tmp_path, f'extern "C" double go(int x, void (*wait)()) {{ {body} }}', language="c++")
+    see = "def see(self, block): return library.go(block.index, ctypes.CFUNCTYPE(None)(block.Barrier))"
+    moves.write_probe(tmp_path, see, LOADS + "library = load('./libk.so')")
+    assert_right(tmp_path)
+
+
 def test_another_job_takes_the_variables_of_a_mended_library_by_name(tmp_path):
     build(tmp_path, COUNTER)
     moves.write_probe(tmp_path, CALLS, LOADS)

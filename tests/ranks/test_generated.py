@@ -140,6 +140,34 @@ def test_a_drawn_number_is_no_descriptor_in_code_that_asks_for_none(tmp_path):
     assert differences(tmp_path, f"{tmp_path}/draws.py:Draws", {}) == []
 
 
+ASKS_AND_DRAWS = """
+import os, random, ebbtide
+class Reader:
+    def __init__(self, source, rng): self.source, self.rng = source, rng
+class Draws(ebbtide.Job):
+    blocks = 2
+    def __init__(self):
+        self.file = open(__file__)
+        self.reader = Reader(self.file.fileno(), random.Random())
+        links = {int(name): os.path.realpath(f"/dev/fd/{name}") for name in os.listdir("/dev/fd")}
+        last = max(one for one, link in links.items() if link == os.path.realpath(__file__))
+        self.number = random.choice([%s])
+    def setup(self, block): return {"first": self.number}
+    def step(self, block, state): block.emit([self.number == state["first"], self.reader.source == self.file.fileno()])
+"""
+
+
+def test_a_drawn_number_stays_and_a_descriptor_is_replaced_in_code_that_has_both(tmp_path):
+    (tmp_path / "draws.py").write_text(ASKS_AND_DRAWS % "last")
+    assert differences(tmp_path, f"{tmp_path}/draws.py:Draws", {}) == []
+
+
+def test_a_number_that_may_be_either_counts_as_lost(tmp_path):
+    (tmp_path / "draws.py").write_text(ASKS_AND_DRAWS % "self.file.fileno()")
+    (found,) = differences(tmp_path, f"{tmp_path}/draws.py:Draws", {})
+    assert found.startswith("lost: ") and "self.number" in found
+
+
 VIEWS_STATICS = """
 import ctypes, numpy as np, ebbtide
 library = ctypes.CDLL(__file__.replace("views.py", "field.so"))

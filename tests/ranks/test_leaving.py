@@ -33,6 +33,13 @@ class Cell:
 @functools.cache
 def slow(): return time.sleep(0.06) or Cell().size()
 """
+REGISTERS = """
+import atexit, ctypes
+atexit.register(lambda: None)
+class Cell(ctypes.Structure):
+    def size(self): pass
+Rows = ctypes.POINTER(ctypes.POINTER(Cell))
+"""
 # Two builds in a row agree on its contents, so they share its pages.
 PAIRS = "np.full(200_000, 1.0 + len(np.lib.__all__.append(0) or np.lib.__all__) // 2)"
 
@@ -49,3 +56,7 @@ def come_and_go(folder, top, made):
 )
 def test_a_block_that_has_left_frees_its_globals_and_its_descriptors(tmp_path, top, made):
     come_and_go(tmp_path, top, made)
+
+
+def test_it_does_so_though_atexit_and_ctypes_have_its_functions_and_classes(tmp_path):
+    come_and_go(tmp_path, REGISTERS, "0")

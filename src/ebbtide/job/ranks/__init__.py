@@ -21,6 +21,7 @@ it. A block that moves is built again on its new worker, and its saved variables
     c_threads, c_streams, c_callbacks      the threads, `FILE`s and callbacks that compiled code holds
     symbols     which variables of a library are the user's; `openmp` has those of a team's threads, and its settings
     c_handles   the pointers that a build keeps in arrays of integers
+    c_runtime   the table that `random` draws from, and C++'s caught exceptions
     c_pools     keeps apart the pools of threads that blocks start in one library
     native_variables, patches  save and restore both; `c_copies` copies them for `ebbtide.run`
     fortran     GNU Fortran's generators and units, with `fortran_printing`; `c_files` has the files that C opens
@@ -41,6 +42,7 @@ it. A block that moves is built again on its new worker, and its saved variables
     older_restoring                 restores the variables that release 0.4.0 saved
     passed_variables  follows a variable through the source, to tell whether such a checkpoint has missed a change
     draws, global_generator      the seeds that a build has drawn; the bit generator behind NumPy's global functions
+    descriptor_names  whether a number is a descriptor or a draw; `registries` forgets a block in `atexit` and ctypes
     late_imports, sources      modules that a hook imports; what the user's source says about seeds and descriptors
     sharing     work that the blocks of a process can share unnoticed, under the exact keys of `keys`
     shared_values, pages      what each block gets of a value of `once`, and the pages that equal arrays share

@@ -40,7 +40,8 @@ _modules, _root_logger, _loggers = sys.modules, logging.root, logging.Logger.man
 _environ: dict[bytes, bytes] = os.environ._data  # type: ignore[attr-defined]
 _builtins = vars(builtins)
 _python_generator: Any = random._inst
-_rand_table, _spare_rand_table = ctypes.create_string_buffer(128), ctypes.create_string_buffer(128)
+rand_table, spare_rand_table = ctypes.create_string_buffer(128), ctypes.create_string_buffer(128)
+set_rand_table = ctypes.PYFUNCTYPE(ctypes.c_size_t, ctypes.c_void_p)(("setstate", _libc))  # returns the former one
 set_handler = signal.signal
 contexts: "weakref.WeakValueDictionary[int, Context]" = weakref.WeakValueDictionary()  # all, by id
 _interned = lru_cache(maxsize=256)(lambda key: key)
@@ -76,13 +77,13 @@ class _Rand(Region):
     """C's `rand` keeps its position apart from its table, and stores or loads it when `setstate` changes tables."""
 
     def read(self) -> list[bytes]:
-        _libc.setstate(_rand_table)
+        set_rand_table(set_rand_table(spare_rand_table))
         return super().read()
 
     def write(self, image: list[bytes]) -> None:
-        _libc.setstate(_spare_rand_table)
+        table = set_rand_table(spare_rand_table)
         super().write(image)
-        _libc.setstate(_rand_table)
+        set_rand_table(table)
 
 
 class Context:
@@ -385,10 +386,10 @@ def _add_generators() -> None:
     twister = memory_at(process.twister.ctypes.state_address, _TWISTER_BYTES)
     process.add(Region("numpy.random", [twister, memory_at(id(legacy) + spare_at - 8, 16)], _seed_numpy), _IN_TWISTER)
 
-    seed_rand = partial(_libc.initstate, 1, _rand_table, ctypes.c_size_t(len(_rand_table)))
-    _libc.initstate(1, _spare_rand_table, ctypes.c_size_t(len(_spare_rand_table)))
+    seed_rand = partial(_libc.initstate, 1, rand_table, ctypes.c_size_t(len(rand_table)))
+    _libc.initstate(1, spare_rand_table, ctypes.c_size_t(len(spare_rand_table)))
     seed_rand()
-    process.add(_Rand("rand", [memoryview(_rand_table).cast("B")], partial(_libc.srand, 1)), slice(4, None))
+    process.add(_Rand("rand", [memoryview(rand_table).cast("B")], partial(_libc.srand, 1)), slice(4, None))
 
     # `seed48` returns the address of the second field of glibc's `struct drand48_data`.
     drand48 = memory_at(_libc.seed48(bytes(6)) - 6, 24)

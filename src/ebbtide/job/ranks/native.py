@@ -28,6 +28,7 @@ from ebbtide.job.ranks import (
     c_files,
     c_mappings,
     c_pools,
+    c_runtime,
     c_settings,
     c_threads,
     compiled_mpi,
@@ -82,6 +83,7 @@ class Library(Region):
     has_freed_pinned: bool = False
     pools: c_pools.Pools | None = None
     team: openmp.Team | None = None
+    random_table: c_runtime.RandomTable | None = None
 
     def __eq__(self, other: object) -> bool:
         return self is other
@@ -110,6 +112,8 @@ class Library(Region):
     def _prepare_read(self) -> None:
         if self.pools:
             self.pools.leave()
+        if self.random_table:
+            self.random_table.note()
         if not self.pinned:
             return
         memory = Heap()
@@ -126,7 +130,11 @@ class Library(Region):
         return b"".join(self.parts)
 
     def write(self, image: list[bytes]) -> None:
-        super().write(image)
+        if self.random_table:
+            with self.random_table.replacing():
+                super().write(image)
+        else:
+            super().write(image)
         if self.pools:
             self.pools.enter()
 
@@ -325,6 +333,7 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
     imports, is_module = file.imports(), b"PyInit_" in file.data
     is_runtime = _RUNTIMES.match(os.path.basename(path))
     fortran.add_library(path, base, imports)
+    c_runtime.add_exceptions(path, imports)
     openmp.add_settings(path, imports)
     compiled_mpi.add_library(path, base, imports)
     for name in imports.keys() & c_settings.ENVIRONMENT_CALLS.keys():
@@ -378,6 +387,10 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
         library.pools = c_pools.Pools(path, base, imports, [memory_at(base + at, end - at) for at, end, _ in groups[0]])
     if groups[1] and any(name.startswith("GOMP_parallel") for name in imports) and not is_runtime:
         library.team = openmp.Team(path, base, imports, own_parts)
+    if not imports.keys().isdisjoint(("initstate", "setstate")):
+        library.random_table = c_runtime.RandomTable(base)
+        parts.append(library.random_table.choice)
+        variables.append(Variable(size, len(parts[-1]), "<the table of `random`>"))
     load.images[library] = library.image()
 
 

@@ -48,6 +48,7 @@ from ebbtide.job.ranks import (
     objects,
     older_releases,
     packages,
+    registries,
     removals,
     renaming,
     resources,
@@ -589,6 +590,7 @@ class MovableRank(Rank):
                 if id(resource) not in objects.shared:  # the blocks that stay may still use it
                     resources.close(resource)
             fortran.units_of(self.context).close()
+        registries.forget(self.context)
         held_files.retire(self.descriptors)
         temporary.remove(self._saved_files)
 
@@ -623,6 +625,7 @@ class ProgramRanks(Ranks):
         self.first_context = process.start(swap_all=False)
         adapt_libraries()
         resources.wrap_open()
+        registries.watch()
         emptied_files.began_ns()
         rewriting.note_shipped(self.folder)
         self._spare: MovableRank | None = MovableRank(self, 0, again=True)

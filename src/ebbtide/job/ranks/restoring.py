@@ -9,12 +9,14 @@ import subprocess
 import sys
 from collections.abc import Callable
 from contextlib import suppress
+from types import ModuleType
 from typing import Any
 
 import numpy as np
 
 from ebbtide.job.api import Block
 from ebbtide.job.ranks import (
+    descriptor_names,
     frames,
     inventory,
     memory,
@@ -311,6 +313,8 @@ class Restorer(pickle.Unpickler):
         new = {label: value for label, value in old.items() if self.version < 3 and _is_new_in_format_3(label)}
         for label, value in entries.items():
             if type(value) is KeepIfLocal:
+                if item and label in item.kept and self._was_drawn(item, label, value.value, old.get(label)):
+                    item.kept.discard(label)
                 value = Keep if item and label in item.kept else value.value
             elif item and type(value) in (int, tuple):
                 item.kept.discard(label)  # it was no descriptor in the last build, so it is one here only by chance
@@ -322,6 +326,18 @@ class Restorer(pickle.Unpickler):
             item.changed, item.checksum, item.members = changed, None, None
             item.first = {label: value for label, value in new.items() if label not in changed}
             self._list_copies(item, item.first, old)
+
+    def _was_drawn(self, item: Item, label: Any, saved: Any, built: Any) -> bool:
+        """Whether it has only by chance equalled a descriptor in both builds."""
+        own, numbers = self._built.own, built if type(built) is tuple else (built,)
+        is_users = isinstance(item.obj, ModuleType | type) or type(item.obj).__module__ in (*own, "builtins")
+        if (
+            not is_users
+            or saved == built
+            or not any(type(one) is int and one in self._built.descriptors for one in numbers)
+        ):
+            return False
+        return not descriptor_names.is_descriptor(inventory.path_of(item.path, label, 0), own, self._built.has_drawn)
 
     def _list_copies(self, item: Item, unchanged: dict[Any, Any], old: dict[Any, Any]) -> None:
         """An object that came as a copy takes the place of the build's, so that a later change to it is noticed."""

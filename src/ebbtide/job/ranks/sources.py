@@ -17,7 +17,7 @@ Definition = ast.FunctionDef | ast.Lambda
 
 _CLOCKS = re.compile(r"time|time_ns|now|utcnow|today|monotonic|perf_counter|getp?pid|gethostname|mktime|strftime")
 _SEEDERS = re.compile(r"seed|srand\d*|default_rng|Random|RandomState|SeedSequence|PCG64|Philox|MT19937|SFC64")
-_OPENERS = re.compile(r"fileno|detach|pipe2?|dup2?|mkstemp|openpty|\w*fd(_\w+)?|CDLL|cdll|dlopen|load_library|FFI")
+OPENERS = re.compile(r"fileno|detach|pipe2?|dup2?|mkstemp|openpty|\w*fd(_\w+)?|CDLL|cdll|dlopen|load_library|FFI")
 _POSITIONS = re.compile(r"l?seek|tell|f?truncate|getsize|st_size")
 _EXTENSIONS = re.compile(r"overload(_\w+)?|intrinsic|lower_\w+|generated_jit")
 
@@ -75,7 +75,7 @@ def reached_from(hook: str, trees: list[ast.Module]) -> set[ast.AST]:
 
 def can_get_descriptors(modules: Iterable[ModuleType]) -> bool:
     """Whether the code may come by the number of a file descriptor, other than through `os.open`."""
-    return _may_name(_files(modules), _OPENERS)
+    return _may_name(_files(modules), OPENERS)
 
 
 def uses_positions(modules: Iterable[ModuleType]) -> bool:
