@@ -23,3 +23,6 @@ through 320 requests, with no trend in the second half, and held about 38 descri
 Numba does for `vectorize` and for a named tuple as an argument, in registries that have no way to remove one. A block that leaves is now taken out of those of
 `POINTER` and `atexit`. That did not help for `CFUNCTYPE`, whose argument types the collector cannot see. Emptying the modules of a block that
 leaves would end this, but a kernel or a library's object from `once` may still run that block's code. `tests/known_issues/test_variables.py` shows it.
+
+An independent tester (a model) found two more, now mended. The caches of `typing` held a block's classes, and are emptied with the others. A call of `once` whose inputs
+differ in each build left a value at each move, and now only the last 16 that no other block has used are kept.

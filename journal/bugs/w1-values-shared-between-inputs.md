@@ -1,6 +1,6 @@
 # Kernels, `once` values and memos were handed out for other inputs
 
-Status: fixed
+Status: partly fixed
 
 **Found by** independent testers (models). With no fault, `once(inv, a.T)` returned the inverse of `a`, one lambda got another's table, and a
 Numba closure over `d.T` ran the kernel for `d`. A memo gave `f(1)` for `f(1.0)`, and a packed copy of a strided view.
@@ -48,3 +48,7 @@ of that number. A list that the value held twice became two, a cycle overflowed 
 
 Blocks also shared nothing when another variable of the environment equalled `TMPDIR`, since each reads it as its own folder. That showed as two tests
 that failed only after a `cd` from that folder. A call of `once` in each step still copies an object each time, since the step may change it.
+
+**Left.** To compute every such object in each block would multiply the memory of jobs that 0.4.0 ran rightly, such as one that shares a Cholesky factor, and keep them
+at one size. So a call that keeps over 4 MiB outside arrays is shared again, unless the object leads to a block's own. A change to it cannot be seen: hashing C memory
+missed changes and crashed jobs, and a solver's work space would pass for a change. `tests/known_issues/test_variables.py` shows it.

@@ -27,3 +27,15 @@ Zeroing `scratch` at each boundary would give one answer at all sizes, but not t
 are never used. Filling it with NaN would break jobs that rely on its zeros. Saving only small ones would make `check` pass a
 job that is wrong at its real size. Page protection cannot tell a read of an old cell from a read of a new one beside it. So no way was found to
 know that a job keeps its word, and `scratch` gave up being never saved.
+
+**A second attempt at packages.** Each block now imports a small, self-contained package for itself (`job/loading/small_packages.py`), so all its state is a
+variable. Its start-up flags move together with what they started. The public generators of the other packages are swapped as the global ones are, and so are
+the options of an object whose methods the job calls: an independent tester (a model) had seen `with mpmath.workdps(40)` reach other blocks.
+`tests/ranks/test_small_packages.py` and `test_process_settings.py` cover these.
+
+Twelve packages from the index were tried. That showed two faults in saving, which are mended: an object with a weak reference fell back on its lossy `__reduce__`,
+and the links of a `TTLCache` were dropped. A registry keyed by `id` came out wrong under `ebbtide.run`, so packages that use `id` or `weakref` stay shared.
+
+The rest has no fix short of a process for each block. Compiled code cannot be loaded twice. A shared package would hold only the first block's classes of a package
+that it uses, and a package that registers with another would do so twice. Swapping a package's tables by their contents would cost each switch time in proportion to
+its caches, and stopping at a change would refuse every job that uses SymPy or Numba, which count the names that they make.

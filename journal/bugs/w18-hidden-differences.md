@@ -20,3 +20,7 @@ Status: partly fixed
 
 Installing Numba was also said to strand a suspended job that never imports it. That had been mended already:
 `test_installing_a_library_strands_only_the_jobs_that_have_tried_to_import_it`.
+
+**The hash seed, once more.** Making a set yield the cluster's order under another seed cannot be exact. That order depends on the order of insertion, which a set does
+not keep: of 1,000 sets of eight strings, 359 were walked differently when filled in another order. The import and the constructor have also walked their sets
+before `run` is called. Only starting the user's program again would do, and that would repeat all its other effects.

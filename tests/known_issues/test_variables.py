@@ -3,6 +3,7 @@
 import pytest
 
 from ebbtide.job.check import check
+from tests.ranks.test_generated import differences
 from tests.ranks.test_leaving import come_and_go
 
 JOB = """
@@ -26,3 +27,11 @@ def test_check_finds_a_count_that_the_blocks_keep_in_a_package_within_one_iterat
 @pytest.mark.xfail(reason="Numba keeps the block's function, and so its globals", strict=True)
 def test_a_block_that_has_left_frees_its_globals_though_numba_holds_its_function(tmp_path):
     come_and_go(tmp_path, "import numba\ndouble = numba.vectorize(lambda x: 2 * x)", "0")
+
+
+@pytest.mark.xfail(reason="a large object that cannot be copied is shared, and its changes cannot be seen", strict=True)
+def test_a_change_to_a_large_unsavable_object_from_once_is_the_blocks_own(tmp_path):
+    make = "lambda: (held := queue.SimpleQueue()).put(bytes(5 << 20)) or held"
+    step = f"(seen := ebbtide.once({make})).put(1); block.emit(seen.qsize())"
+    (tmp_path / "job.py").write_text(JOB.format(step=step))
+    assert differences(tmp_path, f"{tmp_path}/job.py:Job", {}) == []

@@ -297,6 +297,49 @@ class WeakReferenceWithACallback(Carried):
         return self.deaths
 
 
+class Particle:
+    alive = 0
+
+    def __init__(self, after):
+        self.after = after
+        Particle.alive += 1
+
+    def __del__(self):
+        Particle.alive -= 1
+
+
+class DropsWhatItsBuildMade(Carried):
+    def build(self):
+        self.first, self.cells = None, [Cell(n) for n in range(300)]
+        for _ in range(9):
+            self.first = Particle(self.first)
+        self.ages = dict.fromkeys(self.cells[:9], 0)
+        self.weakly = weakref.WeakSet(self.cells), weakref.WeakKeyDictionary(self.ages)
+        self.reference = weakref.ref(self.cells[1])
+
+    def see(self, block):
+        del self.ages[self.cells[0]]
+        self.first, self.cells = self.first.after, self.cells[1:]
+        return Particle.alive, list(map(len, self.weakly)), self.reference() is None
+
+
+class Mirror:
+    def __init__(self, cell):
+        self.owner, self.seen = weakref.ref(cell), []
+
+    def __reduce__(self):
+        return Mirror, (self.owner(),)
+
+
+class LossyObjectWithAWeakReference(Carried):
+    def begin(self, block):
+        self.cell = Cell(0)
+        self.mirror = Mirror(self.cell)
+
+    def see(self, block):
+        return self.mirror.seen.append(1), self.mirror.seen
+
+
 class Decodes(Carried):
     def build(self):
         self.decoder = msgspec.json.Decoder()

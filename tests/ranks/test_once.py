@@ -165,8 +165,9 @@ def test_a_call_is_made_again_for_a_file_with_other_contents(tmp_path, folder):
     assert differences(tmp_path, write(tmp_path, "0", used, top), {}) == []
 
 
-def test_blocks_share_a_tree(tmp_path):
-    write(tmp_path, "KDTree(np.eye(3))", "0", "from scipy.spatial import KDTree")
+@pytest.mark.parametrize("made", ["KDTree(np.eye(3))", "(held := queue.SimpleQueue()).put(bytes(5 << 20)) or held"])
+def test_blocks_share_a_tree_or_a_large_object_that_cannot_be_copied(tmp_path, made):
+    write(tmp_path, made, "0", "import queue\nfrom scipy.spatial import KDTree")
     code = "assert engine.build(0, None).rank.job.value is engine.build(1, None).rank.job.value"
     in_process(tmp_path, BUILDS.format(folder=str(tmp_path)) + code)
 

@@ -41,6 +41,7 @@ SETTINGS = {
     "name in the temporary folder": ("", "append(tempfile.gettempdir() + '/lines')"),
 }
 PACKAGE = """
+import atexit  # so the blocks of a process share this package
 _global_config, _options_initialized = {"display": {"precision": 6}}, False
 def set_precision(digits):
     _global_config["display"]["precision"] = digits
@@ -149,6 +150,23 @@ def test_blocks_may_set_a_packages_option_differently(installed, top, start, see
     body = f"def start(self, block): {start}\ndef see(self, block): return {see}"
     moves.write_probe(folder := installed.with_name("job"), body, top)
     assert_right(folder)
+
+
+LINKS = """
+import atexit
+class Link:
+    def __reduce__(self): return Link, ()
+class Ring:
+    def __init__(self): self.__setstate__({"first": Link()})
+    def __setstate__(self, state): self.first = state["first"].next = state["first"]
+"""
+
+
+def test_a_librarys_links_move_though_pickle_would_leave_them_to_their_owner(installed):
+    (installed / "rings.py").write_text(LINKS)
+    body = "def start(self, block): self.ring = rings.Ring()\ndef see(self, block): return bool(self.ring.first.next)"
+    moves.write_probe(folder := installed.with_name("job"), body, "import rings")
+    assert moves.moved(folder) == moves.plainly(folder)
 
 
 def test_the_thread_local_data_of_another_thread_counts_as_lost(tmp_path):

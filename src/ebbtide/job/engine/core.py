@@ -125,7 +125,8 @@ class Engine:
         self._done, self.shared.urgent, self.shared.in_result = [], False, stage is Stage.RESULT
         self._seconds = [[0.0] * len(self._slots)]
         self.shared.seconds = self._seconds[0]
-        self._world.turn, self.shared.local_groups, self.shared.claims = 0, {WORLD: self._world}, {}
+        self._world.turn, self.shared.local_groups = 0, {WORLD: self._world}
+        self.shared.claims.clear()
         for fiber in self._slots:
             fiber.reset(self._world)
             turn = -(fiber.index in first), fiber.slot

@@ -16,6 +16,7 @@ from greenlet import getcurrent, greenlet
 
 from ebbtide.job.api import Array, Block, Group, JobError
 from ebbtide.job.engine import collectives
+from ebbtide.job.engine.claims import Claims
 from ebbtide.job.engine.collective_calls import CollectiveCalls
 from ebbtide.job.engine.collectives import Call, CollectiveResult
 from ebbtide.job.engine.critical_path import CriticalPathClock
@@ -47,7 +48,7 @@ class SharedState:
     urgent: bool = False  # a message of this iteration is slow to travel, or is one-way and may feed a pipeline
     sent_s: list[float] = field(default_factory=list)  # the critical-path clock when each of those was sent
     unmatched: list[Mailbox] = field(default_factory=list)  # mailboxes that may hold a rendezvous with no receive
-    claims: dict[int, tuple[int, "weakref.ref[Array]"]] = field(default_factory=dict)  # see `Fiber.claim`
+    claims: Claims = field(default_factory=Claims)  # see `Fiber.claim`
     local_groups: dict[int, LocalGroup] = field(default_factory=dict)  # by the number of their group
     gathered: list[LocalGroup] = field(default_factory=list)  # those whose blocks have all entered a collective
     seconds: list[float] = field(default_factory=list)  # by slot, the job's own time in the current phase

@@ -32,6 +32,7 @@ it. A block that moves is built again on its new worker, and its saved variables
     finalizers  frees a block in its own context; `garbage` finalizes a live block's cycles there
     objects     sorts Python objects by how they can be saved; `resources` deals with files, pools and the like
     inventory   notes what a build has made; `saving` and `restoring` carry the variables from one build to another
+    lifetimes   lets an object that the inventory lists die when the job drops it
     snapshot    proves that the variables have not changed since they were last saved
     memory, frames, sets, structures, readers      shared memory, pandas, sets, ctypes structures, cursors and pipes
     losses      what stands for a variable that could not be carried

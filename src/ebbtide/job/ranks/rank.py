@@ -24,6 +24,7 @@ from ebbtide.job.api import Job, JobError, count_blocks
 from ebbtide.job.engine.fiber import IsolatedBlock, LiveBlock
 from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.program import Program, lies_in
+from ebbtide.job.loading.small_packages import is_blocks_file
 from ebbtide.job.loading.user_code import is_own_installation, is_users_file
 from ebbtide.job.params import same
 from ebbtide.job.ranks import (
@@ -65,6 +66,7 @@ from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.handle_settings import HandleSettings
 from ebbtide.job.ranks.inheriting import InheritingRestorer
 from ebbtide.job.ranks.inventory import CACHE, CONSTANT, Inventory, Item, checksum_of
+from ebbtide.job.ranks.lifetimes import Lifetimes
 from ebbtide.job.ranks.native_variables import NativeVariables
 from ebbtide.job.ranks.older_restoring import OlderRestorer
 from ebbtide.job.ranks.restoring import Restorer, TrustingRestorer
@@ -213,7 +215,7 @@ class MovableRank(Rank):
         self._saved_files: list[str] = []
         self._allocator_calls = AllocatorCalls()
         self._resources: list[Any] = []
-        self._last_save = LastSave(self._built)
+        self._last_save, self._lifetimes = LastSave(self._built), Lifetimes(self._built)
         self._lacks_variables = False  # it once went on without them, which is right only if they never change
         self._start = draws.Start(draws.record(context, seeds or {}), {})
         variables, drawn = copy_of_context(contextvars.copy_context()), process.entropy_draws
@@ -266,7 +268,7 @@ class MovableRank(Rank):
         """Takes the variables as they are now for those that the constructor left."""
         late_imports.listen(self.context, None)
         self._built = self._built.successor()
-        self._last_save = LastSave(self._built)
+        self._last_save, self._lifetimes = LastSave(self._built), Lifetimes(self._built)
         self._list_variables()
 
     @property
@@ -325,6 +327,7 @@ class MovableRank(Rank):
                     began += time.perf_counter()
                 built.add_modules()
                 built.add_changes(before)
+                del before
                 built.add([(CACHE, cache)], reproducible=drawn == (self._generators(), process.entropy_draws))
             if self._slices <= self._stages:
                 self.rewrites.note_written()
@@ -335,6 +338,7 @@ class MovableRank(Rank):
                 for descriptor, path in writers.open_descriptors("").items():
                     emptied_files.add(path if descriptor in built.descriptors else "")
             self._note_surroundings()
+            self._lifetimes.let_go()
         draws.conclude(context, self._start, self._first_generators)
         self.overhead_s += time.perf_counter() - began
         return cache
@@ -362,7 +366,9 @@ class MovableRank(Rank):
         """Lists the modules that a hook has imported. When it did so may have decided their values."""
         self.context.capture()
         names = {id(module): name for name, module in self.context.modules.items()}
-        for item in (items := self._built.add_modules()):
+        with self._lifetimes.whole():
+            items = self._built.add_modules()
+        for item in items:
             item.is_late = True
             self._late_modules += [names[id(item.obj)]] if id(item.obj) in names else []
         return items
@@ -373,7 +379,7 @@ class MovableRank(Rank):
 
     def save(self, state: Any, cache: Any) -> Parts:
         context = self.context
-        with self.entered():
+        with self.entered(), self._lifetimes.whole():
             background.wait()
             rewriting.refuse_changed_links()
             context.capture()
@@ -391,7 +397,8 @@ class MovableRank(Rank):
             if self._lacks_variables:
                 changed = *self._built.changed_paths(), *settings["native"], *settings["drawn"]
                 self._refuse_any(older_releases.without_work_space(changed, self._work_space(), self.job, state))
-            self._last_save.replace(parts, watched if is_self_contained and surroundings else None)
+            can_be_used_again = is_self_contained and surroundings and not self._lifetimes.has_mortals
+            self._last_save.replace(parts, watched if can_be_used_again else None)
         return parts
 
     def _current_settings(self) -> dict[str, Any]:
@@ -464,8 +471,11 @@ class MovableRank(Rank):
         self._held_files.share_unnamed()
         arguments = self._built, data, self.block, state, cache
         plain = OlderRestorer if data[0] < 3 else Restorer
-        restorer = InheritingRestorer(inherits, *arguments) if inherits else plain(*arguments)
-        self._restore(restorer, inherits)
+        with self.entered(), self._lifetimes.whole():
+            restorer = InheritingRestorer(inherits, *arguments) if inherits else plain(*arguments)
+            self._restore(restorer, inherits)
+            if not inherits:
+                self._lifetimes.retire_all_but(restorer.paths_used)
         self.saved_bytes = len(data)
         return restorer.state, restorer.cache
 
@@ -558,12 +568,13 @@ class MovableRank(Rank):
         """Builds the block once more, only to see how it would have started with those seeds and parameters."""
         trial = MovableRank(self._ranks, self.block.index, again=True, seeds=seeds, as_former=as_former)
         trial.make_cache(trial.make_constant_and_save()[0])
+        trial._lifetimes.take_back()
         trial.close()
         return trial._built, trial._start
 
     def restore_without_variables(self) -> None:
         self._lacks_variables = self.is_from_older_release = True
-        with self.entered():
+        with self.entered(), self._lifetimes.whole():
             self._refuse_any(older_releases.assigned_variables(self._built, self._work_space()))
 
     def _work_space(self) -> WorkSpace:
@@ -676,8 +687,8 @@ class ProgramRanks(Ranks):
         file = vars(module).get("__file__") if isinstance(module, ModuleType) else ""
         if file is None:  # the job's `__main__`, or a package that is a mere folder
             places = getattr(vars(module).get("__spec__"), "submodule_search_locations", None) or ()
-            return module.__name__ == "__main__" or any(map(is_users_file, places))
-        return lies_in(module, self.program.folder) or (bool(file) and is_users_file(file))
+            return module.__name__ == "__main__" or any(is_blocks_file(f"{place}/") for place in places)
+        return lies_in(module, self.program.folder) or (bool(file) and is_blocks_file(file))
 
     def owns_library(self, path: str) -> bool:
         return path.startswith(self.folder) or is_own_installation(path)

@@ -58,6 +58,7 @@ AT_END = -1  # the position of a writer whose file has begun anew. It appends, s
 _M_PERTURB, _M_MMAP_THRESHOLD = -6, -3
 _mallopt = ctypes.CDLL(None).mallopt
 _LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
+MADE_AGAIN = frozenset({*_LOCKS, weakref.ref, logging.Logger})  # `recipe` has one for each of their instances
 _FILES = (io.TextIOWrapper, io.BufferedReader, io.BufferedWriter, io.BufferedRandom, io.FileIO)
 _CSV_WRITER = type(csv.writer(io.StringIO()))
 _WEAK_DICTS = (weakref.WeakKeyDictionary, weakref.WeakValueDictionary)
@@ -375,6 +376,8 @@ def recipe(resource: Any) -> tuple[Any, ...] | None:
         return Request, ()
     elif cls is weakref.ref and resource() is not None:
         return weakref.ref, (resource(), resource.__callback__)
+    elif cls is weakref.ref:
+        return _dead_reference, ()
     elif isinstance(resource, logging.Logger):
         return logging.getLogger, (resource.name,)
     elif made := log_handlers.recipe(resource) or temporary_objects.recipe(resource):
@@ -426,6 +429,10 @@ def map_again(path: str, mode: str, offset: int, shape: Any, dtype: Any, fortran
 
 def _call(function: Any, options: dict[str, Any]) -> Any:
     return function(**options)
+
+
+def _dead_reference() -> Any:
+    return weakref.ref(set[None]())
 
 
 def _closed_file() -> Any:

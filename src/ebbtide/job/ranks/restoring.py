@@ -7,7 +7,7 @@ import pickle
 import sqlite3
 import subprocess
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from contextlib import suppress
 from types import ModuleType
 from typing import Any
@@ -70,6 +70,10 @@ class Restorer(pickle.Unpickler):
                 item.obj.upgrade_keys()
         self.memo.clear()  # it refers to this restorer, and would keep the block's memory until a collection
         return record[1]
+
+    @property
+    def paths_used(self) -> Container[Any]:
+        return self._found.keys()
 
     def persistent_load(self, pid: Any) -> Any:
         return getattr(self, pid[0])(*pid[1:])

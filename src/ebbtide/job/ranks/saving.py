@@ -390,6 +390,8 @@ class Saver(pickle.Pickler):
             return None
         if type(obj) is int:
             return "number", path, str(obj)
+        if type(obj) is weakref.ref and obj() is None:
+            return None
         if (
             type(obj) is weakref.ref
             and not getattr(obj, "__callback__", None)
@@ -568,10 +570,11 @@ class Saver(pickle.Pickler):
             return sharing
         # The `__reduce__` of a class that the build has made, such as one registry's quantity, may name another class.
         saves_itself = objects.saves_itself(cls) if kind is Kind.MUTABLE else id(cls) in self._items
-        if findable and saves_itself and kind in (Kind.MUTABLE, Kind.OTHER) and objects.has_only_entries(cls):
+        is_doubted = saves_itself or (kind is Kind.OTHER and objects.is_link(obj))
+        if findable and is_doubted and kind in (Kind.MUTABLE, Kind.OTHER) and objects.has_only_entries(cls):
             attributes = objects.entries(obj)  # its own way may drop some, so it is used only if it must be
             has_address = any(type(one) is int and self._is_stale_address(one) for one in attributes.values())
-            if not has_address and Fingerprint(attributes, self._built.own, self._built.name_of).savable:
+            if not has_address and Fingerprint(attributes, self._built.own, self._name_if_savable).savable:
                 return objects.by_attributes(obj)
         if findable and (reduced := objects.reduce(obj)):
             if (borrowed := memory.borrowed_by(obj)) is not None:
@@ -582,6 +585,10 @@ class Saver(pickle.Pickler):
                 return reduced[:2]
             return reduced
         return self._lose(f"a {cls.__module__}.{cls.__qualname__}")
+
+    def _name_if_savable(self, obj: Any) -> str | None:
+        """For an object that this saver can carry, though `pickle` could not."""
+        return "made again" if type(obj) in resources.MADE_AGAIN else self._built.name_of(obj)
 
     def _home_of(self, function: FunctionType) -> Any:
         """Its module or its globals. Of the many globals that a code generator gives it, it gets those that it uses."""

@@ -23,7 +23,7 @@ from typing import Any
 import numpy as np
 
 from ebbtide.job.frozen import freeze
-from ebbtide.job.loading.user_code import is_users_file
+from ebbtide.job.loading.small_packages import is_blocks_file
 from ebbtide.job.numerics import is_sparse
 from ebbtide.job.ranks import frames, heap, objects, pages, resources, sets, sources
 from ebbtide.job.ranks.context import process
@@ -32,6 +32,7 @@ from ebbtide.job.ranks.objects import Array, Fingerprint, Kind
 from ebbtide.job.ranks.resources import Descriptor
 
 _LEAST_ADDRESS = 1 << 20
+_MOST_REPEATED_BYTES = 4 << 20  # blocks share more than this even if it cannot be copied, and so must not change it
 _LEAST_MAPPED_BYTES = 16 << 10
 _CONTAINERS = (tuple, frozenset, slice, list, dict, SimpleNamespace)  # that never change, or that `freeze` can lock
 _STREAMS = frozenset({"zlib", "_bz2", "_lzma", "weakref"})  # and references, which lead to one block's objects
@@ -52,7 +53,9 @@ class _OneBlocksOwn(Exception):
 class _Parts(pickle.Pickler):
     """Pickles a value, less its arrays and what cannot be copied. Those are in `apart`, by their places."""
 
-    def __init__(self, value: Any, key: Key, has_opened: bool, shares_trees: bool = True) -> None:
+    def __init__(
+        self, value: Any, key: Key, has_opened: bool, shares_trees: bool = True, is_large: bool = False
+    ) -> None:
         super().__init__(file := io.BytesIO(), 4)
         self.apart: list[Any] = []
         self.roots: set[int] = set()  # the places of the arrays that own their memory
@@ -62,14 +65,14 @@ class _Parts(pickle.Pickler):
         self.can_change = False  # in a way that `freeze` cannot prevent
         self._own, self._places = users_modules(), dict[int, int]()
         self._numbers, self._read = {id(one): number for number, one in key.described().items()}, key.ids()
-        self._has_opened, self._collections = has_opened, set[int]()
+        self._has_opened, self.is_large, self._collections = has_opened, is_large, set[int]()
         self._copiable: dict[int, Any] = {}  # by id: what lies in a library's object that is known to be so
         self._large_ints: set[int] = set()
         self.dump(value)
         self.copied = [one for _, one in self.memo.copy().values()]
         if not self._large_ints.isdisjoint([*map(id, self.copied), *(id(self.apart[at]) for at in self.roots)]):
             raise _OneBlocksOwn  # it has noted the `id` of one of its parts
-        if any(map(heap.is_pointer, self._large_ints)):
+        if not is_large and any(map(heap.is_pointer, self._large_ints)):
             raise _OneBlocksOwn  # compiled code may change or free that memory
         dicts = [id(objects.attributes_of(one)) for one in self.copied if self._is_own_object(one)]
         if len(set(dicts) - self._collections) < len(dicts):
@@ -154,7 +157,12 @@ class _Parts(pickle.Pickler):
             return not objects.has_loose_globals(obj) or (not keeps_data and self._reads_no_variable(obj))
         if kind is Kind.HANDLE and not isinstance(obj, sqlite3.Connection):
             return not resources.has_contents(obj, self._own)
-        return self._has_opened  # so it stands for a file or a connection
+        if self._has_opened:  # so it stands for a file or a connection
+            return True
+        return self.is_large and not any(
+            self._is_input(one) or (type(one) in (type, FunctionType) and one.__module__ in self._own)
+            for _, one in Fingerprint([obj], self._own).memo.copy().values()
+        )
 
     def _is_tool(self, obj: Any) -> bool:
         """Whether it cannot be copied, and no use changes it. A pointer may lead to memory that does change."""
@@ -219,7 +227,7 @@ def users_modules() -> dict[str, ModuleType]:
         process.current.capture()
         return process.current.modules
     files = {name: getattr(one, "__dict__", {}).get("__file__") for name, one in sys.modules.copy().items()}
-    names = [name for name, file in files.items() if name == "__main__" or (type(file) is str and is_users_file(file))]
+    names = [name for name, file in files.items() if name == "__main__" or (type(file) is str and is_blocks_file(file))]
     return {name: sys.modules[name] for name in names}
 
 
@@ -241,9 +249,12 @@ def _is_used_up(obj: Any) -> bool:
 
 
 class SharedValue:
-    """`key` describes all that the function could read. The call `is_repeatable` if it drew no numbers."""
+    """`key` describes all that the function could read. The call `is_repeatable` if it drew no numbers.
 
-    def __init__(self, value: Any, key: Key, is_repeatable: bool, has_opened: bool) -> None:
+    `size` is how many bytes it has taken from `malloc`, and kept.
+    """
+
+    def __init__(self, value: Any, key: Key, is_repeatable: bool, has_opened: bool, size: int) -> None:
         self.first = value  # for the block that has computed it
         self.shared: list[int] = []  # the ids that it has added to `objects.shared`
         self.maker = weakref.ref(process.current)
@@ -256,6 +267,9 @@ class SharedValue:
         self._file: pages.PageFile | None = None
         self._pickled: bytes | None = None
         self._is_repeatable, self._parts = is_repeatable, _parts_of(value, key, has_opened)
+        if not self._parts and size >= _MOST_REPEATED_BYTES and (large := _parts_of(value, key, has_opened, True)):
+            in_arrays = sum(large.apart[place].nbytes for place in large.roots)
+            self._parts = large if size - in_arrays >= _MOST_REPEATED_BYTES else None
         if not (parts := self._parts):
             return
         self._is_locked, self._inputs = not parts.can_change, parts.inputs
@@ -263,7 +277,7 @@ class SharedValue:
             locked = freeze(value)
             freeze([tree.data for tree in parts.trees or ()])
             if parts.has_sparse:  # whose arrays are now read-only
-                self._parts = parts = _Parts(value, key, has_opened)
+                self._parts = parts = _Parts(value, key, has_opened, is_large=parts.is_large)
             self.first = value if parts.has_sparse else self._share(locked)
         for place, part in enumerate(parts.apart):
             if place in parts.roots and not self._is_locked:
@@ -342,11 +356,11 @@ class SharedValue:
         return value
 
 
-def _parts_of(value: Any, key: Key, has_opened: bool) -> _Parts | None:
+def _parts_of(value: Any, key: Key, has_opened: bool, is_large: bool = False) -> _Parts | None:
     """None for a value that each block must compute for itself."""
     try:
-        parts = _Parts(value, key, has_opened)
-        return _Parts(value, key, has_opened, shares_trees=False) if parts.trees and parts.can_change else parts
+        parts = (find := partial(_Parts, value, key, has_opened, is_large=is_large))()
+        return find(shares_trees=False) if parts.trees and parts.can_change else parts
     except (_OneBlocksOwn, pickle.PicklingError, RecursionError, TypeError, AttributeError):
         return None
 

@@ -1,5 +1,6 @@
 """Work that the blocks of a process share: the calls of `once`, and of slow memos."""
 
+import ctypes
 import os
 import weakref
 from collections import deque
@@ -34,6 +35,19 @@ def _key_of(function: Any, args: Any) -> Key | None:
         return None
     process.current.capture()  # or the modules that the build has just imported would pass for libraries
     return Key([function, args, surroundings()], process.current.modules, same_classes=True)
+
+
+class _MallocCounts(ctypes.Structure):
+    _fields_ = (("counts", ctypes.c_int * 10),)
+
+
+_mallinfo = ctypes.CFUNCTYPE(_MallocCounts)(("mallinfo", ctypes.CDLL(None)))
+
+
+def _bytes_in_use() -> int:
+    """`hblkhd` and `uordblks`, which wrap round at 4 GiB."""
+    counts = _mallinfo().counts
+    return int(counts[4] + counts[7])
 
 
 def _version_of(path: str) -> tuple[int, ...] | None:
@@ -90,17 +104,18 @@ def once(function: Callable[..., T], *args: Any) -> T:
         return value
     descriptors, images, draws = linux.open_descriptors(), dict(context.images), process.entropy_draws
     allocated, tables = allocator_calls.allocated(), key.tables if key and key.exact else []
-    known = [set(table.memo) for table in tables]
+    known, in_use = [set(table.memo) for table in tables], _bytes_in_use()
     with rewriting.going_on_in_once(), resources.noting_reads() as read:
         value = function(*args)
     has_opened, has_drawn = bool(linux.open_descriptors() - descriptors), draws != process.entropy_draws
+    size = ctypes.c_int(_bytes_in_use() - in_use).value
     with _without_new_entries(tables, known) as added:
         after = _key_of(function, args)
     # A block that skips the call would miss whatever else it does, such as setting a global or advancing a generator.
     is_pure = key and after and after.exact == key.exact and images == context.images
     inputs = after or Key([function, args], users_modules())
     whole = deque([value, added]) if any(added) else value  # in a tuple, the memos' arrays would be made read-only
-    made = SharedValue(whole, inputs, bool(is_pure) and not has_drawn, has_opened)
+    made = SharedValue(whole, inputs, bool(is_pure) and not has_drawn, has_opened, abs(size))
     files = {path: _version_of(path) for path in read}
     reads_own_file = context.temporary and any(files[path] and path.startswith(context.temporary) for path in files)
     if is_kept := bool(key and key.exact and is_pure and not reads_own_file and made.keep(key)):

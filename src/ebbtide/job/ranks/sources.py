@@ -19,6 +19,7 @@ _CLOCKS = re.compile(r"time|time_ns|now|utcnow|today|monotonic|perf_counter|getp
 _SEEDERS = re.compile(r"seed|srand\d*|default_rng|Random|RandomState|SeedSequence|PCG64|Philox|MT19937|SFC64")
 OPENERS = re.compile(r"fileno|detach|pipe2?|dup2?|mkstemp|openpty|\w*fd(_\w+)?|CDLL|cdll|dlopen|load_library|FFI")
 _POSITIONS = re.compile(r"l?seek|tell|f?truncate|getsize|st_size")
+_WEAK = re.compile(r"weakref|Weak(Set|Method|KeyDictionary|ValueDictionary)")
 _EXTENSIONS = re.compile(r"overload(_\w+)?|intrinsic|lower_\w+|generated_jit")
 
 
@@ -31,6 +32,10 @@ def _tree(file: str) -> ast.Module | None:
 
 def _files(modules: Iterable[ModuleType]) -> tuple[str, ...]:
     return tuple(sorted({file for one in modules if isinstance(file := vars(one).get("__file__"), str)}))
+
+
+def _python_files(modules: Iterable[ModuleType]) -> tuple[str, ...]:
+    return tuple(file for file in _files(modules) if not file.endswith(".so"))
 
 
 def trees(modules: Iterable[ModuleType]) -> list[ast.Module]:
@@ -80,12 +85,16 @@ def can_get_descriptors(modules: Iterable[ModuleType]) -> bool:
 
 def uses_positions(modules: Iterable[ModuleType]) -> bool:
     """Whether the code may ask for a position in a file or for its size, or set one."""
-    return _may_name(_files(one for one in modules if not str(vars(one).get("__file__")).endswith(".so")), _POSITIONS)
+    return _may_name(_python_files(modules), _POSITIONS)
+
+
+def uses_weak_references(modules: Iterable[ModuleType]) -> bool:
+    return _may_name(_python_files(modules), _WEAK)
 
 
 def extends_numba(modules: Iterable[ModuleType]) -> bool:
     """Whether a kernel may run code of the user's that it does not name."""
-    return _may_name(_files(one for one in modules if not str(vars(one).get("__file__")).endswith(".so")), _EXTENSIONS)
+    return _may_name(_python_files(modules), _EXTENSIONS)
 
 
 @lru_cache(maxsize=64)
