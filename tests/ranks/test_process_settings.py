@@ -152,6 +152,18 @@ def test_blocks_may_set_a_packages_option_differently(installed, top, start, see
     assert_right(folder)
 
 
+@pytest.mark.parametrize("kind", ["random.Random", "np.random.default_rng", "np.random.RandomState"])
+def test_each_block_has_its_own_state_of_a_shared_packages_generators(installed, kind):
+    package = f"import atexit, random, numpy as np\nfixed, free = {kind}(1), random.Random()\nunused = {kind}()"
+    (installed / "dice.py").write_text(package)
+    body = """
+        def start(self, block): dice.free.seed(block.index)
+        def see(self, block): return dice.fixed.random(), dice.free.gauss(0, 1)
+    """
+    moves.write_probe(folder := installed.with_name("job"), body, "import dice")
+    assert moves.moved(folder) == moves.plainly(folder)
+
+
 LINKS = """
 import atexit
 class Link:

@@ -25,13 +25,15 @@ _HARMLESS = frozenset(
     "contextlib contextvars copy csv dataclasses datetime decimal enum errno fractions functools glob gzip "
     "hashlib heapq inspect io itertools json keyword logging math numbers numpy operator os pathlib pickle "
     "platform pprint queue random re reprlib scipy secrets shutil statistics string struct sys tempfile textwrap "
-    "threading time traceback types typing typing_extensions unicodedata unittest uuid warnings weakref zlib".split()
+    "threading time traceback types typing typing_extensions unicodedata unittest uuid warnings zlib".split()
 )
+# These reach beyond the package, or tie its data to addresses.
 _HOOKS = frozenset(
     {
         "Thread",
         "Timer",
         "excepthook",
+        "id",
         "meta_path",
         "modules",
         "path_hooks",

@@ -28,6 +28,7 @@ it. A block that moves is built again on its new worker, and its saved variables
     compiled_modules  the objects and the state of compiled modules
     compiled_mpi  refuses the MPI calls of compiled code
     module_attributes, packages  what the job sets on a library's module, and the options that it sets in packages
+    package_generators  the random generators of packages that blocks share
     scipy_callbacks  the thread-local variables of SciPy's solvers
     finalizers  frees a block in its own context; `garbage` finalizes a live block's cycles there
     objects     sorts Python objects by how they can be saved; `resources` deals with files, pools and the like

@@ -51,6 +51,10 @@ def memory_at(address: int, size: int) -> memoryview:
     return memoryview((ctypes.c_char * size).from_address(address)).cast("B")
 
 
+def memory_of_random(generator: random.Random) -> memoryview:
+    return memory_at(id(generator) + object.__basicsize__, _TWISTER_BYTES)
+
+
 def _place_of(name: str) -> tuple[dict[str, Any], str]:
     """The dict and the key of a builtin, or of `module:name`."""
     module, _, key = name.rpartition(":")
@@ -369,8 +373,7 @@ def _is_numpys_own(bits: Any) -> bool:
 
 def _add_generators() -> None:
     """The global generators' states are copied as memory, which takes a thirtieth of the time of their public calls."""
-    python = memory_at(id(_python_generator) + object.__basicsize__, _TWISTER_BYTES)
-    process.add(Region("random", [python], random.seed), _IN_TWISTER)
+    process.add(Region("random", [memory_of_random(_python_generator)], random.seed), _IN_TWISTER)
 
     legacy: Any = np.random.mtrand._rand
     chosen = legacy._bit_generator

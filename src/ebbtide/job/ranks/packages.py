@@ -18,7 +18,7 @@ from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from ebbtide.job.loading.small_packages import is_blocks_file
-from ebbtide.job.ranks import objects
+from ebbtide.job.ranks import objects, package_generators
 from ebbtide.job.ranks.context import Region, process
 
 Path = tuple[Any, ...]  # a module's name, and then names and keys
@@ -111,6 +111,7 @@ def note(package: str) -> None:
     for name in [name for name in sys.modules.copy() if name.partition(".")[0] == package and name not in _scanned]:
         _scanned.add(name)
         if issubclass(type(module := sys.modules.get(name)), ModuleType):
+            package_generators.note(module, dict(_entries(module)))
             is_for_options = bool(_OPTIONS.search(name.rpartition(".")[2]))
             for key, value in list(_entries(module).items()):
                 is_public = name == package and key[:1] != "_" and str(type(value).__module__).startswith(package)
