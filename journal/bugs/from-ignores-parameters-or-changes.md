@@ -1,6 +1,6 @@
 # `--from` still ignored new parameters, and dropped changes to variables
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model). We then tried 70 kinds of variable with an equal and with a new parameter, and 40 were silently wrong.
 
@@ -11,6 +11,9 @@ and in `self.memory`, whose name passed for a memo's.
 
 **Fix.** `job/ranks/origins.py` hashes all that a variable first held. For a source of 0.4.0, the block is built once more with the source's parameters.
 `derived.py` finds what hooks work out only once. An instance is matched by its path whatever its class, and a changed object that finds no place is a conflict.
+
+A tester then found jobs that were asked needlessly: with a list of times, a small array from `numpy.empty`, or all parameters in one record.
+A variable that differs between equal builds is now taken unless a new parameter flows into it, and a record's fields are followed by their own names.
 
 **What was rejected.** Hashing all that a variable leads to. An object that refers to the job would conflict with every new parameter.
 

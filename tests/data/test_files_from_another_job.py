@@ -39,3 +39,39 @@ def test_an_extended_job_has_the_answer_of_one_that_ran_straight_through(client,
     second = client.wait(client.submit(target, {"steps": 4}, from_job=first.id).id, 100)
     assert second.state == "completed", second.error
     assert client.result(second.id) == [list("0123"), list("0123"), [1, 1, 1, 1], [4]]
+
+
+class Tables(ebbtide.Job):
+    blocks = 1
+
+    def __init__(self, steps=1, rows=3, rate=1, gain=1):
+        import h5py
+
+        self.steps, self.gain, self.marks = steps, gain, np.memmap("marks.bin", int, "w+", shape=rows)
+        self.file = h5py.File("run.h5", "w")
+        self.file["rate"] = rate
+
+    def constant(self, block):
+        Path("gain.txt").write_text(str(self.gain))
+
+    def setup(self, block):
+        return {}
+
+    def step(self, block, state):
+        self.marks[block.iteration] = self.file[str(block.iteration)] = 1
+        return block.iteration + 1 >= self.steps
+
+    def result(self, block, state):
+        return [int(self.marks.sum()), len(self.file), Path("gain.txt").read_text()]
+
+
+def test_a_file_that_new_parameters_build_differently_is_a_conflict(client, tmp_path):
+    def extend(variables="changed", **params):
+        return client.wait(client.submit(target, {"steps": 2, **params}, from_job=first, variables=variables).id, 100)
+
+    target = f"{shutil.copy(__file__, tmp_path)}:Tables"
+    first = client.wait(client.submit(target).id, 100).id
+    assert client.result(extend().id) == [2, 3, "1"]
+    for param, name in ("rows", "marks.bin"), ("rate", "run.h5"), ("gain", "gain.txt"):
+        assert f"had written {name}" in str(extend(**{param: 5}).error)
+    assert client.result(extend("new", gain=5).id) == [2, 3, "5"]

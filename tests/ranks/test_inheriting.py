@@ -18,7 +18,8 @@ def params(file):
 
 def start(file):
     program = Program(file.parent, "job.py:Job").__enter__()
-    return Engine(ProgramRanks(program, params(file), None, params(old)), time.time)
+    same = all(one.read_text() == Path(old).with_name(one.name).read_text() for one in file.parent.glob("*.py"))
+    return Engine(ProgramRanks(program, params(file), None, params(old), same), time.time)
 
 def first(file):
     engine = start(file)

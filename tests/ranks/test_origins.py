@@ -55,6 +55,8 @@ def test_a_change_is_taken_unless_a_parameter_starts_the_variable_differently(tm
         ("Pair(x); self.p = Pair(self.v)", "self.p = Pair(self.v, self.p.n + 1)", "self.p.a.a + self.p.n", 12),
         ("np.full(2, x); self.w = -self.v", "self.v, self.w = self.w, self.v", "self.v[0]", 10),
         ("self.memory = (np.zeros(1),); del self.v", "self.memory[0][0] += 1", "self.memory[0][0]", 2),
+        ("[__import__('time').perf_counter()]", "self.v.append(0)", "len(self.v)", 3),
+        ("[str(__import__('os').getpid())]", "self.v.append(0)", "len(self.v)", 3),
         ("np.ma.ones(3)", "self.v[block.iteration] = np.ma.masked", "self.v.count()", 1),
         ("[0, __file__, uuid.uuid4(), tempfile.mkdtemp(), datetime.datetime.now()]", "self.v[0] += 1", "self.v[0]", 2),
         (DATABASE, "", "self.v.execute('select * from t').fetchall()[0][0]", 10),
@@ -142,3 +144,17 @@ def test_a_variable_that_only_the_new_constructor_sets_is_taken(tmp_path):
 def test_a_variable_with_two_names_is_no_conflict(tmp_path):
     value = "Pair(x); self.w = Pair(x); self.w.__dict__ = vars(self.v)"
     assert go_on(tmp_path, JOB.format(value=value, change="self.v.n += 1", count="self.w.n"))[0] == 2
+
+
+@pytest.mark.parametrize(("field", "right"), [("size", 3), ("x", None)])
+def test_only_the_fields_of_a_record_that_setup_uses_count(tmp_path, field, right):
+    source = f"""
+    class Job(Base):
+        def __init__(self, x): self.options = dict(x=x, size=3)
+        def setup(self, block):
+            self.cells = self.options["{field}"]
+            return super().setup(block)
+        def step(self, block, state): state["u"][0] = self.cells
+    """
+    found = go_on(tmp_path, source, 1, 10)[0]
+    assert found == right if right else "parameter x" in str(found)

@@ -62,6 +62,7 @@ class Client(Process):
         self.world.judge.jobs[job_id(key)].origin = origin
         spec = self.jobs[job_id(key)] = structs.replace(self.jobs[source], name=key)
         known = SimpleNamespace(id=source, spec=self.jobs[source], record=self.world.judge.jobs[source].record)
+        known.submitted = SimpleNamespace(code_checksum="checksum")
         self._make(Request(key, "submit", (spec, "checksum", None, known, origin)))
 
     def ask(self, verb, *args, then=None):

@@ -129,7 +129,8 @@ def _run_task(
     builds_job = order.role == "worker" and not failure
     if builds_job:  # before the announcement, so that a full disk counts against the machine and not the job
         shipping.copy_for_one_process(shipped, scratch / CODE_FOLDER)
-    workdir = WorkingDirectory(scratch, settings.launch.spec.entry)
+    spec = settings.launch.spec
+    workdir = WorkingDirectory(scratch, spec.entry, spec.variables if settings.launch.from_spec else "saved")
     tell(channel, Announce(os.getpid(), supervisor_pid, [request.folder, environment["TMPDIR"]]))
     began = time.monotonic()
     ranks: Ranks | str | None = failure or None

@@ -45,6 +45,7 @@ class LaunchSpec(Struct, frozen=True):
     code_checksum: str
     speed: float = 1.0  # policy seconds to a real second
     from_spec: JobSpec | None = None  # of the job that it starts from, if their parameters differ
+    has_same_code: bool = False  # as that job
 
 
 class TaskOrder(Struct, frozen=True, array_like=True, gc=False):

@@ -34,7 +34,7 @@ def build_job(launch: LaunchSpec, network: Network, folder: Path) -> ProgramRank
     use_source(inputs, relayed=bool(inputs.by_name))
     imports.start()
     former = params.unpack(launch.from_spec) if launch.from_spec else None
-    return ProgramRanks(program.__enter__(), params.unpack(spec), spec.blocks, former)
+    return ProgramRanks(program.__enter__(), params.unpack(spec), spec.blocks, former, launch.has_same_code)
 
 
 class StoredInputs:

@@ -158,7 +158,10 @@ class Commands:
         with core.outbox.all_or_nothing():
             incarnation = "" if upload is None else core.uploads.claim(upload)
             former = source.spec if source and not same_params(source.spec, spec) else None
-            submitted = SpecRecord(key, spec, code_checksum, now, upload, from_job, origin, incarnation, start, former)
+            same_code = source is not None and source.submitted.code_checksum == code_checksum
+            submitted = SpecRecord(
+                key, spec, code_checksum, now, upload, from_job, origin, incarnation, start, former, same_code
+            )
             core.machines.reopen()
             job = core.add_job(job_id(key), submitted, source.record.arithmetic if source else "")
             core.keys.reserve(now, key, job)

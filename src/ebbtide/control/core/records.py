@@ -72,6 +72,7 @@ class SpecRecord(Record):
     incarnation: str = ""  # see `base.job_ids`
     start: Start | None = None  # with `from_job`, except in format 1
     from_spec: JobSpec | None = None  # that of `from_job`, if its parameters differ
+    has_same_code: bool = False  # as `from_job`
 
 
 class UploadRecord(Record):

@@ -52,7 +52,16 @@ class BlockRuntime:
     def launch_spec(self, identity: Identity, blobs: BlobsSpec) -> LaunchSpec:
         job, checksum = self._job, self._job.submitted.code_checksum
         code = code_key(job.full_id, job.submitted.upload or checksum)
-        return LaunchSpec(job.spec, identity, blobs, code, checksum, job.context.speed, job.submitted.from_spec)
+        return LaunchSpec(
+            job.spec,
+            identity,
+            blobs,
+            code,
+            checksum,
+            job.context.speed,
+            job.submitted.from_spec,
+            job.submitted.has_same_code,
+        )
 
     def directives(self) -> dict[int, Directive]:
         job, record, tasks = self._job, self._job.record, self._job.tasks

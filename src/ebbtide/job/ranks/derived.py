@@ -5,30 +5,55 @@ A job that starts from another runs no `setup`, and finds such a variable set. S
 
 import ast
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from types import ModuleType
+
+import numpy as np
 
 from ebbtide.job.ranks import sources
 
 
-def derived_once(modules: Iterable[ModuleType], params: Iterable[str]) -> dict[str, str]:
-    """By the name of each such variable, one of the `params` that its value may depend on."""
-    trees = sources.trees(modules)
-    nodes = [node for tree in trees for node in ast.walk(tree)]
-    flows = [(node, sources.names_in(value), name) for node in nodes for value, name in sources.flows_in(node) if name]
+def influenced_by(modules: Iterable[ModuleType], params: Iterable[str]) -> dict[str, str]:
+    """By each name whose value may depend on the `params`, one of them. A record's fields go by their own names."""
+    flows = [(_used_in(value), name) for _, value, name in _flows(sources.trees(modules)) if not _is_record(value)]
     causes = {name: name for name in params}
     for known in (names := list(causes)):  # which grows meanwhile
-        new = sorted({name for _, used, name in flows if known in used} - causes.keys())
+        new = sorted({name for used, name in flows if known in used} - causes.keys())
         causes |= dict.fromkeys(new, causes[known])
         names += new
+    return causes
+
+
+def _flows(trees: list[ast.Module]) -> list[tuple[ast.AST, ast.AST, str]]:
+    nodes = (node for tree in trees for node in ast.walk(tree))
+    return [(node, value, name) for node in nodes for value, name in sources.flows_in(node) if name]
+
+
+def _is_record(value: ast.AST) -> bool:
+    maker = sources.last_name(value.func) if isinstance(value, ast.Call) else ""
+    return isinstance(value, ast.Dict) or maker == "dict" or maker[:1].isupper()
+
+
+def _used_in(node: ast.AST) -> set[str]:
+    """Of `options.size` and `options["size"]`, only the size is used."""
+    if isinstance(node, ast.Subscript) and isinstance(key := getattr(node.slice, "value", None), str):
+        return {key}
+    if isinstance(node, ast.Name) or (isinstance(node, ast.Attribute) and not hasattr(np.ndarray, node.attr)):
+        return {sources.last_name(node)}
+    return {sources.last_name(node)}.union(*map(_used_in, ast.iter_child_nodes(node))) - {""}
+
+
+def derived_once(modules: Collection[ModuleType], params: Iterable[str]) -> dict[str, str]:
+    """By the name of each such variable, one of the `params` that its value may depend on."""
+    trees, causes = sources.trees(modules), influenced_by(modules, params)
     repeated = sources.reached_from("step", trees)
     once = sources.reached_from("setup", trees) - repeated | {one for node in repeated for one in _first_time(node)}
     renewed = {_changed_by(node) for node in repeated - once}
     return {
         name: causes[cause]
-        for node, used, name in flows
+        for node, value, name in _flows(trees)
         if node in once and isinstance(node, ast.stmt) and name not in renewed
-        for cause in sorted(used & causes.keys())
+        for cause in sorted(_used_in(value) & causes.keys())
     }
 
 

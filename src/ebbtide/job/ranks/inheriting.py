@@ -1,6 +1,7 @@
 """Gives a job that starts from another the variables that the other had changed."""
 
 import os
+import re
 from collections import Counter
 from collections.abc import Callable
 from functools import lru_cache
@@ -12,7 +13,7 @@ import numpy as np
 from ebbtide.job import values
 from ebbtide.job.api import JobError
 from ebbtide.job.ranks import draws, inventory, objects, origins, resources, sources, structures
-from ebbtide.job.ranks.derived import derived_once
+from ebbtide.job.ranks.derived import derived_once, influenced_by
 from ebbtide.job.ranks.inventory import CACHE, SCALARS, Inventory, Item
 from ebbtide.job.ranks.objects import Array, Kind, Lost
 from ebbtide.job.ranks.restoring import TrustingRestorer
@@ -104,16 +105,29 @@ class InheritingRestorer(TrustingRestorer):
         self._doubts += [_Doubt(f"the state of {name}", one, name, None, None, True) for name, one in first.items()]
 
     def settle_doubts(
-        self, start: draws.Start, build: Callable[[bool], tuple[Inventory, draws.Start]], new_params: list[str]
+        self,
+        start: draws.Start,
+        build: Callable[[bool], tuple[Inventory, draws.Start]],
+        new_params: list[str],
+        has_same_code: bool,
     ) -> None:
         """`build` makes a new build that draws the saved job's seeds, and if asked to has that job's parameters.
 
-        A generator that even then begins otherwise each time has no seed that a parameter could have changed.
+        A generator that even then begins otherwise each time has no seed that a parameter could have changed. Any other
+        such variable, as a time or an array from `numpy.empty`, is taken unless a new parameter flows into it.
         """
         if self._choice == "saved":
             return
         modules, trial = self._built.own.values(), lru_cache(lambda which: build(which == "former"))
         is_by_clock = sources.seeds_from_clock(modules)
+        influenced = influenced_by(modules, new_params) if new_params else {}
+
+        def is_by_chance(doubt: _Doubt, first: bytes, here: bytes | None) -> bool:
+            if has_same_code and (not new_params or _former_origin(doubt, lambda: trial("former")) != first):
+                return True
+            again = doubt.origin_in(*trial(0))
+            return (again != here and not self._built.has_drawn) or again != doubt.origin_in(*trial(1))
+
         for doubt in self._doubts:
             first, here = doubt.first, doubt.here or start.generators.get(doubt.path)
             if self.version < 3 and new_params:
@@ -121,6 +135,8 @@ class InheritingRestorer(TrustingRestorer):
             if not first or here in (None, first) or (self._built.has_drawn and doubt.origin_in(*trial(0)) == first):
                 continue
             if doubt.is_generator and (is_by_clock or doubt.origin_in(*trial(0)) != doubt.origin_in(*trial(1))):
+                continue
+            if influenced.keys().isdisjoint(re.findall(r"\w+", doubt.name)[-1:]) and is_by_chance(doubt, first, here):
                 continue
             raise _conflict(doubt.name, _STARTS_DIFFERENTLY)
         causes = derived_once(modules, new_params) if new_params and self.taken else {}

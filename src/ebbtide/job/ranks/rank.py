@@ -556,7 +556,7 @@ class MovableRank(Rank):
         if isinstance(restorer, InheritingRestorer):
             restorer.doubt_generators({name: start.generators.get(name) for name in taken})
             build = partial(self._build_with, start.seeds or self._start.seeds)
-            restorer.settle_doubts(self._start, build, self._ranks.new_params)
+            restorer.settle_doubts(self._start, build, self._ranks.new_params, self._ranks.has_same_code)
             others = [*settings["environ"], *settings["native"], *(f"the generator of {name}" for name in taken)]
             self._ranks.report("taken from the saved job, in which they had changed", restorer.taken + others)
             self._ranks.report("built anew, though the saved job had changed them", restorer.left)
@@ -619,8 +619,10 @@ class ProgramRanks(Ranks):
         params: Mapping[str, Any],
         blocks: int | None = None,
         former: Mapping[str, Any] | None = None,
+        has_same_code: bool = False,
     ) -> None:
         self.program, self._params, self.blocks = program, params, blocks or 1
+        self.has_same_code = has_same_code  # as that job
         former = params if former is None else former
         self._former_params = {name: value for name, value in former.items() if name in params}
         self.new_params = [

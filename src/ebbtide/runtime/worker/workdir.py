@@ -23,14 +23,17 @@ from ebbtide.job.api import JobError
 from ebbtide.job.engine.core import HeldBlock
 from ebbtide.job.ranks import absences, emptied_files, removals, rewriting, writers
 from ebbtide.job.ranks.losses import LostError
+from ebbtide.job.ranks.patches import CHOICE
 from ebbtide.job.ranks.sources import uses_positions
 from ebbtide.job.spec import ORIGIN_TERM
+from ebbtide.job.spec import Variables as Choice
 from ebbtide.protocol.files import CarriedFile, Share
 from ebbtide.runtime.worker import missed_files, open_files
 from ebbtide.runtime.worker.carried_files import Packer, Unpacker, remove
 from ebbtide.runtime.worker.file_copies import FileCopier, FileCopy, Source, checksum_of, older_checksum_of, version_of
 from ebbtide.runtime.worker.file_users import FileUsers
 from ebbtide.runtime.worker.map_stamps import MapStamps
+from ebbtide.runtime.worker.rebuilt_files import keeps_what_was_built
 from ebbtide.store.files import ABOVE, StoredFile, Writing
 
 # Within a worker's own folder. The shipped files lie some levels down, so that `../results` is stored too.
@@ -78,8 +81,9 @@ class Files:
 class WorkingDirectory(Files):
     """A worker's copy of the shipped files. Create it before the job's code runs, to tell later what that wrote."""
 
-    def __init__(self, scratch: Path, entry: str) -> None:
-        self._scratch = scratch.resolve()
+    def __init__(self, scratch: Path, entry: str, choice: Choice = "saved") -> None:
+        """`choice` settles a clash between a file of the job that this one starts from, and this job's build."""
+        self._scratch, self._choice = scratch.resolve(), choice
         self._root, self._start = self._scratch / WALKED_FOLDER, (self._scratch / CODE_FOLDER / entry).parent
         self._shipped = {path: _identity(status) for path, status in self._walk()}
         self.users = FileUsers(str(self._root))
@@ -383,6 +387,7 @@ class WorkingDirectory(Files):
         files = [file for file in files if not (file.entry.is_stamps or file.entry.is_removal)]
         files = [one for one in files if not ((entry := gone_here.get(self._path(one))) and entry.removes(one.entry))]
         blocks = {block: one or _try_build(build, block) for block, one in built.items()}
+        files = [file for file in files if self._may_replace_build(file)]
         first = {file.entry.path: file for file in reversed(files) if file.share != "name"}
         placed = self._put_in_place([*first.values()], gone, blocks, build, held)
         arrived = {block: one for block, one in blocks.items() if one}
@@ -417,6 +422,23 @@ class WorkingDirectory(Files):
             if file.entry.is_torn or _checksum(self._path(file)) != file.entry.checksum:
                 raise _lost(self._path(file))
         return arrived
+
+    def _may_replace_build(self, file: CarriedFile) -> bool:
+        """Raises JobError if the user must choose."""
+        entry, path = file.entry, self._path(file)
+        is_inherited = entry.seat < 0 and entry.term == ORIGIN_TERM and file.share != "name"
+        if self._choice == "saved" or not is_inherited or not stat.S_ISREG(entry.mode):
+            return True
+        if not (status := _status(path)) or not stat.S_ISREG(status.st_mode) or not self._is_written(path, status):
+            return True
+        is_stream = entry.writing == "appended" or (not entry.is_vital and bool(writers.descriptors_of(path)))
+        with self._unpacker.open(file) as saved:
+            if keeps_what_was_built(path, saved, is_stream):
+                return True
+        if self._choice != "new":
+            raise JobError(f"the saved job had written {entry.name}, which this job builds differently. {CHOICE}")
+        self._unpacker.discard(file)
+        return False
 
     def _merge(self, file: CarriedFile) -> bool:
         """Returns whether it is a map, and the version that is here now has all that its blocks wrote."""
