@@ -3,7 +3,7 @@
 import pytest
 
 from ebbtide.control.core.backoff import PROMPT_RETRIES
-from ebbtide.protocol.control import Broken
+from ebbtide.protocol.control import Broken, Loss
 from tests.control.world import SLOTS, World
 
 
@@ -80,3 +80,13 @@ def test_a_pinned_job_that_has_lost_machines_takes_those_that_can_be_replaced(is
     world.until(lambda: world.status(job).workers == SLOTS)
     world.until(lambda: world.status(job).workers == 2 * SLOTS, 100)
     assert (world.status(job).request.state == "granted") == is_granted
+
+
+def test_a_waiting_request_is_refused_once_its_job_has_to_keep_another_size() -> None:
+    world = World(max_machines=2)
+    job, _ = world.start(SLOTS), world.start(SLOTS, name="neighbour")
+    world.scale(job, 2 * SLOTS)
+    world.run(5)
+    world.core.jobs[job].report_failure(world.now, "lost", Loss("a generator"))
+    world.until(lambda: world.status(job).request.state == "refused")
+    assert "a generator" in world.status(job).request.reason

@@ -140,3 +140,24 @@ def test_a_job_below_its_fixed_size_gets_as_much_longer_than_stall_s():
     stage.tasks[stage.report.members[0]].pause()
     assert not stage.run(40, until=lambda: stage.term == 2)
     assert stage.run(25, until=lambda: stage.term == 2)
+
+
+def test_a_new_coordinator_knows_that_the_jobs_steps_are_long():
+    stage = Stage(Tangle(iterations=300), 2)
+    stage.run_to(2)
+
+    def is_served_through_a_long_step():
+        coordinator, worker = stage.tasks[stage.assignment.coordinator].core, stage.tasks[min(stage.assignment.workers)]
+        assert stage.run(until=lambda: coordinator.rounds.current)
+        iteration = coordinator.rounds.iteration
+        worker.pause()
+        stage.run(125)
+        is_served = coordinator.serving
+        worker.resume()
+        assert stage.run(until=lambda: coordinator.rounds.iteration > iteration)
+        return is_served
+
+    while not stage.saved or stage.saved.iteration < 20:
+        is_served_through_a_long_step()
+    stage.begin_term(2)
+    assert is_served_through_a_long_step()

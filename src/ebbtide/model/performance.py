@@ -231,6 +231,15 @@ class PerformanceModel:
             calibrating=state.samples < CALIBRATION,
         )
 
+    @property
+    def waits_s(self) -> tuple[float, float, float]:
+        """The job's last iteration, and its longest silence and sleep, in real seconds."""
+        return self._state.waits_s
+
+    @waits_s.setter
+    def waits_s(self, waits_s: tuple[float, float, float]) -> None:
+        self._state.waits_s = waits_s
+
     def snapshot(self) -> bytes:
         """The state to save with each checkpoint. Without it, a rollback would count work twice."""
         return self._state.encode()

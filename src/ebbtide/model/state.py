@@ -113,6 +113,7 @@ class ModelState(Struct):
     fixed_jitter: Average = field(default_factory=lambda: Average(200))  # its relative change between samples
     miss: Average = field(default_factory=lambda: Average(96))  # the measured share over the predicted one
     stalled: set[int] = field(default_factory=set)  # blocks that have once taken far too long
+    waits_s: tuple[float, float, float] = (0.0, 0.0, 0.0)  # only carried, for the next coordinator's watchdog
     version: int = VERSION
 
     @classmethod

@@ -68,7 +68,8 @@ class Coordinator:
         """Whether the job is making progress within its limits. If not, its machines need a controller to stay on."""
         if not self.live or self.rounds.current is None:
             return False
-        return not self._is_past_limit and not self._watchdog.overdue(self._meter.iteration_s)
+        iteration_s, *_ = self._meter.model.waits_s
+        return not self._is_past_limit and not self._watchdog.overdue(iteration_s)
 
     def take_actions(self) -> list[CoordinatorAction]:
         actions = self._out[:]
@@ -235,7 +236,8 @@ class Coordinator:
     def _take_charge(self, now: float, layout: EpochLayout) -> None:
         self.phase = "running"
         self.rounds.start(now, layout)
-        self._watchdog = Watchdog(now, self._stall_s)
+        _, silence_s, sleep_s = self._meter.model.waits_s
+        self._watchdog = Watchdog(now, self._stall_s, silence_s, sleep_s)
 
     def _on_message_while_not_in_charge(self, now: float, sender: int, message: peer.PeerMessage) -> None:
         if self.phase == "succeeded":
@@ -323,6 +325,7 @@ class Coordinator:
             facts = {"iteration": iteration, "epoch": ended.layout.epoch.number, "wall_s": wall_s}
             self._out.append(Note("iteration", facts))
             reconfig.iteration_ended(iteration, self._meter.observe(ended, wall_s, reconfig.places), self._meter)
+            self._meter.model.waits_s = (wall_s, *self._watchdog.longest_gaps_s)
             if not ended.goes_on or self._reporter.load_is_stale(now):
                 self._reporter.read_load(now, self._meter.model)
 

@@ -48,21 +48,26 @@ class Watchdog:
     That takes an answer from every worker, since one that computes may still hold what it has sent.
     """
 
-    def __init__(self, now: float, stall_s: float) -> None:
+    def __init__(self, now: float, stall_s: float, silence_s: float = 0.0, sleep_s: float = 0.0) -> None:
+        """`silence_s` and `sleep_s` are the `longest_gaps_s` that earlier coordinators have seen."""
         self.probe_id = 0
         self._stall_s = stall_s
         self._ticked = now
         self._quiet_s = self._round_s = self._still_s = 0.0
         self._stalled_s = 0.0  # the part of `_round_s` in which the workers were guaranteed cores
         self._excused_s = 0.0  # the part of this round that `excuse` has taken out of `_round_s`
-        self._silence = _Gap()  # in which no worker is known to have got further
-        self._sleep = _Gap()  # in which none is known to have computed either
+        self._silence = _Gap(longest_s=silence_s)  # in which no worker is known to have got further
+        self._sleep = _Gap(longest_s=sleep_s)  # in which none is known to have computed either
         self._last_counts: dict[int, tuple[int, int, int]] = {}  # from each worker, since the last `Done`
         self._answers: dict[int, Blocked] = {}
         self._listening: dict[int, int] = {}  # the last probe that each finished worker has answered
         self._before: dict[int, tuple[int, int]] | None = None
         self._bytes_before = 0
         self._awaits_store_until = now
+
+    @property
+    def longest_gaps_s(self) -> tuple[float, float]:
+        return self._silence.longest_s, self._sleep.longest_s
 
     def progressed(self) -> None:
         """A worker has finished a round."""
