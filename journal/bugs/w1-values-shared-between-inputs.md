@@ -35,6 +35,7 @@ other value, an address included, is computed at each call. That costs its time 
 **Inputs.** The copies also copied the call's inputs, so `once(Model, self.config)` missed later changes to `self.config`, and a global in the value failed `is`.
 A developer (a model) and an independent tester (a model) both found that. Equal keys number their objects alike, so each copy now gets its block's own input
 of that number. A list that the value held twice became two, a cycle overflowed the stack, `numpy.nan` lost its identity, and a shape set in place reached other blocks.
+The first fix of that took any `resize` for NumPy's, so a job that appended to an HDF5 dataset copied its tables for each block. An independent tester (a model) showed it.
 
 **Later finds** of an independent tester (a model), all in `tests/ranks/test_once.py`:
 

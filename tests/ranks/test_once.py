@@ -172,6 +172,12 @@ def test_blocks_share_a_tree_or_a_large_object_that_cannot_be_copied(tmp_path, m
     in_process(tmp_path, BUILDS.format(folder=str(tmp_path)) + code)
 
 
+def test_blocks_share_plain_data_though_the_code_resizes_a_dataset_or_locks_an_array(tmp_path):
+    write(tmp_path, "[np.ones(3)]", "0", "def append(rows, row): rows.resize(9, axis=0), row.setflags(write=False)")
+    code = "assert engine.build(0, None).rank.job.value is engine.build(1, None).rank.job.value"
+    in_process(tmp_path, BUILDS.format(folder=str(tmp_path)) + code)
+
+
 def test_values_that_differ_in_each_build_do_not_pile_up(tmp_path):
     write(tmp_path, "0", "0", call="ebbtide.once(np.full, 9, time.time())")
     code = """

@@ -42,18 +42,27 @@ class FrozenNamespace(SimpleNamespace):
         return SimpleNamespace, (), dict(vars(self))
 
 
-def freeze(value: Any) -> Any:
-    """Return a read-only form of a decoded value. Its arrays are locked in place, not copied."""
+def freeze(value: Any, made: dict[int, Any] | None = None) -> Any:
+    """Return a read-only form of a decoded value. Its arrays are locked in place, not copied.
+
+    `made` has the form of each collection met so far, by id, so that one which is held twice stays one.
+    """
+    made = {} if made is None else made
     if isinstance(value, np.ndarray):
         value.flags.writeable = False
+    elif id(value) in made:
+        return made[id(value)]
     elif isinstance(value, dict):
-        return FrozenDict({key: freeze(item) for key, item in value.items()})
+        dict.update(made.setdefault(id(value), FrozenDict()), {key: freeze(item, made) for key, item in value.items()})
+        return made[id(value)]
     elif isinstance(value, list):
-        return FrozenList(map(freeze, value))
+        list.extend(made.setdefault(id(value), FrozenList()), [freeze(item, made) for item in value])
+        return made[id(value)]
     elif isinstance(value, tuple):
-        return tuple(map(freeze, value))
+        return tuple(freeze(item, made) for item in value)
     elif isinstance(value, SimpleNamespace):
-        return FrozenNamespace(**freeze(vars(value)))
+        vars(made.setdefault(id(value), FrozenNamespace())).update(freeze(vars(value), made))
+        return made[id(value)]
     elif isinstance(value, bytearray):
         return bytes(value)
     elif is_sparse(value):

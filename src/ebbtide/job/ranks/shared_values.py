@@ -101,7 +101,6 @@ class _Parts(pickle.Pickler):
             return None  # NumPy may let an array write into the bytes that it is made of
         if cls in _CONTAINERS and not self._is_input(obj):
             if cls.__hash__ is None:
-                self.can_change |= id(obj) in self._collections  # `freeze` would make two of it
                 self._collections.add(id(obj))
             return None
         if id(obj) not in self._places:

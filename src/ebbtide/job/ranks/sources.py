@@ -109,10 +109,21 @@ def recasts_arrays(modules: Iterable[ModuleType]) -> bool:
 
 @lru_cache(maxsize=1024)
 def _recasts_arrays(file: str) -> bool:
-    named = [node for node in ast.walk(_tree(file) or ast.Pass()) if isinstance(node, ast.Attribute)]
-    assigned = {node.attr for node in named if isinstance(node.ctx, ast.Store) and last_name(node.value) != "self"}
-    methods = {node.attr for node in named if last_name(node.value) not in ("np", "numpy")}
-    return bool(assigned & {"shape", "dtype", "names", "strides", "writeable"} or methods & {"setflags", "resize"})
+    return any(map(_is_recast, ast.walk(_tree(file) or ast.Pass())))
+
+
+def _is_recast(node: ast.AST) -> bool:
+    """To lock an array changes nothing, and NumPy resizes a shared one only when it is told not to check."""
+    if isinstance(node, ast.Call):
+        is_unchecked = last_name(node.func) == "resize" and any(one.arg == "refcheck" for one in node.keywords)
+        given = [*node.args, *(one.value for one in node.keywords)] if last_name(node.func) == "setflags" else []
+        return is_unchecked or any(getattr(one, "value", True) for one in given)
+    if isinstance(node, ast.Assign) and last_name(node.targets[0]) == "writeable":
+        return bool(getattr(node.value, "value", True))
+    if isinstance(node, ast.Attribute) and isinstance(node.ctx, ast.Store):
+        holder = last_name(node.value)
+        return holder == "dtype" or (node.attr in ("shape", "dtype", "strides") and holder not in ("self", "cls"))
+    return False
 
 
 def hands_out(modules: Iterable[ModuleType], name: str) -> bool:
