@@ -158,3 +158,18 @@ def test_only_the_fields_of_a_record_that_setup_uses_count(tmp_path, field, righ
     """
     found = go_on(tmp_path, source, 1, 10)[0]
     assert found == right if right else "parameter x" in str(found)
+
+
+@pytest.mark.parametrize(("used", "named"), [("self.rate", "self.rate"), ("self.weight(2)", "self.memo[2]")])
+def test_a_hand_made_memo_of_a_new_parameter_is_a_conflict(tmp_path, used, named):
+    source = f"""
+    class Job(Base):
+        def __init__(self, x): self.x, self.memo = x, {{}}
+        @functools.cached_property
+        def rate(self): return 2 * self.x
+        def weight(self, k):
+            if k not in self.memo: self.memo[k] = k * self.x
+            return self.memo[k]
+        def step(self, block, state): state["u"][0] = {used}
+    """
+    assert f"{named} had changed" in str(go_on(tmp_path, source, 1, 10)[0])

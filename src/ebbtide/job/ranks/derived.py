@@ -49,12 +49,24 @@ def derived_once(modules: Collection[ModuleType], params: Iterable[str]) -> dict
     repeated = sources.reached_from("step", trees)
     once = sources.reached_from("setup", trees) - repeated | {one for node in repeated for one in _first_time(node)}
     renewed = {_changed_by(node) for node in repeated - once}
+    found = [
+        (value, name)
+        for node, value, name in _flows(trees)
+        if _is_cached(node) or (node in once and isinstance(node, ast.stmt))
+    ]
+    found += [
+        (node.value, _changed_by(target)) for node in once if isinstance(node, ast.Assign) for target in node.targets
+    ]
     return {
         name: causes[cause]
-        for node, value, name in _flows(trees)
-        if node in once and isinstance(node, ast.stmt) and name not in renewed
+        for value, name in found
+        if name not in renewed
         for cause in sorted(_used_in(value) & causes.keys())
     }
+
+
+def _is_cached(node: ast.AST) -> bool:
+    return "cached_property" in map(sources.last_name, getattr(node, "decorator_list", ()))
 
 
 def _first_time(node: ast.AST) -> Iterator[ast.AST]:
