@@ -11,7 +11,7 @@ Status: partly fixed
 | A static pool from the library's load hung. | One set of threads met each block's counters in turn. | The second block stops the job by name. |
 | `omp_set_num_threads` reached other blocks, and was lost at a move. So were `threadprivate` variables in all threads but the first. | Nothing swapped them. | The settings are swapped with the block, and the variables as a parallel region begins. |
 
-**Cost.** A library that starts threads and waits for them adds two reads of `/proc` for each native thread to every switch. One with `threadprivate`
+**Cost.** A library that starts threads and waits for them adds two reads of `/proc` for each of the block's threads to every switch. One with `threadprivate`
 variables adds a call into Python to each parallel region.
 
 **Tests.** `tests/ranks/test_c_pools.py` and `tests/ranks/test_openmp.py`.

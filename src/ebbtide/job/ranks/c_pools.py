@@ -80,7 +80,7 @@ class Pools:
 
     def leave(self) -> None:
         """They are about to be read."""
-        threads.settle()
+        threads.settle(only_own=bool(self._shift.value))
         if self._found and self._found != [one.tobytes() for one in self._shared]:
             self._user = self._user or weakref.ref(process.current)
 

@@ -4,7 +4,7 @@ import os
 import re
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -12,7 +12,8 @@ from typing import NamedTuple
 import numpy as np
 
 from ebbtide.job.ranks import heap
-from ebbtide.job.ranks.heap import Words
+from ebbtide.job.ranks.context import process
+from ebbtide.job.ranks.heap import Span, Words
 
 _STARTS = re.compile(r"pthread_create|thrd_create|.*_M_start_thread")
 _NOT_WAITING = ("running", "-1")  # the second is blocked outside any system call, as by a page fault
@@ -39,17 +40,20 @@ class Started:
 
     def __init__(self) -> None:
         self._seen: set[int] = set()
-        self._threads: set[int] = set()
+        self._owners: dict[int, int] = {}  # by thread: the id of the context in which it was first seen
 
-    def settle(self) -> dict[int, list[int]]:
+    def settle(self, only_own: bool = False) -> dict[int, list[int]]:
         """Waits until all wait, and returns their `_registers`. One that takes too long is not waited for again."""
-        if new := (now := set(map(int, os.listdir("/proc/self/task")))) - self._seen:
-            new -= {one.native_id for one in threading.enumerate()}
-            self._threads |= {one for one in new if not _RUNTIMES_THREAD.match(_name_of(one))}
+        now, own = set(map(int, os.listdir("/proc/self/task"))), id(process.current)
+        self._owners |= {one: own for one in now - self._seen if not _RUNTIMES_THREAD.match(_name_of(one))}
+        threads = {one for one, owner in self._owners.items() if owner == own or not only_own}
+        threads -= {one.native_id for one in threading.enumerate()}
         self._seen, deadline, before = now, time.monotonic() + _PATIENCE_S, None
         while True:  # one may wake another that has been looked at
-            found = {one: registers for one in self._threads if (registers := _registers(one, deadline))}
-            self._threads = set(found)
+            found = {one: registers for one in threads if (registers := _registers(one, deadline))}
+            for one in threads - found.keys():
+                del self._owners[one]
+                threads.remove(one)
             if found == before or not found or time.monotonic() > deadline:
                 return found
             before = found
@@ -66,9 +70,10 @@ class Started:
 
 
 @contextmanager
-def conditions_kept(threads: Started) -> Iterator[None]:
+def conditions_kept(threads: Started, spans: Iterable[Span]) -> Iterator[None]:
     """A condition variable counts the threads that wait on it here, so a restore must leave it as it is."""
-    kept = [(one.condition, one.condition.tobytes()) for one in threads.waits() if one.condition]
+    is_restored = heap.overlap_test(spans)
+    kept = [(one, one.tobytes()) for at, one in threads.waits() if one and is_restored(at, at + 1)]
     try:
         yield
     finally:

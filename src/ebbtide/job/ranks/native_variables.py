@@ -173,7 +173,7 @@ class NativeVariables:
         """Raises LostError, or JobError if `inherits` says that another job has saved them and they do not fit."""
         self._pending, self._inherits = saved, inherits
         has_pools = any(one.pools for one in native.libraries())
-        with c_threads.conditions_kept(c_pools.threads) if has_pools else nullcontext():
+        with c_threads.conditions_kept(c_pools.threads, self.spans().values()) if has_pools else nullcontext():
             self._restore_pending()
         if self._pending:
             native.awaited[self._context] = weakref.WeakMethod(self._restore_pending)

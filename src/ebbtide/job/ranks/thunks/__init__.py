@@ -30,7 +30,6 @@ _MOST_GAP_BYTES = 64 << 20
 ARE_SUPPORTED = platform.machine() in ("x86_64", "aarch64")
 
 _kept: list[Any] = []
-_blocks_thread = ctypes.c_size_t()
 
 
 class Operand(enum.IntEnum):
@@ -96,11 +95,8 @@ def gate(real: Any, callback: Any, imports: Iterable[str]) -> Any:
     """What a library with these imports can call in place of `real`. Its own threads still reach that, not Python."""
     if not any(c_threads.is_start(name) or name.startswith(("GOMP_", "__kmpc_")) for name in imports):
         return callback
-    if _follow_thread not in process.thread_followers:
-        process.thread_followers.append(_follow_thread)
-        _follow_thread()
     _kept.append((real, callback))
-    return _place("gate", address_of(real), address_of(callback), ctypes.addressof(_blocks_thread))
+    return _place("gate", address_of(real), address_of(callback), ctypes.addressof(_blocks_thread()))
 
 
 def sieve(real: int, callback: Any, starts: Iterable[int]) -> int:
@@ -131,8 +127,12 @@ def new_word() -> ctypes.c_size_t:
     return ctypes.c_size_t.from_address(lasting_memory(8))
 
 
-def _follow_thread() -> None:
-    _blocks_thread.value = this_thread()
+@cache
+def _blocks_thread() -> ctypes.c_size_t:
+    (word := new_word()).value = this_thread()
+    process.thread_followers.append(lambda: setattr(word, "value", this_thread()))
+    atexit.register(setattr, word, "value", 0)  # destructors run after the interpreter has gone
+    return word
 
 
 def this_thread() -> int:
