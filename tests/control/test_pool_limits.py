@@ -90,3 +90,14 @@ def test_a_waiting_request_is_refused_once_its_job_has_to_keep_another_size() ->
     world.core.jobs[job].report_failure(world.now, "lost", Loss("a generator"))
     world.until(lambda: world.status(job).request.state == "refused")
     assert "a generator" in world.status(job).request.reason
+
+
+def test_no_machine_is_kept_empty_for_a_broken_job_while_it_waits_for_the_store() -> None:
+    world = World()
+    job = world.start(SLOTS)
+    world.blobs.down = True
+    world.kill_machine(world.tasks(job)[0].machine)
+    world.run(200)
+    assert not world.core.ledger.held
+    world.blobs.down = False
+    world.until(lambda: world.status(job).state == "running", 100)

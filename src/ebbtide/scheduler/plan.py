@@ -57,6 +57,7 @@ class Demand(Struct):
     granted_pin: int = 0  # the last size that a person asked for, and was granted
     regains: int = 0  # though `exact`, it returns to this size in any steps, since no waiting request is about those
     immovable: bool = False  # its workers cannot leave their machines
+    awaits_store: bool = False  # its attempt has broken, and it can use no new machine until the store is back
     kept_quota: float = 0.0  # the cores that stay reserved for it while it wants no workers
 
     @property

@@ -39,8 +39,13 @@ class Need:
         """Pins wait for `gathering` cores, some of which are lent. Machines are kept for those, and none is bought."""
         self._supply, self.match, self._gathering = supply, match, gathering
         self._swap_room = SWAP_ROOM * swaps_wait
+        allowed = [
+            min(cores, sum(count for m, count in d.held.items() if m in supply.up)) if d.awaits_store else cores
+            for d, cores in zip(match.jobs, allowed, strict=True)
+        ]
         self.shared = sum(cores for d, cores in zip(match.jobs, allowed, strict=True) if d.sharing)
-        staying = sum(d.held.get(machine, 0) for d in match.jobs if d.immovable for machine in supply.drained)
+        immovable = (d for d in match.jobs if d.immovable and not d.awaits_store)
+        staying = sum(d.held.get(machine, 0) for d in immovable for machine in supply.drained)
         self.wanted = sum(allowed) + stuck - max(match.unobtainable, staying)
         self.spare = min(supply.ledger.settings.min_spare_slots, max(supply.quota * supply.slots - self.wanted, 0))
         # A slow machine that is not yet to be replaced counts only for the work that is on it.

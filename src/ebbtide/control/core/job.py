@@ -288,6 +288,7 @@ class Job:
             claim=None if record.lost_variable and not self.has_tasks else tasks.record.claim,
         )
         demand.granted_pin, demand.immovable = record.granted_pin or 0, self.is_immovable
+        demand.awaits_store = self.broken is not None and self.search.is_slow(now)
         advised = self.sizing.recommendation.size if self.sizing.recommendation else record.limits.workers
         demand.regains = min(record.granted_pin or min(advised, record.limits.workers), demand.size)
         if self._awaits_full_size(now):
