@@ -54,17 +54,6 @@ class _Held:
         return fcntl.fcntl(self.descriptor, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND)
 
 
-_retired: list[_Held] = []
-
-
-def retire(descriptors: Collection[int]) -> None:
-    """Their block has gone, but a memory map keeps its descriptor until it is collected."""
-    _retired[:] = [one for one in _retired if one.is_open]
-    for descriptor in descriptors:
-        with suppress(OSError):
-            _retired.append(_Held(descriptor, "", os.fstat(descriptor), None, False))
-
-
 def place_of(descriptor: int) -> Place:
     """The kernel knows a file only by the name that it was opened by, though another link to it may be left."""
     name, status = os.readlink(f"/proc/self/fd/{descriptor}"), os.fstat(descriptor)
@@ -180,7 +169,7 @@ class _Mover:
     """Brings open files to other places. If that would disturb another block, it opens the other place instead."""
 
     def __init__(self, descriptors: set[int], contents: Mapping[int, bytes], is_own: Callable[[str], bool]) -> None:
-        descriptors |= {one.descriptor for one in _retired if one.is_open}
+        descriptors |= writers.abandoned("").keys()
         self._others = {name for one, name in writers.open_descriptors("").items() if one not in descriptors}
         self._contents, self._is_unused = contents, is_own
         self._made: dict[Place, str] = {}  # a path to each file that is in its place

@@ -213,6 +213,7 @@ class MovableRank(Rank):
             temporary.give_folder(context)
         self._built = Inventory(context.modules, str(ranks.program.folder), context.temporary)
         self._saved_files: list[str] = []
+        self._inodes: dict[int, int | None] = {}  # of the build's descriptors, whose numbers others may get later
         self._allocator_calls = AllocatorCalls()
         self._resources: list[Any] = []
         self._last_save, self._lifetimes = LastSave(self._built), Lifetimes(self._built)
@@ -291,7 +292,8 @@ class MovableRank(Rank):
                 c_files.diverted(),
             ):
                 yield
-            self._built.descriptors |= linux.open_descriptors() - before
+            self._built.descriptors |= (opened := linux.open_descriptors() - before)
+            self._inodes |= {descriptor: writers.inode_of(descriptor) for descriptor in opened}
 
         self._stages += 1
         if native.has_libraries():
@@ -602,7 +604,7 @@ class MovableRank(Rank):
                     resources.close(resource)
             fortran.units_of(self.context).close()
         registries.forget(self.context)
-        held_files.retire(self.descriptors)
+        writers.abandon([one for one, inode in self._inodes.items() if writers.inode_of(one) == inode])
         temporary.remove(self._saved_files)
 
 

@@ -250,7 +250,7 @@ class Removals:
 
     def clear_away(self, leftovers: dict[str, Version]) -> None:
         """Removes what a discarded build of this block has made, so that this one can make it."""
-        opened = set(writers.open_descriptors(self._folder[:-1]).values())
+        opened = set(writers.open_descriptors(self._folder[:-1]).values()) - writers.only_abandoned(self._folder[:-1])
         for path in sorted(leftovers, reverse=True):
             if path not in opened and version_of(path) == leftovers[path]:
                 self.hold([path])

@@ -29,6 +29,7 @@ _FLUSH_ORDER: dict[type, int] = {io.TextIOWrapper: 0, io.BufferedWriter: 2, io.B
 _GZIP_HEADER = b"\x1f\x8b\x08\0\0\0\0\0\0\xff"
 _libc = ctypes.CDLL(None)
 _found: dict[tuple[int, int], list[weakref.ref[Any]]] = {}  # the streams over each descriptor, by it and its inode
+_abandoned: dict[int, int] = {}  # the inode of each descriptor that a block which has gone had left open
 opened_for_all: set[str] = set()  # the working files that `once` has opened, so that a worker's blocks share a stream
 around_build: Callable[[], AbstractContextManager[None]] = nullcontext  # each stretch in which a build is running
 own_work: Callable[[], AbstractContextManager[None]] = nullcontext  # on files, which is then put down to no block
@@ -51,6 +52,35 @@ def open_descriptors(folder: str | os.PathLike[str]) -> dict[int, str]:
             if path.startswith(prefix) and os.lstat(link).st_mode & stat.S_IWUSR and os.path.isfile(link):
                 found[int(name)] = path
     return found
+
+
+def inode_of(descriptor: int) -> int | None:
+    with suppress(OSError):  # it is closed
+        return os.fstat(descriptor).st_ino
+    return None
+
+
+def abandon(descriptors: Collection[int]) -> None:
+    """Their block has gone, but a memory map keeps its descriptor until it is collected."""
+    maps = mapped("") - opened_for_all if descriptors else set()
+    for descriptor, path in open_descriptors("").items() if maps else ():
+        if descriptor in descriptors and path in maps:
+            _abandoned[descriptor] = os.fstat(descriptor).st_ino
+
+
+def abandoned(folder: str | os.PathLike[str]) -> dict[int, str]:
+    """Those of `open_descriptors` through which nothing will be written."""
+    for descriptor, inode in list(_abandoned.items()):
+        if inode_of(descriptor) != inode:
+            del _abandoned[descriptor]
+    return {one: path for one, path in open_descriptors(folder).items() if one in _abandoned} if _abandoned else {}
+
+
+def only_abandoned(folder: str | os.PathLike[str]) -> set[str]:
+    """The files that are open, but only through such descriptors."""
+    if not (found := abandoned(folder)):
+        return set()
+    return set(found.values()) - {path for one, path in open_descriptors(folder).items() if one not in found}
 
 
 def mapped(folder: str | os.PathLike[str]) -> set[str]:

@@ -279,7 +279,8 @@ class WorkingDirectory(Files):
         elif stat.S_ISREG(entry.mode) and file.share == "own":
             self._left.discard(path)
             self._copied.pop(path, None)
-            file = packer.take(file, path, remove=not (is_used or may_have_writer(path)))
+            has_writer = may_have_writer(path) and path not in writers.only_abandoned(self._root)
+            file = packer.take(file, path, remove=not (is_used or has_writer))
             if status := _status(path):
                 self._given[path] = _identity(status)
             else:
