@@ -12,6 +12,7 @@ top = ""  # the folder within which the job's files are stored
 originals: dict[str, str] = {}  # by its path in the worker's folder: the machine's copy of each shipped file and folder
 expected: set[str] = set()  # shipped, made by a build, or copied to or from another worker
 once_absent: set[str] = set()  # if such a path is back, it is no longer what was shipped
+left_behind: dict[int, dict[str, tuple[int, ...]]] = {}  # by departed block: what it alone had used, with versions
 excused: set[str] = set()  # absent, though no hook of a block that is here has removed them
 
 

@@ -198,17 +198,16 @@ class MovableRank(Rank):
         self, ranks: "ProgramRanks", index: int, again: bool, seeds: draws.Seeds | None = None, as_former: bool = False
     ) -> None:
         context = self.context = Context(ranks.first_context, ranks.owns, index, ranks.blocks)
-        self.rewrites = rewriting.Rewrites(top := f"{absences.top}/")
         self.again, self._ranks = again, ranks
         self._stages = self._slices = 0  # of its build; there are more of the second if it gave way to other blocks
-        self.removals = removals.Removals(top, rewriting.is_as_shipped, again)
+        self.removals = removals.Removals(top := f"{absences.top}/", rewriting.is_as_shipped, again)
+        self.removals.clear_away((ranks.leftovers if index == 0 else {}) | absences.left_behind.get(index, {}))
+        self.removals.lend_shipped()
+        self.rewrites = rewriting.Rewrites(top)
         self.removals.replaces = self.rewrites.replaces
         self.removals.before_program = self.rewrites.stand_ins.write_through
-        if index == 0:
-            self.removals.clear_away(ranks.leftovers)
-        self.removals.lend_shipped()
         if again:
-            self.rewrites.protect_others()
+            self.rewrites.protect_others(self.removals.made)
         if "TMPDIR" in os.environ:  # or the process has no supervisor to remove it
             temporary.give_folder(context)
         self._built = Inventory(context.modules, str(ranks.program.folder), context.temporary)

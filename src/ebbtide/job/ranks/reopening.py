@@ -49,7 +49,7 @@ def put_copy(path: str, source: str) -> None:
 def overwrite(path: str, contents: BinaryIO) -> None:
     """The file is never shorter meanwhile, since it may be mapped."""
     contents.seek(0)
-    with open(posix.open(path, os.O_WRONLY | os.O_CREAT), "wb") as file:
+    with open(posix.open(path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
         shutil.copyfileobj(contents, file)
         file.truncate()
 

@@ -198,12 +198,12 @@ class Rewrites:
         finally:
             _current.rewrites, _is_first_build[0] = None, False
 
-    def protect_others(self) -> None:
+    def protect_others(self, lent: Container[str]) -> None:
         """Compiled code and programs cannot be watched. So what they wrote in earlier builds is set aside."""
         opened = set(writers.open_descriptors(self._folder[:-1]).values())
         for path, (version, builds) in _written_by_builds.items():
             with suppress(OSError):
-                if builds >= min(_builds[0], 2) and (path in opened or _version(path) != version):
+                if path not in lent and builds >= min(_builds[0], 2) and (path in opened or _version(path) != version):
                     self._set_aside(path)
 
     def protect(self, path: Any, only_maps: bool = False) -> None:

@@ -262,6 +262,8 @@ class WorkingDirectory(Files):
                 )
                 if share == "own" and (status := _status(path)):
                     self._behind[block][path] = _identity(status)
+                    if remaining.keys().isdisjoint(self.users.of(path)):
+                        absences.left_behind.setdefault(block, {})[path] = removals.version_of(path)
         return taken
 
     def _pick_up(self, path: str, file: CarriedFile, packer: Packer, is_used: bool) -> CarriedFile:
@@ -322,8 +324,11 @@ class WorkingDirectory(Files):
         """A block that comes back may have removed what it had left here."""
         here = self._blocks_by_user(held)
         for block in returning:
+            absences.left_behind.pop(block, None)
             for path, identity in sorted(self._behind.pop(block, {}).items(), reverse=True):
-                is_as_left = (status := _status(path)) and _identity(status) == identity
+                is_as_left = (status := _status(path)) and (
+                    _identity(status) == identity or stat.S_ISDIR(status.st_mode)
+                )
                 if is_as_left and identity == self._given.get(path) and not self.users.is_certain(path):
                     self.users.forget(path)  # it was closed while another block ran
                 if path not in brought and is_as_left and self.users.sharers(path).isdisjoint(here):
@@ -336,6 +341,7 @@ class WorkingDirectory(Files):
         for file in sorted(gone, key=self._path, reverse=True):
             absences.expected.add(path := self._path(file))
             absences.excused.discard(path)
+            absences.once_absent.add(path)
             if removals.name_of(path) != path or not (status := _status(path)):
                 continue
             if path in opened and self.users.of(path) - bringers.keys():
