@@ -123,7 +123,7 @@ class HeldFiles:
         places, contents = dict[Key, tuple[Place, bool]](), dict[int, bytes]()
         for key, one in self._by_key().items():
             place = place_of(one.descriptor)
-            has_moved = place != one.name and one.had_name
+            has_moved = place != one.name and (one.had_name or _is_map_alone(one))
             if has_moved or (one.variable and one.flags != os.O_RDONLY and not is_temporary(one.name)):
                 places[key] = place, place != one.name and os.path.lexists(one.name)
                 if isinstance(place, int):
@@ -231,6 +231,11 @@ class _Mover:
             os.unlink(path)
         elif os.path.isdir(path):
             (shutil.rmtree if all(map(self._is_own, removals.under(path))) else os.rmdir)(path)
+
+
+def _is_map_alone(one: _Held) -> bool:
+    """Whether a memory map may be all that is left of a file that the build has removed."""
+    return not one.variable and "/#" not in one.name and one.name in writers.mapped("")
 
 
 def _is_bound(one: _Held) -> bool:

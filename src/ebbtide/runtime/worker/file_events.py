@@ -18,7 +18,8 @@ _READ_BYTES = 1 << 16
 
 class Seen(Enum):
     OPENED = auto()
-    WRITTEN = auto()  # it has been created, or closed by a writer
+    WRITTEN = auto()  # it has been created
+    CLOSED = auto()  # by a writer, which may be the garbage of a block that has left
     # The rest are reported only after `watch_contents`.
     OPENED_TO_READ = auto()
     READ = auto()
@@ -58,7 +59,7 @@ class FileEvents:
                     continue
                 path = os.path.join(self._folders[watch], name)
                 if not mask & _IS_FOLDER:
-                    yield path, Seen.OPENED if mask & _OPENED else Seen.WRITTEN
+                    yield path, Seen.OPENED if mask & _OPENED else Seen.CLOSED if mask & _CLOSED else Seen.WRITTEN
                 elif mask & (_CREATED | _MOVED_TO):
                     yield from ((new, Seen.WRITTEN) for new in self._watch(path))
 

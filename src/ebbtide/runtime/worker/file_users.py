@@ -245,8 +245,9 @@ class FileUsers:
             if counts and self._may_have_read(path, use):
                 self.missed.note_read(path)
         else:
-            self._infer(path, user)
-            if seen is Seen.WRITTEN and path not in self.held_since_build:
+            if seen is not Seen.CLOSED:
+                self._infer(path, user)
+            if seen is not Seen.OPENED and path not in self.held_since_build:
                 self._note_unseen_write(path, use, user)
 
     def _may_have_read(self, path: str, use: _Use) -> bool:

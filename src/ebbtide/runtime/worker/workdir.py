@@ -329,8 +329,6 @@ class WorkingDirectory(Files):
                 is_as_left = (status := _status(path)) and (
                     _identity(status) == identity or stat.S_ISDIR(status.st_mode)
                 )
-                if is_as_left and identity == self._given.get(path) and not self.users.is_certain(path):
-                    self.users.forget(path)  # it was closed while another block ran
                 if path not in brought and is_as_left and self.users.sharers(path).isdisjoint(here):
                     remove(path)
 
