@@ -125,6 +125,10 @@ class Removals:
             _current.removals = None
 
     @property
+    def has_ended(self) -> bool:
+        return not self._found
+
+    @property
     def holds_files(self) -> bool:
         """Whether other blocks must wait until the build has ended, since they may miss a file."""
         return bool(self._lent) or any(reversed(self._held.values()))

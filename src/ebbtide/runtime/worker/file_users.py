@@ -71,7 +71,8 @@ class FileUsers:
         self.removers: defaultdict[str, set[int]] = defaultdict(set)  # of each path that other workers may have
         self._events: FileEvents | None = None
         self._has_asked_kernel = self._is_own_work = False
-        self._may_have_children = False
+        self._may_have_children = self._hooks_start_programs = self._is_handling = False
+        self._starter: tuple[removals.Removals, int] | None = None  # the last build to start a program, and its user
         self._switched_at = 0.0
         self._held_open: Container[str] = ()
         self._numbers: WeakKeyDictionary[Context, int] = WeakKeyDictionary()
@@ -100,7 +101,8 @@ class FileUsers:
             elif event in _THREADS:
                 self._note_thread(args[0], self.number(process.current))
             elif event in STARTS or (not self._has_asked_kernel and _may_open_files(event, args)):
-                self._may_have_children |= event in STARTS and not _is_within_librarys_import()
+                if event in STARTS and not _is_within_librarys_import():
+                    self._note_start()
                 self.ask_kernel()
 
         sys.addaudithook(on_event)
@@ -144,16 +146,19 @@ class FileUsers:
     def handling_files(self, held_open: Container[str]) -> Iterator[None]:
         """Surrounds Ebbtide's own work in the folder, which is put down to no block."""
         self._catch_up()
-        self._held_open, process.before_switch = held_open, None
+        self._held_open, process.before_switch, self._is_handling = held_open, None, True
         try:
             yield
         finally:
             self._catch_up(discard=True)
+            self._is_handling = False
             process.before_switch = self._before_switch if self._events else None
 
     @contextmanager
     def building(self) -> Iterator[None]:
         """What the kernel has to report of a build is put down to it, and not to a later hook or build."""
+        if self._is_handling:
+            self._catch_up(discard=True)
         yield
         self._catch_up()
 
@@ -218,6 +223,19 @@ class FileUsers:
         finally:
             self._is_own_work = False
 
+    def _note_start(self) -> None:
+        self._may_have_children = True
+        if build := removals.current():
+            self._starter = build, self.number(process.current)
+        else:
+            self._hooks_start_programs = True
+
+    def _waiting_build(self) -> int | None:
+        """The user whose build has given way while its program runs, if nothing else can be opening files unseen."""
+        if not self._starter or self._starter[0].has_ended or is_building() or self._hooks_start_programs:
+            return None
+        return None if unseen_access.by_compiled_code() else self._starter[1]
+
     def _running(self) -> int | None:
         return self.number(process.current) if tracker.in_hook and not is_building() else None
 
@@ -227,7 +245,7 @@ class FileUsers:
             self._catch_up()
 
     def _catch_up(self, discard: bool = False) -> None:
-        self._is_own_work = True
+        self._is_own_work, discard = True, discard or (self._is_handling and not is_building())
         for path, seen in self._events.take() if self._events else ():
             if not discard and process.current.index >= 0:
                 self._on_report(path, seen, self.number(process.current))
@@ -244,6 +262,8 @@ class FileUsers:
             counts = self.missed.has(path, user) and not is_building() and not (use.is_hdf5 and seen is Seen.READ)
             if counts and self._may_have_read(path, use):
                 self.missed.note_read(path)
+        elif (builder := self._waiting_build()) is not None and not use.certain:
+            self._infer(path, builder)
         else:
             if seen is not Seen.CLOSED:
                 self._infer(path, user)
@@ -289,7 +309,8 @@ class FileUsers:
 
     def _on_event_in_thread(self, event: str, args: tuple[Any, ...]) -> None:
         """Several blocks may share the thread, so its user is only inferred."""
-        self._may_have_children |= event in STARTS
+        if event in STARTS:
+            self._note_start()
         if (user := self._threads.get(threading.current_thread())) is None:
             return
         if event in _THREADS:
