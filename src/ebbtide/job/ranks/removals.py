@@ -413,8 +413,9 @@ def guard(owner: Any, name: str, allows: Callable[..., object]) -> None:
         return
     setattr(owner, name, function := update_wrapper(_Function(call), real))
     function.__module__ = owner.__name__
-    if real in os.supports_dir_fd:
-        os.supports_dir_fd.add(function)
+    for functions in (os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks):
+        if real in functions:
+            functions.add(function)
 
 
 @cache
@@ -427,6 +428,9 @@ def watch() -> None:
     def rename(removals: Removals, src: Any, dst: Any, src_dir_fd: Any = None, dst_dir_fd: Any = None) -> bool:
         return removals.renames(name_of(src, src_dir_fd), name_of(dst, dst_dir_fd))
 
+    def link(removals: Removals, src: Any, dst: Any, *_: Any, **options: Any) -> None:
+        removals.creates(name_of(dst, options.get("dst_dir_fd") or options.get("dir_fd")))
+
     def start(removals: Removals, _: Any, words: Any, *how: Any) -> None:
         removals.starts_program([words] if isinstance(words, str | bytes | os.PathLike) else words, how[4])
 
@@ -437,6 +441,8 @@ def watch() -> None:
 
     for name, allows in {"remove": remove(False), "unlink": remove(False), "rmdir": remove(True)}.items():
         guard(os, name, allows)
+    for name in ("link", "symlink"):
+        guard(os, name, link)
     guard(os, "rename", rename)
     guard(os, "replace", rename)
     guard(os, "mkdir", lambda removals, path, mode=0, dir_fd=None: removals.makes_folder(name_of(path, dir_fd)))

@@ -390,6 +390,8 @@ class FileUsers:
         self.missed.users.pop(path, None)
         if path in absences.expected:
             self.removers[path].add(user)
+            if os.path.isdir(path):  # a new one would look the same
+                absences.once_absent.add(path)
 
     def _rename(self, former: str, path: str, user: int) -> None:
         """It is about to be tried, and may fail."""

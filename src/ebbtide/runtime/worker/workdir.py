@@ -486,6 +486,8 @@ class WorkingDirectory(Files):
         if entry.supersedes:
             self._note_copied(path, entry)
         absences.excused.discard(path)
+        if stat.S_ISDIR(entry.mode):
+            absences.once_absent.add(path)
         if entry.missed_by:
             self.users.miss(path, [numbers[block] for block in entry.missed_by])
 
