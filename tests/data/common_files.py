@@ -1,6 +1,7 @@
 """Jobs whose blocks all open one file."""
 
 import os
+import sqlite3
 import time
 
 import h5py
@@ -73,3 +74,14 @@ class OneHeader(Writes):
     def write(self, block, state):
         if block.index == block.iteration == 0:
             print("row", file=block.cache, flush=True)
+
+
+class OneWritesTheDatabase(Writes):
+    def cache(self, block):
+        database = sqlite3.connect("rows.db", isolation_level=None)
+        database.executescript("pragma synchronous=off; create table if not exists steps(i)")
+        return database
+
+    def write(self, block, state):
+        if block.index == 0:
+            block.cache.execute("insert into steps values(1)")

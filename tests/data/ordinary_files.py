@@ -113,6 +113,21 @@ class DrawnFolder(Habit):
         return len(os.listdir(self.place.name)), lines(self.file.name)
 
 
+class DrawnData(Habit):
+    def build(self):
+        self.file = tempfile.NamedTemporaryFile(suffix="-drawn-", dir=".")
+        names = self.file.name, f"{secrets.token_hex(4)}-drawn-.map"
+        self.maps = [np.memmap(name, np.uint8, "w+", shape=8) for name in names]
+        self.database = sqlite3.connect(f"{secrets.token_hex(4)}-drawn-.db", isolation_level=None)
+        self.database.executescript("pragma synchronous=off; create table steps(i)")
+
+    def see(self, step):
+        self.database.execute("insert into steps values(1)")
+        for one in self.maps:
+            one[step % 8] += 1
+        return [one.tolist() for one in self.maps], self.database.execute("select count(*) from steps").fetchall()
+
+
 class Unnamed(Habit):
     def build(self):
         self.files = [tempfile.TemporaryFile(dir="."), tempfile.TemporaryFile("a+b"), open(self.path, "w+b")]
@@ -355,6 +370,16 @@ class Counter(Elsewhere):
 class RenamedElsewhere(Renamed, Elsewhere):
     def see(self, step):
         return super().see(step)[0]
+
+
+class DrawnHdf5Elsewhere(Elsewhere):
+    def build(self):
+        self.file = h5py.File(f"{self.path}-{secrets.token_hex(4)}.h5", "w")
+        self.sums = self.file.create_dataset("sums", 8, int)
+
+    def see(self, step):
+        self.sums[step % 8] += step
+        return self.sums[:].tolist()
 
 
 def kinds(base=Habit):

@@ -10,7 +10,7 @@ from collections.abc import Mapping
 from contextlib import suppress
 from typing import Any
 
-from ebbtide.job.ranks import objects, sqlite_settings
+from ebbtide.job.ranks import objects, sqlite_settings, writers
 from ebbtide.job.ranks.temporary import is_temporary
 
 _NEWLINES = ("", "\n", "\r", "\r\n")
@@ -55,7 +55,8 @@ def _read(handle: Any) -> dict[str, Any]:
     if cls is io.TextIOWrapper:
         return of_text(handle) if not handle.closed and handle.seekable() and handle.fileno() > 2 else {}
     if issubclass(cls, sqlite3.Connection):
-        return sqlite_settings.read(handle)
+        with writers.own_work():
+            return sqlite_settings.read(handle)
     if issubclass(cls, logging.Handler):
         found["filters"] = handle.filters[:]
         return found | {name: getattr(handle, name) for name in _NAMES[1:] if hasattr(handle, name)}
@@ -72,7 +73,8 @@ def _write(handle: Any, settings: dict[str, Any]) -> None:
     if isinstance(handle, io.TextIOWrapper):
         handle.reconfigure(**{"errors": handle.errors} | settings if "encoding" in settings else settings)
     elif isinstance(handle, sqlite3.Connection):
-        sqlite_settings.write(handle, settings)
+        with writers.own_work():
+            sqlite_settings.write(handle, settings)
     else:
         for name, value in settings.items():
             getattr(handle, _OF_NETCDF[name])(value) if name in _OF_NETCDF else setattr(handle, name, value)

@@ -107,6 +107,9 @@ class HeldFiles:
                 if is_file and name not in writers.opened_for_all:
                     name = place if isinstance(place := place_of(descriptor), str) else name
                     self._held.append(_Held(descriptor, name, status, variables.get(descriptor), status.st_nlink > 0))
+        self._mapped = writers.mapped("") if self._held else set()
+        with writers.own_work():
+            self._databases = {one.name for one in self._held if reopening.is_database_or_hdf5(one.link)}
 
     def _by_key(self) -> dict[Key, _Held]:
         found, counts = dict[Key, _Held](), Counter[str]()
@@ -124,7 +127,7 @@ class HeldFiles:
         for key, one in self._by_key().items():
             place = place_of(one.descriptor)
             has_moved = place != one.name and (one.had_name or _is_map_alone(one))
-            if has_moved or (one.variable and one.flags != os.O_RDONLY and not is_temporary(one.name)):
+            if has_moved or self._may_be_drawn(one):
                 places[key] = place, place != one.name and os.path.lexists(one.name)
                 if isinstance(place, int):
                     writers.flush([one.descriptor] * (one.flags != os.O_RDONLY))
@@ -132,6 +135,22 @@ class HeldFiles:
         if not (places or self._closed):
             return b""
         return pickle.dumps((sorted(self._closed), places, contents, renaming.hidden(folders)))
+
+    def _may_be_drawn(self, one: _Held) -> bool:
+        """Whether the block must get this very file back, if its next build opens one of another name."""
+        is_data = one.name in self._mapped or (removals.is_workers(one.name) and one.name in self._databases)
+        return bool(one.variable or is_data) and one.flags != os.O_RDONLY and not is_temporary(one.name)
+
+    def _matches(self, saved: Collection[Key]) -> dict[Key, _Held]:
+        """A file that no variable holds, and that has another name now, is known by its suffix."""
+        found = self._by_key()
+        old = [key for key in saved if key not in found and not isinstance(key, str)]
+        new = [one for key, one in found.items() if key not in saved and not one.variable and self._may_be_drawn(one)]
+        for key in old:
+            alike = [one for one in new if Path(one.name).suffix == Path(key[0]).suffix]
+            if len(alike) == 1 == sum(Path(other[0]).suffix == Path(key[0]).suffix for other in old):
+                found[key] = alike[0]
+        return found
 
     def follow(
         self, saved: bytes, handles: Mapping[str, Any], folders: Mapping[str, str], is_own: Callable[[str], bool]
@@ -143,10 +162,15 @@ class HeldFiles:
         closed, places, contents, old_folders = pickle.loads(saved)
         self._close([handles[path] for path in self._open.intersection(closed) & handles.keys()])
         self._closed.update(closed)
-        renamed, by_key, moves = renaming.Renaming(old_folders, folders), self._by_key(), []
-        for key, (place, name_stays) in renamed.in_state(list(places.items())):
-            if (one := by_key.get(key)) and place != one.name:
-                moves.append((one, place, name_stays))
+        places = dict(renaming.Renaming(old_folders, folders).in_state(list(places.items())))
+        matches, by_inode = self._matches(places), dict[int, tuple[Place, bool]]()
+        for key, (place, name_stays) in places.items():
+            is_on_other_host = isinstance(place, str) and not (removals.is_workers(place) or os.path.exists(place))
+            if (one := matches.get(key)) and place != one.name and not is_on_other_host:
+                by_inode[one.status.st_ino] = place, name_stays
+        moves = [
+            (one, *by_inode[one.status.st_ino]) for one in self._by_key().values() if one.status.st_ino in by_inode
+        ]
         self._unnamed = {place: one.link for one, place, _ in moves if isinstance(place, int)}
         _Mover({one.descriptor for one, *_ in moves}, contents, is_own).move(moves)
 
@@ -207,6 +231,10 @@ class _Mover:
     def _open_instead(self, one: _Held, place: Place) -> None:
         if isinstance(place, int) and not one.had_name and not reopening.is_database_or_hdf5(one.link):
             reopening.overwrite(one.link, io.BytesIO(self._contents[place]))
+            return
+        if isinstance(place, str) and not removals.is_workers(place) and writers.hdf5_files([one.descriptor]):
+            reopening.point_hdf5_at(one.descriptor, place)
+            one.status = os.stat(place)
             return
         if _is_bound(one):
             raise LostError(f"the file {one.name} was renamed or removed while open, and is not the block's alone")

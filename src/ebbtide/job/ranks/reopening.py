@@ -62,6 +62,12 @@ def point_at(descriptor: int, path: str) -> None:
     os.close(other)
 
 
+def point_hdf5_at(descriptor: int, path: str) -> None:
+    """Makes h5py's objects stand for those of their names in another file."""
+    with _hdf5_closed(path, [descriptor]):
+        pass
+
+
 def is_database_or_hdf5(path: str) -> bool:
     with open(path, "rb") as file:
         return file.read(len(_SQLITE)).startswith((_SQLITE, b"\x89HDF"))
