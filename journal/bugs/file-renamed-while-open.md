@@ -10,9 +10,11 @@ A file that a step had opened and removed made the restore fail.
 **Cause.** The rebuild opened the first name, and got only the saved position.
 
 **Fix.** A block saves what has become of each file that its build left open, and that is done to the rebuild's before the files get their
-contents (`held_files.py`). Renaming the file serves HDF5, SQLite and memory maps too. If another block uses it, the descriptor is pointed
+contents (`held_files.py`). Renaming the file serves HDF5 and memory maps too. If another block uses it, the descriptor is pointed
 at the right file instead, and where that cannot work the job starts again. A first version lost track of HDF5 files, which get another
-descriptor when they are given their contents.
+descriptor when they are given their contents. A later tester found needless restarts, for a map over a named temporary file, an HDF5 file
+elsewhere with a drawn name, and a shared database whose settings were read. Those are mended. SQLite will not write to a renamed file,
+so a changed database with a drawn name starts the job again.
 
 **Cost.** The contents of an open file that has no name are saved with the variables.
 

@@ -118,14 +118,11 @@ class DrawnData(Habit):
         self.file = tempfile.NamedTemporaryFile(suffix="-drawn-", dir=".")
         names = self.file.name, f"{secrets.token_hex(4)}-drawn-.map"
         self.maps = [np.memmap(name, np.uint8, "w+", shape=8) for name in names]
-        self.database = sqlite3.connect(f"{secrets.token_hex(4)}-drawn-.db", isolation_level=None)
-        self.database.executescript("pragma synchronous=off; create table steps(i)")
 
     def see(self, step):
-        self.database.execute("insert into steps values(1)")
         for one in self.maps:
             one[step % 8] += 1
-        return [one.tolist() for one in self.maps], self.database.execute("select count(*) from steps").fetchall()
+        return [one.tolist() for one in self.maps]
 
 
 class Unnamed(Habit):

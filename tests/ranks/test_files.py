@@ -274,3 +274,14 @@ def test_files_are_whole_once_their_writers_have_settled(tmp_path, start):
     (tmp_path / "job.py").write_text(WRITERS.replace("exec(START)", start))
     done = subprocess.run([sys.executable, "-c", SETTLES], cwd=tmp_path, capture_output=True, text=True)
     assert (done.stdout.split(), done.stderr) == (["whole"] * 4 + ["0"], "")
+
+
+def test_rows_in_a_database_whose_name_each_build_draws_are_a_loss(tmp_path):
+    body = """
+        def build(self):
+            self.database = sqlite3.connect(f"{os.urandom(4).hex()}.db", isolation_level=None)
+            self.database.execute("create table steps(i)")
+        def see(self, block): return self.database.execute("insert into steps values(1)").lastrowid
+    """
+    moves.write_probe(tmp_path, body, "import sqlite3")
+    assert "opens a database of another name" in moves.moved(tmp_path)

@@ -109,7 +109,11 @@ class HeldFiles:
                     self._held.append(_Held(descriptor, name, status, variables.get(descriptor), status.st_nlink > 0))
         self._mapped = writers.mapped("") if self._held else set()
         with writers.own_work():
-            self._databases = {one.name for one in self._held if reopening.is_database_or_hdf5(one.link)}
+            self._databases = {
+                one.name: _head(one)
+                for one in self._held
+                if one.flags == os.O_RDWR and reopening.is_database_or_hdf5(one.link)
+            }
 
     def _by_key(self) -> dict[Key, _Held]:
         found, counts = dict[Key, _Held](), Counter[str]()
@@ -127,7 +131,9 @@ class HeldFiles:
         for key, one in self._by_key().items():
             place = place_of(one.descriptor)
             has_moved = place != one.name and (one.had_name or _is_map_alone(one))
-            if has_moved or self._may_be_drawn(one):
+            is_table = self._is_sqlite(one) and _head(one) == self._databases[one.name]
+            is_table = is_table and not os.path.exists(f"{one.name}-wal")
+            if has_moved or (self._may_be_drawn(one) and not is_table):
                 places[key] = place, place != one.name and os.path.lexists(one.name)
                 if isinstance(place, int):
                     writers.flush([one.descriptor] * (one.flags != os.O_RDONLY))
@@ -136,9 +142,12 @@ class HeldFiles:
             return b""
         return pickle.dumps((sorted(self._closed), places, contents, renaming.hidden(folders)))
 
+    def _is_sqlite(self, one: _Held) -> bool:
+        return not one.variable and one.name in self._databases and not writers.hdf5_files([one.descriptor])
+
     def _may_be_drawn(self, one: _Held) -> bool:
         """Whether the block must get this very file back, if its next build opens one of another name."""
-        is_data = one.name in self._mapped or (removals.is_workers(one.name) and one.name in self._databases)
+        is_data = one.name in self._mapped or (removals.is_workers(one.name) and self._is_sqlite(one))
         return bool(one.variable or is_data) and one.flags != os.O_RDONLY and not is_temporary(one.name)
 
     def _matches(self, saved: Collection[Key]) -> dict[Key, _Held]:
@@ -167,6 +176,8 @@ class HeldFiles:
         for key, (place, name_stays) in places.items():
             is_on_other_host = isinstance(place, str) and not (removals.is_workers(place) or os.path.exists(place))
             if (one := matches.get(key)) and place != one.name and not is_on_other_host:
+                if self._is_sqlite(one) and key[0] != one.name:  # it refuses to write to a file that is renamed
+                    raise LostError(f"each build opens a database of another name than {os.path.basename(key[0])}")
                 by_inode[one.status.st_ino] = place, name_stays
         moves = [
             (one, *by_inode[one.status.st_ino]) for one in self._by_key().values() if one.status.st_ino in by_inode
@@ -259,6 +270,11 @@ class _Mover:
             os.unlink(path)
         elif os.path.isdir(path):
             (shutil.rmtree if all(map(self._is_own, removals.under(path))) else os.rmdir)(path)
+
+
+def _head(one: _Held) -> bytes:
+    """A SQLite database counts its changes there, unless it has a write-ahead log."""
+    return os.pread(one.descriptor, 100, 0)
 
 
 def _is_map_alone(one: _Held) -> bool:
