@@ -274,7 +274,8 @@ class _Mover:
 
 def _head(one: _Held) -> bytes:
     """A SQLite database counts its changes there, unless it has a write-ahead log."""
-    return os.pread(one.descriptor, 100, 0)
+    with writers.own_work():
+        return os.pread(one.descriptor, 100, 0)
 
 
 def _is_map_alone(one: _Held) -> bool:

@@ -6,7 +6,7 @@ from contextlib import closing
 from functools import cache, wraps
 from typing import Any
 
-from ebbtide.job.ranks import removals
+from ebbtide.job.ranks import removals, writers
 
 _ATTRIBUTES = ("row_factory", "text_factory", "isolation_level", "autocommit")
 _PRAGMAS = (
@@ -60,7 +60,7 @@ def rows(connection: sqlite3.Connection, statement: str) -> list[Any]:
     """As tuples of plain values, whatever factories the job has set."""
     factory, connection.text_factory = connection.text_factory, str
     try:
-        with closing(sqlite3.Cursor(connection)) as cursor:
+        with writers.own_work(), closing(sqlite3.Cursor(connection)) as cursor:
             return cursor.execute(statement).fetchall()
     finally:
         connection.text_factory = factory
