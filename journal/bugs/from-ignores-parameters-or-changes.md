@@ -20,5 +20,6 @@ A variable that differs between equal builds is now taken unless a new parameter
 **Cost.** Each build hashes its variables. More jobs are asked to choose with `--variables`.
 
 **Left.** `derived.py` goes by names in the source, and sees new parameters but not edited code. The log names every variable that is taken.
+Environment variables are not compared. `tests/known_issues/test_upgrade.py` shows both.
 
 **Test.** `tests/ranks/test_origins.py`, and `test_a_new_seed_is_a_conflict_for_a_job_that_starts_from_one`.

@@ -27,4 +27,4 @@ that every function sets before it reads it. Filling such arrays with NaN for on
 `tests/control/test_replays.py`. The later tests of the first file cover calls and work space, and `tests/upgrade/test_stored_variables.py` covers 0.4.0.
 
 **Left.** The checkpoint has no trace of its variables, so this rests on reading the source. A library's function that writes to an argument under
-an unusual name is taken to read it. Only starting every old job again would need no such judgement.
+an unusual name is taken to read it, and a cache to carry nothing. Only starting every old job again would need no such judgement.

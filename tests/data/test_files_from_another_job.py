@@ -75,3 +75,26 @@ def test_a_file_that_new_parameters_build_differently_is_a_conflict(client, tmp_
     for param, name in ("rows", "marks.bin"), ("rate", "run.h5"), ("gain", "gain.txt"):
         assert f"had written {name}" in str(extend(**{param: 5}).error)
     assert client.result(extend("new", gain=5).id) == [2, 3, "5"]
+
+
+class Preallocates(Tables):
+    def __init__(self, steps):
+        import h5py
+
+        self.steps, self.gain, self.file = steps, 1, h5py.File("run.h5", "w")
+        self.rows = self.file.create_dataset("rows", (steps, 2), int)
+        self.columns = np.lib.format.open_memmap("columns.npy", "w+", int, (2, steps))
+
+    def step(self, block, state):
+        self.rows[block.iteration] = self.columns[:, block.iteration] = block.iteration + 1
+        return block.iteration + 1 >= self.steps
+
+    def result(self, block, state):
+        return [self.rows[:].T.tolist(), self.columns.tolist()]
+
+
+def test_arrays_that_are_allocated_for_more_steps_get_the_earlier_ones(client, tmp_path):
+    target, job = f"{shutil.copy(__file__, tmp_path)}:Preallocates", None
+    for steps in 1, 2, 4:
+        job = client.wait(client.submit(target, {"steps": steps}, from_job=job).id, 100).id
+    assert client.result(job) == [[[1, 2, 3, 4]] * 2] * 2

@@ -30,3 +30,45 @@ def test_a_job_that_starts_from_another_does_not_ignore_an_edit_to_setup(tmp_pat
         def step(self, block, state): state["u"][0] = self.dt
     """
     assert go_on(tmp_path, source, 1, 10)[0] != 1
+
+
+@pytest.mark.xfail(reason="the first values of the environment are not saved", strict=True)
+def test_a_new_parameter_in_a_changed_environment_variable_is_not_ignored(tmp_path):
+    source = """
+    import os
+    class Job(Base):
+        def __init__(self, x): os.environ["COUNT"] = str(x)
+        def step(self, block, state): state["u"][0] = os.environ["COUNT"] = str(int(os.environ["COUNT"]) + 1)
+    """
+    assert go_on(tmp_path, source, 1, 10)[0] != 3
+
+
+@pytest.mark.xfail(reason="the cache is taken to carry nothing, as those releases asked", strict=True)
+def test_a_cache_that_was_being_read_is_a_loss_for_an_old_checkpoint(tmp_path):
+    source = """
+    class Job(Base):
+        def cache(self, block): return iter([1, 2])
+        def step(self, block, state): state["u"][0] = next(block.cache)
+    """
+    assert go_on(tmp_path, source, how="old")[0] != 1
+
+
+ONE_FOLDER = """
+import os, ebbtide
+class Job(ebbtide.Job):
+    blocks = 2
+    def setup(self, block):
+        if block.index == 0: os.mkdir("out")
+        return {}
+    def step(self, block, state):
+        if block.iteration: open(f"out/{block.index}", "w").close()
+        return True
+"""
+
+
+@pytest.mark.xfail(reason="a folder goes only to the blocks that have used it", strict=True)
+def test_a_folder_that_one_block_made_is_on_every_worker_of_a_job_that_starts_from_it(client, tmp_path):
+    (tmp_path / "job.py").write_text(ONE_FOLDER)
+    first = client.wait(client.submit(target := f"{tmp_path}/job.py:Job", workers=1).id, 100)
+    second = client.submit(target, workers=2, policy="fixed", from_job=first.id, keep_iterating=True)
+    assert client.wait(second.id, 100).state == "completed"

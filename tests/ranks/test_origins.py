@@ -75,6 +75,7 @@ def test_a_new_parameter_and_a_change_beside_it_both_count(tmp_path, value, chan
         ("", "if block.iteration == 0: self.dt = half(self.cfl)", None),
         ("self.dt = half(self.cfl)", "self.dt = half(self.cfl)", 5),
         ("self.dt = 3", "", 3),
+        ("T = self.cfl; self.dt = np.ones(3).T.sum()", "", 3),
     ],
 )
 def test_a_value_that_a_hook_works_out_once_from_a_new_parameter_is_a_conflict(tmp_path, setup, step, right):

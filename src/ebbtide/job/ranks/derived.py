@@ -12,11 +12,14 @@ import numpy as np
 
 from ebbtide.job.ranks import sources
 
+_TRANSPOSE = ".T"  # or a record's field, if a parameter has that name
+
 
 def influenced_by(modules: Iterable[ModuleType], params: Iterable[str]) -> dict[str, str]:
     """By each name whose value may depend on the `params`, one of them. A record's fields go by their own names."""
     flows = [(_used_in(value), name) for _, value, name in _flows(sources.trees(modules)) if not _is_record(value)]
     causes = {name: name for name in params}
+    causes |= {_TRANSPOSE: "T"} if "T" in causes else {}
     for known in (names := list(causes)):  # which grows meanwhile
         new = sorted({name for used, name in flows if known in used} - causes.keys())
         causes |= dict.fromkeys(new, causes[known])
@@ -38,6 +41,8 @@ def _used_in(node: ast.AST) -> set[str]:
     """Of `options.size` and `options["size"]`, only the size is used."""
     if isinstance(node, ast.Subscript) and isinstance(key := getattr(node.slice, "value", None), str):
         return {key}
+    if isinstance(node, ast.Attribute) and node.attr == "T" and sources.last_name(node.value) != "self":
+        return {_TRANSPOSE, *_used_in(node.value)}
     if isinstance(node, ast.Name) or (isinstance(node, ast.Attribute) and not hasattr(np.ndarray, node.attr)):
         return {sources.last_name(node)}
     return {sources.last_name(node)}.union(*map(_used_in, ast.iter_child_nodes(node))) - {""}

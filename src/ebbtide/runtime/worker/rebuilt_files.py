@@ -1,14 +1,15 @@
-"""Tells whether another job's version of a file still has what this job's build, with other parameters, has written."""
+"""Compares another job's version of a file with what this job's build, with other parameters, has written."""
 
 import os
 import sys
-from typing import BinaryIO
+from contextlib import suppress
+from typing import Any, BinaryIO
 
 import numpy as np
 
 from ebbtide.runtime.worker.carried_files import PIECE_BYTES
 
-_HDF5, _SQLITE = b"\x89HDF", b"SQLite format 3"
+_HDF5, _NPY, _SQLITE = b"\x89HDF", b"\x93NUMPY", b"SQLite format 3"
 
 
 def keeps_what_was_built(path: str, saved: BinaryIO, is_stream: bool) -> bool:
@@ -49,4 +50,33 @@ def _keeps_datasets(path: str, saved: BinaryIO) -> bool:
                     return False
     except OSError:
         return False
+    return True
+
+
+def fill_larger(path: str, saved: BinaryIO) -> bool:
+    """Copies the saved arrays into the start of the build's, if those only have more room. Returns whether it has."""
+    saved.seek(0)
+    head = saved.read(len(_NPY))
+    saved.seek(0)
+    with suppress(OSError, ValueError):
+        if head == _NPY:
+            return _fill([(np.load(path, "r+"), np.load(saved))])
+        if head.startswith(_HDF5) and (h5py := sys.modules.get("h5py")):
+            with h5py.File(path, "r+") as built, h5py.File(saved, "r") as former:
+                former.visit((names := ["/"]).append)
+                if all(name in built and set(former[name].attrs) <= set(built[name].attrs) for name in names):
+                    return _fill([(built[one], former[one]) for one in names if isinstance(former[one], h5py.Dataset)])
+    return False
+
+
+def _fill(pairs: list[tuple[Any, Any]]) -> bool:
+    places = [(new, tuple(map(slice, old.shape)), old) for new, old in pairs if old.size]
+    for new, part, old in places:
+        if (getattr(new, "dtype", None), getattr(new, "ndim", None)) != (old.dtype, old.ndim):
+            return False
+        built, saved = np.asarray(new[part]), np.asarray(old[part])
+        if not np.array_equal(built, saved) and (old.dtype.hasobject or not _keeps(built.tobytes(), saved.tobytes())):
+            return False
+    for new, part, old in places:
+        new[part] = old[part]
     return True

@@ -33,7 +33,7 @@ from ebbtide.runtime.worker.carried_files import Packer, Unpacker, remove
 from ebbtide.runtime.worker.file_copies import FileCopier, FileCopy, Source, checksum_of, older_checksum_of, version_of
 from ebbtide.runtime.worker.file_users import FileUsers
 from ebbtide.runtime.worker.map_stamps import MapStamps
-from ebbtide.runtime.worker.rebuilt_files import keeps_what_was_built
+from ebbtide.runtime.worker.rebuilt_files import fill_larger, keeps_what_was_built
 from ebbtide.store.files import ABOVE, StoredFile, Writing
 
 # Within a worker's own folder. The shipped files lie some levels down, so that `../results` is stored too.
@@ -440,7 +440,8 @@ class WorkingDirectory(Files):
         with self._unpacker.open(file) as saved:
             if keeps_what_was_built(path, saved, is_stream):
                 return True
-        if self._choice != "new":
+            is_filled = fill_larger(path, saved)
+        if not is_filled and self._choice != "new":
             raise JobError(f"the saved job had written {entry.name}, which this job builds differently. {CHOICE}")
         self._unpacker.discard(file)
         return False
