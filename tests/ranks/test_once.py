@@ -70,6 +70,8 @@ COPIED = {
     "memo": ("Own(rule(3))", "add(rule(3), by), value.u", "@functools.cache\ndef rule(n): return np.ones(n)"),
     "unsorted": ("sp.csr_array(([1.0, 2], [1, 0], [0, 2]))", "value.sort_indices(), value.data", SCIPY),
     "tree": ("Own([x := np.eye(2), KDTree(x)])", "add(value.u[0], by), value.u[1].data", "from scipy.spatial import *"),
+    "unpickled": ("Own(pickle.loads(pickle.dumps(np.ones(9), 5)))", "add(value.part, by), value.u", "import pickle"),
+    "triangles": ("fit.LinearNDInterpolator(np.eye(3, 2), [1, 2, 3])", "add(value.values, by), value(0.2, 0.2)", SCIPY),
     "operator": (
         "sp.linalg.LinearOperator((2, 2), sp.linalg.splu(sp.eye(2).tocsc()).solve)",
         "vars(value).setdefault('user', by), value @ np.ones(2)",
@@ -98,6 +100,7 @@ COMPUTED = {
         "block.iteration or (ctypes.string_at(value, 1), not ctypes.memset(value, 1, 1))",
         "import ctypes\nlibc = ctypes.CDLL(None)\nlibc.calloc.restype = ctypes.c_void_p",
     ),
+    "buffer": ("(data := bytearray(8), np.frombuffer(data))", "add(value[1], by), value[0]"),
     "attributes": ("(own := Own([]), vars(own))", "value[1].update(u=block.iteration), value[0].u"),
     "generated caller": ("eval('lambda: index()', {'index': lambda: INDEX})", "value()"),
     "kernel that reads a global": ("numba.njit(lambda: INDEX)", "value()", "import numba"),

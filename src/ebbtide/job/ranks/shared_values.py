@@ -17,6 +17,7 @@ import sys
 import weakref
 from collections.abc import Callable
 from functools import WRAPPER_ASSIGNMENTS, partial
+from pathlib import PurePath
 from types import BuiltinMethodType, CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
@@ -68,6 +69,7 @@ class _Parts(pickle.Pickler):
         self._has_opened, self.is_large, self._collections = has_opened, is_large, set[int]()
         self._copiable: dict[int, Any] = {}  # by id: what lies in a library's object that is known to be so
         self._large_ints: set[int] = set()
+        self._buffers: list[int] = []  # the ids of the bytearrays that its arrays lie in
         self.dump(value)
         self.copied = [one for _, one in self.memo.copy().values()]
         if not self._large_ints.isdisjoint([*map(id, self.copied), *(id(self.apart[at]) for at in self.roots)]):
@@ -77,6 +79,8 @@ class _Parts(pickle.Pickler):
         dicts = [id(objects.attributes_of(one)) for one in self.copied if self._is_own_object(one)]
         if len(set(dicts) - self._collections) < len(dicts):
             raise _OneBlocksOwn  # one of its parts holds the `__dict__` of another
+        if len(set(self._buffers).difference(self._read, map(id, self.copied))) < len(self._buffers):
+            raise _OneBlocksOwn  # something else uses an array's memory
         has_arrays = any(isinstance(one, np.ndarray) for one in self.apart)
         self.can_change |= has_arrays and sources.recasts_arrays(self._own.values())
         orders = [(one, *sets.order_of(one)) for one in self.copied if isinstance(one, set | frozenset)]
@@ -116,7 +120,9 @@ class _Parts(pickle.Pickler):
 
     def _is_copied_array(self, root: Array) -> bool:
         owner = getattr(root.base, "obj", root.base)
-        if not root.flags.owndata and (owner is None or objects.owns_buffer(owner) or objects.is_c_data(owner)):
+        if type(owner) is bytearray:  # as after `pickle.load`
+            self._buffers.append(id(owner))
+        elif not root.flags.owndata and (owner is None or objects.owns_buffer(owner) or objects.is_c_data(owner)):
             raise _OneBlocksOwn  # other objects, or compiled code, may use that memory
         if id(root) in self._read and root.flags.writeable:
             raise _OneBlocksOwn  # an input is a view of it
@@ -192,14 +198,25 @@ class _Parts(pickle.Pickler):
                 raise _OneBlocksOwn
             return True
         if isinstance(obj, tuple | CellType | MethodType | BuiltinMethodType | partial) or id(obj) in self._copiable:
-            return not hasattr(cls, "__del__")
+            return not self._may_release_something(obj)
         # A library's object may keep the addresses of what it holds, so it is copied whole or not at all.
         found = Fingerprint(obj, self._own, lambda one: "tool" if self._is_tool(one) else None)
         held = {id(one): one for _, one in found.memo.copy().values()}
-        if not found.savable or any(hasattr(type(one), "__del__") for one in held.values()):
+        if not found.savable or any(map(self._may_release_something, held.values())):
             return False
         self._copiable |= held
         return True
+
+    def _may_release_something(self, obj: Any) -> bool:
+        """Whether it has a finalizer, and something for that to act on: a descriptor, path or address."""
+        if not hasattr(type(obj), "__del__"):
+            return False
+        if self._has_opened or not objects.has_only_attributes(obj):
+            return True
+        held = objects.entries(obj).values()
+        return any(
+            isinstance(one, str | bytes | PurePath) or (type(one) is int and heap.is_pointer(one)) for one in held
+        )
 
     def reducer_override(self, obj: Any) -> Any:
         cls = type(obj)
