@@ -36,6 +36,7 @@ other value, an address included, is computed at each call. That costs its time 
 A developer (a model) and an independent tester (a model) both found that. Equal keys number their objects alike, so each copy now gets its block's own input
 of that number. A list that the value held twice became two, a cycle overflowed the stack, `numpy.nan` lost its identity, and a shape set in place reached other blocks.
 The first fix of that took any `resize` for NumPy's, so a job that appended to an HDF5 dataset copied its tables for each block. An independent tester (a model) showed it.
+The same tester saw each block triangulate for itself, since `Delaunay` has a `__del__`. A library's finalizer now counts only if its object holds a path, a descriptor or an address.
 
 **Later finds** of an independent tester (a model), all in `tests/ranks/test_once.py`:
 
