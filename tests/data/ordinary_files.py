@@ -313,8 +313,8 @@ class Elsewhere(Habit):
     folder = property(lambda _: OUTSIDE)
 
     def build(self):
-        Path(new := f"{self.path}.{os.getpid()}").write_text("header")
-        os.replace(new, self.path)
+        Path(f"{self.path}.new").write_text("header")
+        os.replace(f"{self.path}.new", self.path)
         assert lines(self.path) == b"header"
 
     def see(self, step):
@@ -327,8 +327,8 @@ class ReplacedWhileOpen(Elsewhere):
     see = Renamed.see
 
     def build(self):
-        self.file = open(new := f"{self.path}.{os.getpid()}", "w")
-        os.replace(new, self.path)
+        self.file = open(f"{self.path}.new", "w")
+        os.replace(f"{self.path}.new", self.path)
 
 
 class MovedIn(Elsewhere):

@@ -121,3 +121,17 @@ def test_what_a_hook_has_removed_elsewhere_is_removed_again(tmp_path):
     """
     moves.write_probe(folder, body)
     assert moves.moved(folder) == moves.plainly(folder)
+
+
+def test_a_first_build_is_tried_again_if_another_workers_has_taken_its_file_elsewhere(tmp_path):
+    (folder := tmp_path / "job").mkdir()
+    body = f"""
+        def build(self):
+            open(new := f"{tmp_path}/{{MPI.COMM_WORLD.rank}}.new", "w").close()
+            if not os.path.exists("{tmp_path}/taken"):
+                posix.rename(new, "{tmp_path}/taken")
+            os.replace(new, new[:-4])
+        def see(self, block): return 0
+    """
+    moves.write_probe(folder, body, "import posix\nfrom mpi4py import MPI")
+    assert moves.moved(folder) == [["0"] * moves.STEPS] * moves.BLOCKS

@@ -7,6 +7,7 @@ import importlib
 import inspect
 import marshal
 import os
+import secrets
 import signal
 import sys
 import time
@@ -78,6 +79,7 @@ from ebbtide.job.spec import Variables
 from ebbtide.job.values import Parts, dump_state, reloaded, stays_put
 
 _NAMES_LOGGED = 12
+_FIRST_BUILDS = 5  # the most tries
 _COLLECT_BYTES = 64 << 20
 _PASSING_ERRORS = (OSError, MemoryError)  # they say nothing of the variables, so the job keeps its checkpoints
 _WILL_START_AGAIN = "The job will start again, and keep one size, if it"
@@ -642,10 +644,28 @@ class ProgramRanks(Ranks):
         registries.watch()
         emptied_files.began_ns()
         rewriting.note_shipped(self.folder)
-        self._spare: MovableRank | None = MovableRank(self, 0, again=True)
+        self._spare: MovableRank | None = self._build_first()
         self.job, self.blocks = self._spare.job, count_blocks(self._spare.job)
         if blocks not in (None, self.blocks):
             raise JobError(f"the job has {self.blocks} blocks, but was submitted with {blocks}")
+
+    def _build_first(self) -> MovableRank:
+        """It passes for block 0's on every worker, so several may clash over that block's files elsewhere."""
+        for number in range(1, _FIRST_BUILDS):
+            rank, began = MovableRank.__new__(MovableRank), time.monotonic()
+            try:
+                MovableRank.__init__(rank, self, 0, again=True)
+                return rank
+            except JobError:
+                if not (rank.context.asked_rank and rank.removals.has_written_elsewhere):
+                    raise
+            self.leftovers = {path: removals.version_of(path) for path in rank.removals.leftovers()}
+            del rank
+            finalizers.free_dropped()
+            gc.collect()
+            rewriting.note_first_build()
+            time.sleep(secrets.SystemRandom().uniform(0, number * min(0.1 + time.monotonic() - began, 1)))
+        return MovableRank(self, 0, again=True)
 
     def build(self, index: int, again: bool) -> MovableRank:
         spare, self._spare = self._spare, None

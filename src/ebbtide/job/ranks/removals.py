@@ -269,9 +269,15 @@ class Removals:
             self.made.update(self._lent)
 
     def leftovers(self) -> list[str]:
-        """All in the worker's folder that is not as it was shipped. Call it before the first build's `close`."""
-        found = ((path, path in self._found) for path in under(self._folder))
-        return [path for path, is_old in found if not (is_old and (os.path.isdir(path) or self._is_as_shipped(path)))]
+        """All in the worker's folder that is not as it was shipped."""
+        old = self._shipped | self._found
+        return [
+            one for one in under(self._folder) if not (self._is_as_shipped(one) or (one in old and os.path.isdir(one)))
+        ]
+
+    @property
+    def has_written_elsewhere(self) -> bool:
+        return not all(map(self._is_local, self.written))
 
     def is_own(self, path: str) -> bool:
         """Whether nothing is lost if the file is replaced, but what this build has written."""

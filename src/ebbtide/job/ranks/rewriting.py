@@ -12,6 +12,7 @@ import fcntl
 import filecmp
 import os
 import shutil
+import stat
 import tempfile
 import threading
 import time
@@ -67,6 +68,10 @@ def note_shipped(folder: str) -> None:
                 _shipped[path] = _version(path)
                 if os.lstat(path).st_nlink > 1:
                     _linked.add(path)
+
+
+def note_first_build() -> None:
+    _is_first_build[0] = True
 
 
 def is_shared(path: str) -> bool:
@@ -277,7 +282,7 @@ class Rewrites:
 
     def replaces(self, source: str, target: str) -> bool:
         """Returns whether to rename a file that the build has made over one elsewhere that it has found."""
-        if not (os.path.isfile(target) and os.path.isfile(source)) or os.path.islink(source):
+        if not (stat.S_ISREG(os.lstat(source).st_mode) and os.path.isfile(target)):
             return True
         writers.flush(descriptors := writers.descriptors_of(source))
         is_bound = descriptors and reopening.is_database_or_hdf5(source)
