@@ -1,11 +1,13 @@
 """C memory, streams, callbacks and finalizers are each block's own, though no plain pointer shows whose they are."""
 
+import gc
 import subprocess
 import sys
 import sysconfig
 
 import pytest
 
+from ebbtide.job.ranks import garbage
 from tests.ranks import moves
 from tests.ranks.test_compiled import CALLS, LOADS, assert_right, build
 
@@ -314,3 +316,13 @@ def test_a_hook_of_the_build_may_return_a_view_of_a_static_array(tmp_path, hook)
     right = [[repr(index + 1.0)] * moves.STEPS for index in range(moves.BLOCKS)]
     assert moves.by_run(tmp_path) == [right, right]
     assert hook == "constant" or moves.moved(tmp_path) == right  # `moved` carries no constants
+
+
+def test_a_search_for_instances_leaves_nothing_that_holds_other_objects():
+    """The next collection would look into such a holder, and crash at a greenlet that is still being made."""
+    gc.disable()
+    try:
+        before = sys.getrefcount(other := [])
+        assert garbage.instances(lambda cls: cls is dict) and sys.getrefcount(other) == before
+    finally:
+        gc.enable()

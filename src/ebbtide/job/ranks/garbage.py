@@ -12,7 +12,7 @@ import weakref
 from collections import defaultdict
 from collections.abc import Callable, Container, Iterator
 from contextlib import suppress
-from itertools import chain, compress, tee
+from itertools import chain, compress
 from types import FunctionType
 from typing import Any
 
@@ -60,12 +60,13 @@ def instances(is_wanted: Callable[[type], object], generation: int = _OLDEST) ->
     def everything() -> Iterator[Any]:
         return chain.from_iterable(map(gc.get_objects, range(generation + 1)))
 
-    def wanted() -> Iterator[Any]:
-        objects, again = tee(everything())
-        return compress(objects, map(classes.__contains__, map(type, again)))
-
-    classes = set(filter(is_wanted, set(map(type, everything()))))
-    return list(wanted()) if classes else []
+    if not (classes := set(filter(is_wanted, set(map(type, everything()))))):
+        return []
+    # It is emptied in the same call, since it holds itself, and may hold a greenlet that is only half made.
+    objects: list[Any] = []
+    fill: Iterator[Any] = filter(None, map(objects.extend, [everything()]))
+    empty: Iterator[Any] = filter(None, map(list.clear, [objects]))
+    return list(chain(fill, compress(objects, map(classes.__contains__, map(type, objects))), empty))
 
 
 def _collect_all() -> None:
