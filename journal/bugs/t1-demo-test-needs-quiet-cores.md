@@ -18,6 +18,9 @@ The job now has no last iteration, and `make test` runs the test alone. On four 
 **What failed.** A test that holds the job in a lull and then in a swell does not need quiet cores, but can demand a change of workers
 only with `lend=0`: under a steady lull, seven runs of ten lowered the claim and kept the workers. It stays as a second test.
 
+**Checked by** an independent tester (a model), who found the new test steady, but less strict: its job has 270 s to resize, where the demo's
+has about 45. That is why the old test stays too.
+
 **Open.** A demo on four cores may still show no growth. The old test is kept unchanged, as an expected failure that may pass.
 
 **Tests.** `tests/cli/test_demo.py`, and `tests/known_issues/test_demo.py`.
