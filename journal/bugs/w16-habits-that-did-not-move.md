@@ -28,14 +28,14 @@ are never used. Filling it with NaN would break jobs that rely on its zeros. Sav
 job that is wrong at its real size. Page protection cannot tell a read of an old cell from a read of a new one beside it. So no way was found to
 know that a job keeps its word, and `scratch` gave up being never saved.
 
-**A second attempt at packages.** Each block now imports a small, self-contained package for itself (`job/loading/small_packages.py`), so all its state is a
-variable. Its start-up flags move together with what they started. The public generators of the other packages are swapped as the global ones are, and so are
-the options of an object whose methods the job calls: an independent tester (a model) had seen `with mpmath.workdps(40)` reach other blocks.
-`tests/ranks/test_small_packages.py` and `test_process_settings.py` cover these.
+**A second attempt at packages.** Their public generators are now swapped as the global ones are, and so are the options of an object whose methods the job calls:
+an independent tester (a model) had seen `with mpmath.workdps(40)` reach other blocks. `tests/ranks/test_process_settings.py` covers both.
 
-Twelve packages from the index were tried. That showed two faults in saving, which are mended: an object with a weak reference fell back on its lossy `__reduce__`,
-and the links of a `TTLCache` were dropped. A registry keyed by `id` came out wrong under `ebbtide.run`, so packages that use `id` or `weakref` stay shared.
+Each block was also made to import for itself any package of up to 128 KiB of plain Python that no larger one uses. That mended counters, lists and memos, but it was
+undone: within 15 minutes an independent tester (a model) had nine jobs that 0.4.0 ran rightly and it did not. A package's code relies on being imported once, and on its own
+`__reduce__`. `immutabledict` kept a stale hash, `ebbtide.run` could not copy the classes of `multipledispatch`, an import in a thread failed, and the linked list of `pylru`
+took 2 GB. The trial did show two faults in saving, which stay mended: an object with a weak reference fell back on its lossy `__reduce__`, and the links of a `TTLCache` were dropped.
 
-The rest has no fix short of a process for each block. Compiled code cannot be loaded twice. A shared package would hold only the first block's classes of a package
+No fix was found short of a process for each block. Compiled code cannot be loaded twice. A shared package would hold only the first block's classes of a package
 that it uses, and a package that registers with another would do so twice. Swapping a package's tables by their contents would cost each switch time in proportion to
 its caches, and stopping at a change would refuse every job that uses SymPy or Numba, which count the names that they make.

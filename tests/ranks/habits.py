@@ -276,17 +276,6 @@ class SubclassesOfValues(Carried):
         return self.values[:-1], self.values[-1].random(), [value.note for value in self.values]
 
 
-class FlagsAndNamesSetInPlace(Carried):
-    def build(self):
-        self.locked, self.named = np.ones(9000), np.ones(9000, "f8, f8")
-
-    def begin(self, block):
-        self.locked.flags.writeable, self.named.dtype.names = False, ("x", "y")
-
-    def see(self, block):
-        return self.locked.flags.writeable, self.named.dtype
-
-
 class WeakReferenceWithACallback(Carried):
     def begin(self, block):
         self.cell, self.deaths = Cell(0), []

@@ -108,6 +108,24 @@ def test_a_local_run_copies_the_memos_that_the_constructor_has_filled(tmp_path, 
     assert differences(tmp_path, f"{tmp_path}/job.py:Job", {}) == []
 
 
+RECASTS = """
+import numpy as np, ebbtide
+LOCKED, NAMED = np.ones(9000), np.ones(9000, "f8, f8")
+class Job(ebbtide.Job):
+    blocks = 2
+    def setup(self, block): return {}
+    def step(self, block, state):
+        if block.iteration == 1:
+            LOCKED.flags.writeable, NAMED.dtype.names = False, ("x", "y")
+        block.emit([LOCKED.flags.writeable, NAMED.dtype.names])
+"""
+
+
+def test_a_large_array_keeps_the_flags_and_names_that_a_step_has_set(tmp_path):
+    (tmp_path / "job.py").write_text(RECASTS)
+    assert differences(tmp_path, f"{tmp_path}/job.py:Job", {}) == []
+
+
 LEAVES = """
 engine = Engine(ProgramRanks(Program(HERE, "habits.py:SharesTools").__enter__(), {"folder": "."}), time.time)
 perform(Stage.SETUP, -1, {engine: [0, 1]})

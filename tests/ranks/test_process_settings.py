@@ -41,7 +41,6 @@ SETTINGS = {
     "name in the temporary folder": ("", "append(tempfile.gettempdir() + '/lines')"),
 }
 PACKAGE = """
-import atexit  # so the blocks of a process share this package
 _global_config, _options_initialized = {"display": {"precision": 6}}, False
 def set_precision(digits):
     _global_config["display"]["precision"] = digits
@@ -154,7 +153,7 @@ def test_blocks_may_set_a_packages_option_differently(installed, top, start, see
 
 @pytest.mark.parametrize("kind", ["random.Random", "np.random.default_rng", "np.random.RandomState"])
 def test_each_block_has_its_own_state_of_a_shared_packages_generators(installed, kind):
-    package = f"import atexit, random, numpy as np\nfixed, free = {kind}(1), random.Random()\nunused = {kind}()"
+    package = f"import random, numpy as np\nfixed, free = {kind}(1), random.Random()\nunused = {kind}()"
     (installed / "dice.py").write_text(package)
     body = """
         def start(self, block): dice.free.seed(block.index)
@@ -165,7 +164,9 @@ def test_each_block_has_its_own_state_of_a_shared_packages_generators(installed,
 
 
 LINKS = """
-import atexit
+class Side:
+    def __init__(self, items, is_front=True): self.items, self.back = items, is_front and Side(items, False)
+    def __reduce__(self): return Side, (self.items[:],)
 class Link:
     def __reduce__(self): return Link, ()
 class Ring:
@@ -176,7 +177,10 @@ class Ring:
 
 def test_a_librarys_links_move_though_pickle_would_leave_them_to_their_owner(installed):
     (installed / "rings.py").write_text(LINKS)
-    body = "def start(self, block): self.ring = rings.Ring()\ndef see(self, block): return bool(self.ring.first.next)"
+    body = """
+        def start(self, block): self.ring, self.side = rings.Ring(), rings.Side([])
+        def see(self, block): return bool(self.ring.first.next), self.side.items.append(1), self.side.back.items
+    """
     moves.write_probe(folder := installed.with_name("job"), body, "import rings")
     assert moves.moved(folder) == moves.plainly(folder)
 

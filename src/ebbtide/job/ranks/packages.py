@@ -17,7 +17,6 @@ from contextlib import contextmanager, suppress
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
-from ebbtide.job.loading.small_packages import is_blocks_file
 from ebbtide.job.ranks import objects, package_generators
 from ebbtide.job.ranks.context import Region, process
 
@@ -100,7 +99,7 @@ def importing(name: str) -> Iterator[None]:
 
 
 def is_installed(module: Any) -> bool:
-    return "-packages/" in (file := str(_entries(module).get("__file__"))) and not is_blocks_file(file)
+    return "-packages/" in str(_entries(module).get("__file__"))
 
 
 def note(package: str) -> None:
