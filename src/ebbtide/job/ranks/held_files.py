@@ -83,7 +83,13 @@ def _is_hdf5(handle: Any) -> bool:
     return "h5py" in sys.modules and issubclass(type(handle), sys.modules["h5py"].File)
 
 
+def is_netcdf(handle: Any) -> bool:
+    return "netCDF4" in sys.modules and type(handle) is sys.modules["netCDF4"].Dataset
+
+
 def _is_closed(handle: Any) -> bool:
+    if is_netcdf(handle):
+        return not handle.isopen()
     with suppress(ValueError):  # a stream has been detached
         return handle.closed is True if issubclass(type(handle), _STREAMS) else _is_hdf5(handle) and not handle
     return False
@@ -96,6 +102,9 @@ class HeldFiles:
         shared = {_descriptor_of(one) for one in objects.shared.values()}
         variables = {_descriptor_of(one): path for path, one in sorted(handles.items(), reverse=True)}
         self._open = {path for path, one in handles.items() if _descriptor_of(one) not in (None, *shared)}
+        self._open |= {
+            path for path, one in handles.items() if is_netcdf(one) and one.isopen() and id(one) not in objects.shared
+        }
         self._closed: set[str] = set()
         self._held: list[_Held] = []
         self._has_followed = False

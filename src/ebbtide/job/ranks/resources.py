@@ -479,6 +479,8 @@ def close(resource: Any) -> None:
         elif isinstance(resource, sqlite3.Connection):
             resource.commit()
             resource.close()
+        elif held_files.is_netcdf(resource):
+            resource.close()
         elif isinstance(resource, Executor):
             resource.shutdown(wait=False)
         elif isinstance(resource, Pool) or isinstance(_file_in(resource), io.IOBase):
