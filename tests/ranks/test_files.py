@@ -285,3 +285,26 @@ def test_rows_in_a_database_whose_name_each_build_draws_are_a_loss(tmp_path):
     """
     moves.write_probe(tmp_path, body, "import sqlite3")
     assert "opens a database of another name" in moves.moved(tmp_path)
+
+
+@pytest.mark.parametrize("writes", [True, False])
+def test_an_open_netcdf_file_is_a_loss_once_hooks_have_written_it(tmp_path, monkeypatch, writes):
+    (installed := tmp_path / "site-packages").mkdir()
+    (installed / "netCDF4.py").write_text(
+        "class Dataset:\n"
+        "    def __init__(self, path): self.file = open(path, 'w')\n"
+        "    def filepath(self): return self.file.name\n"
+        "    def isopen(self): return not self.file.closed\n"
+        "    def sync(self): self.file.flush()\n"
+        "    def close(self): self.file.close()\n"
+        "class Variable: pass"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(installed), prepend=":")
+    (folder := tmp_path / "job").mkdir()
+    body = f"""
+        def cache(self, block): return netCDF4.Dataset(f"{{block.index}}.nc")
+        def see(self, block): return block.cache.file.write("x" * {writes})
+    """
+    moves.write_probe(folder, body, "import netCDF4")
+    outcome = moves.moved(folder)
+    assert "holds an open netCDF file" in outcome if writes else outcome == moves.plainly(folder)

@@ -5,6 +5,7 @@ their contents back. A file whose name each build draws anew is renamed too.
 """
 
 import fcntl
+import hashlib
 import io
 import logging
 import os
@@ -87,6 +88,16 @@ def is_netcdf(handle: Any) -> bool:
     return "netCDF4" in sys.modules and type(handle) is sys.modules["netCDF4"].Dataset
 
 
+def _checksum(dataset: Any) -> bytes:
+    """Of a netCDF file that is open for writing. Its library cannot be given other contents, as HDF5 can."""
+    with writers.own_work():
+        if not writers.descriptors_of(path := os.path.realpath(dataset.filepath())):
+            return b""
+        dataset.sync()
+        with open(path, "rb") as file:
+            return hashlib.file_digest(file, "blake2b").digest()
+
+
 def _is_closed(handle: Any) -> bool:
     if is_netcdf(handle):
         return not handle.isopen()
@@ -105,6 +116,8 @@ class HeldFiles:
         self._open |= {
             path for path, one in handles.items() if is_netcdf(one) and one.isopen() and id(one) not in objects.shared
         }
+        self._netcdf = {path: _checksum(handles[path]) for path in self._open if is_netcdf(handles[path])}
+        self._loss = ""
         self._closed: set[str] = set()
         self._held: list[_Held] = []
         self._has_followed = False
@@ -147,9 +160,12 @@ class HeldFiles:
                 if isinstance(place, int):
                     writers.flush([one.descriptor] * (one.flags != os.O_RDONLY))
                     contents[place] = Path(one.link).read_bytes()
-        if not (places or self._closed):
+        for path in (self._netcdf.keys() & handles.keys()) - self._closed if not self._loss else ():
+            if _checksum(handles[path]) != self._netcdf[path]:
+                self._loss = f"{path} holds an open netCDF file that hooks have written. Open it in each step instead"
+        if not (places or self._closed or self._loss):
             return b""
-        return pickle.dumps((sorted(self._closed), places, contents, renaming.hidden(folders)))
+        return pickle.dumps((sorted(self._closed), places, contents, renaming.hidden(folders), self._loss))
 
     def _is_sqlite(self, one: _Held) -> bool:
         return not one.variable and one.name in self._databases and not writers.hdf5_files([one.descriptor])
@@ -177,7 +193,9 @@ class HeldFiles:
         if self._has_followed or not saved:
             return
         self._has_followed = True
-        closed, places, contents, old_folders = pickle.loads(saved)
+        closed, places, contents, old_folders, loss = pickle.loads(saved)
+        if loss:
+            raise LostError(loss)
         self._close([handles[path] for path in self._open.intersection(closed) & handles.keys()])
         self._closed.update(closed)
         places = dict(renaming.Renaming(old_folders, folders).in_state(list(places.items())))
