@@ -9,4 +9,4 @@ Status: fixed for jobs that start no program and load no unknown compiled code
 **Fix.** It counts only if the job could have made it: through a stream that can read, a program, or compiled code (`unseen_access.py`).
 For such jobs the restart stays, since the other choice is a wrong answer. `fanotify` names the reader, but containers often forbid it.
 
-**Test.** `test_another_program_may_read_a_log_that_a_block_misses`.
+**Test.** `test_another_program_may_read_a_log_that_a_block_misses`. What is left is in `tests/known_issues/test_files.py`.

@@ -85,3 +85,16 @@ class OneWritesTheDatabase(Writes):
     def write(self, block, state):
         if block.index == 0:
             block.cache.execute("insert into steps values(1)")
+
+
+class OneLogAndAProgram(OneLog):
+    def cache(self, block):
+        os.system("true")
+
+
+class DrawnSettings(Writes):
+    def cache(self, block):
+        open(os.urandom(8).hex(), "w").close()
+
+    def write(self, block, state):
+        pass
