@@ -26,11 +26,12 @@ repeated for each block. Calls of `mmap` are noted, so that memory travels too. 
 
 At first those calls came to Python. So they could not be watched in a thread, which may wait for the GIL for ever, nor in a module that frees
 memory while it raises an exception, nor before a library had loaded. Now [machine code records them](../following-c-memory.md). What a library hides
-as it loads stays in place, and is swapped like a static variable. `tests/ranks/test_allocator_calls.py` tests these. That work found three more:
+as it loads stays in place, and is swapped like a static variable. `tests/ranks/test_allocator_calls.py` tests these. That work found four more:
 
 - A stray pointer could find a node of a list first. The next build lacked that pointer, so all nodes behind it silently stayed as built. Allocations
   are now matched from every holder, plain pointers first, and by the order of allocation once any pointer is hidden. Drawn layouts showed it.
 - A build that freed two large temporaries in a loop kept gigabytes, since each shrunken allocation left a gap just too small for the next.
+- The search for finalizers left a cycle that held a half-made greenlet, and the next collection crashed. Repeated runs of the tests showed it.
 - A `constant` that returned a view of a static array got another block's contents under `ebbtide.run`.
 
 **Still open.** A hidden or freed pointer still misleads if [its call was not watched](../../docs/jobs.md#compiled-code).
@@ -38,6 +39,10 @@ as it loads stays in place, and is swapped like a static variable. `tests/ranks/
 
 - With bounded memory, a freed address must be used again at some time. To stop there would refuse every build that frees much.
 - The import that precedes `ebbtide.run` may precede that of Ebbtide too.
+- An offset pointer from a library's load may equal the start of an allocation that was not listed, and is then moved to each block's copy of that.
+  The suite found it, in one run of several, with the drawn layout of seed 5. To leave such pointers alone would share what `new`, `strdup` and other
+  libraries make. The case now has an expected failure that always shows it, and the drawn layouts use an odd offset at load.
+- Work space that compiled code first allocates in a step counts as lost, as state would. For a pybind11 object 0.4.0 did not look, and so moved it.
 - The old address of what `realloc` has moved is not kept from reuse. To copy at each call would make a growing array cost the square of its size.
 
 **What failed.** The first version crashed or lost its jobs in a quarter of the drawn layouts. The words that `malloc` adds to an

@@ -94,6 +94,26 @@ def test_a_run_gives_each_block_its_own_memory_that_the_import_has_hidden(tmp_pa
     assert moves.by_run(tmp_path) == [moves.plainly(tmp_path)] * 2
 
 
+@pytest.mark.xfail(reason="it looks like a plain pointer, and is moved to the copy of that allocation", strict=True)
+def test_an_offset_pointer_from_a_librarys_load_may_equal_the_start_of_another_allocation(tmp_path):
+    source = """
+        double *other = new double(), *u;
+        long first = [] { auto own = new double[1]{7}; u = own - (own - other); return own - other; }();
+        extern "C" { void init() {} double go(int x) { return u[first]; } }
+    """
+    build(tmp_path, source, language="c++")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert_right_or_stopped(tmp_path)
+
+
+@pytest.mark.xfail(reason="work space that is allocated late cannot be told from state", strict=True)
+def test_a_compiled_object_may_allocate_its_work_space_in_a_step(tmp_path):
+    go = "double go(int x) { *work = *work ? *work : malloc(8); return **work = x; }"
+    build(tmp_path, f"{HEADS}volatile double **work; void init(void) {{ work = calloc(9, 8); }} {go}")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert moves.moved(tmp_path) == moves.plainly(tmp_path)
+
+
 @pytest.mark.xfail(reason="only so many freed allocations can be kept from reuse", strict=True)
 def test_a_pointer_that_a_build_frees_after_many_others_leads_to_nobodys_memory(tmp_path):
     init = f"for (int i = 0; i < 60000; i++) free(*work = malloc(8)); {REUSES}"
