@@ -45,5 +45,6 @@ as it loads stays in place, and is swapped like a static variable. `tests/ranks/
 - Work space that compiled code first allocates in a step counts as lost, as state would. For a pybind11 object 0.4.0 did not look, and so moved it.
 - The old address of what `realloc` has moved is not kept from reuse. To copy at each call would make a growing array cost the square of its size.
 
-**What failed.** The first version crashed or lost its jobs in a quarter of the drawn layouts. The words that `malloc` adds to an
+**What failed.** Keeping the list of allocations once frees went unwatched made correct jobs count as lost, as an independent tester (a model) found.
+The first version crashed or lost its jobs in a quarter of the drawn layouts. The words that `malloc` adds to an
 allocation held old pointers, and a false header led into a guard page.

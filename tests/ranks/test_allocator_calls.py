@@ -137,6 +137,25 @@ def test_a_build_that_frees_its_temporaries_in_a_loop_does_not_use_up_memory(tmp
     assert moves.moved(tmp_path) == [["1.0"] * moves.STEPS] * moves.BLOCKS
 
 
+def test_what_a_build_frees_past_the_limit_is_not_taken_for_hidden_memory(tmp_path):
+    """The first build's freed memory goes, with its mark, to a `strdup` that all blocks write to."""
+    source = """
+        static void *volatile kept;
+        void init(char **text) {
+            for (int i = 0; i < 60000; i++) free(kept = malloc(16));
+            kept = 0, *text = *text ? *text : strndup("123456789012345678901234567890123", 33);
+            ((long *)*text)[2] = 0xEBB71DE0A110CA7E;
+        }
+        double go(char **text) { return ++**text, 0; }
+    """
+    build(tmp_path, f"{HEADS}#include <string.h>\n{source}")
+    top = "library, text = load('./libk.so'), lambda: os.__dict__.setdefault('_text', bytes(bytearray(8)))"
+    moves.write_probe(
+        tmp_path, "def build(self): library.init(text())\ndef see(self, _): library.go(text())", LOADS + top
+    )
+    assert moves.moved(tmp_path) == moves.plainly(tmp_path)
+
+
 def test_watched_calls_fail_as_plain_ones_do(tmp_path):
     source = """
         #include <new>

@@ -274,6 +274,13 @@ def test_the_table_that_a_library_chooses_for_random_is_its_blocks_own_and_moves
     assert_right(tmp_path)
 
 
+def test_so_is_an_allocated_table_in_a_library_with_no_variables(tmp_path):
+    source = "void init(void) { initstate(5, malloc(256), 256); } double go(int x) { return random(); }"
+    build(tmp_path, f"#include <stdlib.h>\n{source}")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert_right(tmp_path)
+
+
 def test_a_block_may_communicate_within_a_cpp_catch(tmp_path):
     body = "try { try { throw x; } catch (...) { wait(); throw; } } catch (int y) { return y; }"
     build(tmp_path, f'extern "C" double go(int x, void (*wait)()) {{ {body} }}', language="c++")

@@ -92,7 +92,7 @@ class AllocatorCalls:
         """The sizes of those that are still the job's, by address. With `paths`, only what those libraries made."""
         is_own = heap.overlap_test(span for path in paths or _own_code for span in _own_code[path])
         memory, sizes = heap.Heap(), {}
-        for thunk, _, size, caller, _, start in self.made.values():
+        for thunk, _, size, caller, _, start in self.made.values() if self.frees_left > 0 else ():
             is_wanted = (not paths and thunk not in _exported) or is_own(caller, caller + 1)
             if is_wanted and is_marked(start, size) and not memory.is_cached(start):
                 sizes[start] = size
@@ -145,6 +145,8 @@ def _logs_closed() -> Iterator[None]:
     """Gives the calls so far to whoever has watched them, and the later ones to whoever watches afterwards."""
     if _names and _watching:
         _watching[-1].note(*(log.close() for log in _logs()))
+        if _logs()[1].is_over_budget():
+            _watching[-1].frees_left = 0
     try:
         yield
     finally:

@@ -358,7 +358,8 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
             counts[name] = counts.get(name, 0) + 1
             variables.append(Variable(size + at - start, length, name + "'" * (counts[name] - 1)))
         size += end - start
-    if not size:
+    chooses_table = not imports.keys().isdisjoint(("initstate", "setstate"))
+    if not size and not chooses_table:
         return
     caches = list(filter(symbols.is_generated, statics))
     parts = [part for start, end, _ in groups[0] for part in _without(caches, base, start, end)]
@@ -387,7 +388,7 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
         library.pools = c_pools.Pools(path, base, imports, [memory_at(base + at, end - at) for at, end, _ in groups[0]])
     if groups[1] and any(name.startswith("GOMP_parallel") for name in imports) and not is_runtime:
         library.team = openmp.Team(path, base, imports, own_parts)
-    if not imports.keys().isdisjoint(("initstate", "setstate")):
+    if chooses_table:
         library.random_table = c_runtime.RandomTable(base)
         parts.append(library.random_table.choice)
         variables.append(Variable(size, len(parts[-1]), "<the table of `random`>"))

@@ -59,7 +59,6 @@ class Log:
     """Calls are recorded in it while it is open and has room. All others go straight to the real function."""
 
     def __init__(self, capacity: int) -> None:
-        self.capacity = capacity
         # The next record and the end. For frees: the budget, the address of the heap's end, and its ceiling.
         self._header = (ctypes.c_size_t * 5).from_address(lasting_memory(40))
         self.address, self._size = ctypes.addressof(self._header), 8 * len(Record._fields)
@@ -70,6 +69,9 @@ class Log:
         self._header[2], self._header[4] = _BUDGET_BYTES, heap.libc.sbrk(0) + _BUDGET_BYTES
         self._header[0] = self._start
         self._header[1] = self._start + room * self._size
+
+    def is_over_budget(self) -> bool:
+        return bool(self._header[2] > _BUDGET_BYTES and heap.libc.sbrk(0) > self._header[4])  # it has wrapped round
 
     def close(self) -> list[Record]:
         end, self._header[1] = self._header[1], 0
