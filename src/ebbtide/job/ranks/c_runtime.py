@@ -16,18 +16,26 @@ class RandomTable:
     def __init__(self, base: int) -> None:
         self._base, self._choice = base, (ctypes.c_size_t * 2)()  # an offset in the library, or else an address
         self.choice = memoryview(self._choice).cast("B")
+        self._is_replacing = False
 
     def note(self) -> None:
+        if self._is_replacing:
+            return
         set_rand_table(table := set_rand_table(spare_rand_table))  # which stores its position in it
         is_static, is_usual = heap.library_at(table)[1] == self._base, table == ctypes.addressof(rand_table)
         self._choice[:] = [table - self._base, 0] if is_static else [0, 0 if is_usual else table]
 
     @contextmanager
     def replacing(self) -> Iterator[None]:
+        """glibc takes its position from the table as that is at the end."""
         set_rand_table(spare_rand_table)
-        yield
-        offset, address = self._choice
-        set_rand_table(self._base + offset if offset else address or rand_table)
+        is_nested, self._is_replacing = self._is_replacing, True
+        try:
+            yield
+        finally:
+            self._is_replacing, (offset, address) = is_nested, self._choice
+            if not is_nested:
+                set_rand_table(self._base + offset if offset else address or rand_table)
 
 
 def add_exceptions(path: str, imports: Container[str]) -> None:

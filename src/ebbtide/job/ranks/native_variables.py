@@ -7,7 +7,7 @@ that the build allocated. A word that has come to hold an address cannot.
 import re
 import weakref
 from collections.abc import Iterator, Mapping
-from contextlib import nullcontext
+from contextlib import ExitStack
 from typing import Any
 
 import numpy as np
@@ -172,8 +172,12 @@ class NativeVariables:
     def restore(self, saved: Saved, inherits: Any) -> None:
         """Raises LostError, or JobError if `inherits` says that another job has saved them and they do not fit."""
         self._pending, self._inherits = saved, inherits
-        has_pools = any(one.pools for one in native.libraries())
-        with c_threads.conditions_kept(c_pools.threads, self.spans().values()) if has_pools else nullcontext():
+        with ExitStack() as kept:
+            if any(one.pools for one in native.libraries()):
+                kept.enter_context(c_threads.conditions_kept(c_pools.threads, self.spans().values()))
+            for table in filter(None, (one.random_table for one in native.libraries())):
+                table.note()
+                kept.enter_context(table.replacing())
             self._restore_pending()
         if self._pending:
             native.awaited[self._context] = weakref.WeakMethod(self._restore_pending)
