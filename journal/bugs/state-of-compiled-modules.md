@@ -1,6 +1,6 @@
 # Blocks shared some state of compiled modules, and correct ones were refused
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model), with modules from pybind11, nanobind, Cython, cffi and f2py.
 
@@ -17,5 +17,8 @@ Status: fixed
 | A handle in an array of integers, as f90wrap keeps, crashed the job after a move. | It travelled as a number. | The new build's pointer is put back. |
 | A `std::ifstream` lost its position. | `fseek` read ahead, and C++ uses only the descriptor. | A `FILE` with no buffer is moved by `lseek`. |
 | A `tmpfile` and a Fortran scratch file went back to the build's contents. | They have no name. | The first travels. A change to the second counts as lost, since libgfortran keeps its length and state apart. |
+
+**Still open.** A callable global that keeps only work space ran correctly in 0.4.0, and is now refused, since it cannot be told from one that keeps
+state (`tests/known_issues/test_compiled_code_and_processes.py`). A `cdef class` with an unchanged memory view counts as lost. No fix was tried for that.
 
 **Tests.** `tests/ranks/test_compiled_modules.py` and `tests/ranks/test_compiled.py`.

@@ -7,6 +7,7 @@ import sys
 import pytest
 
 from tests.ranks import moves
+from tests.ranks import test_compiled_modules as modules
 from tests.ranks import test_fortran_output as printing
 from tests.ranks.test_allocator_calls import REUSES
 from tests.ranks.test_compiled import CALLS, LOADS, build
@@ -111,6 +112,14 @@ def test_a_compiled_object_may_allocate_its_work_space_in_a_step(tmp_path):
     go = "double go(int x) { *work = *work ? *work : malloc(8); return **work = x; }"
     build(tmp_path, f"{HEADS}volatile double **work; void init(void) {{ work = calloc(9, 8); }} {go}")
     moves.write_probe(tmp_path, CALLS, LOADS)
+    assert moves.moved(tmp_path) == moves.plainly(tmp_path)
+
+
+@pytest.mark.xfail(reason="shared work space cannot be told from shared state", strict=True)
+def test_a_callable_global_of_a_compiled_module_may_keep_work_space(tmp_path):
+    code = r"class Step:\n def __call__(self, x): self.work = x; return self.work\ngo = Step()"
+    modules.build_module(tmp_path, modules.SHARED % code)
+    moves.write_probe(tmp_path, modules.SEE, "import k")
     assert moves.moved(tmp_path) == moves.plainly(tmp_path)
 
 
