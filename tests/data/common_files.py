@@ -66,16 +66,6 @@ class OneLog(Writes):
             file.write(f"{block.index}-{block.iteration}\n")
 
 
-class OneHeader(Writes):
-    def cache(self, block):
-        print("header", file=(file := open("table", "w")))  # noqa: SIM115
-        return file
-
-    def write(self, block, state):
-        if block.index == block.iteration == 0:
-            print("row", file=block.cache, flush=True)
-
-
 class OneWritesTheDatabase(Writes):
     def cache(self, block):
         database = sqlite3.connect("rows.db", isolation_level=None)

@@ -111,3 +111,11 @@ def test_no_line_is_lost_to_a_shrink_a_suspension_down_a_cancellation_or_a_typo(
 def test_what_a_hook_wrote_keeps_its_name_against_a_later_builds_version():
     written, built = StoredFile("a", 0, 1, 1, "lines", []), StoredFile("a", 1, 1, 2, "header", [], writing="built")
     assert [(file.name, file.seat) for file in with_distinct_names([written, built])] == [("a", 0), ("a.seat-1", 1)]
+
+
+def test_of_files_that_builds_left_open_the_longest_keeps_the_name():
+    rows, header = (
+        StoredFile("a", task, 1, task, str(size), [Span("key", size, 0, size, b"")], by_build=True, writing="in_place")
+        for task, size in enumerate((20, 7))
+    )
+    assert [(file.name, file.size) for file in with_distinct_names([rows, header])] == [("a", 20), ("a.seat-1", 7)]

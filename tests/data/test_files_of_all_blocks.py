@@ -4,7 +4,7 @@ import h5py
 import pytest
 
 from tests.conftest import found_under
-from tests.data.common_files import BLOCKS, OnceInSteps, OneHdf5File, OneHeader, OneLog, OneMap, OneWritesTheDatabase
+from tests.data.common_files import BLOCKS, OnceInSteps, OneHdf5File, OneLog, OneMap, OneWritesTheDatabase
 from tests.data.test_drawn_files import disturb
 
 
@@ -46,11 +46,6 @@ def test_another_program_may_read_a_log_that_a_block_misses(shared_cluster, tmp_
         assert [path.read_text() for path in found_under(shared_cluster.directory, "appended")]
 
     run(shared_cluster, tmp_path, OneLog, "", (3, *[read_logs] * 5))
-
-
-def test_the_version_with_rows_keeps_its_name_against_those_with_only_a_header(shared_cluster, tmp_path):
-    run(shared_cluster, tmp_path, OneHeader, "", (3,))
-    assert (tmp_path / "fetched" / "table").read_text() == "header\nrow\n"
 
 
 def test_saving_a_connections_settings_is_no_reading_of_its_database(shared_cluster, tmp_path):
