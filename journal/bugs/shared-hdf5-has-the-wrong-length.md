@@ -7,6 +7,7 @@ Status: fixed
 **Cause.** A block that [misses](shared-hdf5-reads-zeros-after-move.md) such a file may not read it, but asking for a dataset's length did
 not count as reading. So a block that appended began again at 0.
 
-**Fix.** It counts, if the dataset can grow. The job starts again at a fixed size.
+**Fix.** It counts, if the dataset can grow. The job starts again at a fixed size. So does one that used to fail at a move, because a
+block's own dataset was not in its new worker's file.
 
 **Test.** `GrowsInTheHdf5OfAll` in `tests/data/test_travelling_files.py`.

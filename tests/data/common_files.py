@@ -88,3 +88,11 @@ class DrawnSettings(Writes):
 
     def write(self, block, state):
         pass
+
+
+class OwnDatasets(Writes):
+    def cache(self, block):
+        return h5py.File("out.h5", "a").require_dataset(str(block.index), (8,), int)
+
+    def write(self, block, state):
+        block.cache[block.iteration % 8] = block.iteration

@@ -3,8 +3,8 @@
 import h5py
 import pytest
 
-from tests.conftest import found_under
-from tests.data.common_files import BLOCKS, OnceInSteps, OneHdf5File, OneLog, OneMap, OneWritesTheDatabase
+from tests.conftest import eventually, found_under
+from tests.data.common_files import BLOCKS, OnceInSteps, OneHdf5File, OneLog, OneMap, OneWritesTheDatabase, OwnDatasets
 from tests.data.test_drawn_files import disturb
 
 
@@ -50,3 +50,16 @@ def test_another_program_may_read_a_log_that_a_block_misses(shared_cluster, tmp_
 
 def test_saving_a_connections_settings_is_no_reading_of_its_database(shared_cluster, tmp_path):
     run(shared_cluster, tmp_path, OneWritesTheDatabase, "", (3, 0, 1))
+
+
+def test_a_job_starts_again_if_a_blocks_dataset_is_not_in_its_new_workers_file(shared_cluster, tmp_path):
+    with shared_cluster.client() as client:
+        job = client.submit(OwnDatasets, {"until": str(tmp_path / "until")}, workers=2, policy="fixed").id
+        try:
+            disturb(client, job, ())
+            client.scale(job, 1)
+            eventually(lambda: (now := client.job(job)).rollbacks or now.state == "failed", 100)
+        finally:
+            (tmp_path / "until").touch()
+        status = client.wait(job, 100)
+        assert (status.state, status.rollbacks) == ("completed", 1), status.error

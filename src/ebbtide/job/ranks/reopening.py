@@ -19,6 +19,7 @@ from typing import Any, BinaryIO
 from ebbtide.job.ranks import hdf5_flags, writers
 
 _SQLITE = b"SQLite format 3"
+lacking_objects: set[str] = set()  # the HDF5 files whose new contents lack an object that the job holds
 hdf5_descriptors: dict[int, int] = {}  # by inode, of the files that have been opened again
 
 
@@ -130,6 +131,8 @@ def _hdf5_closed(path: str, descriptors: list[int]) -> Iterator[None]:
             else:
                 one._id = h5py.h5d.open(reopened[key], name, options) if options else h5py.h5o.open(reopened[key], name)
             getattr(one, "_cache_props", {}).clear()
+        if not one._id:
+            lacking_objects.add(path)
     if has_readers and reopened:
         next(iter(reopened.values())).start_swmr_write()
 

@@ -285,7 +285,9 @@ class Worker:
 
     def fail(self, error: JobError) -> None:
         self.state = State.ENDED
-        self._tell_coordinator(peer.Failed(str(error), self.engine.loss_behind(error) or self._host.files.loss()))
+        self._tell_coordinator(
+            peer.Failed(str(error), self.engine.loss_behind(error) or self._host.files.loss_behind(error))
+        )
 
     def close(self) -> None:
         self.engine.close()

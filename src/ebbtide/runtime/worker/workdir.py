@@ -21,7 +21,7 @@ from msgspec import structs
 from ebbtide.base.other_writers import may_have_writer
 from ebbtide.job.api import JobError
 from ebbtide.job.engine.core import HeldBlock
-from ebbtide.job.ranks import absences, emptied_files, removals, rewriting, writers
+from ebbtide.job.ranks import absences, emptied_files, removals, reopening, rewriting, writers
 from ebbtide.job.ranks.losses import LostError
 from ebbtide.job.ranks.patches import CHOICE
 from ebbtide.job.ranks.sources import uses_positions
@@ -69,6 +69,12 @@ class Files:
     ) -> Held:
         """Puts the files of arriving blocks in place, and builds each block that is not built. Raises JobError."""
         return {block: one or build(block) for block, one in built.items()}
+
+    def loss_behind(self, error: JobError) -> str | None:
+        """As `loss`, once a hook has failed. h5py calls an object that its file lacks an invalid identifier."""
+        if reopening.lacking_objects and "identifier" in str(error):
+            return missed_files.explain(min(reopening.lacking_objects))
+        return self.loss()
 
     def note_move(self) -> None:
         """Some of the job's blocks move at this boundary, so other workers may have built any of them."""
