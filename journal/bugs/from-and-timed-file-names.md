@@ -10,4 +10,4 @@ arrives under its old one, where nothing reads it.
 **Why it is open.** A stop would refuse jobs that are right today, which begin a log for each run and never read it. Moving the contents needs to tell
 a name from the clock from one that the user has changed, before the files are placed, and also for files that are not held open. That is no small change.
 
-**Test.** `TimedName` in `tests/known_issues/test_files.py`.
+**Test.** `TimedName` in `tests/known_issues/test_files_from_another_job.py`.

@@ -13,4 +13,4 @@ files of one name: `with_distinct_names` keeps them all, and gives the name to t
 **Why it is open.** The client would have to merge by the stamps, which some maps lack: those that a step opens, and large ones that a single block
 of a worker uses. Merging without them would be a guess.
 
-**Test.** `test_a_map_that_blocks_on_two_workers_have_filled_is_fetched_whole` in `tests/known_issues/test_files.py`.
+**Test.** `test_a_map_that_blocks_on_two_workers_have_filled_is_fetched_whole` in `tests/known_issues/test_files_from_another_job.py`.
