@@ -41,7 +41,7 @@ as it loads stays in place, and is swapped like a static variable. `tests/ranks/
 - The import that precedes `ebbtide.run` may precede that of Ebbtide too.
 - An offset pointer from a library's load may equal the start of an allocation that was not listed, and is then moved to each block's copy of that.
   The suite found it, in one run of several, with the drawn layout of seed 5. To leave such pointers alone would share what `new`, `strdup` and other
-  libraries make. The case now has an expected failure that always shows it, and the drawn layouts use an odd offset at load.
+  libraries make. The case now has an expected failure that always shows it, and seed 5, unchanged, is one that may pass.
 - Work space that compiled code first allocates in a step counts as lost, as state would. For a pybind11 object 0.4.0 did not look, and so moved it.
 - The old address of what `realloc` has moved is not kept from reuse. To copy at each call would make a growing array cost the square of its size.
 

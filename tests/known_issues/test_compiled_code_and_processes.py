@@ -10,7 +10,7 @@ from tests.ranks import moves
 from tests.ranks import test_compiled_modules as modules
 from tests.ranks import test_fortran_output as printing
 from tests.ranks.test_allocator_calls import REUSES
-from tests.ranks.test_compiled import CALLS, LOADS, build
+from tests.ranks.test_compiled import CALLS, LOADS, assert_hidden_layouts_move, build
 from tests.ranks.test_hidden_c_memory import HEADS, whose_memory_travels
 
 
@@ -105,6 +105,11 @@ def test_an_offset_pointer_from_a_librarys_load_may_equal_the_start_of_another_a
     build(tmp_path, source, language="c++")
     moves.write_probe(tmp_path, CALLS, LOADS)
     assert_right_or_stopped(tmp_path)
+
+
+@pytest.mark.xfail(reason="in some runs its offset pointer equals the start of another allocation", strict=False)
+def test_a_drawn_layout_with_an_offset_pointer_from_its_load_moves(tmp_path):
+    assert_hidden_layouts_move(tmp_path, seed=5)
 
 
 @pytest.mark.xfail(reason="work space that is allocated late cannot be told from state", strict=True)

@@ -138,8 +138,6 @@ def source(seed, count=6, hidden=0):
         declares, allocates, changes, adds = (re.sub(r"\bN\b", str(size), one) for one in texts)
         declarations.append(f"namespace {{ {declares} }}")
         if name not in ("file", "freed") and draw.random() < 0.3:
-            if name == "counts from 150":  # an even offset can hit another allocation's start, which is a known issue
-                allocates, changes, adds = (re.sub(r"\b150\b", "151", one) for one in (allocates, changes, adds))
             at_load.append(allocates)
         else:
             is_threaded = hidden and name in LAYOUTS and draw.random() < 0.3
