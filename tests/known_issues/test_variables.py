@@ -35,3 +35,10 @@ def test_a_change_to_a_large_unsavable_object_from_once_is_the_blocks_own(tmp_pa
     step = f"(seen := ebbtide.once({make})).put(1); block.emit(seen.qsize())"
     (tmp_path / "job.py").write_text(JOB.format(step=step))
     assert differences(tmp_path, f"{tmp_path}/job.py:Job", {}) == []
+
+
+@pytest.mark.xfail(reason="a bare object does not say which module holds it", strict=True)
+def test_a_librarys_marker_is_still_itself_after_a_move(tmp_path):
+    step = "from functools import _NOT_FOUND as mark; block.emit(vars(self).setdefault('mark', mark) is mark)"
+    (tmp_path / "job.py").write_text(JOB.format(step=step))
+    assert differences(tmp_path, f"{tmp_path}/job.py:Job", {}) == []
