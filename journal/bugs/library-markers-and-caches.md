@@ -1,6 +1,6 @@
 # A move copies a library's marker, and spoils some libraries' caches
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent tester (a model), and the marker by a developer (a model) who was looking for the cause.
 
@@ -8,8 +8,13 @@ Status: open
 failed with "`_Link` has no attribute `next`", and a `cachedmethod` that the constructor used failed under `ebbtide.run`. Release 0.4.0 does the same.
 Apart from those, a variable that holds a library's `object()` holds a new one after a move.
 
-**Cause.** A library's global is looked for in the module of its class, which for a bare object is `builtins`. That is not why the caches miss, and their cause is not traced.
+**Cause.** A library's global was looked for in the module of its class, which for a bare object is `builtins`. The wrapper that `cached` makes
+pickles as its name alone, so its contents were never seen to change. The first guess, that the marker made the caches miss, was wrong.
 
-**Fix.** None was tried, for lack of time. An index of the bare objects in the libraries' modules should mend the marker.
+**Fix.** A bare object is looked for in all libraries' modules. A wrapper of the user's function that pickles as a name is followed by its attributes.
 
-**Test.** `tests/known_issues/test_variables.py` shows the marker. The caches have none, since the tests do not install `cachetools`.
+**Still open.** An `LFUCache` fails the job: its links leave their neighbours to their owner's `__setstate__`, and hold too much to be known for links.
+To save all such objects by their attributes would touch many libraries, and there was no time to test that. The `cachedmethod` was not traced, and has no test.
+Another tester's rows from `itertuples`, and cycles through sets of objects with their own hash, count as lost, so the job starts again and ends rightly.
+
+**Tests.** `tests/ranks/test_library_objects.py`; the open cases are in `tests/known_issues/test_variables.py`.

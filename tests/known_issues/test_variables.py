@@ -5,6 +5,7 @@ import pytest
 from ebbtide.job.check import check
 from tests.ranks.test_generated import differences
 from tests.ranks.test_leaving import come_and_go
+from tests.ranks.test_library_objects import differences_with_library
 
 JOB = """
 import queue, numpy as np, ebbtide
@@ -37,8 +38,28 @@ def test_a_change_to_a_large_unsavable_object_from_once_is_the_blocks_own(tmp_pa
     assert differences(tmp_path, f"{tmp_path}/job.py:Job", {}) == []
 
 
-@pytest.mark.xfail(reason="a bare object does not say which module holds it", strict=True)
-def test_a_librarys_marker_is_still_itself_after_a_move(tmp_path):
-    step = "from functools import _NOT_FOUND as mark; block.emit(vars(self).setdefault('mark', mark) is mark)"
-    (tmp_path / "job.py").write_text(JOB.format(step=step))
+@pytest.mark.xfail(reason="a link that holds more than constants is saved in its own way", strict=True)
+def test_a_librarys_link_keeps_the_neighbours_that_only_its_owner_would_restore(tmp_path):
+    emitted = "self.ring.root.next.keys.append(1)"
+    assert differences_with_library(tmp_path, emitted, "self.ring = small.Ring()") == []
+
+
+@pytest.mark.xfail(reason="no module has the class of the rows", strict=True)
+def test_a_row_from_itertuples_moves(tmp_path):
+    keep = "self.row = next(__import__('pandas').DataFrame({'a': [1]}).itertuples())"
+    (tmp_path / "job.py").write_text(JOB.format(step=f"block.emit(block.iteration and self.row.a); {keep}"))
+    assert differences(tmp_path, f"{tmp_path}/job.py:Job", {}) == []
+
+
+NODES = """
+class Node:
+    def __init__(self): self.key = 1; self.near = {self}
+    def __hash__(self): return self.key
+"""
+
+
+@pytest.mark.xfail(reason="a set hashes its member before that has its attributes", strict=True)
+def test_a_cycle_through_a_set_of_objects_with_their_own_hash_moves(tmp_path):
+    step = "block.emit(len(vars(self).setdefault('node', Node()).near))"
+    (tmp_path / "job.py").write_text(NODES + JOB.format(step=step))
     assert differences(tmp_path, f"{tmp_path}/job.py:Job", {}) == []

@@ -184,9 +184,16 @@ def kind_of(obj: Any, own: Container[str]) -> Kind:
     kind = _kind_of_instances(cls, cls.__module__ in own)
     if kind is Kind.ATOM or cls is tuple:
         return kind
+    if kind is Kind.OTHER and _is_saved_by_name(obj, own):
+        kind = Kind.MUTABLE
     return (
         Kind.HANDLE if id(obj) in shared and kind is not Kind.ARRAY else Kind.GLOBAL if global_name(obj, own) else kind
     )
+
+
+def _is_saved_by_name(obj: Any, own: Container[str]) -> bool:
+    """Whether it is a library's wrapper of the user's function, of which `pickle` would see only the name."""
+    return has_only_attributes(obj) and str(attributes_of(obj).get("__module__")) in own and type(reduce(obj)) is str
 
 
 def is_loose(module: ModuleType) -> bool:
@@ -238,7 +245,8 @@ def global_name(obj: Any, own: Container[str]) -> tuple[str, str] | None:
     named = isinstance(obj, type | FunctionType | BuiltinMethodType | np.ufunc) or (callable(obj) and _has_name(obj))
     home = getattr(obj, "__module__", None) if named else type(obj).__module__
     is_data = home == "builtins" and not named and obj is not ... and obj is not NotImplemented  # the job's, if there
-    for module in ("sys",) if is_data else (str(home), "sys"):
+    holders = _marker_holders(len(sys.modules)).get(id(obj), ()) if type(obj) is object else ()
+    for module in (*holders, "sys") if is_data else (str(home), "sys"):
         if module not in own and (variables := getattr(sys.modules.get(module), "__dict__", None)):
             if _globals.get(module, (0,))[0] != len(variables):
                 names = {id(value): name for name, value in variables.items() if name not in ("stdout", "stderr")}
@@ -246,6 +254,19 @@ def global_name(obj: Any, own: Container[str]) -> tuple[str, str] | None:
             if (name := _globals[module][1].get(id(obj))) and variables.get(name) is obj:
                 return None if f"{module}:{name}" in process.current.builtins else (module, name)
     return None
+
+
+@lru_cache(maxsize=1)
+def _marker_holders(module_count: int) -> dict[int, list[str]]:
+    """The library modules that have a bare `object()` as a global, by its id. Its class names no module."""
+    holders = defaultdict[int, list[str]](list)
+    for name, module in sys.modules.copy().items():
+        variables = attributes_of(module).copy() if issubclass(type(module), ModuleType) and name[:2] != "__" else {}
+        markers = [one for one in variables.values() if type(one) is object]
+        if markers and isinstance(file := variables.get("__file__"), str) and not is_users_file(file):
+            for one in markers:
+                holders[id(one)].append(name)
+    return holders
 
 
 def _has_name(obj: Any) -> bool:
