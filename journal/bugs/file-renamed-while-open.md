@@ -1,6 +1,6 @@
 # A file that was renamed, removed or closed after the build was wrong after a move
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model).
 
@@ -14,8 +14,13 @@ contents (`held_files.py`). Renaming the file serves HDF5 and memory maps too. I
 at the right file instead, and where that cannot work the job starts again. A first version lost track of HDF5 files, which get another
 descriptor when they are given their contents. A later tester found needless restarts, for a map over a named temporary file, an HDF5 file
 elsewhere with a drawn name, and a shared database whose settings were read. Those are mended. SQLite will not write to a renamed file,
-so a changed database with a drawn name starts the job again.
+so a changed database with a drawn name starts the job again (`tests/known_issues/test_files.py`).
+
+That mending broke a memory map with a drawn name outside the working directory and `TMPDIR`, as a rerun of the tester's cases showed.
+0.4.0 moved such a job. Now the block wanted its first file back, which can be neither renamed there nor reached through the descriptor, so the job
+started again. The first file is now mapped at the same address (`pages.map_instead`). A first version knew a drawn name by the file's still
+having it, which holds only at the first move.
 
 **Cost.** The contents of an open file that has no name are saved with the variables.
 
-**Test.** `Renamed`, its subclasses, `Unnamed` and `Closed` in `tests/data/ordinary_files.py`, and `tests/data/test_drawn_operations.py`.
+**Test.** `Renamed`, its subclasses, `Unnamed`, `Closed` and `DrawnMapElsewhere` in `tests/data/ordinary_files.py`, and `tests/data/test_drawn_operations.py`.

@@ -20,6 +20,8 @@ A variable that differs between equal builds is now taken unless a new parameter
 **Cost.** Each build hashes its variables. More jobs are asked to choose with `--variables`.
 
 **Left.** `derived.py` goes by names in the source, and sees new parameters but not edited code. The log names every variable that is taken.
-Environment variables are not compared. `tests/known_issues/test_upgrade.py` shows both.
+Environment variables are not compared. A `cached_property` or a hand-made memo of a new parameter, which a tester found taken silently,
+now stops the job by name, as a value from `setup` does. None is worked out again, since a step may have changed it as well.
+`tests/known_issues/test_upgrade.py` shows all three faults.
 
 **Test.** `tests/ranks/test_origins.py`, and `test_a_new_seed_is_a_conflict_for_a_job_that_starts_from_one`.

@@ -66,6 +66,16 @@ class OneLog(Writes):
             file.write(f"{block.index}-{block.iteration}\n")
 
 
+class DrawnDatabase(Writes):
+    def cache(self, block):
+        database = sqlite3.connect(f"{block.index}-{time.time_ns()}.db", isolation_level=None)
+        database.executescript("pragma synchronous=off; create table steps(i)")
+        return database
+
+    def write(self, block, state):
+        block.cache.execute("insert into steps values(1)")
+
+
 class OneWritesTheDatabase(Writes):
     def cache(self, block):
         database = sqlite3.connect("rows.db", isolation_level=None)

@@ -379,6 +379,17 @@ class DrawnHdf5Elsewhere(Elsewhere):
         return self.sums[:].tolist()
 
 
+class DrawnMapElsewhere(Elsewhere):
+    def build(self):
+        self.name = f"{tempfile.mkdtemp(dir=self.folder)}/sums"
+        self.sums = np.memmap(self.name, int, "w+", offset=8200, shape=8)
+
+    def see(self, step):
+        self.sums[step % 8] += step
+        read = [np.fromfile(name, int, offset=8200).tolist() for name in (self.name, self.sums.filename)]
+        return self.sums.tolist(), read
+
+
 def kinds(base=Habit):
     return {name: kind for one in base.__subclasses__() for name, kind in {one.__name__: one, **kinds(one)}.items()}
 

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.conftest import found_under
-from tests.data.common_files import DrawnSettings, OneLogAndAProgram
+from tests.data.common_files import DrawnDatabase, DrawnSettings, OneLogAndAProgram
 from tests.data.test_files_of_all_blocks import run
 from tests.ranks import moves
 
@@ -31,3 +31,8 @@ def test_another_program_may_read_the_log_of_a_job_that_starts_programs(shared_c
 def test_a_file_whose_name_each_build_draws_is_fetched_once(shared_cluster, tmp_path):
     files, _ = run(shared_cluster, tmp_path, DrawnSettings, "", (0,))
     assert len(files) == DrawnSettings.blocks
+
+
+@pytest.mark.xfail(reason="SQLite refuses to write to a file that is renamed", raises=AssertionError, strict=True)
+def test_a_database_whose_name_each_build_draws_does_not_start_the_job_again(shared_cluster, tmp_path):
+    run(shared_cluster, tmp_path, DrawnDatabase, "", (3,))

@@ -72,3 +72,22 @@ def test_a_folder_that_one_block_made_is_on_every_worker_of_a_job_that_starts_fr
     first = client.wait(client.submit(target := f"{tmp_path}/job.py:Job", workers=1).id, 100)
     second = client.submit(target, workers=2, policy="fixed", from_job=first.id, keep_iterating=True)
     assert client.wait(second.id, 100).state == "completed"
+
+
+@pytest.mark.xfail(reason="the value is not worked out again, so the job asks for `--variables`", strict=True)
+@pytest.mark.parametrize("used", ["self.every", "self.rate", "self.weight(2)"])
+def test_a_job_that_starts_from_another_works_out_again_what_follows_from_a_new_parameter(tmp_path, used):
+    source = f"""
+    class Job(Base):
+        def __init__(self, x): self.x, self.memo = x, {{}}
+        def setup(self, block):
+            {"self.every = 2 * self.x" * (used == "self.every")}
+            return super().setup(block)
+        @functools.cached_property
+        def rate(self): return 2 * self.x
+        def weight(self, k):
+            if k not in self.memo: self.memo[k] = k * self.x
+            return self.memo[k]
+        def step(self, block, state): state["u"][0] = {used}
+    """
+    assert go_on(tmp_path, source, 1, 10)[0] == 20

@@ -21,7 +21,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from ebbtide.job.ranks import objects, removals, renaming, reopening, writers
+from ebbtide.job.ranks import objects, pages, removals, renaming, reopening, writers
 from ebbtide.job.ranks.losses import LostError
 from ebbtide.job.ranks.temporary import is_temporary
 
@@ -210,7 +210,8 @@ class HeldFiles:
             (one, *by_inode[one.status.st_ino]) for one in self._by_key().values() if one.status.st_ino in by_inode
         ]
         self._unnamed = {place: one.link for one, place, _ in moves if isinstance(place, int)}
-        _Mover({one.descriptor for one, *_ in moves}, contents, is_own).move(moves)
+        drawn = {one.name for key, one in matches.items() if not isinstance(key, str) and key[0] != one.name}
+        _Mover({one.descriptor for one, *_ in moves}, contents, is_own, drawn).move(moves)
 
     def share_unnamed(self) -> None:
         """A hook may have opened the same files."""
@@ -230,10 +231,13 @@ class HeldFiles:
 class _Mover:
     """Brings open files to other places. If that would disturb another block, it opens the other place instead."""
 
-    def __init__(self, descriptors: set[int], contents: Mapping[int, bytes], is_own: Callable[[str], bool]) -> None:
+    def __init__(
+        self, descriptors: set[int], contents: Mapping[int, bytes], is_own: Callable[[str], bool], drawn: set[str]
+    ) -> None:
+        """`drawn` are the names of this build's files that the last build named otherwise."""
         descriptors |= writers.abandoned("").keys()
         self._others = {name for one, name in writers.open_descriptors("").items() if one not in descriptors}
-        self._contents, self._is_unused = contents, is_own
+        self._contents, self._is_unused, self._drawn = contents, is_own, drawn
         self._made: dict[Place, str] = {}  # a path to each file that is in its place
 
     def _is_own(self, path: str) -> bool:
@@ -274,6 +278,9 @@ class _Mover:
             reopening.point_hdf5_at(one.descriptor, place)
             one.status = os.stat(place)
             return
+        is_alone = one.name not in self._others and not reopening.is_database_or_hdf5(one.link)
+        if isinstance(place, str) and one.name in self._drawn and not removals.is_workers(place) and is_alone:
+            pages.map_instead(one.name, place)
         if _is_bound(one):
             raise LostError(f"the file {one.name} was renamed or removed while open, and is not the block's alone")
         writers.flush([one.descriptor] * (one.flags != os.O_RDONLY))

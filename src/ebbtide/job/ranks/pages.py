@@ -1,14 +1,19 @@
-"""Equal large arrays share their pages, which the kernel copies for an array that is written to."""
+"""Equal large arrays share their pages, which the kernel copies for an array that is written to.
+
+The pages of a mapped file can be exchanged for those of another, too.
+"""
 
 import ctypes
 import mmap
 import os
+import re
 import weakref
+from pathlib import Path
 
 import numpy as np
 
 from ebbtide.base import linux
-from ebbtide.job.ranks import objects
+from ebbtide.job.ranks import objects, writers
 from ebbtide.job.ranks.objects import Array
 
 LEAST_SHARED_BYTES = 1 << 20
@@ -49,6 +54,23 @@ class PageFile:
         memory, places = mmap.mmap(-1, self._size), zip(self._starts, self._layouts, strict=True)
         self._map(np.frombuffer(memory, np.uint8).ctypes.data, self._size, 0)
         return [np.ndarray(shape, dtype, memory, start, strides) for start, (shape, dtype, strides) in places]
+
+
+def map_instead(path: str, other: str) -> None:
+    """Makes the maps through which a file is written stand for another file, unless that is too short."""
+    pattern = rb"(?m)^(\w+)-(\w+) rw-s (\w+) \S+ \S+ +%b$" % re.escape(os.fsencode(path))
+    maps = re.findall(pattern, Path("/proc/self/maps").read_bytes())
+    if not maps or os.path.getsize(other) < os.path.getsize(path):
+        return
+    protection, flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED | _MAP_FIXED
+    with open(other, "r+b") as file:
+        for numbers in maps:
+            start, end, offset = (int(number, 16) for number in numbers)
+            if _mmap(start, end - start, protection, flags, file.fileno(), offset) != start:
+                raise OSError(f"{other} could not be mapped")
+    for array in writers.instances(np.memmap):
+        if array.filename and os.path.realpath(array.filename) == path:
+            array.filename = type(array.filename)(other)
 
 
 def runs_in_use(data: Array) -> list[slice]:
