@@ -4,6 +4,7 @@ import shutil
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 import ebbtide
 
@@ -91,6 +92,30 @@ class Preallocates(Tables):
 
     def result(self, block, state):
         return [self.rows[:].T.tolist(), self.columns.tolist()]
+
+
+class CountsRows(Preallocates):
+    def __init__(self, steps, first):
+        super().__init__(steps)
+        self.rows.attrs["count"] = first
+
+    def step(self, block, state):
+        self.rows.attrs["count"] += 1
+        return super().step(block, state)
+
+    def result(self, block, state):
+        return int(self.rows.attrs["count"])
+
+
+@pytest.mark.parametrize("first", [0, 1])
+def test_an_attribute_that_the_steps_changed_in_a_larger_file_is_taken_or_asked_about(client, tmp_path, first):
+    target = f"{shutil.copy(__file__, tmp_path)}:CountsRows"
+    job = client.wait(client.submit(target, {"steps": 2, "first": first}).id, 100).id
+    status = client.wait(client.submit(target, {"steps": 4, "first": first}, from_job=job).id, 100)
+    if first:
+        assert status.state == "failed" and "run.h5" in status.reason
+    else:
+        assert client.result(status.id) == 4
 
 
 def test_arrays_that_are_allocated_for_more_steps_get_the_earlier_ones(client, tmp_path):

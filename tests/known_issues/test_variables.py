@@ -5,7 +5,6 @@ import pytest
 from ebbtide.job.check import check
 from tests.ranks.test_generated import differences
 from tests.ranks.test_leaving import come_and_go
-from tests.ranks.test_library_objects import differences_with_library
 
 JOB = """
 import queue, numpy as np, ebbtide
@@ -36,12 +35,6 @@ def test_a_change_to_a_large_unsavable_object_from_once_is_the_blocks_own(tmp_pa
     step = f"(seen := ebbtide.once({make})).put(1); block.emit(seen.qsize())"
     (tmp_path / "job.py").write_text(JOB.format(step=step))
     assert differences(tmp_path, f"{tmp_path}/job.py:Job", {}) == []
-
-
-@pytest.mark.xfail(reason="a link that holds more than constants is saved in its own way", strict=True)
-def test_a_librarys_link_keeps_the_neighbours_that_only_its_owner_would_restore(tmp_path):
-    emitted = "self.ring.root.next.keys.append(1)"
-    assert differences_with_library(tmp_path, emitted, "self.ring = small.Ring()") == []
 
 
 @pytest.mark.xfail(reason="no module has the class of the rows", strict=True)

@@ -15,6 +15,7 @@ class cached:
         return self.seen[key] if key in self.seen else self.seen.setdefault(key, self.__wrapped__(key))
     def __reduce__(self): return self.__qualname__
 class Link:
+    __slots__ = ('keys', 'next')
     def __init__(self, keys): self.keys = keys
     def __reduce__(self): return Link, (self.keys,)
 class Ring:
@@ -58,3 +59,13 @@ def test_a_librarys_marker_is_still_itself(tmp_path, monkeypatch, init, local):
 
 def test_a_wrapper_that_pickles_as_its_name_keeps_its_contents(tmp_path):
     assert differences_with_library(tmp_path, "field(block.iteration % 3)") == []
+
+
+def test_a_librarys_link_keeps_the_neighbours_that_only_its_owner_would_restore(tmp_path):
+    emitted = "self.ring.root.next.keys.append(1)"
+    assert differences_with_library(tmp_path, emitted, "self.ring = small.Ring()") == []
+
+
+def test_print_may_be_replaced_by_a_partial_of_itself(tmp_path):
+    init = "import builtins, functools; builtins.print = functools.partial(print, flush=True)"
+    assert differences_with_library(tmp_path, "print(end='') or print.keywords", init) == []

@@ -118,10 +118,11 @@ def has_only_entries(cls: Any) -> bool:
 
 
 def is_link(obj: Any) -> bool:
-    """Whether it holds only constants and others of its class. Its `__reduce__` may leave those to their owner."""
+    """Whether it holds others of its class, in slots or beside mere constants. Its `__reduce__` may leave them out."""
     cls: Any = type(obj)
     held = entries(obj).values() if is_plain(cls) and cls.__new__ is object.__new__ else ()
-    return {type(one) for one in held if can_change(one)} == {cls}
+    classes = {type(one) for one in held if can_change(one)}
+    return classes == {cls} or (cls in classes and not cls.__dictoffset__)
 
 
 def is_generator(obj: Any) -> bool:
@@ -267,6 +268,16 @@ def _marker_holders(module_count: int) -> dict[int, list[str]]:
             for one in markers:
                 holders[id(one)].append(name)
     return holders
+
+
+def first_builtin(name: str) -> Any:
+    """The builtin of this name as it was before any block ran. Pickles name this function."""
+    return process.builtins.get(name)
+
+
+def replaced_builtin(name: str) -> Any:
+    """The same, or None if the name still stands for it."""
+    return first if (first := first_builtin(name)) is not vars(builtins).get(name) else None
 
 
 def _has_name(obj: Any) -> bool:
@@ -615,6 +626,8 @@ def reduce(obj: Any) -> Any:
     """What `pickle` would save for an object, or None if it would refuse."""
     cls: Any = type(obj)
     if cls is not SimpleNamespace and is_plain(cls) and _kind_of_instances(cls, False) is Kind.MUTABLE:
+        return by_attributes(obj)
+    if cls.__hash__ is object.__hash__ and not cls.__dictoffset__ and is_link(obj):
         return by_attributes(obj)
     if cls is SimpleNamespace:  # pickle's own way copies its `__dict__`, which a variable may hold too
         return cls, (), entries(obj), None, None, fill

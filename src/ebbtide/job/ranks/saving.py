@@ -531,6 +531,8 @@ class Saver(pickle.Pickler):
             return _method, (obj.__func__, obj.__self__)
         if issubclass(cls, BuiltinMethodType) and not isinstance(obj.__self__, ModuleType | type | None):
             return call, (RESTORER, "method", obj.__self__, obj.__name__)
+        if cls is BuiltinMethodType and objects.replaced_builtin(obj.__name__) is obj:
+            return objects.first_builtin, (obj.__name__,)
         if issubclass(cls, Block):
             return call, (RESTORER, "block")
         if issubclass(cls, Group):  # it has expired anyway

@@ -63,10 +63,24 @@ def fill_larger(path: str, saved: BinaryIO) -> bool:
             return _fill([(np.load(path, "r+"), np.load(saved))])
         if head.startswith(_HDF5) and (h5py := sys.modules.get("h5py")):
             with h5py.File(path, "r+") as built, h5py.File(saved, "r") as former:
-                former.visit((names := ["/"]).append)
-                if all(name in built and set(former[name].attrs) <= set(built[name].attrs) for name in names):
-                    return _fill([(built[one], former[one]) for one in names if isinstance(former[one], h5py.Dataset)])
+                return _fill_hdf5(built, former, h5py.Dataset)
     return False
+
+
+def _fill_hdf5(built: Any, former: Any, dataset: type) -> bool:
+    """An attribute that differs is taken if the build left it at zero. Any other may be the build's or a step's."""
+    former.visit((names := ["/"]).append)
+    if not all(name in built and set(former[name].attrs) <= set(built[name].attrs) for name in names):
+        return False
+    attributes = [(built[name].attrs, key, old) for name in names for key, old in former[name].attrs.items()]
+    changed = [(new, key, old) for new, key, old in attributes if not np.array_equal(new[key], old)]
+    if any(np.count_nonzero(new[key]) for new, key, _ in changed):
+        return False
+    if not _fill([(built[name], former[name]) for name in names if isinstance(former[name], dataset)]):
+        return False
+    for new, key, old in changed:
+        new[key] = old
+    return True
 
 
 def _fill(pairs: list[tuple[Any, Any]]) -> bool:
