@@ -118,11 +118,17 @@ def has_only_entries(cls: Any) -> bool:
 
 
 def is_link(obj: Any) -> bool:
-    """Whether it holds others of its class, in slots or beside mere constants. Its `__reduce__` may leave them out."""
+    """Whether it holds only constants and others of its class. Its `__reduce__` may leave those to their owner."""
     cls: Any = type(obj)
     held = entries(obj).values() if is_plain(cls) and cls.__new__ is object.__new__ else ()
-    classes = {type(one) for one in held if can_change(one)}
-    return classes == {cls} or (cls in classes and not cls.__dictoffset__)
+    return {type(one) for one in held if can_change(one)} == {cls}
+
+
+def is_link_of_slots(obj: Any) -> bool:
+    """Whether it has only slots, and another of its class in one. It is saved by those, whatever else they hold."""
+    cls: Any = type(obj)
+    is_bare = not cls.__dictoffset__ and cls.__new__ is object.__new__ and cls.__hash__ is object.__hash__
+    return is_bare and is_plain(cls) and cls in map(type, entries(obj).values())
 
 
 def is_generator(obj: Any) -> bool:
@@ -185,7 +191,7 @@ def kind_of(obj: Any, own: Container[str]) -> Kind:
     kind = _kind_of_instances(cls, cls.__module__ in own)
     if kind is Kind.ATOM or cls is tuple:
         return kind
-    if kind is Kind.OTHER and _is_saved_by_name(obj, own):
+    if kind is Kind.OTHER and (_is_saved_by_name(obj, own) or is_link_of_slots(obj)):
         kind = Kind.MUTABLE
     return (
         Kind.HANDLE if id(obj) in shared and kind is not Kind.ARRAY else Kind.GLOBAL if global_name(obj, own) else kind
@@ -627,7 +633,7 @@ def reduce(obj: Any) -> Any:
     cls: Any = type(obj)
     if cls is not SimpleNamespace and is_plain(cls) and _kind_of_instances(cls, False) is Kind.MUTABLE:
         return by_attributes(obj)
-    if cls.__hash__ is object.__hash__ and not cls.__dictoffset__ and is_link(obj):
+    if is_link_of_slots(obj):
         return by_attributes(obj)
     if cls is SimpleNamespace:  # pickle's own way copies its `__dict__`, which a variable may hold too
         return cls, (), entries(obj), None, None, fill

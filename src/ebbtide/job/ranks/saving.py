@@ -573,6 +573,7 @@ class Saver(pickle.Pickler):
         # The `__reduce__` of a class that the build has made, such as one registry's quantity, may name another class.
         saves_itself = objects.saves_itself(cls) if kind is Kind.MUTABLE else id(cls) in self._items
         is_doubted = saves_itself or (kind is Kind.OTHER and objects.is_link(obj))
+        is_doubted = is_doubted and not objects.is_link_of_slots(obj)  # each trial would walk the whole chain
         if findable and is_doubted and kind in (Kind.MUTABLE, Kind.OTHER) and objects.has_only_entries(cls):
             attributes = objects.entries(obj)  # its own way may drop some, so it is used only if it must be
             has_address = any(type(one) is int and self._is_stale_address(one) for one in attributes.values())
