@@ -633,8 +633,6 @@ def reduce(obj: Any) -> Any:
     cls: Any = type(obj)
     if cls is not SimpleNamespace and is_plain(cls) and _kind_of_instances(cls, False) is Kind.MUTABLE:
         return by_attributes(obj)
-    if is_link_of_slots(obj):
-        return by_attributes(obj)
     if cls is SimpleNamespace:  # pickle's own way copies its `__dict__`, which a variable may hold too
         return cls, (), entries(obj), None, None, fill
     if issubclass(cls, dict) and attributes_of(obj) is obj:

@@ -573,13 +573,14 @@ class Saver(pickle.Pickler):
         # The `__reduce__` of a class that the build has made, such as one registry's quantity, may name another class.
         saves_itself = objects.saves_itself(cls) if kind is Kind.MUTABLE else id(cls) in self._items
         is_doubted = saves_itself or (kind is Kind.OTHER and objects.is_link(obj))
-        is_doubted = is_doubted and not objects.is_link_of_slots(obj)  # each trial would walk the whole chain
+        by_slots = objects.is_link_of_slots(obj)
+        is_doubted &= not by_slots  # each trial would walk the whole chain
         if findable and is_doubted and kind in (Kind.MUTABLE, Kind.OTHER) and objects.has_only_entries(cls):
             attributes = objects.entries(obj)  # its own way may drop some, so it is used only if it must be
             has_address = any(type(one) is int and self._is_stale_address(one) for one in attributes.values())
             if not has_address and Fingerprint(attributes, self._built.own, self._name_if_savable).savable:
                 return objects.by_attributes(obj)
-        if findable and (reduced := objects.reduce(obj)):
+        if findable and (reduced := objects.by_attributes(obj) if by_slots else objects.reduce(obj)):
             if (borrowed := memory.borrowed_by(obj)) is not None:
                 return memory.data_over, (cls, borrowed)
             is_link = reduced[-1] is objects.fill and cls.__hash__ in (None, object.__hash__)
