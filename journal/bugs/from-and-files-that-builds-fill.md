@@ -14,3 +14,6 @@ So is a log whose heading holds the parameter.
 new build's. That would refuse jobs that are right today, whose steps update or delete such a row. Comparing headings would refuse those that print the time there.
 
 **Test.** `Coefficients`, `Metadata`, `Input`, `Database` and `Heading` in `tests/known_issues/test_files_from_another_job.py`.
+
+**Also open,** from another independent tester (a model): the job asks even if both builds write the same, once the steps have overwritten that,
+as in a status file. Release 0.4.0 went on. A checksum of each file as its build left it, saved with the checkpoint, would tell; there was no time for that.

@@ -13,8 +13,13 @@ pickles as its name alone, so its contents were never seen to change. The first 
 
 **Fix.** A bare object is looked for in all libraries' modules. A wrapper of the user's function that pickles as a name is followed by its attributes.
 
-**Still open.** An `LFUCache` fails the job: its links leave their neighbours to their owner's `__setstate__`, and hold too much to be known for links.
-To save all such objects by their attributes would touch many libraries, and there was no time to test that. The `cachedmethod` was not traced, and has no test.
+**What failed.** A new tester (a model) found that pure functions under `lfu_cache` and `ttl_cache` now failed: their links leave their neighbours
+to their owner's `__setstate__`. A link that has only slots is now saved by those. A trial of each link walked the whole chain, and hung on 600 of them.
+Copying links that way for `ebbtide.run` went too deep. The same tester found that `print = partial(print)` in `builtins` could not be saved; a builtin that
+has been replaced is now saved by its first name.
+
+**Still open.** `ebbtide.run` fails with an `LFUCache` on `self`, and with a `cachedmethod`, which was not traced and has no test. A cache that holds
+what cannot be saved now makes the job start again, where 0.4.0 emptied it. That stays, since emptying it can change the answer.
 Another tester's rows from `itertuples`, and cycles through sets of objects with their own hash, count as lost, so the job starts again and ends rightly.
 
 **Tests.** `tests/ranks/test_library_objects.py`; the open cases are in `tests/known_issues/test_variables.py`.

@@ -33,6 +33,11 @@ class Metadata(Base):
         Path("run.json").write_text(json.dumps([steps, done + 1]))
     def result(self, block, state): return json.loads(Path("run.json").read_text())
 
+class Status(Base):
+    def cache(self, block): Path("status.txt").write_text("starting")
+    def write(self, block): Path("status.txt").write_text(str(block.iteration + 1))
+    def result(self, block, state): return self.steps, int(Path("status.txt").read_text())
+
 class Input(Base):
     def constant(self, block): np.save("input.npy", [self.steps] * 2)
     def result(self, block, state): return np.load("input.npy").tolist()
@@ -83,6 +88,7 @@ ASKS = known("nothing records what the saved job's build had put in the file, so
         pytest.param("Coefficients", marks=ASKS),
         pytest.param("Metadata", marks=ASKS),
         pytest.param("Input", marks=ASKS),
+        pytest.param("Status", marks=ASKS),
         pytest.param("Database", marks=known("the saved database replaces the one that the new build has filled")),
         pytest.param("Heading", marks=known("the saved log replaces the heading that the new build has written")),
         pytest.param("TimedName", marks=known("the saved file comes under its old name, and the new one is empty")),

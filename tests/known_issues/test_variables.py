@@ -5,6 +5,7 @@ import pytest
 from ebbtide.job.check import check
 from tests.ranks.test_generated import differences
 from tests.ranks.test_leaving import come_and_go
+from tests.ranks.test_library_objects import differences_with_library
 
 JOB = """
 import queue, numpy as np, ebbtide
@@ -56,3 +57,14 @@ def test_a_cycle_through_a_set_of_objects_with_their_own_hash_moves(tmp_path):
     step = "block.emit(len(vars(self).setdefault('node', Node()).near))"
     (tmp_path / "job.py").write_text(NODES + JOB.format(step=step))
     assert differences(tmp_path, f"{tmp_path}/job.py:Job", {}) == []
+
+
+@pytest.mark.xfail(reason="a link is copied in its own way, and its owner is not", strict=True)
+def test_a_run_keeps_the_neighbours_of_a_librarys_link(tmp_path, monkeypatch):
+    monkeypatch.setenv("LOCAL", "1")
+    assert differences_with_library(tmp_path, "self.ring.root.next.keys", "self.ring = small.Ring()") == []
+
+
+@pytest.mark.xfail(reason="nothing shows that a library's cache may be emptied", strict=True)
+def test_a_librarys_cache_may_hold_what_cannot_be_saved(tmp_path):
+    assert differences_with_library(tmp_path, "field.seen.setdefault(0, (x for x in ())).gi_running") == []
