@@ -711,3 +711,11 @@ The engine's own CPU time for one worker of 8 blocks, without the network. Measu
 | one reduction | 0.10 ms | 0.17 ms |
 | ghost cells on four sides, and one reduction | 0.28 ms | 0.63 ms |
 | 50 reductions of a float | 1.4 ms | 2.6 ms |
+
+## The fault campaigns of 0.4.0
+
+| run | outcome |
+| --- | --- |
+| Seven live campaigns, with 2,102 faults and 215 jobs | No wrong answer or lost data. Two failed, each through a bug that is now fixed: one block ran outside its turn on a core, and `ebbtide.run` broke a client's reads. A third failed because it never tried one check. |
+| 2,700 seeds of the deterministic simulation, before those fixes | All passed. |
+| 5,000 seeds with shared cores, before those fixes | All passed. |
