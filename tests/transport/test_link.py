@@ -64,7 +64,9 @@ async def test_a_frame_leaves_before_the_loop_turns_again(host, authority):
     client = End().dial(server.address, authority.issue("job-1"))
     await until(lambda: server.link)
     client.link.send(b"an edge")
-    assert select.select([server.link._transport.get_extra_info("socket").fileno()], [], [], 5)[0]
+    poller = select.poll()
+    poller.register(server.link._transport.get_extra_info("socket").fileno(), select.POLLIN)
+    assert [events for _, events in poller.poll(5000)] == [select.POLLIN]
 
 
 @pytest.mark.parametrize("case", ["another job", "a borrowed name", "another deployment", "another listener"])
