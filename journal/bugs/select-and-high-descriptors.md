@@ -1,12 +1,14 @@
-# `check` failed in a process with over 1,024 open files
+# A test of links failed in a process with over 1,024 open files
 
 Status: fixed
 
-**Found by** the test suite, once: a test of links failed in a process that held 7,000 descriptors, apparently from the simulation's rings.
-Its message was lost, so the cause is inferred. The search for the same mistake found it in the supervisor of a job's process.
+**Found by** the test suite, once. One of its processes held 7,000 descriptors, apparently from the simulation's rings. The failure's
+message was lost, so the cause is inferred; with that many files open, the test always failed.
 
-**Cause.** Both used `select.select`, which refuses a descriptor above 1023. The supervisor gets its channel under the caller's number.
+**Cause.** It used `select.select`, which refuses a descriptor above 1023.
 
-**Fix.** Both use `poll`. The test of links demands what it did before, in the same time.
+**Fix.** It uses `poll`, and demands what it did before, in the same time.
 
-**Test.** `tests/job/test_many_descriptors.py`.
+**Wrong guess.** That the supervisor of a job's process, which also uses `select`, had the same fault. Its caller gives it a low number.
+
+**Test.** `tests/transport/test_link.py::test_a_frame_leaves_before_the_loop_turns_again`.

@@ -85,9 +85,7 @@ def _wait_for(supervised: int, channel: socket.socket) -> Ended:
     woken, waker = os.pipe2(os.O_NONBLOCK)
     signal.set_wakeup_fd(waker, warn_on_full_buffer=False)
     signal.signal(signal.SIGCHLD, lambda *_: None)
-    watched, timeout_s = select.poll(), None  # `select.select` refuses descriptors above 1023
-    watched.register(woken, select.POLLIN)
-    watched.register(channel, select.POLLIN)
+    watched, timeout_s = [woken, channel.fileno()], None
     while True:
         pid, status, usage = os.wait4(-1, os.WNOHANG | os.WUNTRACED | os.WCONTINUED)
         if pid == supervised and (os.WIFEXITED(status) or os.WIFSIGNALED(status)):
@@ -96,12 +94,11 @@ def _wait_for(supervised: int, channel: socket.socket) -> Ended:
             _report(channel, Stopped(os.WIFSTOPPED(status)))
         if pid:
             continue
-        readable = dict(watched.poll(timeout_s and timeout_s * 1000))
+        readable, _, _ = select.select(watched, [], [], timeout_s)
         if woken in readable:
             os.read(woken, 4096)
         if channel.fileno() in readable:
-            watched.unregister(channel)
-            timeout_s = STACK_S
+            watched, timeout_s = [woken], STACK_S
             os.kill(supervised, STACK_THEN_DIE if _wants_stack(channel) else signal.SIGKILL)
         elif timeout_s and not readable:
             os.kill(supervised, signal.SIGKILL)
