@@ -1,16 +1,20 @@
-# A memory map that several workers fill is fetched in parts
+# A memory map that several workers filled was fetched in parts
 
-Status: open
+Status: fixed, except for a map of over 16 MiB that each worker first fills
 
 **Found by** a script of an independent tester (a model). After `--from` on two or three workers the result was right, but the fetched `m.bin` differed from
 that of a run on one worker, and `m.seat-1.bin` lay beside it.
 
 **Wrong guess.** That `--from` lost the data. A plain run on two workers does the same.
 
-**Cause.** Each worker has its own copy. `runtime/worker/map_stamps.py` merges copies when blocks arrive at a worker. A fetch treats them as any
-files of one name: `with_distinct_names` keeps them all, and gives the name to the last.
+**Cause.** Each worker has its own copy. Copies were merged by their stamps when blocks arrived at a worker, but a fetch treated them as any
+files of one name. Maps that a hook opened had no stamps, nor had large ones that a single block of a worker used.
 
-**Why it is open.** The client would have to merge by the stamps, which some maps lack: those that a step opens, and large ones that a single block
-of a worker uses. Merging without them would be a guess.
+**Fix.** The client merges by the same rule (`store/stamps.py`), and gives every version if they clash. A map that a hook opens is followed too, so
+it no longer starts the job again at a move. Until a map is copied, only its first contents are stored, which are mostly zeros.
 
-**Test.** `test_a_map_that_blocks_on_two_workers_have_filled_is_fetched_whole` in `tests/known_issues/test_files_from_another_job.py`.
+The rule had a flaw of its own: if only one worker had filled the map with -1, the zero bytes of another worker's numbers lost to that. It is now a clash.
+
+**Cost.** A map of up to 16 MiB that is open when `setup` ends has stamps, of twice its size, in each checkpoint and move.
+
+**Test.** `tests/data/test_shared_maps.py`. What is left is in `tests/known_issues/test_files.py`.

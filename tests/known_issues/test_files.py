@@ -1,8 +1,9 @@
-"""What still goes wrong with a job's files, short of a wrong answer."""
+"""What still goes wrong with a job's files."""
 
 import pytest
 
 from tests.conftest import found_under
+from tests.data import test_shared_maps as maps
 from tests.data.common_files import DrawnDatabase, DrawnSettings, OneLogAndAProgram
 from tests.data.test_files_of_all_blocks import run
 from tests.ranks import moves
@@ -36,3 +37,8 @@ def test_a_file_whose_name_each_build_draws_is_fetched_once(shared_cluster, tmp_
 @pytest.mark.xfail(reason="SQLite refuses to write to a file that is renamed", raises=AssertionError, strict=True)
 def test_a_database_whose_name_each_build_draws_does_not_start_the_job_again(shared_cluster, tmp_path):
     run(shared_cluster, tmp_path, DrawnDatabase, "", (3,))
+
+
+@pytest.mark.xfail(reason="stamps would triple the cost of each large map", raises=AssertionError, strict=True)
+def test_a_large_map_that_each_worker_has_filled_is_fetched_whole(shared_cluster, tmp_path):
+    maps.test_a_map_is_fetched_whole(shared_cluster, tmp_path, "setup, large, filled", 2, ())

@@ -1,6 +1,5 @@
 """Known issues with the files that a job takes from another, or leaves to be fetched."""
 
-import numpy as np
 import pytest
 
 JOBS = """
@@ -62,11 +61,6 @@ class Heading(TimedName):
     def result(self, block, state):
         heading, *lines = Path("log.txt").read_text().split()
         return int(heading), len(lines)
-
-class SharedMap(Base):
-    blocks = 2
-    def cache(self, block): return np.memmap("marks.bin", int, "w+", shape=2)
-    def write(self, block): block.cache[block.index] = 1
 """
 
 
@@ -100,10 +94,3 @@ def test_an_extended_job_finds_what_its_own_build_and_all_steps_wrote(client, tm
     second = client.wait(client.submit(target, {"steps": 4}, from_job=first.id).id, 100)
     assert second.state == "completed", second.error
     assert list(client.result(second.id)) == [4, 4]
-
-
-@known("the workers' versions of a map are merged for blocks that arrive, but not for a fetch")
-def test_a_map_that_blocks_on_two_workers_have_filled_is_fetched_whole(client, tmp_path):
-    job = client.wait(client.submit(target_of(tmp_path, "SharedMap"), {"steps": 1}, workers=2, policy="fixed").id, 100)
-    client.save_files(job.id, tmp_path / "out")
-    assert np.fromfile(tmp_path / "out/marks.bin", int).tolist() == [1, 1]

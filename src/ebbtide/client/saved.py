@@ -1,7 +1,8 @@
 """Reads one job's newest checkpoint for the client, and deals with any damage that it meets."""
 
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -18,6 +19,7 @@ from ebbtide.client.transport import Transport, job_path
 from ebbtide.job.api import JobError
 from ebbtide.job.tiles import TiledArray
 from ebbtide.protocol.data import SavedCheckpoint
+from ebbtide.store import stamps
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.checkpoint import CheckpointReader
 from ebbtide.store.chunks import ChunkReader, in_background
@@ -114,7 +116,7 @@ class SavedData:
 
     def files(self) -> dict[str, int]:
         stored = self._stored_files()
-        sizes = {file.name: file.size for file in stored.files}
+        sizes = {file.name: file.size for file, _ in stored.with_parts()}
         if stored.losses:
             raise DamagedDataError(stored.losses, sizes)
         return sizes
@@ -126,8 +128,9 @@ class SavedData:
             try:
                 return self._save_files(stored, folder, unreadable)
             except DamagedDataError:
-                stored = self._stored_files()
-                if not unreadable or any(file in stored.files for file in unreadable):  # or the job has replaced them
+                former, stored = stored, self._stored_files()
+                same = (file for file in unreadable if former.maps.get(file.name) == stored.maps.get(file.name))
+                if not unreadable or any(file in stored.files for file in same):  # or the job has replaced them
                     raise
         raise self._outrun()
 
@@ -136,14 +139,21 @@ class SavedData:
         saved, losses = [], list(stored.losses)
         in_the_way: OSError | None = None
         # Saving a file removes what looks like a dead writer's draft of it, so such names come last.
-        for file in sorted(stored.files, key=lambda file: len(file.name) * file.name.endswith(".partial")):
-            if os.path.isabs(file.name) or ".." in Path(file.name).parts:  # the job's own code could have listed it
-                raise ClientError(f"job {self._job} lists a file that would lie outside {folder}: {file.name!r}")
+        in_order = sorted(stored.with_parts(), key=lambda one: len(one[0].name) * one[0].name.endswith(".partial"))
+        for file, parts in in_order:
+            for name in (one.name for one in parts or [file]):
+                if os.path.isabs(name) or ".." in Path(name).parts:  # the job's own code could have listed it
+                    raise ClientError(f"job {self._job} lists a file that would lie outside {folder}: {name!r}")
             try:
-                (path := folder / file.name).parent.mkdir(parents=True, exist_ok=True)
-                with userfiles.replacing(path) as draft, open(draft, "wb") as destination:
-                    destination.writelines(in_background(partial(reader.read, span) for span in file.chunks()))
-                saved.append(path)
+                if parts:
+                    with suppress(stamps.ClashError):
+                        merge = partial(_merged_piece, reader, stored.maps[file.name])
+                        saved.append(
+                            _save(folder / file.name, (partial(merge, *at) for at in stamps.pieces(file.size)))
+                        )
+                        continue
+                for one in parts or [file]:
+                    saved.append(_save(folder / one.name, (partial(reader.read, span) for span in one.chunks())))
             except DamagedError as error:
                 unreadable.append(file)
                 losses.append(f"the file {file.name}: {error}")
@@ -232,6 +242,20 @@ class SavedData:
         if saved.manifest is None and not saved.kept_output:
             raise RefusedError(409, f"job {saved.job} has saved nothing: it is {saved.state}")
         return Published(CheckpointReader(objects_to_read(self._transport, saved)), saved.manifest, saved.kept_output)
+
+
+def _save(path: Path, reads: Iterable[Callable[[], Buffer]]) -> Path:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with userfiles.replacing(path) as draft, open(draft, "wb") as destination:
+        destination.writelines(in_background(reads))
+    return path
+
+
+def _merged_piece(reader: ChunkReader, versions: list[tuple[StoredFile, StoredFile]], at: int, size: int) -> Buffer:
+    def read(file: StoredFile, its_stamps: StoredFile) -> stamps.Piece:
+        return stamps.read_piece(partial(file.read, reader), partial(its_stamps.read, reader), file.has_base, at, size)
+
+    return stamps.merged(read(*version) for version in versions).contents.data
 
 
 def _result_to_save(path: Path, published: Published) -> Any:

@@ -14,6 +14,7 @@ The checkpoint store holds large objects, which are never overwritten:
     checkpoint          a job's checkpoints; `markers` names those that no controller has recorded
     published           a checkpoint's result and output, as clients read them
     bundle, files       a job's large input files, and the files that its workers wrote
+    stamps              merges the workers' versions of a memory map
     origin              the copied state of a job that starts from another job
     tree                the sorted map that holds the catalogue of archived jobs
 

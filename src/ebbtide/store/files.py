@@ -20,7 +20,7 @@ from typing import Literal
 from msgspec import Struct, structs
 
 from ebbtide.store.blobs import Blobs
-from ebbtide.store.chunks import Span
+from ebbtide.store.chunks import ChunkReader, Span
 from ebbtide.store.redundancy import DamagedError, original, read_document
 
 INDEX_SUFFIX = ".index"
@@ -56,6 +56,7 @@ class StoredFile(Struct, frozen=True):
     stamps: str = ""  # of a memory map: the name of the stamps by which its versions are merged
     is_map_as_built: bool = False  # those stamps show that no hook has written to it
     is_stamps: bool = False  # it is no file of the job's, but those stamps
+    has_base: bool = False  # the map's base is stored in their place
     linked_to: bytes = b""  # the first of its paths, if the job has made hard links to it
 
     @property
@@ -76,12 +77,30 @@ class StoredFile(Struct, frozen=True):
         """Its contents, in spans that each take one read."""
         return (part for span in self.spans for part in span.by_chunk())
 
+    def read(self, reader: ChunkReader, at: int, size: int) -> bytes:
+        parts = []
+        for span in self.spans:
+            if (start := max(at, 0)) < (end := min(at + size, span.length)):
+                parts.append(reader.read(span, start, end - start))
+            at -= span.length
+        return b"".join(parts)
+
 
 class StoredFiles(Struct, frozen=True):
     """The files of all of a job's workers."""
 
     files: list[StoredFile]
     losses: list[str]  # lists of files that are damaged in both copies
+    # By name, the versions of each memory map that can be merged, with their stamps. `files` lists them apart.
+    maps: dict[str, list[tuple[StoredFile, StoredFile]]] = {}
+
+    def with_parts(self) -> list[tuple[StoredFile, list[StoredFile]]]:
+        """Each file to fetch. One of `maps` comes with the files that take its place if its versions clash."""
+        named = {file.stamps: name for name, versions in self.maps.items() for file, _ in versions}
+        parts = defaultdict[str | None, list[StoredFile]](list)
+        for file in self.files:
+            parts[named.get(file.stamps)].append(file)
+        return [(file, parts[file.name]) for file in self.files if named.get(file.stamps, file.name) == file.name]
 
 
 class _IndexedFile(Struct, frozen=True):
@@ -120,7 +139,25 @@ def list_files(blobs: Blobs, job: str, saved: StoredFiles) -> StoredFiles:
     """The files of a checkpoint, and any that an older release stored for the job, each under a name of its own."""
     files = [file for file in without_removed(saved.files) if stat.S_ISREG(file.mode) and not file.is_stamps]
     older = indexed_files(blobs, job)
-    return StoredFiles(with_distinct_names([*files, *older.files]), [*saved.losses, *older.losses])
+    named = with_distinct_names([*files, *older.files])
+    maps = _maps_among(files, {file.stamps: file for file in saved.files if file.is_stamps})
+    maps = {file.name: maps[file.name] for file in named if any(file == one for one, _ in maps.get(file.name, ()))}
+    return StoredFiles(named, [*saved.losses, *older.losses], maps)
+
+
+def _maps_among(
+    files: list[StoredFile], stamps: dict[str, StoredFile]
+) -> dict[str, list[tuple[StoredFile, StoredFile]]]:
+    """Those that hooks have written on several workers, each of which has stamped its version."""
+    written = defaultdict[str, list[StoredFile]](list)
+    for file in files:
+        if not file.stray and file.writing != "built":
+            written[file.name].append(file)
+    return {
+        name: [(file, stamps[file.stamps]) for file in versions]
+        for name, versions in written.items()
+        if len(versions) > 1 and all(file.stamps in stamps and file.size == versions[0].size for file in versions)
+    }
 
 
 def indexed_files(blobs: Blobs, job: str) -> StoredFiles:

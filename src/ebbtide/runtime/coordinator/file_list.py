@@ -45,7 +45,7 @@ class FileList:
                 one = CarriedFile(file, "name" if file.is_unfinished else share)
                 one = one.for_blocks([block for block in file.blocks if owners[block] == task])
                 may_merge = file.writing in ("built", "whole") and not (
-                    file.positions or one.entry.missed_by or file.is_removal
+                    file.positions or one.entry.missed_by or file.is_removal or file.stamps
                 )
                 key = (file.path, file.checksum, stat.S_IFMT(file.mode)) if may_merge else id(one)
                 carried[task][key] = _merged(carried[task][key], one) if key in carried[task] else one

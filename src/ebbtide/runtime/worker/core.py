@@ -358,6 +358,8 @@ class Worker:
         assert self.epoch
         if loss := self._host.files.loss():
             raise JobError(loss)
+        if self.iteration == peer.SETUP:
+            self._host.files.note_set_up()
         self._host.round_ended()
         engine, traffic = self.engine, self.traffic
         traffic.end()

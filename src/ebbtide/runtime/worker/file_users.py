@@ -6,7 +6,9 @@ down to the block that was running.
 """
 
 import copy
+import fcntl
 import itertools
+import mmap
 import os
 import sys
 import threading
@@ -27,6 +29,7 @@ from ebbtide.job.ranks.background import is_building
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.emptied_files import STARTS
 from ebbtide.runtime.worker.file_events import FileEvents, Seen
+from ebbtide.runtime.worker.map_stamps import MapStamps
 from ebbtide.runtime.worker.missed_files import MissedFiles
 from ebbtide.store.files import Writing
 
@@ -64,8 +67,8 @@ class _Use:
 class FileUsers:
     """The users of each path under `root`. A user is one build of a block, and is known by a number."""
 
-    def __init__(self, root: str) -> None:
-        self._root = f"{root}/"
+    def __init__(self, root: str, maps: MapStamps) -> None:
+        self._root, self._maps = f"{root}/", maps
         self._uses: defaultdict[str, _Use] = defaultdict(_Use)
         self._seen: list[_Use] = []
         self.removers: defaultdict[str, set[int]] = defaultdict(set)  # of each path that other workers may have
@@ -328,6 +331,7 @@ class FileUsers:
             with suppress(OSError):
                 if self.missed.has(path := os.readlink(f"/proc/self/fd/{args[0]}"), self._running()):
                     self.missed.refuse(path)
+                self._note_map(path, args[0], args[2])
         elif event in _REMOVALS:
             if self._running() is not None:  # the second argument is a folder's descriptor
                 self._note_removal(removals.name_of(args[0], None if args[1] == -1 else args[1]), user)
@@ -347,6 +351,12 @@ class FileUsers:
             if self.missed.has(path, self._running()):
                 self._check_opening(path, user, os.O_RDONLY if event == "sqlite3.connect" else flags)
             self._on_opening(path, user, flags)
+
+    def _note_map(self, path: str, descriptor: int, access: int) -> None:
+        writes = access in (mmap.ACCESS_DEFAULT, mmap.ACCESS_WRITE) and fcntl.fcntl(descriptor, fcntl.F_GETFL) & _WRITES
+        if writes and path not in self._maps and self._within(path) and self._running() is not None:
+            with self._own_work():
+                self._maps.note_mapped(path)
 
     def _check_opening(self, path: str, user: int, flags: int) -> None:
         """Of a file that the user misses. The kernel reports no reading of an empty file."""
@@ -381,6 +391,7 @@ class FileUsers:
             self._seen.append(use)
         if flags & (os.O_TRUNC | os.O_EXCL):
             use.writing, use.emptied_by = "whole", user
+            self._maps.note_gone(path)
             self.missed.users.pop(path, None)
         elif use.emptied_by != user:
             use.writing = "appended" if flags & os.O_APPEND or use.writing == "appended" else "in_place"
@@ -388,6 +399,7 @@ class FileUsers:
 
     def _note_removal(self, path: str, user: int) -> None:
         self.missed.users.pop(path, None)
+        self._maps.note_gone(path)
         if path in absences.expected:
             self.removers[path].add(user)
             if os.path.isdir(path):  # a new one would look the same

@@ -76,6 +76,9 @@ class Files:
             return missed_files.explain(min(reopening.lacking_objects))
         return self.loss()
 
+    def note_set_up(self) -> None:
+        """The blocks have all run `setup`."""
+
     def note_move(self) -> None:
         """Some of the job's blocks move at this boundary, so other workers may have built any of them."""
 
@@ -92,7 +95,8 @@ class WorkingDirectory(Files):
         self._scratch, self._choice = scratch.resolve(), choice
         self._root, self._start = self._scratch / WALKED_FOLDER, (self._scratch / CODE_FOLDER / entry).parent
         self._shipped = {path: _identity(status) for path, status in self._walk()}
-        self.users = FileUsers(str(self._root))
+        self._maps = MapStamps(self._scratch)
+        self.users = FileUsers(str(self._root), self._maps)
         self.copier = FileCopier(self._scratch)
         self._unpacker = Unpacker(self._scratch)
         self._as_built = open_files.AsBuilt(self._root)
@@ -104,7 +108,6 @@ class WorkingDirectory(Files):
         self._copied_ns: dict[str, int] = {}  # and the latest of its times
         self._behind: defaultdict[int, dict[str, Identity]] = defaultdict(dict)  # by block: its own, and still here
         self._first_names: dict[int, bytes] = {}  # by inode, of the files that had several when last listed
-        self._maps = MapStamps(self._scratch)
         self._stamps: dict[str, CarriedFile] = {}  # by name, those of the maps that are arriving
         self._numbers = itertools.count()
         self._had_files = False
@@ -124,6 +127,10 @@ class WorkingDirectory(Files):
         if mapped := open_files.mapped(self._root):
             with writers.own_work():
                 self._maps.note_built(mapped)
+
+    def note_set_up(self) -> None:
+        with writers.own_work():
+            self._maps.note_set_up()
 
     def note_move(self) -> None:
         emptied_files.look()
@@ -154,7 +161,7 @@ class WorkingDirectory(Files):
             if ending is None:  # no writer could go on with the copy
                 entry = structs.replace(entry, is_unfinished=True)
             entry, stamps = self._with_stamps(path, entry)
-            sources += (Source(place, one, version_of(os.stat(place)), is_open=True) for place, one in stamps)
+            sources += (Source(place, one, version_of(os.stat(place)), one.is_vital) for place, one in stamps)
             target = self._target(path) if stat.S_ISLNK(status.st_mode) else b""
             sources.append(Source(path, entry, version_of(status), path in opened, ending or [], target))
         sources += (Source(place, entry, version_of(os.stat(place))) for place, entry in self._aside.items())
@@ -164,13 +171,17 @@ class WorkingDirectory(Files):
         copy.cpu_s += looked_s
         return copy
 
-    def _with_stamps(self, path: str, entry: StoredFile) -> tuple[StoredFile, list[tuple[str, StoredFile]]]:
+    def _with_stamps(
+        self, path: str, entry: StoredFile, share: Share = "own"
+    ) -> tuple[StoredFile, list[tuple[str, StoredFile]]]:
         """If the file is a map that has stamps: its entry with their name, and where they are with their own entry."""
-        is_map = entry.is_vital and not entry.is_torn and entry.blocks
-        if not is_map or not (stamped := self._maps.refresh(path, len(entry.blocks) > 1)):
+        may_be_map = stat.S_ISREG(entry.mode) and not entry.is_torn and share != "name" and entry.writing != "appended"
+        if not may_be_map or not (stamped := self._maps.refresh(path, len(entry.blocks) > 1, share == "copy")):
             return entry, []
-        entry = structs.replace(entry, stamps=stamped.name, is_map_as_built=stamped.is_as_built)
-        return entry, [(str(stamped.stamps), structs.replace(entry, is_stamps=True, supersedes=[]))]
+        entry = structs.replace(
+            entry, stamps=stamped.name, has_base=not stamped.has_stamps, is_map_as_built=self._maps.is_as_built(path)
+        )
+        return entry, [(stamped.stored, structs.replace(entry, is_stamps=True, supersedes=[]))]
 
     def _torn(self) -> set[str]:
         """The open files that no other process could go on with."""
@@ -210,7 +221,7 @@ class WorkingDirectory(Files):
 
     def _writing(self, path: str, survey: open_files.Survey) -> Writing:
         seen = self.users.writing(path)
-        if path in survey.mapped:
+        if path in survey.mapped or (seen == "built" and self._maps.has_changed_since_build(path)):
             return "in_place"
         if seen == "built" and not self._as_built.has_changed(path, path in survey.opened):
             return "built"
@@ -259,7 +270,7 @@ class WorkingDirectory(Files):
                     if entry.writing == "built":
                         continue
                     share = "name" if entry.writing == "appended" or path in unfinished else "copy"
-                entry, stamps = self._with_stamps(path, entry)
+                entry, stamps = self._with_stamps(path, entry, share)
                 taken[block] += (packer.take(CarriedFile(one), place, remove=False) for place, one in stamps)
                 self._maps.note_sent(path)
                 file = CarriedFile(entry, share).for_blocks([block])
@@ -291,8 +302,10 @@ class WorkingDirectory(Files):
             file = packer.take(file, path, remove=not (is_used or has_writer))
             if status := _status(path):
                 self._given[path] = _identity(status)
+                self._maps.note_left_behind(path)
             else:
                 self.users.forget(path)
+                self._maps.note_gone(path)
         return file
 
     def _target(self, link: str) -> bytes:
@@ -456,7 +469,7 @@ class WorkingDirectory(Files):
         """Returns whether it is a map, and the version that is here now has all that its blocks wrote."""
         if stamps := self._stamps.get(file.entry.stamps):
             with self._unpacker.open(file) as contents, self._unpacker.open(stamps) as opened:
-                if self._maps.merge(self._path(file), contents, opened):
+                if self._maps.merge(self._path(file), contents, opened, file.entry.has_base):
                     return True
         if file.entry.is_vital:
             self._maps.forget(self._path(file))
@@ -590,7 +603,7 @@ class WorkingDirectory(Files):
         self._unpacker.write(path := self._path(file), file, is_last_use)
         if stamps := self._stamps.get(file.entry.stamps):
             with self._unpacker.open(stamps) as opened:
-                self._maps.adopt(path, opened)
+                self._maps.adopt(path, opened, file.entry.has_base, has_copies=bool(file.entry.supersedes))
         elif file.entry.is_vital or path in self._maps:
             self._maps.forget(path)
         self._left.discard(path)
