@@ -17,8 +17,12 @@ Status: partly fixed
 | A handle in an array of integers, as f90wrap keeps, crashed the job after a move. | It travelled as a number. | The new build's pointer is put back. |
 | A `std::ifstream` lost its position. | `fseek` read ahead, and C++ uses only the descriptor. | A `FILE` with no buffer is moved by `lseek`. |
 | A `tmpfile` and a Fortran scratch file went back to the build's contents. | They have no name. | The first travels. A change to the second counts as lost, since libgfortran keeps its length and state apart. |
+| A callable global with work space, which 0.4.0 ran correctly, was refused. | Work space cannot be told from state. | Each block gets a copy, which travels, so either is right. |
+| A `cdef class` with a memory view started the job again whenever its block moved, even unchanged. | Cython pickles the view as an object that `pickle` refuses. | It is saved as an array over the same memory. |
 
-**Still open.** A callable global that keeps only work space ran correctly in 0.4.0, and is now refused, since it cannot be told from one that keeps
-state (`tests/known_issues/test_compiled_code_and_processes.py`). A `cdef class` with an unchanged memory view counts as lost. No fix was tried for that.
+**Still open.** A callable global that `pickle` refuses, or to which a second name, a bound method or a view leads, is still refused if it changes: a copy
+would part from those (`tests/known_issues/test_compiled_code_and_processes.py`).
 
-**Tests.** `tests/ranks/test_compiled_modules.py` and `tests/ranks/test_compiled.py`.
+**Cost.** Each block holds a copy of each callable global, less its large arrays, and its switches take the slower path, as with any static variable.
+
+**Tests.** `tests/ranks/test_compiled_modules.py`, `tests/ranks/test_cython.py` and `tests/ranks/test_compiled.py`.

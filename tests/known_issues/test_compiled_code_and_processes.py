@@ -120,14 +120,6 @@ def test_a_compiled_object_may_allocate_its_work_space_in_a_step(tmp_path):
     assert moves.moved(tmp_path) == moves.plainly(tmp_path)
 
 
-@pytest.mark.xfail(reason="shared work space cannot be told from shared state", strict=True)
-def test_a_callable_global_of_a_compiled_module_may_keep_work_space(tmp_path):
-    code = r"class Step:\n def __call__(self, x): self.work = x; return self.work\ngo = Step()"
-    modules.build_module(tmp_path, modules.SHARED % code)
-    moves.write_probe(tmp_path, modules.SEE, "import k")
-    assert moves.moved(tmp_path) == moves.plainly(tmp_path)
-
-
 @pytest.mark.xfail(reason="only so many freed allocations can be kept from reuse", strict=True)
 def test_a_pointer_that_a_build_frees_after_many_others_leads_to_nobodys_memory(tmp_path):
     init = f"for (int i = 0; i < 60000; i++) free(*work = malloc(8)); {REUSES}"
@@ -151,3 +143,11 @@ def test_each_block_has_its_own_memory_that_a_thread_holds_from_when_its_library
     build(tmp_path, HEADS + source, language="c++")
     moves.write_probe(tmp_path, CALLS, LOADS)
     assert_right_or_stopped(tmp_path)
+
+
+@pytest.mark.xfail(reason="a copy would part from the other name", strict=True)
+def test_a_callable_global_with_two_names_may_keep_work_space(tmp_path):
+    code = r"class Step:\n def __call__(self, x): self.work = x; return self.work\ngo = step = Step()"
+    modules.build_module(tmp_path, modules.SHARED % code)
+    moves.write_probe(tmp_path, modules.SEE, "import k")
+    assert moves.moved(tmp_path) == moves.plainly(tmp_path)

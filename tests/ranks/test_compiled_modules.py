@@ -72,10 +72,9 @@ def test_a_module_that_registers_its_classes_once_has_them_in_every_block(tmp_pa
     ("code", "named"),
     [
         (r"class Clock: t = 0\ndef go(x): Clock.t += x", "Clock.t"),
-        (r"class Clock:\n t = 0\n def __call__(self, x): self.t += x\ngo = Clock()", "go"),
         (r"def go(x, seen=[]): seen.append(x)", "go"),
     ],
-    ids=["class attribute", "callable object", "default"],
+    ids=["class attribute", "default"],
 )
 def test_a_change_within_a_shared_modules_class_or_function_stops_the_job(tmp_path, code, named):
     build_module(tmp_path, SHARED % code)
@@ -179,4 +178,17 @@ def test_a_module_that_cffi_has_made_may_be_asked_for_new_types(tmp_path):
     moves.write_probe(
         tmp_path, "def see(self, b): return lib.go(ffi.new('Step *', [b.index]))", "from k import ffi, lib"
     )
+    assert_right(tmp_path)
+
+
+def test_a_callable_global_of_a_compiled_module_may_keep_work_space(tmp_path):
+    code = r"class Step:\n def __call__(self, x): self.work = x; return self.work\ngo = Step()"
+    build_module(tmp_path, SHARED % code)
+    moves.write_probe(tmp_path, SEE, "import k")
+    assert moves.moved(tmp_path) == moves.plainly(tmp_path)
+
+
+def test_it_may_keep_state_too(tmp_path):
+    build_module(tmp_path, SHARED % r"class Clock:\n t = 0\n def __call__(self, x): self.t += x\ngo = Clock()")
+    moves.write_probe(tmp_path, f"{SEE}, k.go.t", "import k")
     assert_right(tmp_path)

@@ -25,7 +25,7 @@ it. A block that moves is built again on its new worker, and its saved variables
     c_pools     keeps apart the pools of threads that blocks start in one library
     native_variables, patches  save and restore both; `c_copies` copies them for `ebbtide.run`
     fortran     GNU Fortran's generators and units, with `fortran_printing`; `c_files` has the files that C opens
-    compiled_modules  the objects and the state of compiled modules
+    compiled_modules  the objects and the state of compiled modules; `callable_globals` copies their operators
     compiled_mpi  refuses the MPI calls of compiled code
     module_attributes, packages  what the job sets on a library's module, and the options that it sets in packages
     package_generators  the random generators of packages that blocks share

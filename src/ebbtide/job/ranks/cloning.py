@@ -28,6 +28,7 @@ from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.ranks import (
     c_callbacks,
     c_copies,
+    callable_globals,
     compiled_modules,
     construction,
     effects,
@@ -434,6 +435,7 @@ class ClonedRanks(Ranks):
             one for one in patches if self._per_rank is not None and (one[0] is not one[1] or id(one[0]) in swapped)
         ]
         with rank.entered(), closing(rewriting.Rewrites()) as rewrites, rewrites.in_force():
+            callable_globals.give_copies()
             for obj, _, undo, _ in patches:
                 effects.write(obj, undo)
             for name, code in self.copier.reimport.code.items():

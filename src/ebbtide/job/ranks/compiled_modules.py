@@ -19,7 +19,7 @@ from types import ModuleType
 from typing import Any
 
 from ebbtide.job.api import JobError
-from ebbtide.job.ranks import heap, native, symbols
+from ebbtide.job.ranks import callable_globals, heap, native, symbols
 from ebbtide.job.ranks.allocations import Root
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.heap import Heap, word_at
@@ -43,6 +43,8 @@ def watch_module(module: ModuleType, afresh: bool = False) -> None:
     """Python loads a compiled module only once, so the blocks share its globals."""
     if afresh or module.__name__ not in _module_marks:
         _make_tables_private(module)
+        if not native.is_scratch(str(module.__file__)):
+            callable_globals.find(module, lambda one: _data_of(one) | _inner_values_of(one))
         _module_marks[module.__name__] = module, _marks_of(module) | _inner_marks_of(module)
         _being_built.add(module.__name__)
 
@@ -95,6 +97,10 @@ def refuse_changed_modules() -> None:
 
 
 def _marks_of(module: ModuleType) -> dict[str, bytes]:
+    return {name: Fingerprint([value], ()).digest for name, value in _data_of(module).items()}
+
+
+def _data_of(module: ModuleType) -> dict[str, Any]:
     data = {name: value for name, value in vars(module).items() if name[:2] != "__" and not callable(value)}
     data = {name: one for name, one in data.items() if type(one).__module__ != "_cffi_backend"}  # which caches types
     memory = Heap()
@@ -103,15 +109,17 @@ def _marks_of(module: ModuleType) -> dict[str, bytes]:
             data[re.sub(rf"^__pyx_v_.*?{module.__name__.rpartition('.')[2]}_", "", symbol)] = (
                 ctypes.py_object.from_address(address).value
             )
-    return {name: Fingerprint([value], ()).digest for name, value in data.items()}
+    return data
 
 
 def _inner_marks_of(module: ModuleType) -> dict[str, bytes]:
-    """Of what the module's own classes, functions and callable objects hold."""
-    own = {module.__name__}
-    members = [(name, one) for name, one in vars(module).items() if callable(one)]
-    parts = (part for name, one in members for part in _parts_of(name, one, own))
-    return {name: Fingerprint([value], own).digest for name, value in parts}
+    return {name: Fingerprint([value], {module.__name__}).digest for name, value in _inner_values_of(module).items()}
+
+
+def _inner_values_of(module: ModuleType) -> dict[str, Any]:
+    """What the module's own classes, functions and callable objects hold."""
+    members = (vars(module) | callable_globals.originals_of(module)).items()
+    return dict(part for name, one in members if callable(one) for part in _parts_of(name, one, {module.__name__}))
 
 
 def _parts_of(name: str, member: Any, own: set[str]) -> Iterator[tuple[str, Any]]:

@@ -44,6 +44,7 @@ rand_table, spare_rand_table = ctypes.create_string_buffer(128), ctypes.create_s
 set_rand_table = ctypes.PYFUNCTYPE(ctypes.c_size_t, ctypes.c_void_p)(("setstate", _libc))  # returns the former one
 set_handler = signal.signal
 contexts: "weakref.WeakValueDictionary[int, Context]" = weakref.WeakValueDictionary()  # all, by id
+last_imports: dict[str, ModuleType] = {}  # of compiled modules, for a context that has not imported them
 _interned = lru_cache(maxsize=256)(lambda key: key)
 
 
@@ -58,7 +59,9 @@ def memory_of_random(generator: random.Random) -> memoryview:
 def _place_of(name: str) -> tuple[dict[str, Any], str]:
     """The dict and the key of a builtin, or of `module:name`."""
     module, _, key = name.rpartition(":")
-    return vars(_modules.get(module) or importlib.import_module(module)) if module else _builtins, key
+    if not module:
+        return _builtins, key
+    return vars(_modules.get(module) or last_imports.get(module) or importlib.import_module(module)), key
 
 
 @dataclass

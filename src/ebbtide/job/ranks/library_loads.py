@@ -15,6 +15,7 @@ from ebbtide.job.loading.user_code import is_own_installation
 from ebbtide.job.ranks import (
     allocator_calls,
     c_settings,
+    callable_globals,
     compiled_modules,
     construction,
     elf,
@@ -72,6 +73,7 @@ def watch() -> None:
             _made_once[path] = module
         _note(path, before, calls, module)
         compiled_modules.watch_module(module)
+        callable_globals.give_copies()
 
     ExtensionFileLoader.create_module = create_module  # type: ignore[method-assign, assignment]
     ExtensionFileLoader.exec_module = exec_module  # type: ignore[method-assign, assignment]

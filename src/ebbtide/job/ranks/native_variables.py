@@ -19,6 +19,7 @@ from ebbtide.job.ranks import (
     c_handles,
     c_pools,
     c_threads,
+    callable_globals,
     compiled_modules,
     fortran,
     garbage,
@@ -172,6 +173,7 @@ class NativeVariables:
     def restore(self, saved: Saved, inherits: Any) -> None:
         """Raises LostError, or JobError if `inherits` says that another job has saved them and they do not fit."""
         self._pending, self._inherits = saved, inherits
+        callable_globals.give_copies()  # an earlier release saved none
         with ExitStack() as kept:
             if any(one.pools for one in native.libraries()):
                 kept.enter_context(c_threads.conditions_kept(c_pools.threads, self.spans().values()))

@@ -649,8 +649,31 @@ def reduce(obj: Any) -> Any:
             return make, args, (nodes, obj.data, *rest)
         if reducer := copyreg.dispatch_table.get(cls):
             return reducer(obj)
-        return _for_subclass(obj, obj.__reduce_ex__(4)) if is_users_class(cls) else obj.__reduce_ex__(4)
+        if is_by_cython(reduced := obj.__reduce_ex__(4)):
+            return _with_arrays(obj, reduced)
+        return _for_subclass(obj, reduced) if is_users_class(cls) else reduced
     return None
+
+
+def is_by_cython(reduced: Any) -> bool:
+    """Whether Cython has written the method that gave this reduction, which then has all of the object's fields."""
+    return type(reduced) is tuple and getattr(reduced[0], "__name__", "").startswith("__pyx_unpickle_")
+
+
+def _with_arrays(obj: Any, reduced: Any) -> Any:
+    """Cython gives a new object for each typed memory view, which `pickle` refuses. It takes an array back."""
+    make, (*head, fields), *state = reduced
+    again = obj.__reduce_ex__(4)
+    pairs = zip(state[0] if state else fields, again[2] if state else again[1][-1], strict=True)
+    fields = tuple(_array_of(one) if one is not other and hasattr(one, "is_c_contig") else one for one, other in pairs)
+    return (make, (*head, None), fields) if state else (make, (*head, fields))
+
+
+def _array_of(view: Any) -> Array:
+    array = np.asarray(view)
+    if array.size and isinstance(view.base, np.ndarray) and is_flat(root := root_of(view.base)):
+        return view_of(root, *describe_view(array, root))
+    return array
 
 
 class _HashingFile:

@@ -1,0 +1,69 @@
+"""The objects of a real Cython module are each block's own, and move."""
+
+import shutil
+import subprocess
+import sys
+import sysconfig
+
+import pytest
+
+from tests.ranks import moves
+from tests.ranks.test_compiled import assert_right, build
+
+SOURCE = """
+import numpy as np
+cdef class Field:
+    cdef double[:] u
+    def __init__(self, u): self.u = u
+    def __call__(self, x):
+        self.u[1] += x
+        return self.u[1]
+class Stencil:
+    def __init__(self):
+        self.work = np.zeros(5000)
+        self.inner = self.work[1:]
+    def __call__(self, x):
+        self.inner += x
+        return self.work.sum()
+field, stencil, aliased, viewed = Field(np.ones(3)), Stencil(), Stencil(), Stencil()
+apply, view = aliased.__call__, viewed.work[:3]
+def both(x): return field(x) + stencil(x)
+"""
+
+
+@pytest.fixture(scope="module")
+def module(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("cython")
+    (folder / "k.pyx").write_text(SOURCE)
+    subprocess.run([sys.executable, "-m", "cython", "-3", "k.pyx"], cwd=folder, check=True)
+    build(folder, (folder / "k.c").read_text(), "k.so", "-O0", "-I", sysconfig.get_path("include"))
+    return folder / "k.so"
+
+
+def write(folder, module, made, seen, top="import k"):
+    shutil.copy(module, folder)
+    body = f"def cache(self, block): self.u = np.ones(9); return {made}\ndef see(self, block): return {seen}"
+    moves.write_probe(folder, body, top)
+
+
+@pytest.mark.parametrize(
+    ("viewed", "added"),
+    [("np.ones(5)", 0), ("np.ones(5)", 1), ("self.u[::-2]", 1), ("__import__('array').array('d', [1, 2])", 1)],
+)
+def test_an_object_with_a_memory_view_moves(tmp_path, module, viewed, added):
+    write(tmp_path, module, f"k.Field({viewed})", f"block.cache({added} * block.index), self.u.sum()")
+    assert_right(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("top", "made"), [("import k", "k.both"), ("import k", "k.field"), ("import k\nfrom k import stencil", "stencil")]
+)
+def test_a_callable_global_is_each_blocks_own_and_moves(tmp_path, module, top, made):
+    write(tmp_path, module, made, "block.cache(block.index), k.both(1)", top)
+    assert_right(tmp_path, also_by_run=made != "stencil")
+
+
+@pytest.mark.parametrize("name", ["aliased", "viewed"])
+def test_one_to_which_something_else_leads_is_not_copied_and_so_must_not_change(tmp_path, module, name):
+    write(tmp_path, module, "0", f"k.{name}(1)")
+    assert (outcome := moves.moved(tmp_path)).startswith("failed: ") and "of the compiled module k" in outcome
