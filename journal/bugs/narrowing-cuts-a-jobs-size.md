@@ -12,3 +12,4 @@ later.
 
 **Test.** `tests/scheduler/test_quota.py::test_no_job_loses_a_worker_for_one_that_waits_behind_fractions_of_cores`. The scheduler's rig
 checked claims, and now checks sizes too, in every test.
+Run later against the code that narrowed, both of its cases failed with "sharer's size was cut".

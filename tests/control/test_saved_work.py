@@ -288,3 +288,26 @@ def test_a_job_whose_origin_is_damaged_fails_and_never_runs_its_setup(world: Wor
     world.coordinator(job).broken = Broken("a bit has flipped", damaged=True)
     reach(world, job, "failed")
     assert f"the state of job {source.id} is damaged" in world.status(job).error
+
+
+def cancel_with_no_coordinator(world: World) -> str:
+    job = world.start()
+    run_past_a_checkpoint(world, job)
+    world.blobs.down = True
+    world.kill_machine(world.tasks(job)[0].machine)
+    world.until(lambda: searches(world))
+    world.commands.cancel(world.now, world.key(), job)
+    return job
+
+
+def test_a_cancellation_waits_no_longer_for_a_store_that_is_down(world: World) -> None:
+    job = cancel_with_no_coordinator(world)
+    assert api.CANCEL_S <= reach(world, job, "cancelled", 90) < api.CANCEL_S + 1
+    assert world.status(job).saved == 10
+
+
+def test_a_cancellation_says_that_it_waits_for_a_store_that_hangs(world: World) -> None:
+    world.hold = Adopt
+    job = cancel_with_no_coordinator(world)
+    world.run(api.CANCEL_S)
+    assert world.status(job).reason == "it waits for the checkpoint store before it is cancelled"

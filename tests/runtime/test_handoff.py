@@ -186,3 +186,16 @@ def test_an_assignment_that_names_a_released_task_is_declined():
     assert stage.report.declined
     assert len(stage.report.members) == 2
     stage.finish_right()
+
+
+def test_a_handoff_waits_for_a_member_whose_step_is_longer_than_any_before():
+    stage = Stage(Tangle(iterations=40), 2)
+    stage.run_to(2)
+    member = stage.tasks[stage.report.members[0]]
+    member.pause()
+    stage.resize(3)
+    stage.run(125)
+    member.resume()
+    stage.settle()
+    assert stage.report.declined is None
+    stage.finish_right()

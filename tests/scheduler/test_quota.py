@@ -333,3 +333,11 @@ def test_no_machine_is_bought_for_a_job_that_cannot_leave_a_drained_one(preempte
     pool.preempt(only) if preempted else pool.ledger.drain(pool.now, only, "repairs")
     pool.run(50)
     assert len(pool.inventory.machines) == machines
+
+
+def test_a_pin_at_the_present_size_gets_its_whole_cores_on_a_machine_that_cannot_be_drained_yet() -> None:
+    pool, (only,) = pool_of(1, SLOTS)
+    job = place(pool, "job", {only: 4}, claim=2.0)
+    pool.ledger.drain(pool.now, only, "repairs")
+    pin(job, 4)
+    pool.until(lambda: job.claim is None, within_s=5)

@@ -102,7 +102,10 @@ def limits(client: Client, job: str, as_json: bool, **given: Any) -> None:
 
 
 def _print_state(job: api.JobStatus) -> None:
-    click.echo(f"{job.id} is {job.state}" + (f": {job.how_to_resume}." if job.how_to_resume else "."))
+    if job.state == "suspending" and job.stop_cause == "cancel":
+        click.echo(f"{job.id} is being cancelled: {job.reason}.")
+    else:
+        click.echo(f"{job.id} is {job.state}" + (f": {job.how_to_resume}." if job.how_to_resume else "."))
 
 
 def _wait_while(client: Client, job: api.JobStatus, states: set[api.JobState], title: str) -> api.JobStatus:

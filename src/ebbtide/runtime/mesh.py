@@ -120,6 +120,7 @@ class Mesh:
         self._context = context
         self._on_messages, self._on_connected, self._on_lost = on_messages, on_connected, on_lost
         self._name = target_name(context.order.term, context.order.task)
+        self._server: Server | None = None
         self._links: dict[int, Link] = {}
         self._open: set[int] = set()
         self._lost: set[int] = set()
@@ -140,7 +141,7 @@ class Mesh:
 
     async def listen(self) -> None:
         identity = self._context.launch.identity
-        Server(
+        self._server = Server(
             self._context.listener,
             identity,
             self._context.network,
@@ -161,6 +162,11 @@ class Mesh:
         self._dialled_s, within_s = dialled_s, self._unanswered_s
         for task, link in {*self._links.items(), *self._polled.values()}:
             link.check_answered(within_s, had_to_connect=dialled_s.get(task, 0.0) >= within_s)
+
+    @property
+    def is_connecting(self) -> bool:
+        """Whether a link that either end has dialled has yet to open."""
+        return len(self._links) > len(self._open) or bool(self._server and self._server.has_callers)
 
     def received_bytes(self, but_from: int) -> int:
         """All that has come from the other tasks, parts of messages included."""

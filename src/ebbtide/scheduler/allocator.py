@@ -83,7 +83,7 @@ class Allocator:
         plan = Plan(waits=match.waits + placement.waits)
         self._held_back = set()
         for tenant in (tenant for tenant in tenants if tenant.workers):
-            claim = claim_of(tenant, occupancy)
+            claim = claim_of(tenant, occupancy, ledger.machines)
             _add_to_plan(plan, tenant, claim, supply, closed)
             if claim is not None:
                 self._note_shortfall(plan, tenant, claim, supply)

@@ -35,13 +35,13 @@ def raise_claims(tenants: Sequence[Tenant], occupancy: Occupancy, machines: Mapp
             tenant.has += more
 
 
-def claim_of(tenant: Tenant, occupancy: Occupancy) -> float | None:
+def claim_of(tenant: Tenant, occupancy: Occupancy, machines: Mapping[str, Machine]) -> float | None:
     """The claim to record. A job that asks for whole cores gets them once each of its workers has one granted."""
     demand = tenant.demand
     if not tenant.whole and not demand.sharing and not demand.busy and tenant.has > 1 - ROUNDING:
         held = {machine: tenant.processes(machine) for machine in (*tenant.workers, *demand.held)}
         tied_up = {machine: occupancy.tied_up[machine] + count * (1 - tenant.least) for machine, count in held.items()}
-        if all(cores <= occupancy.cores.get(machine, 0) + ROUNDING for machine, cores in tied_up.items()):
+        if all(m in machines and cores <= machines[m].slots + ROUNDING for m, cores in tied_up.items()):
             occupancy.tied_up.update(tied_up)
             return None
     if tenant.whole:

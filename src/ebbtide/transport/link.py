@@ -410,6 +410,11 @@ class Server:
             self.listener, lambda: self.network.accept_link(_Accepted(self)), handshake_queue=self.handshake_queue
         )
 
+    @property
+    def has_callers(self) -> bool:
+        """Whether a connection has been accepted, and its handshake has yet to end."""
+        return bool(self.handshakes) or self._acceptor.is_adopting
+
     def watch(self, link: Link) -> None:
         """Closes the link unless its handshake ends in time."""
         if len(self.handshakes) >= MAX_HANDSHAKES:

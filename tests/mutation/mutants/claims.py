@@ -68,7 +68,7 @@ MUTANTS = [
         "A job gets whole cores only once each of its workers has one granted",
         SHARING + "a_job_gets_whole_cores_again_once_they_are_free_and_not_before",
         (CLAIMS, " and tenant.has > 1 - ROUNDING:", ":"),
-        (CLAIMS, "if all(cores <=", "if any(0 <="),
+        (CLAIMS, "if all(m in machines and cores <=", "if any(m in machines and 0 <="),
     ),
     mutant(
         "held-back-stays",

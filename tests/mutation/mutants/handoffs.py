@@ -46,7 +46,7 @@ MUTANTS = [
         "newcomer-waited-for",
         "Prepare: a newcomer that stalls is dropped at a deadline",
         "tests/runtime/test_handoff.py::test_a_frozen_newcomer_is_dropped_while_the_job_carries_on",
-        (RECONFIGURATION, "and now > handoff.deadline:", "and False:"),
+        (RECONFIGURATION, "and now - handoff.timed_from > self._allowance_s(now, rounds, meter):", "and False:"),
     ),
     mutant(
         "switch-dropped",

@@ -821,11 +821,12 @@ class Job:
         is_storing = self._is_storing and not self.save_trouble
         is_overdue = now - (record.suspending_at or now) > patience_s * (_STORING_FACTOR if is_storing else 1)
         must_stop = is_overdue or (record.stop_by is not None and now >= record.stop_by)
+        skips_search = record.stop_cause == "cancel" and self.search.found_store_down
         if is_saved and self.search.is_current(now):
             self._finish_stop(now, "suspended")
         elif is_overdue and on_request and record.stop_by is None:
             self._call_off_stop(now, f"the suspension is called off, since nothing was saved in {patience_s:g} s")
-        elif must_stop and self.search.may_end_attempt(now, record.term, self.resume_point):
+        elif must_stop and (skips_search or self.search.may_end_attempt(now, record.term, self.resume_point)):
             self._finish_stop(now, "suspended without saving again")
 
     def _call_off_stop(self, now: float, why: str) -> None:

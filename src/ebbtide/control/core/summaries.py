@@ -118,7 +118,8 @@ def _stop_reason(job: Job) -> str | None:
     record = job.record
     if record.state == "suspending":
         trouble = f": {job.save_trouble}" if job.save_trouble else ""
-        return f"saving before it {'is cancelled' if record.stop_cause == 'cancel' else 'suspends'}{trouble}"
+        doing = "it waits for the checkpoint store" if job.search.is_under_way else "saving"
+        return f"{doing} before it {'is cancelled' if record.stop_cause == 'cancel' else 'suspends'}{trouble}"
     if record.state != "suspended":
         return None
     where = f"suspended at iteration {record.iteration}"

@@ -110,7 +110,7 @@ class Coordinator:
                 self.reconfig.ready(sender, message.handoff_id)
                 return
             case peer.Delayed():
-                self.reconfig.extend_deadline(message.handoff_id, now + message.for_s, self._meter)
+                self.reconfig.extend_deadline(message.handoff_id, now + message.for_s)
                 return
             case peer.Cleared():
                 self._out.append(Note("cleared", {"iteration": message.iteration, "seat": sender}))
@@ -434,7 +434,7 @@ class Coordinator:
         reconfig, checkpointer, directive = self.reconfig, self.checkpointer, self._directive
         if self.live:
             if self.phase == "running" and not self.rounds.in_first:
-                reconfig.advance(now, self.rounds.iteration, self._meter)
+                reconfig.advance(now, self.rounds, self._meter)
             elif self.phase == "finishing" and checkpointer.idle and not checkpointer.result_ordered:
                 self._order_closing_checkpoint(now)
             if directive:

@@ -32,7 +32,7 @@ class Handoff:
     workers: dict[int, str]
     coordinator: int
     from_workers: int
-    deadline: float  # by which every participant must be ready
+    timed_from: float  # every participant must be ready within an allowance of this time
     target: NDArray[np.int32] | None = None
     order: list[int] = field(default_factory=list)  # blocks that should change host in this order
     step: Step = Step.ASKED

@@ -12,7 +12,7 @@ from ebbtide.protocol.control import Assignment, Change, Directive
 from ebbtide.runtime.actions import Connect, CoordinatorAction, Note, Send
 from ebbtide.runtime.coordinator.handoff import Handoff, Step
 from ebbtide.runtime.coordinator.meter import Meter
-from ebbtide.runtime.coordinator.rounds import EpochLayout
+from ebbtide.runtime.coordinator.rounds import EpochLayout, Rounds
 from ebbtide.runtime.coordinator.waves import SHORTEST_WAVE_S, BandwidthModel
 from ebbtide.transport.sockets import split_address
 
@@ -118,21 +118,21 @@ class Reconfiguration:
         for task in directive.addresses.keys() & {*assignment.workers, assignment.coordinator} - self.places.keys():
             self.places[task] = peer.Place(directive.addresses[task], assignment.workers.get(task, ""))
 
-    def advance(self, now: float, iteration: int, meter: Meter) -> None:
+    def advance(self, now: float, rounds: Rounds, meter: Meter) -> None:
         """Starts a handoff for a pending assignment, unless one is switching; then prepares or declines it."""
         pending, handoff = self.pending, self.handoff
         if handoff and handoff.switching:
             return
         if pending and (handoff is None or handoff.assignment is not pending):
-            handoff = self._open_handoff(now, pending, pending.workers, pending.coordinator, meter)
+            handoff = self._open_handoff(now, pending, pending.workers, pending.coordinator)
         if handoff is None:
             return
         if gone := handoff.tasks & self.gone.keys():
             self._decline(f"task {min(gone)} {self.gone[min(gone)]}")
         elif handoff.step is Step.ASKED and handoff.tasks - {self._task} <= self.places.keys():
             same = handoff.workers.keys() == set(self.layout.members)
-            self._prepare(iteration, self.layout.owners if same else meter.model.plan(handoff.workers), meter)
-        elif handoff.step is not Step.READY and now > handoff.deadline:
+            self._prepare(rounds.iteration, self.layout.owners if same else meter.model.plan(handoff.workers), meter)
+        elif handoff.step is not Step.READY and now - handoff.timed_from > self._allowance_s(now, rounds, meter):
             late = sorted(handoff.unready or handoff.tasks - self.places.keys() - {self._task})
             if unreached := sorted(handoff.unready - self.connected - {*self.layout.members}):
                 self.unreachable = unreached
@@ -144,9 +144,7 @@ class Reconfiguration:
     def rebalance(self, now: float, iteration: int, meter: Meter) -> None:
         """Starts a handoff among the present members, if the model has a better map for them."""
         if self.handoff is None and (target := meter.model.rebalance()) is not None:
-            self._open_handoff(
-                now, None, {task: self.places[task].machine for task in self.layout.members}, self._task, meter
-            )
+            self._open_handoff(now, None, {task: self.places[task].machine for task in self.layout.members}, self._task)
             self._prepare(iteration, target, meter)
 
     def ready(self, task: int, handoff_id: int) -> None:
@@ -156,10 +154,10 @@ class Reconfiguration:
             if not handoff.unready:
                 handoff.step = Step.READY
 
-    def extend_deadline(self, handoff_id: int, ready_at: float, meter: Meter) -> None:
+    def extend_deadline(self, handoff_id: int, ready_at: float) -> None:
         """A participant has said when it expects to be ready. The usual allowance counts from then."""
         if self.handoff and self.handoff.handoff_id == handoff_id:
-            self.handoff.deadline = max(self.handoff.deadline, self._deadline(ready_at, meter))
+            self.handoff.timed_from = max(self.handoff.timed_from, ready_at)
 
     def _decline(self, reason: str) -> None:
         """Drops a handoff of which no epoch is scheduled. The job goes on as it is."""
@@ -245,15 +243,15 @@ class Reconfiguration:
         self.unacknowledged.pop(iteration, None)
 
     def _open_handoff(
-        self, now: float, assignment: Assignment | None, workers: dict[int, str], coordinator: int, meter: Meter
+        self, now: float, assignment: Assignment | None, workers: dict[int, str], coordinator: int
     ) -> Handoff:
         self.handoff_id += 1
-        deadline = self._deadline(now, meter)
-        self.handoff = Handoff(self.handoff_id, assignment, workers, coordinator, len(self.layout.members), deadline)
+        self.handoff = Handoff(self.handoff_id, assignment, workers, coordinator, len(self.layout.members), now)
         return self.handoff
 
-    def _deadline(self, since: float, meter: Meter) -> float:
-        return since + self._prepare_s + 4 * meter.iteration_s
+    def _allowance_s(self, now: float, rounds: Rounds, meter: Meter) -> float:
+        """A member answers only between hooks, so the present iteration counts if it is the longest."""
+        return self._prepare_s + 4 * max(meter.iteration_s, rounds.age_s(now))
 
     def _prepare(self, iteration: int, target: NDArray[np.int32], meter: Meter) -> None:
         handoff = self.handoff

@@ -88,6 +88,10 @@ class Rounds:
         """The longest of the last few iterations. One alone seems very short if the previous `Done` came late."""
         return max(self._recent_s)
 
+    def age_s(self, now: float) -> float:
+        """For how long the current round has run."""
+        return now - self._began_at
+
     def workers(self) -> set[int]:
         """Those that have a part in an open round, other than the one that computes the result."""
         return set().union(*(layout.members for layout in {one.layout for one in self._open.values() if not one.final}))

@@ -34,6 +34,10 @@ class BulkChannel:
         self._senders: dict[int, BulkSender] = {}
         self._waiting: defaultdict[int, list[SendPayload]] = defaultdict(list)
 
+    @property
+    def awaits_port(self) -> bool:
+        return bool(self._waiting)
+
     def send(self, payload: SendPayload) -> None:
         if sender := self._senders.get(payload.task):
             if payload.staged:
@@ -66,10 +70,11 @@ class BulkChannel:
             machine_local=place.machine == self._context.machine,
             stall_s=PATIENCE_S,
         )
-        for payload in self._waiting.pop(peer):
+        for payload in self._waiting.pop(peer, ()):
             self.send(payload)
 
     def forget(self, peer: int) -> None:
+        self._waiting.pop(peer, None)
         if sender := self._senders.pop(peer, None):
             sender.close()
 

@@ -28,6 +28,10 @@ SWITCHED_S = 0.00003  # a round of polling that takes longer has let another pro
 LOOPLESS_S = 0.0002  # between two turns of the event loop, in which this process's other threads can run too
 RETRY_S = 0.001  # nothing announces that a full ring has room again
 
+# Opening a link takes about ten turns of the event loop, which would each wait for a hook. So after a hook this long,
+# the next waits for such links: for this share of that hook's time, and never for longer than the limit.
+LONG_HOOK_S, CONNECTING_SHARE, MOST_CONNECTING_S = 1.0, 0.05, 2.0
+
 # Busy-waiting is limited by a token bucket: so many seconds for each second of computing, up to a limit.
 EARNED, MOST_SAVED_S = 4.0, 2.0
 # With an empty bucket a worker still polls briefly, once its blocks have waited a few times in an iteration.
@@ -71,6 +75,7 @@ class Driver:
     """Runs the inner loop as callbacks of the event loop.
 
     `act` carries out the worker's actions. `computed` is told for how long the worker did not read its links.
+    `is_connecting` says whether a link is being opened.
     """
 
     def __init__(
@@ -81,9 +86,11 @@ class Driver:
         queueing: Queueing,
         act: Callable[[], None],
         computed: Callable[[float], None],
+        is_connecting: Callable[[], bool],
     ) -> None:
         self._core, self._transport, self._act, self._computed = core, transport, act, computed
         self._turns, self._queueing, self._loop = turns, queueing, asyncio.get_running_loop()
+        self._is_connecting, self._connects_until = is_connecting, 0.0
         self._streams: list[Stream] = []
         self._polling = Polling()
         self._scheduled = self._on_links = self._polls = False
@@ -100,6 +107,9 @@ class Driver:
             self._loop.call_soon(self._turn)
 
     def _turn(self) -> None:
+        if perf_counter() < self._connects_until and self._is_connecting():
+            self._loop.call_later(RETRY_S, self._turn)
+            return
         core, transport, turns, act = self._core, self._transport, self._turns, self._act
         transport.awake()
         began = now = perf_counter()
@@ -134,6 +144,8 @@ class Driver:
             else:
                 break
         self._computed(now - began)
+        if now - began > LONG_HOOK_S:
+            self._connects_until = now + min(CONNECTING_SHARE * (now - began), MOST_CONNECTING_S)
         self._polling.account(perf_counter() - began, thread_time() - began_cpu_s, self._polled_s)
         act()
         queued = core.runnable and turns.queued_since and not core.traffic.due_reads

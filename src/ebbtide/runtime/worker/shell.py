@@ -63,8 +63,11 @@ class WorkerShell(Shell):
         self._coordinators: dict[int, str] = {}  # their addresses
         store_waits.report_to(self._report_store_wait)
         self._driver: Driver = Driver(
-            core, self._transport, turns, queueing, super()._act, self._lease_renewal.computed
+            core, self._transport, turns, queueing, super()._act, self._lease_renewal.computed, self._is_connecting
         )
+
+    def _is_connecting(self) -> bool:
+        return self.mesh.is_connecting or self._bulk.awaits_port
 
     def _on_messages(self, sender: int, messages: list[peer.PeerMessage]) -> None:
         for message in messages:
