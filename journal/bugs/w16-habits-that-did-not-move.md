@@ -36,6 +36,12 @@ undone: within 15 minutes an independent tester (a model) had nine jobs that 0.4
 `__reduce__`. `immutabledict` kept a stale hash, `ebbtide.run` could not copy the classes of `multipledispatch`, an import in a thread failed, and the linked list of `pylru`
 took 2 GB. The trial did show two faults in saving, which stay mended: an object with a weak reference fell back on its lossy `__reduce__`, and the links of a `TTLCache` were dropped.
 
-No fix was found short of a process for each block. Compiled code cannot be loaded twice. A shared package would hold only the first block's classes of a package
+**A third attempt, which stays.** Those nine jobs used packages whose classes save themselves, or that have no state at all. So a package is now imported for each block
+only if its source shows state (`job/loading/package_state.py`), and if it has none of the traits that broke (`small_packages.py`). A memo does not count as state. Of the
+packages of the test environment, and 18 more that the tester had used, none qualifies. Two trials still failed at first: an import in a thread, after which a package now stays
+shared, and [`--from`](from-resets-late-modules.md). A process that meets such a package reads all installed projects' metadata once, in about 0.2 s. The tests are in
+`tests/ranks/test_small_packages.py`. The expected failure's own package is now among them, so the one that remains imports `ctypes`.
+
+For other packages no fix was found short of a process for each block. Compiled code cannot be loaded twice. A shared package would hold only the first block's classes of a package
 that it uses, and a package that registers with another would do so twice. Swapping a package's tables by their contents would cost each switch time in proportion to
 its caches, and stopping at a change would refuse every job that uses SymPy or Numba, which count the names that they make.

@@ -45,11 +45,11 @@ def test_a_new_workers_build_does_not_bring_back_a_file_elsewhere(tmp_path):
     assert moves.moved(folder) == [["False"] * moves.STEPS] * moves.BLOCKS
 
 
-@pytest.mark.xfail(reason="a worker's blocks share an installed package", strict=True)
+@pytest.mark.xfail(reason="a worker's blocks share an installed package that cannot be imported twice", strict=True)
 def test_each_block_has_its_own_count_in_a_package(tmp_path, monkeypatch):
     (installed := tmp_path / "site-packages").mkdir()
     take = "def take():\n    global last\n    return (last := last + 1)"
-    (installed / "tickets.py").write_text(f"last = 0\n{take}")
+    (installed / "tickets.py").write_text(f"import ctypes\nlast = 0\n{take}")
     monkeypatch.setenv("PYTHONPATH", str(installed), prepend=":")
     (folder := tmp_path / "job").mkdir()
     moves.write_probe(folder, "def see(self, block): return tickets.take()", "import tickets")

@@ -14,7 +14,7 @@ from typing import Any
 
 import numpy as np
 
-from ebbtide.job.loading.user_code import is_users_file
+from ebbtide.job.loading.small_packages import is_blocks_file
 from ebbtide.job.ranks import c_copies, inventory, objects, sharing
 from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.objects import Fingerprint, Kind
@@ -30,7 +30,7 @@ class Absent:
 
 def is_users(module: Any) -> bool:
     file = getattr(module, "__dict__", {}).get("__file__")
-    return isinstance(file, str) and is_users_file(file) and not objects.is_compiled(module)
+    return isinstance(file, str) and is_blocks_file(file) and not objects.is_compiled(module)
 
 
 def own_modules(job: Any) -> dict[str, ModuleType]:

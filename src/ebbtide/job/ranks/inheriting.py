@@ -64,11 +64,16 @@ class InheritingRestorer(TrustingRestorer):
             tuple[Item, Any, str, Any]
         ] = []  # entries left as built: holder, label, name, saved value
         self._changed_globals: list[tuple[str, Any, Any, bool]] = []  # name, value, first, whether its module has it
-        self._by_path = _as_if_in_script(self._built) | self._by_path
 
     def restore(self, import_modules: Callable[[list[str]], None]) -> Any:
         """The state may have become a part of some variable that was left as built. Its values are the saved ones."""
-        saved, settings = self.state, super().restore(import_modules)
+
+        def import_and_list(names: list[str]) -> None:
+            in_script = _as_if_in_script(self._built)
+            import_modules(names)
+            self._by_path = in_script | self._by_path
+
+        saved, settings = self.state, super().restore(import_and_list)
         if self.version < 3:
             self.set_origins({})
         self._place_globals()

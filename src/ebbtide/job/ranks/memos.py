@@ -17,7 +17,7 @@ from typing import Any
 import numpy as np
 from xxhash import xxh3_128
 
-from ebbtide.job.loading.user_code import is_users_file
+from ebbtide.job.loading.small_packages import is_blocks_file
 from ebbtide.job.ranks import objects, sharing
 from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.keys import Key, surroundings
@@ -96,7 +96,7 @@ def _key(args: tuple[Any, ...], kwargs: dict[str, Any], typed: bool) -> tuple[An
 
 def _wrap(function: Any, maxsize: int | None, typed: bool, info: Any) -> Any:
     code = getattr(function, "__code__", None)
-    if code is None or process.current.index < 0 or not is_users_file(code.co_filename):
+    if code is None or process.current.index < 0 or not is_blocks_file(code.co_filename):
         return _library_wrapper(function, maxsize, typed, info)  # type: ignore[call-arg]
     return memoize(function, maxsize, typed)
 

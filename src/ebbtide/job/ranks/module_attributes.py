@@ -9,6 +9,7 @@ import ctypes
 import dis
 import gc
 import sys
+import threading
 from collections.abc import Iterator, Mapping
 from contextlib import nullcontext
 from functools import cache, lru_cache, wraps
@@ -16,7 +17,7 @@ from types import CodeType, ModuleType
 from typing import Any
 
 from ebbtide.job.loading.import_hooks import after_import
-from ebbtide.job.loading.user_code import is_users_file
+from ebbtide.job.loading.small_packages import imported_by_threads, is_blocks_file
 from ebbtide.job.ranks import global_generator, packages
 from ebbtide.job.ranks.context import process
 
@@ -35,7 +36,7 @@ class _Watched(ModuleType):
 
 
 def _note(module: ModuleType, name: str) -> None:
-    by_job = process.current.index >= 0 and is_users_file(sys._getframe(2).f_code.co_filename)
+    by_job = process.current.index >= 0 and is_blocks_file(sys._getframe(2).f_code.co_filename)
     if by_job and (module is not sys or name not in _OWN_TO_SYS):
         process.note_builtin(f"{module.__name__}:{name}")
 
@@ -81,7 +82,7 @@ def watch_named(code: CodeType, names: dict[str, Any]) -> None:
             module = vars(module).get(name) if isinstance(module, ModuleType) else None
         if type(module) is ModuleType and module is not builtins and sys.modules.get(module.__name__) is module:
             file = str(vars(module).get("__file__", "<none>"))
-            if not module.__name__.startswith(("ebbtide", "__")) and (file.endswith(".so") or not is_users_file(file)):
+            if not module.__name__.startswith(("ebbtide", "__")) and (file.endswith(".so") or not is_blocks_file(file)):
                 module.__class__ = _Watched
 
 
@@ -142,10 +143,12 @@ def install() -> None:
     @wraps(real)
     def watching(name: str, globals: Any = None, locals: Any = None, fromlist: Any = (), level: int = 0) -> Any:
         known = len(sys.modules)
+        if not level and name not in sys.modules and threading.get_ident() != process.thread:
+            imported_by_threads.add(name.partition(".")[0])
         with nullcontext() if level or name in sys.modules else packages.importing(name):
             module = real(name, globals, locals, fromlist, level)
         frame = sys._getframe().f_back if process.current.index >= 0 else None
-        if frame and is_users_file(frame.f_code.co_filename):
+        if frame and is_blocks_file(frame.f_code.co_filename):
             packages.note_code(frame.f_code)
             if not level and (len(sys.modules) != known or frame.f_code.co_name == "<module>"):
                 packages.note(name.partition(".")[0])

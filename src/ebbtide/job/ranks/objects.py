@@ -40,7 +40,7 @@ from xxhash import xxh3_128, xxh3_128_digest
 
 from ebbtide.job.api import Group, Request
 from ebbtide.job.inputs import Input
-from ebbtide.job.loading.user_code import is_users_file
+from ebbtide.job.loading.small_packages import is_blocks_file
 from ebbtide.job.ranks.context import memory_at, process
 from ebbtide.job.ranks.losses import Lost as Lost  # saved variables name it here
 from ebbtide.job.ranks.losses import LostError as LostError
@@ -208,20 +208,20 @@ def is_loose(module: ModuleType) -> bool:
     if type(module) is not ModuleType or sys.modules.get(module.__name__) is module:
         return False
     file = vars(module).get("__file__")
-    return is_users_file(file) if isinstance(file, str) else vars(module).get("__spec__") is None
+    return is_blocks_file(file) if isinstance(file, str) else vars(module).get("__spec__") is None
 
 
 def has_loose_globals(function: FunctionType) -> bool:
     """Whether they belong to no module that an import would find, as after `exec`."""
     space = function.__globals__
     return getattr(sys.modules.get(str(space.get("__name__"))), "__dict__", None) is not space and (
-        not isinstance(file := space.get("__file__"), str) or is_users_file(file)
+        not isinstance(file := space.get("__file__"), str) or is_blocks_file(file)
     )
 
 
 def is_users_class(cls: type) -> bool:
     file = getattr(sys.modules.get(cls.__module__), "__dict__", {}).get("__file__")
-    return is_users_file(file) if isinstance(file, str) else cls.__module__ == "__main__"
+    return is_blocks_file(file) if isinstance(file, str) else cls.__module__ == "__main__"
 
 
 @lru_cache(maxsize=4096)
@@ -270,7 +270,7 @@ def _marker_holders(module_count: int) -> dict[int, list[str]]:
     for name, module in sys.modules.copy().items():
         variables = attributes_of(module).copy() if issubclass(type(module), ModuleType) and name[:2] != "__" else {}
         markers = [one for one in variables.values() if type(one) is object]
-        if markers and isinstance(file := variables.get("__file__"), str) and not is_users_file(file):
+        if markers and isinstance(file := variables.get("__file__"), str) and not is_blocks_file(file):
             for one in markers:
                 holders[id(one)].append(name)
     return holders

@@ -17,13 +17,14 @@ from contextlib import contextmanager, suppress
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
+from ebbtide.job.loading.package_state import OPTIONS
+from ebbtide.job.loading.small_packages import is_blocks_file
 from ebbtide.job.ranks import objects, package_generators
 from ebbtide.job.ranks.context import Region, process
 
 Path = tuple[Any, ...]  # a module's name, and then names and keys
 
 REGION = "the options of installed packages"
-_OPTIONS = re.compile(r"config|option|setting|param|pref|default", re.IGNORECASE)
 _BOOKKEEPING = re.compile(r"^__|init|load|ready|count|cache|pid|lock|dirty|warn|backend|thread|dir|path|regist", re.I)
 _SETTERS = re.compile(r"^(set|use|enable|disable)_|^rc|option|config|setting|^update$|^setattr$", re.IGNORECASE)
 _SCALARS = frozenset({type(None), bool, int, float, complex, str})
@@ -99,7 +100,7 @@ def importing(name: str) -> Iterator[None]:
 
 
 def is_installed(module: Any) -> bool:
-    return "-packages/" in str(_entries(module).get("__file__"))
+    return "-packages/" in (file := str(_entries(module).get("__file__"))) and not is_blocks_file(file)
 
 
 def note(package: str) -> None:
@@ -111,12 +112,12 @@ def note(package: str) -> None:
         _scanned.add(name)
         if issubclass(type(module := sys.modules.get(name)), ModuleType):
             package_generators.note(module, dict(_entries(module)))
-            is_for_options = bool(_OPTIONS.search(name.rpartition(".")[2]))
+            is_for_options = bool(OPTIONS.search(name.rpartition(".")[2]))
             for key, value in list(_entries(module).items()):
                 is_public = name == package and key[:1] != "_" and str(type(value).__module__).startswith(package)
                 if is_public and not callable(value) and id(value) not in _public:
                     _public[id(value)] = _methods_of(type(value), package)
-                if is_for_options or is_public or _OPTIONS.search(key):
+                if is_for_options or is_public or OPTIONS.search(key):
                     _note_entry((name, key), module, value)
     if len(_first) != known:
         _swap_named()

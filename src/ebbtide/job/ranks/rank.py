@@ -25,6 +25,7 @@ from ebbtide.job.api import Job, JobError, count_blocks
 from ebbtide.job.engine.fiber import IsolatedBlock, LiveBlock
 from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.program import Program, lies_in
+from ebbtide.job.loading.small_packages import is_blocks_file
 from ebbtide.job.loading.user_code import is_own_installation, is_users_file
 from ebbtide.job.params import same
 from ebbtide.job.ranks import (
@@ -709,8 +710,8 @@ class ProgramRanks(Ranks):
         file = vars(module).get("__file__") if isinstance(module, ModuleType) else ""
         if file is None:  # the job's `__main__`, or a package that is a mere folder
             places = getattr(vars(module).get("__spec__"), "submodule_search_locations", None) or ()
-            return module.__name__ == "__main__" or any(map(is_users_file, places))
-        return lies_in(module, self.program.folder) or (bool(file) and is_users_file(file))
+            return module.__name__ == "__main__" or any(is_blocks_file(f"{place}/") for place in places)
+        return lies_in(module, self.program.folder) or (bool(file) and is_blocks_file(file))
 
     def owns_library(self, path: str) -> bool:
         return path.startswith(self.folder) or is_own_installation(path)

@@ -24,7 +24,7 @@ from typing import Any
 import numpy as np
 
 from ebbtide.job.frozen import freeze
-from ebbtide.job.loading.user_code import is_users_file
+from ebbtide.job.loading.small_packages import is_blocks_file
 from ebbtide.job.numerics import is_sparse
 from ebbtide.job.ranks import frames, heap, objects, pages, resources, sets, sources
 from ebbtide.job.ranks.context import process
@@ -243,7 +243,7 @@ def users_modules() -> dict[str, ModuleType]:
         process.current.capture()
         return process.current.modules
     files = {name: getattr(one, "__dict__", {}).get("__file__") for name, one in sys.modules.copy().items()}
-    names = [name for name, file in files.items() if name == "__main__" or (type(file) is str and is_users_file(file))]
+    names = [name for name, file in files.items() if name == "__main__" or (type(file) is str and is_blocks_file(file))]
     return {name: sys.modules[name] for name in names}
 
 

@@ -1,0 +1,162 @@
+"""Finds the installed packages that each block imports for itself, so that their state is the block's own.
+
+A package can be imported many times in a process only if it changes nothing outside itself, if its classes can be saved
+as the user's are, and if no package that the blocks share holds on to it. It is done only for one that keeps state.
+"""
+
+import ast
+import os
+import re
+import sys
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import cache, lru_cache
+from importlib import metadata
+from importlib.machinery import PathFinder
+from pathlib import Path
+from typing import NamedTuple
+
+from ebbtide.job.loading.package_state import keeps_state
+from ebbtide.job.loading.parsing import parse
+from ebbtide.job.loading.user_code import is_users_file
+
+MOST_SOURCE_BYTES = 64 << 10
+_INSTALLED = re.compile(r"(.*/(?:site|dist)-packages)/(\w+)(?:/|\.py$)")
+# Whatever a package sets in these follows its block.
+_HARMLESS = frozenset(
+    "__future__ abc array bisect cmath collections contextlib copy csv dataclasses datetime decimal enum fractions "  # noqa: SIM905
+    "functools hashlib heapq io itertools json logging math numbers numpy operator os pathlib random re scipy "
+    "statistics string struct sys textwrap threading time types typing warnings".split()
+)
+# These reach beyond the package, tie its data to addresses, make what cannot be saved, or have their own way of saving.
+_UNSAFE = frozenset(
+    "Thread Timer __del__ __getstate__ __hash__ __import__ __init_subclass__ __new__ __reduce__ __reduce_ex__ "  # noqa: SIM905
+    "__setstate__ excepthook factorized id meta_path modules path_hooks register_at_fork setLoggerClass spilu "
+    "splu".split()
+)
+
+# A switch between blocks would take such a module away in mid-import.
+imported_by_threads: set[str] = set()
+
+
+class _Package(NamedTuple):
+    """One whose own code could be imported many times."""
+
+    needs: frozenset[str]  # the packages that it can import, less the harmless ones
+    keeps_state: bool
+
+
+def _sources(folder: str, package: str) -> list[Path] | None:
+    """None unless the package is small, and all Python."""
+    walked = (Path(parent, name) for parent, _, names in os.walk(Path(folder, package)) for name in names)
+    found, size = [], 0
+    for file in [module] if (module := Path(folder, f"{package}.py")).is_file() else walked:
+        if file.suffix == ".py":
+            found.append(file)
+            size += file.stat().st_size
+        if ".so" in file.suffixes or size > MOST_SOURCE_BYTES:
+            return None
+    return found or None
+
+
+def _imports_in(node: ast.AST) -> list[str]:
+    if isinstance(node, ast.Import):
+        return [one.name for one in node.names]
+    return [node.module or ""] if isinstance(node, ast.ImportFrom) and not node.level else []
+
+
+def _is_unsafe(node: ast.AST) -> bool:
+    if isinstance(node, ast.Attribute):
+        return node.attr != "id" and node.attr in _UNSAFE
+    if isinstance(node, ast.Call):
+        return getattr(node.func, "id", "") in _UNSAFE
+    return isinstance(node, ast.FunctionDef | ast.alias) and node.name in _UNSAFE
+
+
+@cache
+def _read(folder: str, package: str) -> _Package | None:
+    """None if it must be shared in any case."""
+    if package in imported_by_threads:
+        return None
+    trees, needs = [], set[str]()
+    try:
+        for file in _sources(folder, package) or ():
+            trees.append(parse(file.read_bytes()))
+            for node in ast.walk(trees[-1]):
+                needs |= (imported := {name.partition(".")[0] for name in _imports_in(node)} - _HARMLESS)
+                if _is_unsafe(node) or imported & sys.stdlib_module_names:
+                    return None
+    except (OSError, SyntaxError, ValueError):
+        return None
+    return _Package(frozenset(filter(PathFinder.find_spec, needs)), keeps_state(trees)) if trees else None
+
+
+def _with_needs(folder: str, package: str) -> dict[str, _Package]:
+    """The package and all that it can import. Empty if any of those must be shared."""
+    found = {}
+    for name in (names := [package]):  # which grows meanwhile
+        if not (one := _read(folder, name)):
+            return {}
+        found[name] = one
+        names += one.needs.difference(names)
+    return found
+
+
+def _could_be_own(folder: str, package: str) -> bool:
+    """All that it imports must lead to state too. One that does not is shared, and the package might register there."""
+    reached = [_with_needs(folder, name).values() for name in _with_needs(folder, package)]
+    return bool(reached) and all(any(one.keeps_state for one in packages) for packages in reached)
+
+
+def _project_name(requirement: str) -> str:
+    return re.sub(r"[-_.]+", "-", re.split(r"[^\w.-]", requirement, maxsplit=1)[0]).lower()
+
+
+@cache
+def _projects() -> list[tuple[str, str, set[str], set[str]]]:
+    """Each installed project's name, its folder, its packages, and the projects that it can use."""
+    return [
+        (
+            _project_name(one.name or ""),
+            str(one.locate_file("")),
+            set(re.findall(r"^(\w+)(?:/.*)?\.py,", one.read_text("RECORD") or "", re.M)),
+            set(map(_project_name, one.requires or ())),
+        )
+        for one in metadata.distributions()
+    ]
+
+
+def _users_of(folder: str, package: str) -> Iterator[tuple[str, str]]:
+    """The folder and name of each package that may import this one. The name is "" if unknown."""
+    homes = {name for name, _, packages, _ in _projects() if package in packages} or {_project_name(package)}
+    for name, its_folder, packages, used in _projects():
+        if name in homes or homes & used:
+            yield from ((its_folder, one) for one in packages or [package if name in homes else ""])
+    yield from ((folder, name) for name, words in _unlisted(folder).items() if package in words)
+
+
+@cache
+def _unlisted(folder: str) -> dict[str, set[str]]:
+    """The packages there that belong to no project, each with the words in its imports."""
+    listed, found = {name for _, _, packages, _ in _projects() for name in packages}, dict[str, set[str]]()
+    for entry in (one for one in Path(folder).iterdir() if one.stem.isidentifier() and one.stem not in listed):
+        for file in [entry] if entry.suffix == ".py" else entry.rglob("*.py"):
+            with suppress(OSError):
+                lines = [line for line in file.read_text(errors="replace").splitlines() if "import" in line]
+                found.setdefault(entry.stem, set()).update(re.findall(r"\w+", " ".join(lines)))
+    return found
+
+
+@cache
+def _is_blocks_package(folder: str, package: str) -> bool:
+    for place in (places := [(folder, package)]):  # which grows meanwhile
+        if not place[1] or not _could_be_own(*place):
+            return False
+        places += set(_users_of(*place)).difference(places)
+    return True
+
+
+@lru_cache(maxsize=4096)
+def is_blocks_file(file: str) -> bool:
+    """Whether each block has its own import of the module in this file."""
+    return is_users_file(file) or bool((found := _INSTALLED.match(file)) and _is_blocks_package(*found.groups()))

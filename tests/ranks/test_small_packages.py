@@ -1,0 +1,93 @@
+"""Each block has its own state in a small installed package, and that moves."""
+
+import pytest
+
+from ebbtide.job.loading.small_packages import MOST_SOURCE_BYTES, is_blocks_file
+from tests.ranks import moves
+from tests.ranks.test_process_settings import installed as installed
+
+COUNTER = "last = 0\ndef take(x):\n    global last\n    return (last := last + 1)"
+STATES = {
+    "counter": COUNTER,
+    "last argument": "last = 0\ndef take(x):\n    global last\n    old, last = last, x\n    return old",
+    "list": "issued = []\ndef take(x): return issued.append(x) or issued",
+    "tally": "seen = {}\ndef take(x):\n    seen[x] = seen.get(x, 0) + 1\n    return seen",
+    "array": "import numpy\nsums = numpy.zeros(2)\ndef take(x):\n    sums[x % 2] += 1\n    return sums",
+    "iterator": "import itertools\nserial = itertools.count()\ndef take(x): return next(serial)",
+    "private generator": "import random\n_dice = random.Random(1)\ndef take(x): return _dice.random()",
+    "class": "class Desk:\n    n = 0\n    def __init__(self): type(self).n += 1\ndef take(x): return Desk().n",
+    "object": "class Desk:\n    n = 0\n    def visit(self): self.n += 1\n_desk = Desk()\n"
+    "def take(x): return _desk.visit() or _desk.n",
+}
+
+
+def assert_right(installed, top, see="office.take(block.index)"):
+    moves.write_probe(folder := installed.with_name("job"), f"def see(self, block): return {see}", top)
+    assert [moves.moved(folder), *moves.by_run(folder)] == [moves.plainly(folder)] * 3
+
+
+@pytest.mark.parametrize("kind", STATES)
+def test_each_block_has_its_own_state_in_a_small_package(installed, kind):
+    (installed / "office.py").write_text(STATES[kind])
+    assert_right(installed, "import office")
+
+
+def test_so_it_has_through_another_small_package(installed):
+    (installed / "tickets.py").write_text(COUNTER)
+    (installed / "office").mkdir()
+    (installed / "office" / "__init__.py").write_text("from .counter import take")
+    (installed / "office" / "counter.py").write_text("from tickets import take")
+    assert_right(installed, "import office")
+
+
+@pytest.mark.parametrize("is_declared", [True, False])
+def test_blocks_share_a_small_package_that_a_large_one_uses(installed, is_declared):
+    (installed / "zones.py").write_text(f"class Zone: pass\n{COUNTER}")
+    large = f"from zones import Zone\ndef knows(zone): return isinstance(zone, Zone)\n#{'.' * MOST_SOURCE_BYTES}"
+    (installed / "tables.py").write_text(large)
+    if is_declared:
+        (described := installed / "tables-1.dist-info").mkdir()
+        (described / "METADATA").write_text("Name: Tables\nRequires-Dist: zones>=1; extra == 'all'")
+        (described / "RECORD").write_text("tables.py,,")
+    assert_right(installed, "import zones, tables", "tables.knows(zones.Zone())")
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "_memo = {}\ndef square(x):\n    if x not in _memo: _memo[x] = x * x\n    return _memo[x]",
+        "_table = None\ndef table():\n    global _table\n    if not _table: _table = list(range(9))\n    return _table",
+        "class Sum:\n    def add(self, x): self.total += x",
+        f"import atexit\n{COUNTER}",
+        f"class Key:\n    def __reduce__(self): return Key, ()\n{COUNTER}",
+    ],
+    ids=["memo", "table", "objects only", "reaches outside", "saves itself"],
+)
+def test_blocks_share_a_package_that_has_no_state_or_cannot_be_imported_twice(installed, source):
+    (file := installed / "office.py").write_text(source)
+    assert not is_blocks_file(str(file))
+
+
+def test_a_thread_may_be_importing_a_small_package_while_other_blocks_run(installed):
+    wait = "import time\ntime.begun.set()\ntime.may_end.wait()"
+    (installed / "office.py").write_text(f"{wait}\n{COUNTER}")
+    top = """
+        import threading
+        from concurrent.futures import ThreadPoolExecutor
+        for name in ("begun", "may_end"): vars(time).setdefault(name, threading.Event())
+    """
+    body = """
+        def see(self, block):
+            with ThreadPoolExecutor(1) as pool:
+                name = pool.submit(lambda: __import__("office").__name__)
+                time.begun.wait(), block.Barrier(), time.may_end.set()
+                return name.result()
+    """
+    moves.write_probe(folder := installed.with_name("job"), body, top)
+    assert moves.moved(folder) == moves.plainly(folder)
+
+
+def test_a_job_takes_from_another_the_variables_of_a_module_that_a_step_has_imported(tmp_path):
+    (tmp_path / "office.py").write_text(STATES["list"])
+    moves.write_probe(tmp_path, "def see(self, block):\n    import office\n    return office.take(block.index)")
+    assert moves.moved(tmp_path, inherits="changed") == moves.plainly(tmp_path)
