@@ -1,19 +1,29 @@
 # `--from` cannot join what a new build and the old steps wrote in one file
 
-Status: open
+Status: fixed, but for a stop over kinds of file that are not merged
 
 **Found by** an independent tester (a model), who extended jobs by more steps. The database turned up while we mended those.
 
-**How it shows.** The job stops and asks for `--variables` if a new parameter goes into an HDF5 or JSON file that the steps also write, or into a file
+**How it showed.** The job stops and asks for `--variables` if a new parameter goes into an HDF5 or JSON file that the steps also write, or into a file
 that `constant` writes. 0.4.0 completed the first two. A SQLite database of that kind is silently replaced, so the job reads the old setting.
 So is a log whose heading holds the parameter.
 
 **Cause.** A checkpoint has the file as the steps left it. It records neither what the build had put there, nor that `constant` alone wrote it.
 
-**Why it is open.** A right answer needs that record, and a merge for each format. We weighed stopping whenever the saved database lacks a row of the
-new build's. That would refuse jobs that are right today, whose steps update or delete such a row. Comparing headings would refuse those that print the time there.
+Another independent tester (a model) found that the job asked even if both builds wrote the same, once the steps had overwritten that, as in a
+status file. While fixing it we found that edited code, with the same parameters, always lost to the saved file.
 
-**Test.** `Coefficients`, `Metadata`, `Input`, `Database` and `Heading` in `tests/known_issues/test_files_from_another_job.py`.
+**Fix.** `runtime/worker/built_files.py` records what each build has left: a checksum of the file or of each block's appended piece, and a tree of
+hashes for SQLite, HDF5, JSON and short text. The record travels with the file. `rebuilt_files.py` then makes a three-way merge. Readings of the clock are
+left out of the hashes. A file that the steps only ever replaced, and never read, is taken as it is.
 
-**Also open,** from another independent tester (a model): the job asks even if both builds write the same, once the steps have overwritten that,
-as in a status file. Release 0.4.0 went on. A checksum of each file as its build left it, saved with the checkpoint, would tell; there was no time for that.
+**What was rejected.** Stopping whenever the saved database lacks a row of the new build's: steps update such rows. A second build with the old
+parameters: it does not show old code. Flushing a heading to record it: the next block's build may empty the file, so `job/ranks/unflushed.py` reads the buffer.
+
+**Cost.** Each build reads the files that it has written. Under new code or parameters, a saved file that the build writes too is copied on the worker's disk.
+Edited code can now be asked to choose.
+
+**Left.** A pickle or an archive that both jobs change stops the job. A heading in the buffer of C or Fortran is in no record, and is replaced only if
+it differs in nothing but numbers. A large file that many builds change in place has no record, and is compared as before.
+
+**Test.** `tests/data/test_extended_files.py`, and `tests/known_issues/test_files_from_another_job.py`.

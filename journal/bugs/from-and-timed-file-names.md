@@ -1,13 +1,18 @@
 # Under `--from`, a file whose path holds the time begins anew
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model). An extended job read back its log from a timestamped folder, and its sum silently lacked the earlier steps.
 
 **Cause.** At a move, `job/ranks/held_files.py` gives the build's file its saved name. `--from` keeps the new build's names, so the saved file
 arrives under its old one, where nothing reads it.
 
-**Why it is open.** A stop would refuse jobs that are right today, which begin a log for each run and never read it. Moving the contents needs to tell
-a name from the clock from one that the user has changed, before the files are placed, and also for files that are not held open. That is no small change.
+**Fix.** `runtime/worker/timed_names.py` finds the present time in the paths that the new build has used or left in variables. A saved path that
+differs only there gets the new one, and a link stays for the variables that hold the old. Process ids, UUIDs and `mkdtemp` are matched likewise.
 
-**Test.** `TimedName` in `tests/known_issues/test_files_from_another_job.py`.
+**What failed.** We first asked for exactly one saved folder of that pattern. A job that has moved has one from each rebuild.
+
+**What was rejected.** A stop would refuse jobs that begin a log for each run. Going on under the old names would need every copy of the new one
+replaced, and SQLite refuses to be renamed.
+
+**Test.** `TimedName` and the cases after it in `tests/data/test_extended_files.py`.

@@ -73,8 +73,8 @@ def test_a_file_that_new_parameters_build_differently_is_a_conflict(client, tmp_
     target = f"{shutil.copy(__file__, tmp_path)}:Tables"
     first = client.wait(client.submit(target).id, 100).id
     assert client.result(extend().id) == [2, 3, "1"]
-    for param, name in ("rows", "marks.bin"), ("rate", "run.h5"), ("gain", "gain.txt"):
-        assert f"had written {name}" in str(extend(**{param: 5}).error)
+    assert "had written marks.bin" in str(extend(rows=5).error)
+    assert client.result(extend(rate=5, gain=5).id) == [2, 3, "5"]
     assert client.result(extend("new", gain=5).id) == [2, 3, "5"]
 
 
@@ -108,14 +108,11 @@ class CountsRows(Preallocates):
 
 
 @pytest.mark.parametrize("first", [0, 1])
-def test_an_attribute_that_the_steps_changed_in_a_larger_file_is_taken_or_asked_about(client, tmp_path, first):
+def test_an_attribute_that_the_steps_changed_in_a_larger_file_is_taken(client, tmp_path, first):
     target = f"{shutil.copy(__file__, tmp_path)}:CountsRows"
     job = client.wait(client.submit(target, {"steps": 2, "first": first}).id, 100).id
     status = client.wait(client.submit(target, {"steps": 4, "first": first}, from_job=job).id, 100)
-    if first:
-        assert status.state == "failed" and "run.h5" in status.reason
-    else:
-        assert client.result(status.id) == 4
+    assert client.result(status.id) == first + 4
 
 
 def test_arrays_that_are_allocated_for_more_steps_get_the_earlier_ones(client, tmp_path):

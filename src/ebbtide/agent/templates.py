@@ -129,8 +129,9 @@ def _run_task(
     builds_job = order.role == "worker" and not failure
     if builds_job:  # before the announcement, so that a full disk counts against the machine and not the job
         shipping.copy_for_one_process(shipped, scratch / CODE_FOLDER)
-    spec = settings.launch.spec
-    workdir = WorkingDirectory(scratch, spec.entry, spec.variables if settings.launch.from_spec else "saved")
+    launch = settings.launch
+    choice = "saved" if launch.has_same_code and not launch.from_spec else launch.spec.variables
+    workdir = WorkingDirectory(scratch, launch.spec.entry, choice, has_new_params=bool(launch.from_spec))
     tell(channel, Announce(os.getpid(), supervisor_pid, [request.folder, environment["TMPDIR"]]))
     began = time.monotonic()
     ranks: Ranks | str | None = failure or None

@@ -26,5 +26,5 @@ class CarriedFile(Struct, frozen=True, array_like=True):
         }
         entry = structs.replace(self.entry, blocks=blocks, missed_by=missed_by, positions=positions)
         if self.share == "name":
-            entry = structs.replace(entry, spans=[], supersedes=[])
+            entry = structs.replace(entry, spans=[], supersedes=[], built=b"")
         return structs.replace(self, entry=entry)

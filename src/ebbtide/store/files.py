@@ -58,6 +58,7 @@ class StoredFile(Struct, frozen=True):
     is_stamps: bool = False  # it is no file of the job's, but those stamps
     has_base: bool = False  # the map's base is stored in their place
     linked_to: bytes = b""  # the first of its paths, if the job has made hard links to it
+    built: bytes = b""  # what builds had put in it before hooks wrote it: see `runtime/worker/built_files.py`
 
     @property
     def is_removal(self) -> bool:

@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, nullcontext
 from functools import cache, lru_cache, partial
 from importlib.machinery import SourceFileLoader
+from pathlib import PurePath
 from types import ModuleType
 from typing import Any
 
@@ -106,6 +107,10 @@ class Rank:
     @property
     def descriptors(self) -> set[int]:
         """Those that its build has opened."""
+        return set()
+
+    def texts(self) -> set[str]:
+        """The strings and paths that its build has left in variables."""
         return set()
 
     @contextmanager
@@ -277,6 +282,10 @@ class MovableRank(Rank):
     def descriptors(self) -> set[int]:
         return self._built.descriptors
 
+    def texts(self) -> set[str]:
+        values = (one for item in self._built.items.values() for one in (item.obj, *(item.first or {}).values()))
+        return {str(one) for one in values if issubclass(type(one), str | PurePath)}
+
     @contextmanager
     def _building(self) -> Iterator[None]:
         @contextmanager
@@ -336,6 +345,7 @@ class MovableRank(Rank):
                 self.rewrites.note_written()
             self._end_build()
             self.removals.note_built()
+            writers.after_build(self.block.index, self.again)
             if self.removals.has_started_program or native.has_libraries():
                 emptied_files.watch()
                 for descriptor, path in writers.open_descriptors("").items():
@@ -539,6 +549,8 @@ class MovableRank(Rank):
                     os.chdir(settings["directory"])
                 for number, handler in settings["signals"].items():
                     signal.signal(number, handler)
+            if inherits:  # its streams are at the ends of their files, whose headings may be longer now
+                settings["python"].pop("positions", None)
             self.contextvars.run(self._settings.restore, settings["python"])
             renamed = renaming.Renaming(settings.get("folders", {}), self._built.folders)
             restorer.state = renamed.in_state(restorer.state)

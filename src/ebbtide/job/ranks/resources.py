@@ -49,6 +49,7 @@ from ebbtide.job.ranks import (
     sources,
     sqlite_settings,
     temporary_objects,
+    unflushed,
     writers,
 )
 from ebbtide.job.ranks.context import process
@@ -109,7 +110,7 @@ def wrap_open() -> None:
         has_opener = len(args) > 5 or options.get("opener")
         if not has_opener and (opened := rewriting.open_for_build(file, rewriting.flags_of(mode))) is not None:
             options["opener"] = lambda *_: opened
-        return real_open(file, mode, *args, **options)
+        return unflushed.noted(real_open(file, mode, *args, **options))
 
     # A partial, like a built-in function, does not become a method when a class keeps it.
     vars(io)["open"] = vars(builtins)["open"] = update_wrapper(partial(open), real_open)

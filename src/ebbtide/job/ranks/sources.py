@@ -15,7 +15,7 @@ from ebbtide.job.loading.parsing import parse
 
 Definition = ast.FunctionDef | ast.Lambda
 
-_CLOCKS = re.compile(r"time|time_ns|now|utcnow|today|monotonic|perf_counter|getp?pid|gethostname|mktime|strftime")
+CLOCKS = re.compile(r"time|time_ns|now|utcnow|today|monotonic|perf_counter|getp?pid|gethostname|mktime|strftime")
 _SEEDERS = re.compile(r"seed|srand\d*|default_rng|Random|RandomState|SeedSequence|PCG64|Philox|MT19937|SFC64")
 OPENERS = re.compile(r"fileno|detach|pipe2?|dup2?|mkstemp|openpty|\w*fd(_\w+)?|CDLL|cdll|dlopen|load_library|FFI")
 _POSITIONS = re.compile(r"l?seek|tell|f?truncate|getsize|st_size")
@@ -88,6 +88,10 @@ def uses_positions(modules: Iterable[ModuleType]) -> bool:
     return _may_name(_python_files(modules), _POSITIONS)
 
 
+def may_name(modules: Iterable[ModuleType], names: re.Pattern[str]) -> bool:
+    return _may_name(_python_files(modules), names)
+
+
 def uses_weak_references(modules: Iterable[ModuleType]) -> bool:
     return _may_name(_python_files(modules), _WEAK)
 
@@ -158,7 +162,7 @@ def _seeds_from_clock(files: tuple[str, ...]) -> bool:
     for value, name in flows:
         by_name.setdefault(name, []).append(value)
     for source in sources:  # which grows meanwhile
-        if any(_calls(node, _CLOCKS) for node in ast.walk(source)):
+        if any(_calls(node, CLOCKS) for node in ast.walk(source)):
             return True
         sources += [value for name in names_in(source) for value in by_name.pop(name, ())]
     return False

@@ -2,9 +2,10 @@
 
 import sqlite3
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import cache, wraps
 from typing import Any
+from weakref import WeakSet
 
 from ebbtide.job.ranks import removals, writers
 
@@ -20,6 +21,7 @@ _CALLS = {
     **dict.fromkeys(("create_collation", "setlimit", "enable_load_extension", "load_extension"), 1),
     **dict.fromkeys(("set_authorizer", "set_progress_handler", "set_trace_callback"), 0),
 }
+_connections: WeakSet[sqlite3.Connection] = WeakSet()
 
 
 class Connection(sqlite3.Connection):
@@ -51,9 +53,24 @@ def watch() -> None:
 
     @wraps(real)
     def connect(*args: Any, **options: Any) -> Any:
-        return real(*args, **options if len(args) > 5 else {"factory": Connection} | options)
+        connection = real(*args, **options if len(args) > 5 else {"factory": Connection} | options)
+        if type(connection) is not sqlite3.Connection:  # which allows no weak reference
+            _connections.add(connection)
+        return connection
 
     vars(sqlite3)["connect"] = connect
+
+
+def as_job_sees(path: str) -> sqlite3.Connection:
+    """A new connection to the database, or to a copy that has the job's open transaction in it."""
+    for connection in list(_connections):
+        with suppress(sqlite3.Error):  # it is closed, or is another thread's
+            if connection.in_transaction and rows(connection, "pragma database_list")[0][2] == path:
+                data = image(connection, "main")
+                # A database in memory can have no write-ahead log, which these two bytes would ask for.
+                (copy := sqlite3.connect(":memory:")).deserialize(data[:18] + b"\1\1" + data[20:])
+                return copy
+    return sqlite3.connect(path, timeout=0)
 
 
 def rows(connection: sqlite3.Connection, statement: str) -> list[Any]:
@@ -66,16 +83,16 @@ def rows(connection: sqlite3.Connection, statement: str) -> list[Any]:
         connection.text_factory = factory
 
 
-def _quoted(name: str) -> str:
+def quoted(name: str) -> str:
     return '"' + name.replace('"', '""') + '"'
 
 
 def _contents(connection: sqlite3.Connection, table: str) -> tuple[list[str], list[Any]]:
     """The columns and rows of a temporary table."""
-    columns = [_quoted(name) for _, name, *_ in rows(connection, f"pragma temp.table_info({_quoted(table)})")]
-    if not rows(connection, f"pragma temp.index_info({_quoted(table)})"):  # or it is a table without rowids
+    columns = [quoted(name) for _, name, *_ in rows(connection, f"pragma temp.table_info({quoted(table)})")]
+    if not rows(connection, f"pragma temp.index_info({quoted(table)})"):  # or it is a table without rowids
         columns.append("_rowid_")
-    return columns, rows(connection, f"select {', '.join(columns)} from temp.{_quoted(table)}")
+    return columns, rows(connection, f"select {', '.join(columns)} from temp.{quoted(table)}")
 
 
 def read(connection: sqlite3.Connection) -> dict[str, Any]:
@@ -100,7 +117,7 @@ def read(connection: sqlite3.Connection) -> dict[str, Any]:
 
 
 def image(connection: sqlite3.Connection, name: str) -> bytes:
-    is_empty = rows(connection, f"pragma {_quoted(name)}.page_count") == [(0,)]
+    is_empty = rows(connection, f"pragma {quoted(name)}.page_count") == [(0,)]
     return b"" if is_empty else connection.serialize(name=name)
 
 
@@ -145,10 +162,10 @@ def _attach(connection: sqlite3.Connection, databases: dict[str, str | bytes]) -
 
 def _fill_temporary(connection: sqlite3.Connection, saved: list[Any]) -> None:
     for kind, name, *_ in reversed(read(connection)["temporary"]):
-        connection.execute(f"drop {kind} if exists temp.{_quoted(name)}")
+        connection.execute(f"drop {kind} if exists temp.{quoted(name)}")
     for _, name, sql, (columns, contents) in saved:
         connection.execute(sql if " INDEX " in sql[:20] else sql.replace("CREATE", "CREATE TEMP", 1))
         if contents:
             marks = ", ".join("?" * len(columns))
-            connection.executemany(f"insert into temp.{_quoted(name)}({', '.join(columns)}) values({marks})", contents)
+            connection.executemany(f"insert into temp.{quoted(name)}({', '.join(columns)}) values({marks})", contents)
     connection.commit()

@@ -32,6 +32,7 @@ _found: dict[tuple[int, int], list[weakref.ref[Any]]] = {}  # the streams over e
 _abandoned: dict[int, int] = {}  # the inode of each descriptor that a block which has gone had left open
 opened_for_all: set[str] = set()  # the working files that `once` has opened, so that a worker's blocks share a stream
 around_build: Callable[[], AbstractContextManager[None]] = nullcontext  # each stretch in which a build is running
+after_build: Callable[[int, bool], None] = lambda block, again: None  # noqa: E731
 own_work: Callable[[], AbstractContextManager[None]] = nullcontext  # on files, which is then put down to no block
 
 

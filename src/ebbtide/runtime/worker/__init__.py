@@ -7,6 +7,9 @@ workdir.py           the job's files; file_users.py finds their blocks, and open
 file_events.py       the kernel's reports of which of them are opened
 missed_files.py      notices that a block reads one of which it has left a part on another worker
 map_stamps.py        merges the versions of one that blocks on several workers write through a memory map
+built_files.py       records what the builds put in each; file_parts.py sees a file as a tree of parts
+inherited_files.py   takes the files of another job; rebuilt_files.py merges one with what the new build has written
+timed_names.py       renames those whose paths hold the time, which time_stamps.py recognises
 carried_files.py     holds the contents of those that are on their way
 file_copies.py       copies the files for a checkpoint, and stores them
 traffic.py           carries the blocks' messages and collectives; rendezvous.py carries the large messages

@@ -14,7 +14,7 @@ import sys
 import threading
 import traceback
 from collections import defaultdict
-from collections.abc import Collection, Container, Iterator
+from collections.abc import Callable, Collection, Container, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from time import perf_counter
@@ -85,6 +85,7 @@ class FileUsers:
         self.doubted: set[str] = set()  # if hooks change one of these, it had more in it before an older release's save
         self.doubts_all = False
         self.held_since_build: Container[str] = ()  # closing one of these does not show that it has been written
+        self.before_writing: Callable[[str, int, int], None] = lambda path, user, flags: None
 
     def watch(self) -> None:
         """Begins to watch this process, for good."""
@@ -138,6 +139,13 @@ class FileUsers:
         """As far as its openings show."""
         return self._uses[path].writing if path in self._uses else "built"
 
+    def used_by(self, user: int) -> list[str]:
+        return [path for path, use in self._uses.items() if user in use.certain or user in use.inferred]
+
+    def may_be_read(self, path: str) -> bool:
+        """By Python or a program."""
+        return self._hooks_start_programs or (path in self._uses and self._uses[path].may_be_read)
+
     def remove(self, user: int) -> None:
         for use in self._uses.values():
             use.certain.discard(user)
@@ -160,10 +168,14 @@ class FileUsers:
     @contextmanager
     def building(self) -> Iterator[None]:
         """What the kernel has to report of a build is put down to it, and not to a later hook or build."""
-        if self._is_handling:
+        if was_handling := self._is_handling:
             self._catch_up(discard=True)
-        yield
-        self._catch_up()
+        self._is_handling = False
+        try:
+            yield
+            self._catch_up()
+        finally:
+            self._is_handling = was_handling
 
     @contextmanager
     def _own_work(self) -> Iterator[None]:
@@ -367,6 +379,8 @@ class FileUsers:
             self.missed.refuse(path)
 
     def _on_opening(self, path: str, user: int, flags: int) -> None:
+        if flags & _WRITES:
+            self.before_writing(path, user, flags)
         use = self._uses[path]
         use.certain.add(user)
         use.may_be_read |= not flags & os.O_WRONLY

@@ -23,11 +23,11 @@ _HDF5, _SQLITE = b"\x89HDF", b"SQLite format 3"
 
 def stateful(root: Path) -> set[str]:
     """The open files that must not be changed under their writer, since it keeps state about their contents."""
-    found = set()
-    for path in set(writers.open_descriptors(root).values()):
-        if path.endswith(_STATEFUL_SUFFIXES) or _begins_with(path, _STATEFUL):
-            found.add(path)
-    return found
+    return set(filter(is_stateful, set(writers.open_descriptors(root).values())))
+
+
+def is_stateful(path: str) -> bool:
+    return path.endswith(_STATEFUL_SUFFIXES) or _begins_with(path, _STATEFUL)
 
 
 def endings(root: Path) -> dict[str, Patches | None]:

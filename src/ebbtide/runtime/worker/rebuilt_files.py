@@ -1,67 +1,222 @@
-"""Compares another job's version of a file with what this job's build, with other parameters, has written."""
+"""Joins what another job's hooks wrote in a file with what this job's own code and parameters have built there.
 
+The result is the file of a job that had this build from the start. If both have changed one part, the user must choose.
+"""
+
+import importlib
 import os
+import re
+import shutil
 import sys
 from contextlib import suppress
+from enum import Enum, auto
+from pathlib import Path
 from typing import Any, BinaryIO
 
 import numpy as np
+from msgspec import structs
 
+from ebbtide.job.ranks import unseen_access, writers
+from ebbtide.runtime.worker import open_files
+from ebbtide.runtime.worker.built_files import START, Built, is_librarys
 from ebbtide.runtime.worker.carried_files import PIECE_BYTES
+from ebbtide.runtime.worker.file_parts import ERRORS, HDF5, SQLITE, fill_arrays, head_of, keeps, keeps_dataset, parts_of
+from ebbtide.store.files import StoredFile
 
-_HDF5, _NPY, _SQLITE = b"\x89HDF", b"\x93NUMPY", b"SQLite format 3"
+_NPY = b"\x93NUMPY"
+_NUMBER = rb" *+[-+]?+\d[\d.]*+(?:[eEdD][-+]?\d+)?+ *+"
 
 
-def keeps_what_was_built(path: str, saved: BinaryIO, is_stream: bool) -> bool:
-    """Zeros count as room for the steps. A stream's heading, and a database, are not compared."""
+class Outcome(Enum):
+    """Which file the job is to go on with."""
+
+    SAVED = auto()
+    MERGED = auto()  # the copy of the saved one, which has been changed
+    BUILT = auto()
+    CONFLICT = auto()
+
+
+class Merge:
+    """Of the build's file at `path`, whose record is `new`, and a `copy` of the saved one that it may change."""
+
+    def __init__(self, path: str, new: Built | None, copy: str, entry: StoredFile, uses_positions: bool) -> None:
+        self._path, self._copy, self._entry, self._uses_positions = path, copy, entry, uses_positions
+        self._base, self._new = Built.of(entry), new
+        self.record = self._base  # of the file that comes out
+
+    def run(self, has_new_params: bool) -> Outcome:
+        base, new = self._base, self._new
+        if not base or not new or not ((base.outline and new.outline) or (base.pieces and new.pieces)):
+            return self._compare() if has_new_params else Outcome.SAVED
+        if self._are_alike(base, new):
+            return Outcome.MERGED if has_new_params and self._renumber(base, new) else Outcome.SAVED
+        if base.is_replaced and not (base.may_be_read or unseen_access.by_compiled_code()):
+            return Outcome.SAVED
+        self.record = record = structs.replace(base, pieces=dict(new.pieces), outline=new.outline)
+        if self._is_untouched(base):
+            return Outcome.BUILT
+        is_plain = not is_librarys(self._path) and not open_files.is_stateful(self._path)
+        if is_plain and (places := self._places(base)):
+            return self._splice(base, new, places, record)
+        if self._merge_parts(base):
+            return Outcome.MERGED
+        if is_librarys(self._path) and base.outline:
+            return self._fill()
+        if is_plain and self._uses_positions and self._is_stream() and not base.is_replaced:
+            return self._fill()  # the hooks have gone back to the heading
+        return self._compare()
+
+    def _are_alike(self, base: Built, new: Built) -> bool:
+        if base.outline and new.outline:
+            return base.outline == new.outline and base.outline.is_exact
+        return all(
+            base.pieces[block].checksum == new.pieces[block].checksum for block in base.pieces.keys() & new.pieces
+        )
+
+    def _is_stream(self) -> bool:
+        is_held = not self._entry.is_vital and bool(writers.descriptors_of(self._path))
+        return self._entry.writing == "appended" or is_held
+
+    def _is_untouched(self, base: Built) -> bool:
+        """Whether the saved file is as its build had left it."""
+        with open(self._copy, "rb") as saved:
+            piece = base.pieces.get(START)
+            return bool(piece and piece.size == os.path.getsize(self._copy) and piece.place_in(saved, False) == 0)
+
+    def _places(self, base: Built) -> dict[int, int]:
+        """Where the saved file has each piece. Of one that was written anew, only whole lines count."""
+        places = _places_in(self._copy, base)
+        if base.is_replaced or self._entry.writing == "whole":
+            with open(self._copy, "rb") as saved:
+                ends = (at + base.pieces[block].size for block, at in places.items())
+                if not all(end and os.pread(saved.fileno(), 1, end - 1) == b"\n" for end in ends):
+                    return {}
+        return places
+
+    def _splice(self, base: Built, new: Built, places: dict[int, int], record: Built) -> Outcome:
+        """Puts this build's pieces in place of the other's."""
+        own = _places_in(self._path, new)
+        if self._uses_positions and any(base.pieces[one].size != new.pieces[one].size for one in own.keys() & places):
+            return Outcome.CONFLICT  # the job may have noted an offset
+        record.pieces = {}
+        with open(self._copy, "rb") as saved, open(self._path, "rb") as built, _anew(self._copy) as merged:
+            for block, at in sorted(places.items(), key=lambda one: (one[1], base.pieces[one[0]].size)):
+                _copy_bytes(saved, merged, at - saved.tell())
+                piece = (new if block in own else base).pieces[block]
+                record.pieces[block] = structs.replace(piece, offset=merged.tell())
+                if block in own:
+                    built.seek(own[block])
+                    _copy_bytes(built, merged, piece.size)
+                    saved.seek(max(saved.tell(), at + base.pieces[block].size))
+            shutil.copyfileobj(saved, merged)
+        return Outcome.MERGED
+
+    def _renumber(self, base: Built, new: Built) -> bool:
+        """A heading that was in compiled code's buffer is in no record. It is the same text, with any numbers."""
+        size, recorded = os.path.getsize(self._path), sum(piece.size for piece in new.pieces.values())
+        if base.is_replaced or START not in new.pieces or not recorded < size < 1 << 16 or not self._is_stream():
+            return False
+        if b"\0" in (heading := Path(self._path).read_bytes()) or not heading.endswith(b"\n"):
+            return False
+        with open(self._copy, "rb") as saved:
+            old = re.match(_NUMBER.join(map(re.escape, re.split(_NUMBER, heading))), saved.read(PIECE_BYTES))
+            if not old or (self._uses_positions and old.end() != size):
+                return False
+            saved.seek(old.end())
+            with _anew(self._copy) as merged:
+                merged.write(heading)
+                shutil.copyfileobj(saved, merged)
+        return True
+
+    def _merge_parts(self, base: Built) -> bool:
+        if not base.outline:
+            return False
+        draft = shutil.copyfile(self._copy, f"{self._copy}.draft")
+        with suppress(*ERRORS):
+            with parts_of(self._path) as built, parts_of(draft, to_change=True) as saved:
+                if not (built and saved):
+                    return False
+                saved.merge(base.outline, built)
+            os.replace(draft, self._copy)
+            return True
+        return False
+
+    def _compare(self) -> Outcome:
+        """Goes by the two files alone. A stream's heading is not compared."""
+        if head_of(self._copy) == SQLITE:
+            with suppress(*ERRORS), parts_of(self._path) as built, parts_of(self._copy) as saved:
+                if not os.path.getsize(self._path) or (built and saved and saved.holds(built)):
+                    return Outcome.SAVED
+            return Outcome.CONFLICT
+        with open(self._copy, "rb") as file:
+            return Outcome.SAVED if _keeps_what_was_built(self._path, file, self._is_stream()) else self._fill()
+
+    def _fill(self) -> Outcome:
+        with open(self._copy, "rb") as saved:
+            return Outcome.BUILT if _fill_larger(self._path, saved) else Outcome.CONFLICT
+
+
+def _places_in(path: str, record: Built) -> dict[int, int]:
+    found: dict[int, int] = {}
+    with open(path, "rb") as file:
+        for block, piece in record.pieces.items():
+            taken = {at for other, at in found.items() if record.pieces[other].size}
+            if (at := piece.place_in(file, block != START, taken)) is not None:
+                found[block] = at
+    return found
+
+
+def _anew(path: str) -> BinaryIO:
+    """Whoever has the old file open can still read it."""
+    os.unlink(path)
+    return open(path, "wb")
+
+
+def _copy_bytes(source: BinaryIO, target: BinaryIO, count: int) -> None:
+    for done in range(0, count, PIECE_BYTES):
+        target.write(source.read(min(PIECE_BYTES, count - done)))
+
+
+def _keeps_what_was_built(path: str, saved: BinaryIO, is_stream: bool) -> bool:
     with open(path, "rb") as built:
-        head = saved.read(len(_SQLITE))
-        if head.startswith(_HDF5):
-            return "h5py" not in sys.modules or _keeps_datasets(path, saved)
-        if is_stream or head == _SQLITE:
+        if saved.read(len(HDF5)) == HDF5:
+            return _keeps_datasets(path, saved)
+        if is_stream:
             return True
         if saved.seek(0, os.SEEK_END) < os.path.getsize(path):
             return False
         saved.seek(0)
         while piece := built.read(PIECE_BYTES):
-            if not _keeps(piece, saved.read(len(piece))):
+            if not keeps(piece, saved.read(len(piece))):
                 return False
     return True
 
 
-def _keeps(built: bytes, saved: bytes) -> bool:
-    new, old = (np.frombuffer(one, np.uint8) for one in (built, saved))
-    return len(new) == len(old) and not new[new != old].any()
-
-
 def _keeps_datasets(path: str, saved: BinaryIO) -> bool:
-    h5py = sys.modules["h5py"]
     try:
+        h5py = importlib.import_module("h5py")  # the job may use netCDF
         with h5py.File(path, "r") as built, h5py.File(saved, "r") as former:
             names: list[str] = []
             built.visit(names.append)
             for name in names:
                 if not isinstance(new := built[name], h5py.Dataset) or not new.size or new.dtype.hasobject:
                     continue
-                if getattr(old := former.get(name), "maxshape", None) != new.maxshape:
+                if not keeps_dataset(new, former.get(name)):
                     return False
-                part = tuple(map(slice, new.shape))
-                if new.id.get_storage_size() and not _keeps(new[part].tobytes(), old[part].tobytes()):
-                    return False
-    except OSError:
+    except (ImportError, OSError):
         return False
     return True
 
 
-def fill_larger(path: str, saved: BinaryIO) -> bool:
+def _fill_larger(path: str, saved: BinaryIO) -> bool:
     """Copies the saved arrays into the start of the build's, if those only have more room. Returns whether it has."""
     saved.seek(0)
     head = saved.read(len(_NPY))
     saved.seek(0)
     with suppress(OSError, ValueError):
         if head == _NPY:
-            return _fill([(np.load(path, "r+"), np.load(saved))])
-        if head.startswith(_HDF5) and (h5py := sys.modules.get("h5py")):
+            return fill_arrays([(np.load(path, "r+"), np.load(saved))])
+        if head.startswith(HDF5) and (h5py := sys.modules.get("h5py")):
             with h5py.File(path, "r+") as built, h5py.File(saved, "r") as former:
                 return _fill_hdf5(built, former, h5py.Dataset)
     return False
@@ -76,21 +231,8 @@ def _fill_hdf5(built: Any, former: Any, dataset: type) -> bool:
     changed = [(new, key, old) for new, key, old in attributes if not np.array_equal(new[key], old)]
     if any(np.count_nonzero(new[key]) for new, key, _ in changed):
         return False
-    if not _fill([(built[name], former[name]) for name in names if isinstance(former[name], dataset)]):
+    if not fill_arrays([(built[name], former[name]) for name in names if isinstance(former[name], dataset)]):
         return False
     for new, key, old in changed:
         new[key] = old
-    return True
-
-
-def _fill(pairs: list[tuple[Any, Any]]) -> bool:
-    places = [(new, tuple(map(slice, old.shape)), old) for new, old in pairs if old.size]
-    for new, part, old in places:
-        if (getattr(new, "dtype", None), getattr(new, "ndim", None)) != (old.dtype, old.ndim):
-            return False
-        built, saved = np.asarray(new[part]), np.asarray(old[part])
-        if not np.array_equal(built, saved) and (old.dtype.hasobject or not _keeps(built.tobytes(), saved.tobytes())):
-            return False
-    for new, part, old in places:
-        new[part] = old[part]
     return True

@@ -22,18 +22,19 @@ from ebbtide.base.other_writers import may_have_writer
 from ebbtide.job.api import JobError
 from ebbtide.job.engine.core import HeldBlock
 from ebbtide.job.ranks import absences, emptied_files, removals, reopening, rewriting, writers
+from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.losses import LostError
-from ebbtide.job.ranks.patches import CHOICE
 from ebbtide.job.ranks.sources import uses_positions
 from ebbtide.job.spec import ORIGIN_TERM
 from ebbtide.job.spec import Variables as Choice
 from ebbtide.protocol.files import CarriedFile, Share
-from ebbtide.runtime.worker import missed_files, open_files
+from ebbtide.runtime.worker import missed_files, open_files, timed_names
+from ebbtide.runtime.worker.built_files import BuiltFiles
 from ebbtide.runtime.worker.carried_files import Packer, Unpacker, remove
 from ebbtide.runtime.worker.file_copies import FileCopier, FileCopy, Source, checksum_of, older_checksum_of, version_of
 from ebbtide.runtime.worker.file_users import FileUsers
+from ebbtide.runtime.worker.inherited_files import InheritedFiles, is_inherited
 from ebbtide.runtime.worker.map_stamps import MapStamps
-from ebbtide.runtime.worker.rebuilt_files import fill_larger, keeps_what_was_built
 from ebbtide.store.files import ABOVE, StoredFile, Writing
 
 # Within a worker's own folder. The shipped files lie some levels down, so that `../results` is stored too.
@@ -90,9 +91,9 @@ class Files:
 class WorkingDirectory(Files):
     """A worker's copy of the shipped files. Create it before the job's code runs, to tell later what that wrote."""
 
-    def __init__(self, scratch: Path, entry: str, choice: Choice = "saved") -> None:
+    def __init__(self, scratch: Path, entry: str, choice: Choice = "saved", has_new_params: bool = False) -> None:
         """`choice` settles a clash between a file of the job that this one starts from, and this job's build."""
-        self._scratch, self._choice = scratch.resolve(), choice
+        self._scratch = scratch.resolve()
         self._root, self._start = self._scratch / WALKED_FOLDER, (self._scratch / CODE_FOLDER / entry).parent
         self._shipped = {path: _identity(status) for path, status in self._walk()}
         self._maps = MapStamps(self._scratch)
@@ -101,6 +102,9 @@ class WorkingDirectory(Files):
         self._unpacker = Unpacker(self._scratch)
         self._as_built = open_files.AsBuilt(self._root)
         self.users.held_since_build = self._as_built
+        self._built = BuiltFiles(self._is_as_built)
+        self.users.before_writing = self._built.note_writing
+        self._inherited = InheritedFiles(self._scratch, self._built, choice, has_new_params)
         self._left: set[str] = set()  # written by blocks that have left
         self._given: dict[str, Identity] = {}  # gone with a block but still open, and stored if they change
         self._aside: dict[str, StoredFile] = {}  # by where each version that is set aside is
@@ -118,7 +122,18 @@ class WorkingDirectory(Files):
         absences.top = str(self._root)
         absences.note_shipped(str(shipped), str(self._scratch / CODE_FOLDER))
         self.users.watch()
-        writers.around_build = self._building
+        writers.around_build, writers.after_build = self._building, self._note_built
+
+    def _is_as_built(self, path: str) -> bool:
+        """Stores through an earlier build's map leave no trace."""
+        has_changed = any(self._as_built.has_changed(one, False) for one in (path, f"{path}-wal"))
+        return self.users.writing(path) == "built" and not has_changed and path not in self._maps
+
+    def _note_built(self, block: int, again: bool) -> None:
+        with writers.own_work():
+            used = self.users.used_by(user := self.users.number(process.current))
+            written = {path: status for path in used if (status := _status(path)) and self._is_written(path, status)}
+            self._built.note_built(user, block, again, written)
 
     @contextmanager
     def _building(self) -> Iterator[None]:
@@ -209,7 +224,8 @@ class WorkingDirectory(Files):
             blocks=blocks,
             stray=self.users.is_certain(path) and not (blocks or is_open or path in self._left),
             by_build=bool(users) and self.users.writing(path) == "built",
-            writing=self._writing(path, survey),
+            writing=(writing := self._writing(path, survey)),
+            built=b"" if writing == "built" else self._built.encode(path, self.users.may_be_read(path)),
             is_vital=path in survey.mapped or path in survey.torn,
             is_torn=path in survey.torn,
             by_once=path in rewriting.left_open_by_once or (path in survey.opened and path in writers.opened_for_all),
@@ -411,7 +427,8 @@ class WorkingDirectory(Files):
         files = [file for file in files if not (file.entry.is_stamps or file.entry.is_removal)]
         files = [one for one in files if not ((entry := gone_here.get(self._path(one))) and entry.removes(one.entry))]
         blocks = {block: one or _try_build(build, block) for block, one in built.items()}
-        files = [file for file in files if self._may_replace_build(file)]
+        files = self._under_new_names(files, {block: one for block, one in blocks.items() if one})
+        files = [one for file in files if (one := self._joined_with_build(file, blocks))]
         first = {file.entry.path: file for file in reversed(files) if file.share != "name"}
         placed = self._put_in_place([*first.values()], gone, blocks, build, held)
         arrived = {block: one for block, one in blocks.items() if one}
@@ -447,23 +464,19 @@ class WorkingDirectory(Files):
                 raise _lost(self._path(file))
         return arrived
 
-    def _may_replace_build(self, file: CarriedFile) -> bool:
-        """Raises JobError if the user must choose."""
-        entry, path = file.entry, self._path(file)
-        is_inherited = entry.seat < 0 and entry.term == ORIGIN_TERM and file.share != "name"
-        if self._choice == "saved" or not is_inherited or not stat.S_ISREG(entry.mode):
-            return True
-        if not (status := _status(path)) or not stat.S_ISREG(status.st_mode) or not self._is_written(path, status):
-            return True
-        is_stream = entry.writing == "appended" or (not entry.is_vital and bool(writers.descriptors_of(path)))
-        with self._unpacker.open(file) as saved:
-            if keeps_what_was_built(path, saved, is_stream):
-                return True
-            is_filled = fill_larger(path, saved)
-        if not is_filled and self._choice != "new":
-            raise JobError(f"the saved job had written {entry.name}, which this job builds differently. {CHOICE}")
-        self._unpacker.discard(file)
-        return False
+    def _under_new_names(self, files: list[CarriedFile], blocks: Held) -> list[CarriedFile]:
+        if not any(map(is_inherited, files)):
+            return files
+        used = {block: self.users.used_by(user) for user, block in self._blocks_by_user(blocks).items()}
+        names = {block: [os.fsdecode(self._relative(path)) for path in paths] for block, paths in used.items()}
+        return timed_names.renamed(files, {block: one.rank for block, one in blocks.items()}, names)
+
+    def _joined_with_build(self, file: CarriedFile, blocks: Mapping[int, HeldBlock | None]) -> CarriedFile | None:
+        """None if the build's version stays. Raises JobError if the user must choose."""
+        status = _status(path := self._path(file)) if is_inherited(file) and file.share != "name" else None
+        if not status or not stat.S_ISREG(status.st_mode) or not self._is_written(path, status):
+            return file
+        return self._inherited.join(file, path, _uses_positions({block: one for block, one in blocks.items() if one}))
 
     def _merge(self, file: CarriedFile) -> bool:
         """Returns whether it is a map, and the version that is here now has all that its blocks wrote."""
@@ -608,6 +621,7 @@ class WorkingDirectory(Files):
             self._maps.forget(path)
         self._left.discard(path)
         self._given.pop(path, None)
+        self._built.adopt(path, file.entry)
         if file.entry.writing == "built":
             self._as_built.note_placed(path)
         for descriptor in writers.descriptors_of(path) if path in writers.opened_for_all else ():

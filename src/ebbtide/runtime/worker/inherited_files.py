@@ -1,0 +1,60 @@
+"""Fits the files of the job that this one starts from to what this job's build has written."""
+
+import os
+import shutil
+import stat
+import tempfile
+from pathlib import Path
+
+from msgspec import msgpack, structs
+
+from ebbtide.job.api import JobError
+from ebbtide.job.ranks import writers
+from ebbtide.job.ranks.patches import CHOICE
+from ebbtide.job.spec import ORIGIN_TERM, Variables
+from ebbtide.protocol.files import CarriedFile
+from ebbtide.runtime.worker.built_files import Built, BuiltFiles
+from ebbtide.runtime.worker.carried_files import Packer, Unpacker
+from ebbtide.runtime.worker.file_copies import checksum_of
+from ebbtide.runtime.worker.rebuilt_files import Merge, Outcome
+
+
+def is_inherited(file: CarriedFile) -> bool:
+    """Whether it is a regular file of the other job's."""
+    return file.entry.seat < 0 and file.entry.term == ORIGIN_TERM and stat.S_ISREG(file.entry.mode)
+
+
+class InheritedFiles:
+    """`folder` is the worker's own, and `choice` settles a conflict."""
+
+    def __init__(self, folder: Path, built: BuiltFiles, choice: Variables, has_new_params: bool) -> None:
+        self._folder, self._built, self._choice, self._has_new_params = folder, built, choice, has_new_params
+        self._packer, self._unpacker = Packer(folder), Unpacker(folder)
+
+    def join(self, file: CarriedFile, path: str, uses_positions: bool) -> CarriedFile | None:
+        """What is to replace the build's file at `path`, if anything. Raises JobError if the user must choose."""
+        if self._choice == "saved" or file.entry.is_torn:
+            return file
+        writers.flush(descriptors := writers.descriptors_of(path))
+        with tempfile.TemporaryDirectory(dir=self._folder) as folder:
+            with self._unpacker.open(file) as saved, open(copy := f"{folder}/saved", "wb") as target:
+                shutil.copyfileobj(saved, target)
+            merge = Merge(path, record := self._built.records.get(path), copy, file.entry, uses_positions)
+            if (outcome := merge.run(self._has_new_params)) is Outcome.SAVED:
+                return file
+            if outcome is Outcome.CONFLICT and self._choice != "new":
+                name = file.entry.name
+                raise JobError(f"the saved job had written {name}, which this job builds differently. {CHOICE}")
+            self._unpacker.discard(file)
+            if outcome is Outcome.MERGED:
+                return self._with_contents(file, copy, merge.record)
+            if descriptors or file.entry.is_vital:
+                return None
+            return self._with_contents(file, shutil.copyfile(path, copy), record)  # so that it moves with its blocks
+
+    def _with_contents(self, file: CarriedFile, source: str, record: Built | None) -> CarriedFile:
+        growth = os.path.getsize(source) - file.entry.size
+        positions = {block: [max(at + growth, 0) for at in its] for block, its in file.entry.positions.items()}
+        built = msgpack.encode(record) if record else b""
+        entry = structs.replace(file.entry, checksum=checksum_of(source), positions=positions, built=built, stamps="")
+        return self._packer.take(CarriedFile(entry, file.share), source, remove=True)

@@ -1,0 +1,236 @@
+"""A job that goes on from another, with new parameters or code, has the files of one that ran straight through."""
+
+import pytest
+
+JOBS = """
+import ctypes, glob, json, logging, os, sqlite3, time, uuid
+from datetime import datetime
+from pathlib import Path
+import h5py, numpy as np, ebbtide
+
+class Base(ebbtide.Job):
+    blocks = 1
+    def __init__(self, steps=2, x=9): self.steps, self.x = steps, x
+    def setup(self, block): return {}
+    def write(self, block): pass
+    def step(self, block, state):
+        self.write(block)
+        return block.iteration + 1 >= self.steps
+
+class Coefficients(Base):
+    def cache(self, block):
+        file = h5py.File("run.h5", "w")
+        file["x"] = self.x
+        return file
+    def write(self, block): block.cache[str(block.iteration)] = 1
+    def result(self, block, state): return int(block.cache["x"][()]), len(block.cache) - 1
+
+class Attributes(Base):
+    def cache(self, block):
+        rows = h5py.File("run.h5", "w", libver="latest").create_dataset("a/rows", (0,), int, maxshape=(None,))
+        rows.attrs.update(x=str(self.x), updated=time.time())
+        return rows
+    def write(self, block):
+        block.cache.resize((len(block.cache) + 1,))
+        block.cache.attrs["updated"] = time.time()
+    def result(self, block, state): return int(block.cache.attrs["x"]), len(block.cache)
+
+class MoreRoom(Base):
+    def cache(self, block):
+        with h5py.File("run.h5", "w") as file:
+            file.create_dataset("rows", (self.x,), int).attrs.update(x=self.x, count=1)
+    def write(self, block):
+        with h5py.File("run.h5", "a") as file:
+            file["rows"][file["rows"].attrs["count"]] = 1
+            file["rows"].attrs["count"] += 1
+    def result(self, block, state):
+        with h5py.File("run.h5") as file:
+            assert len(file["rows"]) == file["rows"].attrs["x"]
+            return len(file["rows"]), int(file["rows"][:].sum())
+
+class Metadata(Base):
+    def cache(self, block): Path("run.json").write_text(json.dumps([self.x, 0]))
+    def write(self, block):
+        x, done = self.result(block, {})
+        Path("run.json").write_text(json.dumps([x, done + 1]))
+    def result(self, block, state): return json.loads(Path("run.json").read_text())
+
+class Lines(Base):
+    def cache(self, block): np.savetxt("run.txt", [self.x, 0])
+    def write(self, block): np.savetxt("run.txt", np.loadtxt("run.txt") + [0, 1])
+    def result(self, block, state): return np.loadtxt("run.txt").tolist()
+
+class Status(Base):
+    def cache(self, block): Path("status.txt").write_text("starting")
+    def write(self, block): Path("status.txt").write_text(str(block.iteration + 1))
+    def result(self, block, state): return self.x, int(Path("status.txt").read_text())
+
+class Progress(Status):
+    def cache(self, block): Path("status.txt").write_text(f"0 of {self.x}")
+
+class Input(Base):
+    def constant(self, block): np.save("input.npy", [self.x, self.steps])
+    def result(self, block, state): return np.load("input.npy").tolist()
+
+class Database(Base):
+    def cache(self, block):
+        database = sqlite3.connect("run.db", isolation_level=None)
+        database.executescript(f"create table settings as select {self.x} x; create table done (iteration)")
+        return database
+    def write(self, block): block.cache.execute("insert into done values (?)", [block.iteration])
+    def result(self, block, state): return block.cache.execute("select x, count(*) from settings, done").fetchone()
+
+class Uncommitted(Base):
+    def cache(self, block):
+        database = sqlite3.connect("run.db")
+        database.executescript('''pragma journal_mode=wal; create table run (x, done, updated); create table log (i);
+            create trigger counts after insert on log begin update run set done = done + 1; end''')
+        database.execute("insert into run values (?, -1, ?)", [self.x, datetime.now().isoformat()])
+        database.execute("insert into log values (?)", [self.x])
+        return database
+    def write(self, block):
+        with block.cache:
+            block.cache.execute("insert into log values (0)")
+            block.cache.execute("update run set updated = ?", [datetime.now().isoformat()])
+    def result(self, block, state): return block.cache.execute("select x, done from run").fetchone()
+
+class SharedDatabase(Base):
+    blocks = 3
+    def run(self, statement):
+        with sqlite3.connect("run.db") as database: rows = database.execute(statement).fetchall()
+        database.close()
+        return rows
+    def cache(self, block):
+        self.run("create table if not exists run (block primary key, x, done)")
+        self.run(f"insert or replace into run values ({block.index}, {self.x}, -1)")
+    def setup(self, block): return self.write(block) or {}
+    def write(self, block): self.run(f"update run set done = done + 1 where block = {block.index}")
+    def result(self, block, state): return sum(self.run("select distinct x, done from run"), ())
+
+class Heading(Base):
+    mode = "w"
+    def cache(self, block):
+        print("x" * self.x, file=(log := open("log.txt", self.mode)))
+        return log
+    def write(self, block): print(block.iteration, file=block.cache, flush=True)
+    def result(self, block, state):
+        heading, *lines = Path("log.txt").read_text().split("\\n")[:-1]
+        assert lines == [str(one) for one in range(len(lines))]
+        return len(heading) if heading.isalpha() else int(heading[2:]), len(lines)
+
+class ReadableHeading(Heading):
+    mode = "w+"
+
+class AppendedHeading(Heading):
+    mode = "a"
+
+class HeadingOfOneBlock(Heading):
+    blocks = 2
+    def cache(self, block):
+        print(f"x={self.x}\\n" * (block.index == 0), end="", file=(log := open("log.txt", "w")))
+        return log
+    def write(self, block): block.index or super().write(block)
+
+class HeadingInC(Heading):
+    def cache(self, block):
+        self.libc = ctypes.CDLL(None)
+        self.libc.fopen.restype = ctypes.c_void_p
+        self.libc.fputs(b"x=%d\\n" % self.x, log := ctypes.c_void_p(self.libc.fopen(b"log.txt", b"w")))
+        return log
+    def write(self, block):
+        self.libc.fputs(b"%d\\n" % block.iteration, block.cache)
+        self.libc.fflush(block.cache)
+
+class Logger(Heading):
+    def cache(self, block):
+        logging.basicConfig(filename="log.txt", filemode="w", format="%(message)s")
+        logging.error("x" * self.x)
+    def write(self, block): logging.error(block.iteration)
+
+class SharedLog(Base):
+    blocks = 3
+    def log(self, text):
+        with open("log.txt", "a") as file: print(text, file=file)
+    def cache(self, block): self.log(self.x)
+    def setup(self, block): return self.log(0) or {}
+    def write(self, block): self.log(0)
+    def result(self, block, state): return np.loadtxt("log.txt").sum() / 3, len(np.loadtxt("log.txt")) / 3 - 2
+
+class TimedName(Heading):
+    def cache(self, block): return open(f"{time.time_ns()}.txt", "w")
+    def result(self, block, state):
+        assert glob.glob("*.txt") == [block.cache.name]
+        return self.x, len(Path(block.cache.name).read_text().split())
+
+class DrawnName(TimedName):
+    def cache(self, block): return open(f"{uuid.uuid4()}.txt", "w")
+
+class ProcessName(TimedName):
+    def cache(self, block): return open(f"log{os.getpid()}.txt", "w")
+
+class TimedFolder(Base):
+    blocks = 2
+    def cache(self, block):
+        self.folder, self.written = Path(f"run_{datetime.now():%Y-%m-%d_%H%M%S_%f}"), []
+        self.folder.mkdir()
+    def write(self, block):
+        self.written.append(self.folder / str(block.iteration))
+        self.written[-1].write_text("1")
+    def result(self, block, state):
+        assert len(os.listdir(self.folder)) == len(self.written)
+        return self.x, sum(int(path.read_text()) for path in self.written)
+
+class TimeInVariable(Base):
+    def cache(self, block): self.stamp = datetime.now().isoformat()
+    def write(self, block):
+        with open(f"log-{self.stamp}.txt", "a") as file: file.write("1")
+    def result(self, block, state): return self.x, len(Path(f"log-{self.stamp}.txt").read_text())
+
+class SameCell(Database):
+    def write(self, block): block.cache.execute("update settings set x = x + 1")
+
+class SameAttribute(Attributes):
+    def write(self, block): block.cache.attrs["x"] += "0"
+
+class SameLine(Lines):
+    def write(self, block): np.savetxt("run.txt", np.loadtxt("run.txt") + 1)
+"""
+MERGED = """Coefficients Attributes MoreRoom Metadata Lines Status Progress Input Database Uncommitted SharedDatabase
+    Heading ReadableHeading AppendedHeading HeadingOfOneBlock HeadingInC Logger SharedLog TimedName TimedFolder
+    TimeInVariable DrawnName ProcessName"""
+
+
+@pytest.fixture
+def client(shared_cluster):
+    with shared_cluster.client() as connected:
+        yield connected
+
+
+def run(client, folder, name, params, source=JOBS, **options):
+    (folder / "job.py").write_text(source)
+    job = client.submit(f"{folder}/job.py:{name}", params, workers=1, policy="fixed", **options)
+    return client.wait(job.id, 100)
+
+
+@pytest.mark.parametrize("name", MERGED.split())
+def test_an_extended_job_finds_what_its_own_build_and_all_steps_wrote(client, tmp_path, name):
+    job = None
+    for steps, x in (2, 9), (4, 100), (5, 120):
+        job = run(client, tmp_path, name, {"steps": steps, "x": x}, from_job=job and job.id)
+        assert job.state == "completed", job.error
+        assert list(client.result(job.id)) == [x, steps]
+
+
+@pytest.mark.parametrize("name", ["Coefficients", "Database", "Heading", "Input"])
+def test_so_does_one_whose_code_has_been_edited(client, tmp_path, name):
+    first, edited = run(client, tmp_path, name, {}), JOBS.replace("steps=2, x=9", "steps=4, x=100")
+    job = run(client, tmp_path, name, {}, edited, from_job=first.id, keep_iterating=True)
+    assert job.state == "completed", job.error
+    assert list(client.result(job.id)) == [100, 4]
+
+
+@pytest.mark.parametrize("name", ["SameCell", "SameAttribute", "SameLine"])
+def test_a_part_that_both_the_steps_and_the_new_build_have_changed_is_a_conflict(client, tmp_path, name):
+    first = run(client, tmp_path, name, {})
+    assert "had written run." in str(run(client, tmp_path, name, {"x": 100}, from_job=first.id).error)
+    assert run(client, tmp_path, name, {"steps": 4}, from_job=first.id).state == "completed"
