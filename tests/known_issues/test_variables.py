@@ -38,33 +38,6 @@ def test_a_change_to_a_large_unsavable_object_from_once_is_the_blocks_own(tmp_pa
     assert differences(tmp_path, f"{tmp_path}/job.py:Job", {}) == []
 
 
-@pytest.mark.xfail(reason="no module has the class of the rows", strict=True)
-def test_a_row_from_itertuples_moves(tmp_path):
-    keep = "self.row = next(__import__('pandas').DataFrame({'a': [1]}).itertuples())"
-    (tmp_path / "job.py").write_text(JOB.format(step=f"block.emit(block.iteration and self.row.a); {keep}"))
-    assert differences(tmp_path, f"{tmp_path}/job.py:Job", {}) == []
-
-
-NODES = """
-class Node:
-    def __init__(self): self.key = 1; self.near = {self}
-    def __hash__(self): return self.key
-"""
-
-
-@pytest.mark.xfail(reason="a set hashes its member before that has its attributes", strict=True)
-def test_a_cycle_through_a_set_of_objects_with_their_own_hash_moves(tmp_path):
-    step = "block.emit(len(vars(self).setdefault('node', Node()).near))"
-    (tmp_path / "job.py").write_text(NODES + JOB.format(step=step))
-    assert differences(tmp_path, f"{tmp_path}/job.py:Job", {}) == []
-
-
-@pytest.mark.xfail(reason="a link is copied in its own way, and its owner is not", strict=True)
-def test_a_run_keeps_the_neighbours_of_a_librarys_link(tmp_path, monkeypatch):
-    monkeypatch.setenv("LOCAL", "1")
-    assert differences_with_library(tmp_path, "self.ring.root.next.keys", "self.ring = small.Ring()") == []
-
-
 @pytest.mark.xfail(reason="nothing shows that a library's cache may be emptied", strict=True)
 def test_a_librarys_cache_may_hold_what_cannot_be_saved(tmp_path):
     assert differences_with_library(tmp_path, "field.seen.setdefault(0, (x for x in ())).gi_running") == []

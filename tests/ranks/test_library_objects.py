@@ -14,6 +14,16 @@ class cached:
     def __call__(self, key):
         return self.seen[key] if key in self.seen else self.seen.setdefault(key, self.__wrapped__(key))
     def __reduce__(self): return self.__qualname__
+class method:
+    def __init__(self, function): functools.update_wrapper(self, function)
+    def __set_name__(self, owner, name): self.owner = owner
+    def __get__(self, obj, _): return vars(obj).setdefault(self.__name__, bound(self, obj)) if obj else self
+    def __reduce__(self): return getattr, (self.owner, self.__name__)
+class bound(cached):
+    def __init__(self, method, obj):
+        super().__init__(method.__wrapped__.__get__(obj))
+        self.method, self.obj = method, obj
+    def __reduce__(self): return self.method.__get__, (self.obj, None)
 class Link:
     __slots__ = ('keys', 'next')
     def __init__(self, keys): self.keys = keys
@@ -30,6 +40,7 @@ import ebbtide, numpy as np, small
 rng = np.random.default_rng(1)
 @small.cached
 def field(key): return rng.normal()
+{top}
 class Job(ebbtide.Job):
     blocks = 2
     def __init__(self): {init}
@@ -40,11 +51,11 @@ class Job(ebbtide.Job):
 """
 
 
-def differences_with_library(tmp_path, emitted, init="pass"):
+def differences_with_library(tmp_path, emitted, init="pass", top=""):
     (folder := tmp_path / "site-packages").mkdir()
     (folder / "small.py").write_text(LIBRARY)
     (job := tmp_path / "job").mkdir()
-    (job / "job.py").write_text(JOB.format(folder=str(folder), init=init, emitted=emitted))
+    (job / "job.py").write_text(JOB.format(folder=str(folder), init=init, emitted=emitted, top=top))
     return differences(tmp_path, f"{job}/job.py:Job", {})
 
 
@@ -69,3 +80,71 @@ def test_a_librarys_link_keeps_the_neighbours_that_only_its_owner_would_restore(
 def test_print_may_be_replaced_by_a_partial_of_itself(tmp_path):
     init = "import builtins, functools; builtins.print = functools.partial(print, flush=True)"
     assert differences_with_library(tmp_path, "print(end='') or print.keywords", init) == []
+
+
+@pytest.fixture(params=["moved", "run"])
+def each_way(request, monkeypatch):
+    if request.param == "run":
+        monkeypatch.setenv("LOCAL", "1")
+
+
+def test_a_run_gives_each_block_its_own_contents_of_a_wrapper(tmp_path, monkeypatch):
+    monkeypatch.setenv("LOCAL", "1")
+    assert differences_with_library(tmp_path, "field(block.iteration % 3 + block.index)") == []
+
+
+@pytest.mark.parametrize("made", ["small.Ring()", "ebbtide.once(small.Ring)"])
+def test_a_copy_keeps_the_neighbours_of_a_librarys_link(tmp_path, each_way, made):
+    assert differences_with_library(tmp_path, "self.ring.root.next.keys", f"self.ring = {made}") == []
+
+
+def test_a_wrapper_of_a_method_keeps_its_contents(tmp_path, each_way):
+    top = "class Model:\n    @small.method\n    def at(self, key): return rng.normal()"
+    init = "self.model = Model(); self.model.at(0)"
+    assert differences_with_library(tmp_path, "self.model.at(block.iteration % 3)", init, top) == []
+
+
+def test_once_sees_what_a_wrapped_function_reads(tmp_path, each_way):
+    top = "INDEX = []\n@small.cached\ndef mine(key): return INDEX[0]"
+    assert differences_with_library(tmp_path, "INDEX.append(block.index) or ebbtide.once(mine, 0)", top=top) == []
+
+
+def test_a_value_that_once_has_from_a_wrapper_moves(tmp_path):
+    top, init = "@small.cached\ndef mesh(n): return np.ones(n)", "self.mesh = ebbtide.once(mesh, 9)"
+    assert differences_with_library(tmp_path, "self.mesh.sum()", init, top) == []
+
+
+FACTORS = """
+import scipy.sparse.linalg
+SHIFT = [1]
+@small.cached
+def solver(step): return scipy.sparse.linalg.factorized(scipy.sparse.csc_array(np.eye(3) * (step + len(SHIFT))))
+"""
+
+
+def test_a_factorisation_in_a_librarys_memo_is_computed_again(tmp_path):
+    assert differences_with_library(tmp_path, "solver(block.iteration % 3)(np.ones(3)).sum()", top=FACTORS) == []
+
+
+def test_it_is_lost_if_it_comes_out_differently(tmp_path):
+    (found,) = differences_with_library(tmp_path, "[solver(0)(np.ones(3)).sum(), SHIFT.append(1)]", top=FACTORS)
+    assert found.startswith("lost: ") and "SuperLU" in found
+
+
+@pytest.mark.parametrize(
+    ("top", "made"),
+    [
+        ("import pandas", "list(pandas.DataFrame({'a': [1, 2], 'b c': [3, 4]}).itertuples())"),
+        ("import collections", "list(map(collections.namedtuple('Row', 'a b', defaults=[7]), (1, 2)))"),
+    ],
+    ids=["itertuples", "namedtuple"],
+)
+def test_rows_move_though_no_module_has_their_class(tmp_path, top, made):
+    emitted = f"repr([rows := vars(self).setdefault('rows', {made}), type(rows[0]) is type(rows[1]), "
+    assert differences_with_library(tmp_path, emitted + "rows[0]._field_defaults])", top=top) == []
+
+
+def test_the_fields_of_an_attrs_class_move(tmp_path, each_way):
+    top, init = "import attrs\n@attrs.define\nclass Cell:\n    size: int", "self.fields = attrs.fields(Cell)"
+    emitted = "[self.fields.size.name, self.fields == attrs.fields(Cell)]"
+    assert differences_with_library(tmp_path, emitted, init, top) == []

@@ -36,6 +36,7 @@ it. A block that moves is built again on its new worker, and its saved variables
     lifetimes   lets an object that the inventory lists die when the job drops it
     snapshot    proves that the variables have not changed since they were last saved
     memory, frames, sets, structures, readers      shared memory, pandas, sets, ctypes structures, cursors and pipes
+    hashed, named_tuples      objects with their own hash, and the classes that `namedtuple` makes in a hook
     losses      what stands for a variable that could not be carried
     constants   builds a block from its constant, with the variables as the cache hook first saw them
     inheriting, older_releases      restore a block from another job, or from a checkpoint that has no variables
@@ -48,5 +49,5 @@ it. A block that moves is built again on its new worker, and its saved variables
     late_imports, sources      modules that a hook imports; what the user's source says about seeds and descriptors
     sharing     work that the blocks of a process can share unnoticed, under the exact keys of `keys`
     shared_values, pages      what each block gets of a value of `once`, and the pages that equal arrays share
-    memos, kernels      the blocks' `lru_cache` and Numba kernels
+    memos, kernels      the blocks' `lru_cache` and Numba kernels; `library_memos` has those of `cachetools`
 """

@@ -19,7 +19,7 @@ from collections.abc import Iterator, Mapping
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from types import CellType, CodeType, FunctionType, MethodType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -35,6 +35,7 @@ from ebbtide.job.ranks import (
     finalizers,
     frames,
     global_generator,
+    hashed,
     heap,
     inventory,
     memory,
@@ -139,13 +140,20 @@ class _PlainCopy(_Original):
     """Stands for a plain array with the memory of one of a subclass."""
 
 
+class _Entries(NamedTuple):
+    """Those of an object that an earlier pickle has made."""
+
+    obj: Any
+    entries: dict[Any, Any]
+
+
 class _Copier(pickle.Pickler):
     """Pickles a job once, with the user's code by value. Each load gives a copy.
 
     If `needs_second_pass`, some objects are tied in ways that only a copier which is given this one as `first` keeps.
     """
 
-    def __init__(self, job: Job, extras: Any, first: "_Copier | None" = None) -> None:
+    def __init__(self, job: Job, extras: Any, has_long_chains: bool, first: "_Copier | None" = None) -> None:
         self._file = io.BytesIO()
         super().__init__(self._file, 5)
         self.own = effects.own_modules(job)
@@ -153,6 +161,8 @@ class _Copier(pickle.Pickler):
         self.modules: dict[str, ModuleType] = {}  # those that are copied
         self.libraries: set[str] = set()  # the paths of those that the job has loaded itself
         self._originals: list[Any] = []
+        self._has_long_chains = has_long_chains  # too long to pickle by recursion
+        self._unfilled: list[Any] = []  # objects whose attributes follow in a pickle of their own
         self._names: set[str] = set()
         self._sets: dict[int, Any] = {}
         self._frames: dict[int, Any] = {}
@@ -165,11 +175,11 @@ class _Copier(pickle.Pickler):
         self._texts: set[str] = set()  # that could be names
         self.addresses: set[int] = set()  # that the job holds, as ints or in ctypes pointers
         self.reimport = Reimport(self.own)
-        self.dump((job, extras))
+        self._dump_whole((job, extras))
         copied: set[tuple[ModuleType, str]] = set()
         while wanted := [key for key in self._named_globals() if key not in copied]:
             copied.update(wanted)
-            self.dump([(module, name, vars(module)[name]) for module, name in wanted])
+            self._dump_whole([(module, name, vars(module)[name]) for module, name in wanted])
         modules = {name: module for name, module in self.own.items() if module.__name__ in self.modules}
         orders = [(one, *sets.order_of(one)) for one in self._sets.values()]
         self.dump((modules, orders, frames.links_of(list(self._frames.values()))))
@@ -224,7 +234,10 @@ class _Copier(pickle.Pickler):
 
         loader = Loader(io.BytesIO(self._file.getvalue()))
         job, extras = loader.load()
-        while type(loaded := loader.load()) is list:
+        while type(loaded := loader.load()) is not tuple:
+            if type(loaded) is _Entries:
+                hashed.refill(*loaded)
+                continue
             for module, name, value in loaded:
                 if value is not vars(module).get(name):
                     (context.builtins if module is builtins else vars(module))[name] = value
@@ -290,7 +303,20 @@ class _Copier(pickle.Pickler):
         cls: Any = type(obj)
         if issubclass(cls, enum.Enum):
             return _new_member, (cls, _Original(obj)), vars(obj), None, None, objects.fill
-        return objects.reduce_own(obj) if cls is logging.Logger or cls.__module__ in self.own else objects.reduce(obj)
+        is_own = cls is logging.Logger or cls.__module__ in self.own
+        return objects.reduce_own(obj) if is_own else objects.reduce_library(obj)
+
+    def _reduce_in_turn(self, obj: Any) -> Any:
+        reduced = hashed.mend(obj, self._reduce(obj))
+        if self._has_long_chains and hashed.can_be_filled_later(obj, reduced):
+            self._unfilled.append(obj)
+            return reduced[:2]
+        return reduced
+
+    def _dump_whole(self, value: Any) -> None:
+        self.dump(value)
+        while self._unfilled:
+            self.dump(_Entries(obj := self._unfilled.pop(), objects.entries(obj)))
 
     def reducer_override(self, obj: Any) -> Any:
         cls = type(obj)
@@ -331,7 +357,7 @@ class _Copier(pickle.Pickler):
         elif cls is CellType:
             made = _new, (CellType,)
         else:
-            return objects.by_shared_attributes(obj, self._holders) or self._reduce(obj)
+            return objects.by_shared_attributes(obj, self._holders) or self._reduce_in_turn(obj)
         slots = type(FunctionType.__globals__)
         return *made, {k: v for k, v in objects.entries(obj).items() if type(v) is not slots}, None, None, objects.fill
 
@@ -357,8 +383,11 @@ class _Copier(pickle.Pickler):
 
 
 def _copier_of(job: Job, extras: Any) -> _Copier:
-    copier = _Copier(job, extras)
-    copier = _Copier(job, extras, copier) if copier.needs_second_pass else copier
+    try:
+        copier = _Copier(job, extras, has_long_chains := False)
+    except RecursionError:
+        copier = _Copier(job, extras, has_long_chains := True)
+    copier = _Copier(job, extras, has_long_chains, copier) if copier.needs_second_pass else copier
     c_copies.find_libraries(copier.modules.values(), copier.libraries)
     return copier
 

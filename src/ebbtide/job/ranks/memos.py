@@ -159,7 +159,7 @@ def memoize(function: Callable[..., Any], maxsize: int | None, typed: bool) -> A
 
 def _compute(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
     own = process.current.modules
-    key = None if function.__code__ in _quick else _key_if_pure(function, (args, kwargs))
+    key = None if function.__code__ in _quick else key_if_pure(function, (args, kwargs))
     if key and key.exact in sharing.results:
         return (copy.deepcopy(sharing.results[key.exact]),)
     began, drawn = time.perf_counter(), (dict(process.current.images), process.entropy_draws)
@@ -168,7 +168,7 @@ def _compute(function: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> An
     if objects.kind_of(value, own) not in (Kind.ATOM, Kind.ARRAY) and not (checksum := Fingerprint(value, own)).savable:
         _quick.add(function.__code__)
         return Recomputable(value, checksum.digest)
-    after = key and slow and _key_if_pure(function, (args, kwargs))  # it may have changed a global
+    after = key and slow and key_if_pure(function, (args, kwargs))  # it may have changed a global
     is_unchanged = after and drawn == (process.current.images, process.entropy_draws)  # SciPy may draw unasked
     if key and after and is_unchanged and after.exact == key.exact and _copies_alike(value, after.ids()):
         sharing.keep(key, copy.deepcopy(value))
@@ -192,7 +192,7 @@ def _copies_alike(value: Any, taken: set[int]) -> bool:
     return all(_copies_alike(one, taken) for one in (value.items() if cls is dict else value))
 
 
-def _key_if_pure(function: Any, arguments: Any) -> Key | None:
+def key_if_pure(function: Any, arguments: Any) -> Key | None:
     process.current.capture()  # or the modules that the build has just imported would pass for libraries
     key = Key([function, arguments, surroundings()], process.current.modules)
     return key if is_pure(key) else None

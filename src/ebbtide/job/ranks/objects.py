@@ -2,6 +2,7 @@
 
 import array
 import builtins
+import copy
 import copyreg
 import ctypes
 import dis
@@ -191,16 +192,23 @@ def kind_of(obj: Any, own: Container[str]) -> Kind:
     kind = _kind_of_instances(cls, cls.__module__ in own)
     if kind is Kind.ATOM or cls is tuple:
         return kind
-    if kind is Kind.OTHER and (_is_saved_by_name(obj, own) or is_link_of_slots(obj)):
+    if kind is Kind.OTHER and (is_wrapper(obj) or is_link_of_slots(obj)):
         kind = Kind.MUTABLE
     return (
         Kind.HANDLE if id(obj) in shared and kind is not Kind.ARRAY else Kind.GLOBAL if global_name(obj, own) else kind
     )
 
 
-def _is_saved_by_name(obj: Any, own: Container[str]) -> bool:
-    """Whether it is a library's wrapper of the user's function, of which `pickle` would see only the name."""
-    return has_only_attributes(obj) and str(attributes_of(obj).get("__module__")) in own and type(reduce(obj)) is str
+def is_wrapper(obj: Any) -> bool:
+    """Whether it is a library's wrapper of the user's function, which `pickle` would name or make anew."""
+    cls: Any = type(obj)
+    if not is_plain(cls) or type(home := attributes_of(obj).get("__module__")) is not str or not _is_users(home):
+        return False
+    if "__wrapped__" in attributes_of(obj) and cls.__hash__ is object.__hash__:
+        return bool(cls.__reduce__ is not object.__reduce__ or cls.__reduce_ex__ is not object.__reduce_ex__)
+    with suppress(Exception):
+        return type(obj.__reduce_ex__(4)) is str
+    return False
 
 
 def is_loose(module: ModuleType) -> bool:
@@ -219,9 +227,13 @@ def has_loose_globals(function: FunctionType) -> bool:
     )
 
 
+def _is_users(module: str) -> bool:
+    file = getattr(sys.modules.get(module), "__dict__", {}).get("__file__")
+    return is_blocks_file(file) if isinstance(file, str) else module == "__main__"
+
+
 def is_users_class(cls: type) -> bool:
-    file = getattr(sys.modules.get(cls.__module__), "__dict__", {}).get("__file__")
-    return is_blocks_file(file) if isinstance(file, str) else cls.__module__ == "__main__"
+    return _is_users(cls.__module__)
 
 
 @lru_cache(maxsize=4096)
@@ -613,6 +625,16 @@ def reduce_own(obj: Any) -> Any:
     return by_attributes(obj) if has_only_entries(type(obj)) and attributes_of(obj) is not obj else reduce(obj)
 
 
+def reduce_library(obj: Any) -> Any:
+    """As `reduce`, to copy a library's object. Its `__setstate__` may join the links that their own way has parted."""
+    cls: Any = type(obj)
+    if is_plain(cls) and hasattr(cls, "__setstate__") and not saves_itself(cls):
+        held = (one for one in entries(obj).values() if has_only_attributes(one) and saves_itself(type(one)))
+        if any(is_link(one) or is_link_of_slots(one) for one in held):
+            return object.__new__, (cls,), copy.copy(obj.__getstate__())
+    return reduce(obj)
+
+
 def is_tree(obj: Any) -> bool:
     """Whether it is one of SciPy's k-d trees, which no method changes."""
     return type(obj).__name__ in ("KDTree", "cKDTree") and type(obj).__module__.startswith("scipy.")
@@ -631,7 +653,11 @@ def _holds_only_objects(obj: Any) -> bool:
 def reduce(obj: Any) -> Any:
     """What `pickle` would save for an object, or None if it would refuse."""
     cls: Any = type(obj)
-    if cls is not SimpleNamespace and is_plain(cls) and _kind_of_instances(cls, False) is Kind.MUTABLE:
+    if (
+        cls is not SimpleNamespace
+        and is_plain(cls)
+        and (_kind_of_instances(cls, False) is Kind.MUTABLE or is_wrapper(obj))
+    ):
         return by_attributes(obj)
     if cls is SimpleNamespace:  # pickle's own way copies its `__dict__`, which a variable may hold too
         return cls, (), entries(obj), None, None, fill

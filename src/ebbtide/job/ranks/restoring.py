@@ -18,7 +18,9 @@ from ebbtide.job.api import Block
 from ebbtide.job.ranks import (
     descriptor_names,
     frames,
+    hashed,
     inventory,
+    library_memos,
     memory,
     memos,
     objects,
@@ -96,7 +98,10 @@ class Restorer(pickle.Unpickler):
         return owner if type(owner) is Lost else getattr(owner, name)
 
     def fill(self, obj: Any, entries: dict[Any, Any]) -> None:
-        objects.fill(obj, entries)
+        hashed.refill(obj, entries)
+
+    def compute_again(self, *entry: Any) -> None:
+        library_memos.compute_again(*entry)
 
     def link_frames(self, links: frames.Links) -> None:
         frames.link([link for link in links if type(link[0]) is not Lost])

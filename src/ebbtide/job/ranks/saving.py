@@ -39,8 +39,11 @@ from ebbtide.job.api import Block, Group, JobError
 from ebbtide.job.engine.fiber import LiveBlock
 from ebbtide.job.ranks import (
     frames,
+    hashed,
     inventory,
+    library_memos,
     memory,
+    named_tuples,
     native,
     objects,
     pages,
@@ -189,6 +192,7 @@ class Saver(pickle.Pickler):
         super().__init__(self._file, 5)
         self.where = ""  # the variable that is being saved
         self.lost: list[str] = []
+        self._lost_factors: dict[int, str] = {}  # by id, with their lines in `lost`
         self.resources: list[Any] = []
         self._built, self._items, self._state = built, built.items, state
         self._ids: dict[int, Any] = {}  # the persistent ids of the items met so far
@@ -264,6 +268,8 @@ class Saver(pickle.Pickler):
                 self.dump(("reorder", one, *sets.order_of(one)))
         if self._frames:
             self.dump(("link_frames", frames.links_of(list(self._frames.values()))))
+        if self._lost_factors:
+            self._save_memoised_factors()
         met = (self._items[key] for key in self._ids if key in self._items)
         # After unseeded draws the next build has other origins, and any of these may change later.
         wanted = (one for one in met if one.origin and (self._built.has_drawn or self._is_saved_whole(one)))
@@ -277,6 +283,16 @@ class Saver(pickle.Pickler):
                 self._built.forget(self._items[key])
         self.clear_memo()
         return [_pack(self._file.getvalue()), *self._arrays]
+
+    def _save_memoised_factors(self) -> None:
+        found: set[int] = set()
+        met = [self._items[key].obj for key in self._ids if key in self._items]
+        for wrapper in filter(objects.is_wrapper, met):
+            for entry, factors in library_memos.entries_with(self._lost_factors.keys(), wrapper):
+                self.dump(("compute_again", *entry))
+                found |= factors
+        for key in found:
+            self.lost.remove(self._lost_factors[key])
 
     @staticmethod
     def _is_saved_whole(item: Item) -> bool:
@@ -565,6 +581,8 @@ class Saver(pickle.Pickler):
         if kind is Kind.HANDLE and (id(obj) not in objects.shared or not objects.reduce(obj)):
             self.resources.append(obj)
             return resources.recipe(obj) or self._lose(f"a {cls.__module__}.{cls.__qualname__}")
+        if issubclass(cls, tuple) and id(obj) in self._tables_of_classes:
+            return call, (RESTORER, "method", *self._tables_of_classes[id(obj)])
         findable = id(cls) in self._items or ("<locals>" not in cls.__qualname__ and self._is_importable(cls))
         if kind is Kind.MUTABLE and (listed := self._items.get(id(objects.attributes_of(obj)))):
             self._holders[id(listed.obj)] = listed.obj
@@ -579,16 +597,31 @@ class Saver(pickle.Pickler):
             attributes = objects.entries(obj)  # its own way may drop some, so it is used only if it must be
             has_address = any(type(one) is int and self._is_stale_address(one) for one in attributes.values())
             if not has_address and Fingerprint(attributes, self._built.own, self._name_if_savable).savable:
-                return objects.by_attributes(obj)
+                return hashed.mend(obj, objects.by_attributes(obj))
         if findable and (reduced := objects.by_attributes(obj) if by_slots else objects.reduce(obj)):
             if (borrowed := memory.borrowed_by(obj)) is not None:
                 return memory.data_over, (cls, borrowed)
-            is_link = reduced[-1] is objects.fill and cls.__hash__ in (None, object.__hash__)
-            if is_link and self._built.has_long_chains:
+            reduced = hashed.mend(obj, reduced)
+            if self._built.has_long_chains and hashed.can_be_filled_later(obj, reduced):
                 self._unfilled.append((self.where, obj))
                 return reduced[:2]
             return reduced
-        return self._lose(f"a {cls.__module__}.{cls.__qualname__}")
+        loss = self._lose(f"a {cls.__module__}.{cls.__qualname__}")
+        if cls.__name__ == "SuperLU":
+            self._lost_factors[id(obj)] = self.lost[-1]
+        return loss
+
+    @cached_property
+    def _tables_of_classes(self) -> dict[int, tuple[type, str]]:
+        """By id: the class and name of each tuple in which a library such as `attrs` describes a class of the build."""
+        classes = (item.obj for item in self._items.values() if item.kind is Kind.MUTABLE)
+        return {
+            id(table): (cls, name)
+            for cls in classes
+            if issubclass(type(cls), type)
+            for name, table in vars(cls).items()
+            if name[:2] == "__" == name[-2:] and issubclass(type(table), tuple)
+        }
 
     def _name_if_savable(self, obj: Any) -> str | None:
         """For an object that this saver can carry, though `pickle` could not."""
@@ -607,13 +640,14 @@ class Saver(pickle.Pickler):
         return self._spaces.setdefault(id(space), space if is_whole else {})
 
     def _is_importable(self, cls: type) -> bool:
-        """A class that a hook has made with a call, such as `namedtuple`, only seems to be in its module."""
+        """Or `_global` can make it again. One that a hook has made with a call only seems to be in its module."""
         module = self._built.own.get(cls.__module__)
         return (
             not module
             or objects.is_compiled(module)
             or ctypes.Array in cls.__bases__
             or vars(module).get(cls.__qualname__) is cls
+            or bool(named_tuples.recipe(cls))
         )
 
     def _global(self, obj: Any) -> Any:
@@ -625,6 +659,8 @@ class Saver(pickle.Pickler):
             return operator.mul, (obj._type_, obj._length_)  # type: ignore[attr-defined]
         if name := objects.global_name(obj, self._built.own):
             return getattr, (sys.modules[name[0]], name[1])
+        if isinstance(obj, type) and (recipe := named_tuples.recipe(obj)):
+            return recipe
         if type(obj) is np.ufunc and obj.__name__.endswith("(vectorized)") and obj.identity is None:
             return np.frompyfunc, (gc.get_referents(obj)[0], obj.nin, obj.nout)
         return self._lose(f"the {'class' if isinstance(obj, type) else 'function'} {obj.__name__}, made by a hook")

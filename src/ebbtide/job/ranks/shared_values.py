@@ -26,7 +26,7 @@ import numpy as np
 from ebbtide.job.frozen import freeze
 from ebbtide.job.loading.small_packages import is_blocks_file
 from ebbtide.job.numerics import is_sparse
-from ebbtide.job.ranks import frames, heap, objects, pages, resources, sets, sources
+from ebbtide.job.ranks import frames, hashed, heap, objects, pages, resources, sets, sources
 from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.keys import Key
 from ebbtide.job.ranks.objects import Array, Fingerprint, Kind
@@ -235,7 +235,8 @@ class _Parts(pickle.Pickler):
             return importlib.import_module, (obj.__name__,)
         if isinstance(obj, type | FunctionType | enum.Enum):
             return NotImplemented
-        return (objects.reduce_own(obj) if cls.__module__ in self._own else objects.reduce(obj)) or NotImplemented
+        reduced = objects.reduce_own(obj) if cls.__module__ in self._own else objects.reduce_library(obj)
+        return hashed.mend(obj, reduced) or NotImplemented
 
 
 def users_modules() -> dict[str, ModuleType]:
