@@ -86,11 +86,11 @@ class Sum:
 """
 
 
-def with_package(folder, monkeypatch, body, way):
+def with_package(folder, monkeypatch, body, way, top=f"{IMPORT}; import sums; world = MPI.COMM_WORLD", package=SUMS):
     (installed := folder / "site-packages").mkdir()
-    (installed / "sums.py").write_text(SUMS)
+    (installed / "sums.py").write_text(package)
     monkeypatch.setenv("PYTHONPATH", str(installed), prepend=":")
-    return attempt(folder, f"{IMPORT}; import sums; world = MPI.COMM_WORLD", body, WAYS[way])
+    return attempt(folder, top, body, WAYS[way])
 
 
 @pytest.mark.parametrize("way", WAYS)
@@ -102,5 +102,34 @@ def test_a_package_that_is_given_the_world_is_not_told_that_it_is_alone(tmp_path
 
 @pytest.mark.parametrize("given", ["", "MPI.COMM_SELF"])
 def test_a_package_may_work_alone_and_is_named_if_it_looks_for_other_ranks(tmp_path, monkeypatch, given):
-    done = with_package(tmp_path, monkeypatch, f"return sums.Sum({given}).of(world.size)", "run")
+    top = f"{IMPORT if given else 'pass'}; import sums; world = sums.MPI.COMM_WORLD"
+    done = with_package(tmp_path, monkeypatch, f"return sums.Sum({given}).of(world.size)", "run", top)
     assert done.stdout == "4\n" and done.stderr.count("sums uses MPI and sees one rank") == (not given)
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_port_stops_if_a_package_finds_the_world_and_would_skip_a_reduction(tmp_path, monkeypatch, way):
+    done = with_package(tmp_path, monkeypatch, "return sums.Sum().of(world.size)", way)
+    assert done.returncode and "JobError" in done.stderr and "sums combines values over MPI_COMM_WORLD" in done.stderr
+
+
+KEEPS_SIZE = """
+from mpi4py import MPI
+comm = MPI.COMM_WORLD
+me, size = comm.Get_rank(), comm.Get_size()
+def total(numbers):
+    if me == 0: print(end="")
+    part = sum(numbers{share})
+    return comm.allreduce(part) if size > 1 else part
+"""
+
+
+def test_so_it_does_if_the_package_has_asked_for_the_size_as_it_was_imported(tmp_path, monkeypatch):
+    done = with_package(tmp_path, monkeypatch, "return sums.total([1])", "check", package=KEEPS_SIZE.format(share=""))
+    assert done.returncode and "JobError" in done.stderr and "sums combines values over MPI_COMM_WORLD" in done.stderr
+
+
+def test_a_package_that_divides_its_work_by_rank_does_all_of_it(tmp_path, monkeypatch):
+    package = KEEPS_SIZE.format(share="[me::size]")
+    done = with_package(tmp_path, monkeypatch, "assert sums.total([1, 2]) == 3", "check", package=package)
+    assert done.stdout == "True\n", done.stderr

@@ -246,6 +246,15 @@ def test_so_is_one_in_an_installed_library_if_the_job_has_passed_it_the_world(tm
         assert moves.moved(folder) == [["1.0"] * moves.STEPS] * moves.BLOCKS
 
 
+def test_so_is_one_in_an_installed_library_that_only_combines_what_a_port_gives_it(installed):
+    build_with_mpi(installed, "MPI_Allreduce(&x, &y, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD)")
+    (installed / "probe.py").unlink()
+    (installed / "sums.py").write_text(f"import ctypes\n{LOADS}total = load('{installed}/libk.so').go")
+    top = "from mpi4py import MPI\nimport sums"
+    moves.write_probe(folder := installed.with_name("job"), "def see(self, _): return sums.total(1)", top)
+    assert "libk.so combines values over MPI_COMM_WORLD" in moves.moved(folder)
+
+
 def test_compiled_code_may_ask_for_its_rank_and_work_alone(tmp_path):
     build_with_mpi(
         tmp_path, "MPI_Comm_rank(MPI_COMM_WORLD, &x); MPI_Allreduce(&x, &y, 1, MPI_INT, MPI_SUM, MPI_COMM_SELF)"

@@ -18,7 +18,7 @@ from ebbtide.job.api import Job, JobError
 from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.parsing import parse
 from ebbtide.job.loading.user_code import callers_frame, is_users_file
-from ebbtide.job.ranks import sources
+from ebbtide.job.ranks import mpi_packages, sources
 from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.module_attributes import replace_members
 
@@ -83,7 +83,7 @@ class _Guard:
             replace_members(kind, members)
 
     def _note_library(self, asking: FrameType) -> None:
-        """It is about to hear that there is one rank. That is wrong if the job has given it the communicator."""
+        """It is about to hear that there is one rank. That is wrong if the job means it to cover all blocks."""
         package = str(asking.f_globals.get("__name__")).partition(".")[0]
         process.current.capture()
         if callers_frame(asking) and sources.hands_out(process.current.modules.values(), "COMM_WORLD"):
@@ -91,6 +91,8 @@ class _Guard:
                 f"the job passes MPI.COMM_WORLD to an installed package, and {package} asks for its size. That is one "
                 "under Ebbtide, so the package would cover one block. If that is meant, pass MPI.COMM_SELF"
             )
+        if mpi_packages.would_skip_reduction(asking):
+            raise LeftoverMpiCall(mpi_packages.explain(package))
         if package not in self._told:
             self._told.add(package)
             print(f"ebbtide: {package} uses MPI and sees one rank, so its calls cover one block each", file=sys.stderr)

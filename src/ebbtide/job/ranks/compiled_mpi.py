@@ -3,7 +3,8 @@
 `MPI_COMM_WORLD` holds one rank, so a reduction over it would cover one block. The engine stops a block whose
 callback raises. In a build that no engine runs, the call does nothing, and the build fails when it ends.
 
-An installed library may mean to work within each block. So its calls are refused only if the job hands out the world.
+An installed library may mean to work within each block. So its calls are refused only if the job hands out the world,
+or as `mpi_packages` says.
 """
 
 import atexit
@@ -20,7 +21,7 @@ from typing import Any
 
 from ebbtide.job.api import JobError
 from ebbtide.job.loading.user_code import callers_frame
-from ebbtide.job.ranks import elf, fortran, heap, sources, thunks
+from ebbtide.job.ranks import elf, fortran, heap, mpi_packages, sources, thunks
 from ebbtide.job.ranks.context import Context, process
 
 # The place of the communicator among the arguments of each call that involves other ranks, or makes a communicator.
@@ -85,10 +86,11 @@ def _open_mpis_world(library: ctypes.CDLL) -> int:
 
 
 class _Installed:
-    """Guards one such library, until a step shows that the job hands out no world."""
+    """Guards one such library, until a step shows that it may work within each block."""
 
     def __init__(self, path: str, base: int, imports: Mapping[str, list[int]]) -> None:
         self._file_name, self._former = os.path.basename(path), dict[int, int]()
+        self._only_combines = mpi_packages.only_combines(set(map(_name_of, imports)) & {*_COMMUNICATOR_AT, *_QUESTIONS})
         for symbol, library in _calls_of(path, imports):
             if not _name_of(symbol).endswith("rank"):
                 self._former |= {slot: heap.word_at(slot) for slot in heap.writable_slots(base, imports[symbol])}
@@ -103,15 +105,17 @@ class _Installed:
     def _call(self, symbol: str, library: ctypes.CDLL, *arguments: int) -> int:
         if (context := process.current).index >= 0 and context.count > 1 and callers_frame(sys._getframe()):
             context.capture()
-            if not sources.hands_out(context.modules.values(), "COMM_WORLD"):
+            is_given = sources.hands_out(modules := context.modules.values(), "COMM_WORLD")
+            if not is_given and not (self._only_combines and sources.imports(modules, "mpi4py")):
                 if context.while_current is nullcontext:
                     self._end()
             elif _is_on_world(symbol, library, arguments):
-                _refused[context] = (
+                if_given = (
                     f"the job passes MPI.COMM_WORLD to an installed package, and {self._file_name} calls `{symbol}` on "
                     "it. That holds one rank under Ebbtide, so the call would cover one block. If that is meant, pass "
                     "MPI.COMM_SELF"
                 )
+                _refused[context] = if_given if is_given else mpi_packages.explain(self._file_name)
                 raise_if_refused()
         status: int = ctypes.cast(getattr(library, symbol), _Call)(*arguments)
         return status

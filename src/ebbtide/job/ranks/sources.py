@@ -130,6 +130,18 @@ def _is_recast(node: ast.AST) -> bool:
     return False
 
 
+def imports(modules: Iterable[ModuleType], package: str) -> bool:
+    return any(package in _packages_imported_by(file) for file in _files(modules))
+
+
+@lru_cache(maxsize=1024)
+def _packages_imported_by(file: str) -> set[str]:
+    nodes = list(ast.walk(_tree(file) or ast.Pass()))
+    names = [node.module or "" for node in nodes if isinstance(node, ast.ImportFrom)]
+    names += [one.name for node in nodes if isinstance(node, ast.Import) for one in node.names]
+    return {name.partition(".")[0] for name in names}
+
+
 def hands_out(modules: Iterable[ModuleType], name: str) -> bool:
     """Whether the code passes what has this name, under any other, to a function that it does not define."""
     return _hands_out(_files(modules), name)
