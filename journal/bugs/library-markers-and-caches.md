@@ -18,8 +18,17 @@ to their owner's `__setstate__`. A link that has only slots is now saved by thos
 Copying links that way for `ebbtide.run` went too deep. The same tester found that `print = partial(print)` in `builtins` could not be saved; a builtin that
 has been replaced is now saved by its first name.
 
-**Still open.** `ebbtide.run` fails with an `LFUCache` on `self`, and with a `cachedmethod`, which was not traced and has no test. A cache that holds
-what cannot be saved now makes the job start again, where 0.4.0 emptied it. That stays, since emptying it can change the answer.
-Another tester's rows from `itertuples`, and cycles through sets of objects with their own hash, count as lost, so the job starts again and ends rightly.
+**Later finds** of independent testers (models), and what a developer (a model) found behind them:
 
-**Tests.** `tests/ranks/test_library_objects.py`; the open cases are in `tests/known_issues/test_variables.py`.
+| how it showed | cause | fix |
+| --- | --- | --- |
+| `once` of a cached function started the job again. It also gave one block another's value, and under `ebbtide.run` all blocks shared the cache. | Only saving followed a wrapper's attributes. Keys and copies still saw its name. | `objects.reduce` follows them for all. |
+| A `cachedmethod` failed under `ebbtide.run`, and lost its counts at a move. | It pickles as a look-up in its class. | Any wrapper of the user's function with its own `__reduce__` is followed too. |
+| An `LFUCache` failed under `ebbtide.run`, or from `once`. | Its links were copied in their own way, and the `__setstate__` that joins them was skipped. | A copy calls it, if the object holds such a link. |
+| A cached sparse factorization started the job again. | It cannot be saved. | A restore computes it again, if the function is pure and the value comes out equal. |
+
+**Cost.** A call of `once` that fills such a cache is made by each block. A move waits for the factorizations that it computes again.
+
+**Still open.** A cache that holds anything else that cannot be saved makes the job start again, where 0.4.0 emptied it. That stays, since emptying it can change the answer.
+
+**Tests.** `tests/ranks/test_library_objects.py`; the open case is in `tests/known_issues/test_variables.py`.
