@@ -15,6 +15,7 @@ from ebbtide.job.loading.program import Program, is_within, lies_in
 from ebbtide.job.loading.project import Plan, SeenImports, plan
 from ebbtide.job.mpi_guard import refuse_mpi
 from ebbtide.job.process import fresh
+from ebbtide.job.ranks import mpi_memory
 
 
 class BuildReport(Struct, frozen=True):
@@ -50,7 +51,10 @@ def _build_here(
     files = LocalFiles([program.file.parent, users_folder])
     use_source(files)
     path_before, modules_before = set(sys.path), set(sys.modules)
-    blocks = program.build(params, optional).blocks
+    try:
+        blocks = program.build(params, optional).blocks
+    finally:
+        mpi_memory.unlink_shared_memory()
     # A folder that the job puts on its path is part of its project if it lies nearby, as ../lib does.
     nearby = [folder for folder in (program.import_root.parent, users_folder) if folder.name]
     added = [Path(os.path.abspath(folder)) for folder in sys.path if folder not in path_before]

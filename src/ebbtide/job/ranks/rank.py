@@ -47,6 +47,7 @@ from ebbtide.job.ranks import (
     losses,
     memos,
     module_attributes,
+    mpi_memory,
     native,
     objects,
     older_releases,
@@ -320,6 +321,7 @@ class MovableRank(Rank):
             raise
         finally:
             self.context.set_while_current(nullcontext)
+            mpi_memory.unlink_shared_memory()
 
     def _end_build(self) -> None:
         self.rewrites.close()
