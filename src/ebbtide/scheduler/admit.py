@@ -61,14 +61,41 @@ def within_quota(demands: Sequence[Demand], has: Sequence[float], quota_slots: i
 
 
 def within_capacity(demands: Sequence[Demand], has: Sequence[float], wanted: list[float], slots: int) -> list[float]:
-    """Each job's fair part of the cores in a shortage: all fall short of what they need by the same factor."""
+    """Each job's fair part of the cores in a shortage: all fall short of what they need by the same factor.
+
+    A part that is too small for a start, a recovery or a pin goes to the jobs that are below their fixed sizes, and
+    then to pins that it completes. It is lent to no policy, so that it can grow until it is of use.
+    """
     least = [
         min(want, max(now, d.limits.min_workers * d.cores / max(d.size, 1)))
         for d, now, want in zip(demands, has, wanted, strict=True)
     ]
     # A job keeps pace at its fixed size, so asking for more than that earns no larger part.
     weights = [min(want, d.limits.workers) for d, want in zip(demands, wanted, strict=True)]
-    return _fill(demands, least, wanted, weights, slots)
+    fair = _fill(demands, least, wanted, weights, slots)
+    usable = [_usable(*figures, slots) for figures in zip(demands, fair, wanted, strict=True)]
+    if usable == fair:
+        return fair
+    most = [
+        part if part < whole or d.stage is Stage.NEW else max(part, min(want, d.regains if d.exact else d.reserved))
+        for d, part, whole, want in zip(demands, usable, fair, wanted, strict=True)
+    ]
+    shares = _fill(demands, usable, most, weights, slots)
+    left = slots - sum(shares)
+    pins = [n for n, d in enumerate(demands) if d.exact and d.stage is Stage.RUNNING]
+    for n in sorted(pins, key=lambda n: demands[n].submitted_at):
+        if (more := wanted[n] - shares[n]) <= left + ROUNDING:
+            shares[n], left = wanted[n], left - more
+    return list(map(max, fair, shares))
+
+
+def _usable(demand: Demand, share: float, wanted: float, slots: int) -> float:
+    """How much of its share a job can put to use, in a pool of so many slots."""
+    if demand.stage is not Stage.RUNNING:
+        return 0.0 if share > slots or (demand.stage is Stage.NEW and share < wanted) else share
+    if demand.exact and demand.claim is None and share < wanted:
+        return min(share, max(demand.granted, demand.regains))
+    return share
 
 
 def _fill(

@@ -81,7 +81,7 @@ class Placement:
 
     def _recover(self, tenants: list[Tenant]) -> None:
         """Gives every recovering job its minimum first, so that none waits while another has more than its minimum."""
-        picker = self._picker
+        picker, supply = self._picker, self._supply
         for tenant in tenants:
             if sum(picker.reclaimable(tenant).values()) >= _least(tenant):
                 picker.reclaim(tenant, _least(tenant))
@@ -91,8 +91,10 @@ class Placement:
                 picker.reclaim(tenant, least)
                 more = least - tenant.size
                 picker.take(tenant, more, self._rooms_to_run(tenant, more, wanted=False))
-            else:
-                self.stranded += self._wait(tenant, least, keep=least, size=least)
+        for tenant in (tenant for tenant in tenants if not tenant.size):
+            least = _least(tenant)
+            is_hopeless = supply.is_full and least * tenant.has > supply.cores + supply.coming
+            self.stranded += self._wait(tenant, least, keep=0 if is_hopeless else least, size=least)
         served = [tenant for tenant in tenants if tenant.size]
         for tenant in served:
             picker.reclaim(tenant, tenant.allowed - tenant.size)
@@ -136,20 +138,23 @@ class Placement:
 
     def _grow(self, tenant: Tenant) -> None:
         """Adds workers. A sharing job divides its claim among them; any other job needs a free core for each."""
-        demand, size = tenant.demand, tenant.size
+        demand, size, supply = tenant.demand, tenant.size, self._supply
         goal, exact = tenant.allowed, demand.exact
         if exact and tenant.whole and size < demand.regains:
             goal, exact = min(goal, demand.regains), False
+        # A job that is below its own size takes a whole machine when no more are to be had, or that would stand empty.
+        takes_any = supply.is_full and not supply.booting and size < demand.reserved
+        machine = supply.slots if takes_any else math.inf
         if not demand.sharing:
             is_final = goal == demand.size or (demand.exact and goal == demand.regains > size)
-            goal = goal if is_final or (goal >= size * (1 + LEAST_STEP) and not exact) else size
+            goal = goal if is_final or (goal >= min(size * (1 + LEAST_STEP), size + machine) and not exact) else size
         if tenant.whole:
             reach = min(goal, size + sum(self._picker.rooms(tenant, goal - size).values())) if goal > size else size
         else:
             free = self._occupancy.free(demand.arithmetic) + size * tenant.wants + ROUNDING
             reach = goal if demand.sharing or goal <= free else size
         # Growing part of the way costs a second resize. So the step must be large, and the missing cores not imminent.
-        is_step = not exact and reach - size >= max(size * LEAST_STEP, (goal - size) / 3)
+        is_step = not exact and reach - size >= min(max(size * LEAST_STEP, (goal - size) / 3), machine)
         if reach > size and (reach == goal or (is_step and goal - reach > self._supply.coming_soon)):
             self._resize(tenant, reach)
         if tenant.size < demand.size:

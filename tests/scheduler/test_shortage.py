@@ -1,0 +1,56 @@
+"""While the cloud has no more machines, cores that one job cannot use go to a job that can."""
+
+import pytest
+
+from ebbtide.scheduler.plan import Stage
+from tests.scheduler.rig import Pool
+from tests.scheduler.test_quota import pin
+
+
+def short_pool(machines: int, slots: int = 4) -> Pool:
+    return Pool(capacity=[(0, machines)], slots=slots, boot_s=(30, 30))
+
+
+def test_a_job_that_cannot_start_keeps_no_running_job_below_its_fixed_size() -> None:
+    pool = short_pool(2)
+    job = pool.start("job", 8)
+    pool.submit("queued", 8)
+    pool.run(10)
+    pool.kill(max(job.members))
+    pool.until(lambda: job.size == 8, within_s=60)
+
+
+def test_one_of_two_pins_is_granted_if_the_free_cores_serve_only_one() -> None:
+    pool = short_pool(3)
+    first, second, _ = (pool.start(name, 4) for name in ("first", "second", "third"))
+    pin(first, 8)
+    pin(second, 8)
+    pool.run(10)
+    del pool.jobs["third"]
+    pool.until(lambda: (first.size, second.size) == (8, 4), within_s=10)
+
+
+@pytest.mark.parametrize("pinned", [{}, {"exact": True, "granted_pin": 9, "regains": 9}])
+def test_a_large_job_grows_back_onto_the_one_machine_that_can_be_had(pinned: dict[str, object]) -> None:
+    pool = Pool(capacity=[(0, 9), (50, 8)], slots=1, boot_s=(30, 30))
+    job = pool.start("job", 9, **pinned)
+    pool.run(30)
+    for machine in sorted(job.members)[:2]:
+        pool.kill(machine)
+    pool.until(lambda: job.size == 8, within_s=60)
+
+
+@pytest.mark.parametrize("is_capped", [False, True])
+@pytest.mark.parametrize("bystander", [0, 4])
+def test_a_job_that_cannot_recover_blocks_none_that_can(is_capped: bool, bystander: int) -> None:
+    left = 1 + bystander // 4
+    pool = Pool(capacity=[(0, 4), (150, 4 if is_capped else left)], slots=4, boot_s=(30, 30))
+    large, small = pool.start("large", 8, least=8), pool.start("small", 4)
+    if bystander:
+        pool.start("bystander", bystander)
+    pool.run(150)
+    pool.set_quota(left if is_capped else 100)
+    for machine in (max(large.members), *small.members):
+        pool.kill(machine)
+    pool.until(lambda: small.size >= (1 if bystander else 4), within_s=20)
+    assert large.stage is Stage.RECOVERING
