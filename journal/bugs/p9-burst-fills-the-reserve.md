@@ -1,14 +1,27 @@
-# A burst of large jobs can fill the checkpoint store's reserve
+# A burst of large jobs could fill the checkpoint store's reserve
 
-Status: open
+Status: partly fixed
 
 **Found by** reading: the journal admitted it.
 
-**Cause.** The reserve counts each job by its last checkpoint, and is checked only at submission. A job's size is not known until its
-`setup` has run, so jobs that are submitted together are all accepted and started. Saving is then delayed, `status` says so, and no saved
-work is lost.
+**How it showed.** Of three jobs of 64 MiB on a store of 400 MiB, all had their saves delayed, and one could not store its end.
 
-**Why it is open.** No fix was built. Holding queued jobs back would not stop those that start together, and would hold up small jobs that
-fit. A whole fix has to suspend jobs that have started, once their sizes are known.
+**Cause.** The reserve counts each job by its last checkpoint, and was checked only at submission. A job's size is not known until it has
+run an iteration, so jobs that are submitted together were all accepted and started.
 
-**Test.** `tests/known_issues/test_controller.py`.
+**Fix.** The controller judges a job again when it learns its size. If three of its checkpoints do not fit beside those that other jobs have
+yet to write, it goes back to the queue until they do. A queued job of unknown size waits while the others lack room. `resume` ends the wait.
+
+| option | why not |
+| --- | --- |
+| Only hold queued jobs back. | Those that start together would still fill the store. |
+| Let the job compute, and only hold its saves back. | It would be billed for work that it may never be able to keep. |
+| Put any job back when the store runs short. | Jobs are promised to iterate on while the store is full. |
+
+**Cost.** A job that is put back runs its setup and first iteration again. A large job that would have got by with fewer checkpoints now
+waits while any other job runs.
+
+**Still open.** A job is not put back once it has run for `suspend_s` (300 s), since that would throw much work away. So jobs with longer
+setups, or whose state grows later, can still fill the store.
+
+**Tests.** `tests/control/test_store_room.py`, and for the open part `tests/known_issues/test_controller.py`.

@@ -5,24 +5,22 @@ from contextlib import suppress
 import pytest
 
 from ebbtide.control.core.commands import Refusal
-from ebbtide.store.blobs import Space
+from tests.control.standins import StandInCoordinator
 from tests.control.test_archive import archive, objects
 from tests.control.test_lost_catalogue import lose_catalogue, take_away
+from tests.control.test_store_room import burst, states
 from tests.control.world import World
 
-MIB = 1 << 20
 
-
-@pytest.mark.xfail(reason="a job that has been accepted starts whatever room the checkpoint store has", strict=True)
-def test_a_burst_of_large_jobs_leaves_the_stores_reserve_to_the_jobs_that_run():
-    world = World(max_machines=1)
-    first, second = world.start(), world.submit()
-    world.coordinator(first).size_bytes = 100 * MIB
-    world.until(lambda: world.status(first).saved)
-    world.core.store_space(world.now, Space(150 * MIB, 400 * MIB))
-    world.core.machines.set_limits(2, None)
-    world.run(30)
-    assert world.status(second).state == "queued"
+@pytest.mark.xfail(reason="a job that has run for long is not put back in the queue", strict=True)
+def test_of_two_large_jobs_with_long_setups_only_one_fills_the_store(monkeypatch):
+    world, iterate = World(), StandInCoordinator._iterate
+    monkeypatch.setattr(StandInCoordinator, "_iterate", lambda *_: None)
+    jobs = burst(world, monkeypatch, free_mib=300)
+    world.run(400)
+    monkeypatch.setattr(StandInCoordinator, "_iterate", iterate)
+    world.run(20)
+    assert states(world, jobs) == ["running", "queued"]
 
 
 @pytest.mark.xfail(reason="the catalogue knows only how many jobs are missing, and not which", strict=True)

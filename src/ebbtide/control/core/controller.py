@@ -44,8 +44,9 @@ from ebbtide.control.core.retention import Retention
 from ebbtide.control.core.rollcall import RollCalls
 from ebbtide.control.core.runtime import BlockRuntime, Runtime
 from ebbtide.control.core.save_budget import SaveBudget
-from ebbtide.control.core.storage import Storage
+from ebbtide.control.core.storage import Storage, margin_bytes, tightest
 from ebbtide.control.core.store_reach import ProbeStore, StoreReach
+from ebbtide.control.core.store_room import StoreRoom
 from ebbtide.control.core.uploads import Uploads
 from ebbtide.control.settings import PoolSettings, Tuning
 from ebbtide.job.spec import CheckpointRef
@@ -123,6 +124,7 @@ class Controller:
         self._outages = Outages(self.active, ledger, speed)
         self._roll_calls = RollCalls(outbox, self.detector, tuning.roll_call_s)
         self.storage = Storage(outbox, self.jobs, self.active)
+        self._store_room = StoreRoom(self.active)
         self._given_up = GivenUpSearch(outbox, self.active)
         self.archiver = Archiver(
             outbox, loaded, stem, self.jobs, self.storage, self._describe, self._load, self.jobs.pop
@@ -168,6 +170,7 @@ class Controller:
         accepted = True
         with self._changing(now, job):
             accepted = self._runtimes[job.id].receive(now, report)
+            self._store_room.reported(now, job)
         return accepted
 
     def link_closed(self, machine: str) -> None:
@@ -207,8 +210,19 @@ class Controller:
                 case store_requests.FindExpired():
                     self.retention.found(now, request, outcome)
 
-    def store_space(self, now: float, space: Space) -> None:
-        """Call it every few seconds with what the checkpoint store says of itself. It sets how often jobs save."""
+    def stored_bytes(self) -> int:
+        return self.archiver.totals.stored_bytes + sum(self.storage.bytes_of(job) or 0 for job in self.jobs.values())
+
+    def store_space(self, now: float, space: Space | None) -> None:
+        """Call it every few seconds with what the checkpoint store says of itself, if anything."""
+        if space:
+            self._pace_saves(now, space)
+            space = Space(space.free_bytes + self._context.save_budget.freeing_bytes, space.total_bytes)
+        if room := tightest(space, self.setup.tuning.store_capacity_gib, self.stored_bytes()):
+            with self.outbox.all_or_nothing():
+                self._store_room.update(now, room.free_bytes - margin_bytes(room.total_bytes))
+
+    def _pace_saves(self, now: float, space: Space) -> None:
         context, before_s = self._context, self._context.save_every_s
         spare_bytes = space.free_bytes - self.storage.reserve_bytes(space.total_bytes)
         context.save_budget.update(now, self.storage.round_bytes(), spare_bytes, space.keeps_deleted_s)

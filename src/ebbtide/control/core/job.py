@@ -34,6 +34,7 @@ from ebbtide.protocol.api import CANCEL_S, ENDED, Resize, Sample, StopCause
 from ebbtide.protocol.control import Blame, Broken, Change, Loss, Phase, TaskStatus
 from ebbtide.scheduler.plan import Demand, Grant, Stage, Wait, demand_of
 from ebbtide.store.blobs import means_full
+from ebbtide.store.chunks import with_parity
 
 # What a job's own code can put in its record is bounded, so that the record always fits one write.
 _ERROR_CHARS = 16_000
@@ -102,6 +103,9 @@ class Job:
         self._retry_at = 0.0  # the restart back-off: the job asks for no machines until then
         self._asks_since = math.inf  # for the workers of its next attempt
         self._run_s_before_attempt = tasks.run_s
+        self.room_wait: str | None = None  # why the checkpoint store's room keeps it queued
+        self._ignores_room = False  # its owner has ended that wait
+        self._expected_bytes = 0  # of its first checkpoint
         # The rest describes the current attempt, and is cleared when the attempt ends.
         self.phase: Phase | None = None
         self.save_trouble: str | None = None
@@ -187,6 +191,11 @@ class Job:
     def saved_iteration(self) -> int:
         return self.resume_point.iteration if self.resume_point else 0
 
+    @property
+    def checkpoint_bytes(self) -> int:
+        """About how much of the store its next checkpoint will take. 0 until it has run an iteration."""
+        return self.record.checkpoints[-1].size_bytes if self.record.checkpoints else self._expected_bytes
+
     def time_s(self, now: float) -> float:
         """Real seconds from when the job was first given workers until it ended, less any time suspended or ended."""
         record = self.record
@@ -258,7 +267,7 @@ class Job:
     def demand(self, now: float) -> Demand | None:
         """What the job asks of the allocator's next pass. None if it has no part of the quota."""
         record, tasks = self.record, self.tasks
-        if record.state == "suspended":
+        if record.state == "suspended" or self.room_wait:
             return None
         pinned = record.granted_pin if record.pin_waits and not self.has_tasks else record.pinned
         coordinator, others, members, busy = None, [], self.former_slots, False
@@ -364,6 +373,28 @@ class Job:
         self.sizing.set_wait(wait)
         if wait is not None:
             self.log.decision(now, f"wait: {wait.cause.value}", wait.reason)
+
+    def may_wait_for_room(self, now: float) -> bool:
+        """Whether the job is queued, or could go back to the queue at little cost."""
+        record = self.record
+        if self._ignores_room or record.saved is not None:
+            return False
+        is_young = self.attempt_s(now) < self.context.tuning.suspend_s and self.phase != "finishing"
+        has_just_begun = record.state == "running" and is_young and self.search.is_current(now)
+        return record.state == "queued" or (has_just_begun and self._expected_bytes > 0)
+
+    def wait_for_room(self, now: float, reason: str | None) -> None:
+        """Keeps the job queued, or with None lets it start. A job that runs gives up its attempt."""
+        if reason and self.has_tasks:
+            self._move(Event.STOP)
+            self._next_attempt(now, Event.SUSPEND, reason)
+            self._move(Event.RESUME)
+            self.record.suspended_at = now
+        if bool(reason) != bool(self.room_wait):
+            self.log.event(now, "room", reason or "the checkpoint store has room for it")
+            self._outbox.mark_changed(self.id)
+            self.context.request_pass()
+        self.room_wait = reason
 
     def _claim_facts(self, now: float) -> dict[str, float]:
         """For the audit, which checks that no claim is cut below both of these."""
@@ -481,6 +512,8 @@ class Job:
         record, context = self.record, self.context
         self.tasks.mark_baseline(now, record.shadow_s)
         record.shadow_s = load.baseline_s
+        if load.state_bytes > 0 and (workers := self.size):
+            self._expected_bytes = workers * with_parity(load.state_bytes // workers)
         if record.state == "completed":
             with self._outbox.containing(f"job {self.id}"):  # a faulty load must not undo the completion
                 record.late = self._lateness(now, load)
@@ -759,9 +792,11 @@ class Job:
             self.log.event(now, "suspend", f"saving, {_STOP_PURPOSES[cause]}")
 
     def resume(self, now: float, limits: Limits, new_arithmetic: bool) -> None:
-        """Lets a job go on that is stopping, is suspended or has ended. Any other job only skips its back-off."""
+        """Lets a job go on that is stopping, is suspended, has ended, backs off, or waits for room in the store."""
         record, why = self.record, "resumed on request"
         record.limits, self._retry_at = limits, 0.0
+        if self.room_wait:
+            self.room_wait, self._ignores_room = None, True
         if new_arithmetic:
             record.arithmetic = ""
             self.log.event(now, "resume", "its owner lets it go on with machines that compute differently")
@@ -855,6 +890,7 @@ class Job:
         """Makes every change of state. Raises `lifecycle.TransitionError` if the table does not allow it."""
         record = self.record
         record.state = lifecycle.next_state(record.state, event)
+        self.room_wait = None
         if record.state == "queued":  # it is admitted as a new job is, and not by what its policy last wished for
             self.sizing.recommendation = self.sizing.resize_reason = None
         if record.state != "suspending":

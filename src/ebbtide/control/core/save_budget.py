@@ -29,6 +29,11 @@ class SaveBudget:
         """In real seconds; 0 if the store sets no limit."""
         return self._cluster.save_interval_s
 
+    @property
+    def freeing_bytes(self) -> int:
+        """What has been deleted, and is about to be free."""
+        return sum(self._cluster.deleted_bytes.values())
+
     def count_deleted(self, now: float, checkpoints: Iterable[CheckpointRef]) -> None:
         if self._is_counting:
             deleted, at = self._cluster.deleted_bytes, int(now // _BUCKET_S * _BUCKET_S)
@@ -40,7 +45,7 @@ class SaveBudget:
         had_deleted = bool(cluster.deleted_bytes)
         cluster.deleted_bytes = {at: n for at, n in cluster.deleted_bytes.items() if n and at > now - keeps_deleted_s}
         # The second bound applies only if the store frees less than it should, or something else fills its disk.
-        budget_bytes = _SHARE * min(spare_bytes + sum(cluster.deleted_bytes.values()), spare_bytes / _LEAST_SPARE)
+        budget_bytes = _SHARE * min(spare_bytes + self.freeing_bytes, spare_bytes / _LEAST_SPARE)
         # At one save a period, a job has only one deleted checkpoint in the store, for which the reserve has room.
         interval_s = keeps_deleted_s * round_bytes / max(budget_bytes, round_bytes, 1)
         has_changed = abs(interval_s - cluster.save_interval_s) > _LEAST_CHANGE * cluster.save_interval_s

@@ -41,7 +41,7 @@ class Storage:
 
     def reserve_bytes(self, total_bytes: int) -> int:
         """The free space below which new jobs are refused, so that those already here can go on saving."""
-        return SPARE_CHECKPOINTS * self.round_bytes() + min(int(total_bytes * SPARE_SHARE), MOST_SPARE_BYTES)
+        return SPARE_CHECKPOINTS * self.round_bytes() + margin_bytes(total_bytes)
 
     def round_bytes(self) -> int:
         """The size of one checkpoint of each job that holds or awaits machines."""
@@ -69,6 +69,11 @@ class Storage:
         else:
             del self._measured[job]
             self._next_at = now + _ROUND_S
+
+
+def margin_bytes(total_bytes: int) -> int:
+    """The part of the reserve that is not for running jobs' checkpoints."""
+    return min(int(total_bytes * SPARE_SHARE), MOST_SPARE_BYTES)
 
 
 def tightest(reported: Space | None, capacity_gib: float | None, used_bytes: int) -> Space | None:

@@ -88,7 +88,7 @@ def fixed_size_reason(job: Job) -> str:
 def obstacle(job: Job) -> str | None:
     """Why the job does not have the size that it wants, or None if nothing holds it up."""
     record, tasks, sizing = job.record, job.tasks, job.sizing
-    if stopped := _stop_reason(job):
+    if stopped := _stop_reason(job) or job.room_wait:
         return stopped
     if job.save_trouble:
         return f"{'it waits to save its end' if job.phase == 'finishing' else 'saving is delayed'}: {job.save_trouble}"

@@ -89,10 +89,6 @@ def log_ended(core: Controller, now: float, job: Job) -> bool:
     return now - job.record.ended_at > LINGER_S or not any(task.job == job.full_id for a in agents for task in a.tasks)
 
 
-def stored_bytes(core: Controller) -> int:
-    return core.archiver.totals.stored_bytes + sum(core.storage.bytes_of(job) or 0 for job in core.jobs.values())
-
-
 def machine(core: Controller, known: Machine) -> api.MachineView:
     jobs: Counter[str] = Counter()
     for order in core.agents.ordered(known.id):

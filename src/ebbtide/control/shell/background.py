@@ -110,10 +110,12 @@ class BackgroundIO:
     async def _poll_space(self) -> None:
         """Errors are ignored: while the store is down nothing is saved, so its last answer stays good enough."""
         while True:
-            await asyncio.sleep(_SPACE_EVERY_S)
+            while not self._core.active:
+                await asyncio.sleep(self._core.tick_s)
             with contextlib.suppress(BlobsError):
-                if self._core.active and (space := await asyncio.to_thread(self._resources.blobs.space)):
-                    await self._apply(partial(self._core.store_space, space=space))
+                space = await asyncio.to_thread(self._resources.blobs.space)
+                await self._apply(partial(self._core.store_space, space=space))
+            await asyncio.sleep(_SPACE_EVERY_S)
 
     async def _store_request(self, request: StoreRequest) -> None:
         outcome = await asyncio.to_thread(perform, self._resources.blobs, request, self._still_leads)

@@ -8,7 +8,6 @@ from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessColl
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from ebbtide.control.core import views
 from ebbtide.control.core.controller import Controller
 from ebbtide.protocol.api import ENDED, Fleet, JobState
 from ebbtide.scheduler.ledger_records import State
@@ -60,7 +59,7 @@ class _State(Collector):
             "jobs_ended_late": ("Ended jobs on record that were late", archived.late + ended_late),
             "jobs_not_saving": ("Jobs whose saving is delayed", sum(job.save_trouble is not None for job in jobs)),
             "least_slack_seconds": ("The least slack of any job", min(slacks, default=0.0)),
-            "stored_bytes": ("What all jobs have in the checkpoint store", views.stored_bytes(core)),
+            "stored_bytes": ("What all jobs have in the checkpoint store", core.stored_bytes()),
             "boot_seconds": ("A cautious figure for a boot", fleet.boot_s),
             "resizes": (
                 "Resizes of the jobs still on record",

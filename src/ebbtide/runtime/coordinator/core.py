@@ -326,7 +326,8 @@ class Coordinator:
             self._out.append(Note("iteration", facts))
             reconfig.iteration_ended(iteration, self._meter.observe(ended, wall_s, reconfig.places), self._meter)
             self._meter.model.waits_s = (wall_s, *self._watchdog.longest_gaps_s)
-            if not ended.goes_on or self._reporter.load_is_stale(now):
+            # The first iteration shows the job's size, which the controller should know before the job saves.
+            if iteration == 0 or not ended.goes_on or self._reporter.load_is_stale(now):
                 self._reporter.read_load(now, self._meter.model)
 
         running = iteration + 1

@@ -97,7 +97,7 @@ async def store_use(call: Call, count: int) -> api.StoreUse:
     """How full the checkpoint store is, and the `count` ended jobs that store the most."""
     core, view = call.core, call.core.archiver.view()
     reported = await call.stored(call.leader.resources.blobs.space)
-    used = views.stored_bytes(core)
+    used = core.stored_bytes()
     space = tightest(reported, core.setup.tuning.store_capacity_gib, used)
     largest = []
     if count:
