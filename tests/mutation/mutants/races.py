@@ -220,7 +220,7 @@ MUTANTS = [
         "growth-first",
         "Recovery outranks growth",
         "tests/scheduler/test_allocator.py::test_slots_gather_for_a_recovery_that_must_wait_and_no_growth_takes_them",
-        (PLACEMENT, "least, keep=least, size=least)", "least, keep=0, size=least)"),
+        (PLACEMENT, "least, keep=0 if is_hopeless else least, size=least)", "least, keep=0, size=least)"),
     ),
     mutant(
         "grant-before-freeing",
