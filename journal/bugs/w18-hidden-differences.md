@@ -29,3 +29,5 @@ and its job now does without the import. A job with no mpi4py of its own stays o
 **The hash seed, once more.** Making a set yield the cluster's order under another seed cannot be exact. That order depends on the order of insertion, which a set does
 not keep: of 1,000 sets of eight strings, 359 were walked differently when filled in another order. The import and the constructor have also walked their sets
 before `run` is called. Only starting the user's program again would do, and that would repeat all its other effects.
+Three more ways were weighed, and not written. A subclass of `set` that mirrors each change in a table with the cluster's hashes would miss displays, dict views and libraries' sets, and Numba could not compile it.
+Starting the interpreter again at `import ebbtide` would not serve a notebook or a test. Comparing two fresh processes with different seeds would repeat the job's writes.

@@ -16,6 +16,12 @@ STATES = {
     "iterator": "import itertools\nserial = itertools.count()\ndef take(x): return next(serial)",
     "private generator": "import random\n_dice = random.Random(1)\ndef take(x): return _dice.random()",
     "class": "class Desk:\n    n = 0\n    def __init__(self): type(self).n += 1\ndef take(x): return Desk().n",
+    "store": "_kept = {}\ndef put(key, x): _kept[key] = x\ndef take(x): return _kept.get(0), put(0, x)",
+    "switch": "on = 0\ndef start():\n    global on\n    on = 1\ndef take(x): return on, x == 1 and start()",
+    "default": "def take(x, issued=[]): return issued.append(x) or issued",
+    "function": "def take(x):\n    take.n += 1\n    return take.n\ntake.n = 0",
+    "closure": "def desk(n=0):\n    def take(x):\n        nonlocal n\n        return (n := n + 1)\n    return take\n"
+    "take = desk()",
     "object": "class Desk:\n    n = 0\n    def visit(self): self.n += 1\n_desk = Desk()\n"
     "def take(x): return _desk.visit() or _desk.n",
 }

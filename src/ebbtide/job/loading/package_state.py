@@ -10,7 +10,8 @@ from collections.abc import Iterator
 OPTIONS = re.compile(r"config|option|setting|param|pref|default", re.IGNORECASE)  # these move in a shared package too
 _CHANGING_METHODS = frozenset({"add", "append", "appendleft", "extend", "insert", "pop", "popleft", "remove", "update"})
 _CHANGING_FUNCTIONS = frozenset({"heappop", "heappush", "next"})
-_STREAMS = frozenset({"Generator", "Random", "RandomState", "count", "cycle", "default_rng"})
+_GENERATORS = frozenset({"Generator", "Random", "RandomState", "default_rng"})
+_STREAMS = _GENERATORS | {"count", "cycle"}
 
 
 def _name(node: ast.AST) -> str:
@@ -34,17 +35,31 @@ def _assignments(nodes: list[ast.AST]) -> Iterator[tuple[ast.AST, ast.AST]]:
                 yield from ((one, source) for one in getattr(target, "elts", [target]))
 
 
+def _declared(function: ast.FunctionDef) -> set[str]:
+    return {name for node in ast.walk(function) if isinstance(node, ast.Global) for name in node.names}
+
+
+def _kept_defaults(function: ast.FunctionDef) -> list[str]:
+    """The parameters whose default is one collection for all calls."""
+    pairs = zip(reversed(function.args.args), reversed(function.args.defaults), strict=False)
+    return [parameter.arg for parameter, default in pairs if isinstance(default, ast.List | ast.Dict)]
+
+
 def _changed_by(function: ast.FunctionDef, methods: set[str]) -> Iterator[str]:
     """The variables outside it that it advances, adds to, or sets from its arguments."""
     nodes = list(ast.walk(function))
-    declared = {name for node in nodes if isinstance(node, ast.Global) for name in node.names}
-    local = {node.arg for node in nodes if isinstance(node, ast.arg)} - {"self", "cls"}
-    local |= {node.id for node in nodes if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store)} - declared
-    changed = []
+    declared = _declared(function)
+    given = {node.arg for node in nodes if isinstance(node, ast.arg)} - {"self", "cls", *_kept_defaults(function)}
+    stored = {node.id for node in nodes if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store)}
+    loaded = {node.id for node in nodes if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Load)}
+    local, changed = given | (stored - declared), []
     for target, source in _assignments(nodes):
         read = set(map(_root, ast.walk(source)))
-        is_memo = isinstance(target, ast.Subscript) and not isinstance(target.slice, ast.Constant | ast.Slice)
-        if _root(target) in read or (read & local and not is_memo and not OPTIONS.search(_root(target))):
+        if isinstance(target, ast.Subscript) and not isinstance(target.slice, ast.Constant | ast.Slice):
+            is_set = _name(source) in given  # or else it is a memo
+        else:
+            is_set = bool(read & local) or _root(target) not in loaded
+        if _root(target) in read or (is_set and not OPTIONS.search(_root(target))):
             changed.append(target)
     for call in (node for node in nodes if isinstance(node, ast.Call)):
         changed += [call.func] * (isinstance(call.func, ast.Attribute) and call.func.attr in methods)
@@ -57,11 +72,15 @@ def keeps_state(trees: list[ast.Module]) -> bool:
     inside = {node for function in functions for node in ast.walk(function)}
     outside = [node for tree in trees for node in ast.walk(tree) if node not in inside]
     lasting = {"cls", *(node.name for node in outside if isinstance(node, ast.ClassDef))}
+    lasting |= {name for one in functions for name in (*_declared(one), *_kept_defaults(one))}
+    lasting |= {one.name for one in functions if not one.col_offset}  # which may have attributes
+    streams = _STREAMS | {one.name for one in functions if ast.Nonlocal in map(type, ast.walk(one))}
     for target, source in _assignments(outside):
         lasting.add(_root(target))
-        is_stream = any(isinstance(node, ast.Call) and _name(node.func) in _STREAMS for node in ast.walk(source))
-        if is_stream and (_root(target).startswith("_") or isinstance(source, ast.Attribute)):
-            return True  # a public generator moves in a shared package too
+        made = streams & {_name(node.func) for node in ast.walk(source) if isinstance(node, ast.Call)}
+        is_hidden = _root(target).startswith("_") or isinstance(source, ast.Attribute)
+        if made - _GENERATORS or (made and is_hidden):  # a public generator moves in a shared package too
+            return True
     relative = (node for node in outside if isinstance(node, ast.ImportFrom) and node.level)
     lasting |= {one.asname or one.name for node in relative for one in node.names}
     methods = set(_CHANGING_METHODS)

@@ -24,14 +24,15 @@ MOST_SOURCE_BYTES = 64 << 10
 _INSTALLED = re.compile(r"(.*/(?:site|dist)-packages)/(\w+)(?:/|\.py$)")
 # Whatever a package sets in these follows its block.
 _HARMLESS = frozenset(
-    "__future__ abc array bisect cmath collections contextlib copy csv dataclasses datetime decimal enum fractions "  # noqa: SIM905
-    "functools hashlib heapq io itertools json logging math numbers numpy operator os pathlib random re scipy "
-    "statistics string struct sys textwrap threading time types typing warnings".split()
+    "__future__ abc argparse array base64 bisect cmath collections contextlib copy csv dataclasses datetime decimal "  # noqa: SIM905
+    "enum fractions functools glob hashlib heapq inspect io itertools json logging math numbers numpy operator os "
+    "pathlib pickle pprint random re scipy statistics string struct sys textwrap threading time traceback types "
+    "typing unittest uuid warnings".split()
 )
 # These reach beyond the package, tie its data to addresses, make what cannot be saved, or have their own way of saving.
 _UNSAFE = frozenset(
     "Thread Timer __del__ __getstate__ __hash__ __import__ __init_subclass__ __new__ __reduce__ __reduce_ex__ "  # noqa: SIM905
-    "__setstate__ excepthook factorized id meta_path modules path_hooks register_at_fork setLoggerClass spilu "
+    "__setstate__ excepthook exec factorized id meta_path modules path_hooks register_at_fork setLoggerClass spilu "
     "splu".split()
 )
 

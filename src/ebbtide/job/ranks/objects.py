@@ -204,6 +204,8 @@ def is_wrapper(obj: Any) -> bool:
     cls: Any = type(obj)
     if not is_plain(cls) or type(home := attributes_of(obj).get("__module__")) is not str or not _is_users(home):
         return False
+    if _kind_of_instances(cls, False) is Kind.HANDLE:  # such as a kernel of Numba's
+        return False
     if "__wrapped__" in attributes_of(obj) and cls.__hash__ is object.__hash__:
         return bool(cls.__reduce__ is not object.__reduce__ or cls.__reduce_ex__ is not object.__reduce_ex__)
     with suppress(Exception):
