@@ -25,6 +25,7 @@ has been replaced is now saved by its first name.
 | `once` of a cached function started the job again. It also gave one block another's value, and under `ebbtide.run` all blocks shared the cache. | Only saving followed a wrapper's attributes. Keys and copies still saw its name. | `objects.reduce` follows them for all. |
 | A `cachedmethod` failed under `ebbtide.run`, and lost its counts at a move. | It pickles as a look-up in its class. | Any wrapper of the user's function with its own `__reduce__` is followed too. |
 | An `LFUCache` failed under `ebbtide.run`, or from `once`. | Its links were copied in their own way, and the `__setstate__` that joins them was skipped. | A copy calls it, if the object holds such a link. |
+| Unlike in 0.4.0, multigrid levels with slots started the job again. | A link was saved by its slots, though its own way drops a factorization. | Its own way is used if a slot cannot be saved, and that way keeps its neighbours. A first version took a trial that ran out of stack for such a slot. |
 | A cached sparse factorization started the job again. | It cannot be saved. | A restore computes it again, if the function is pure and the value comes out equal. |
 
 **Cost.** A call of `once` that fills such a cache is made by each block. A move waits for the factorizations that it computes again.

@@ -148,3 +148,34 @@ def test_the_fields_of_an_attrs_class_move(tmp_path, each_way):
     top, init = "import attrs\n@attrs.define\nclass Cell:\n    size: int", "self.fields = attrs.fields(Cell)"
     emitted = "[self.fields.size.name, self.fields == attrs.fields(Cell)]"
     assert differences_with_library(tmp_path, emitted, init, top) == []
+
+
+LEVELS = """
+import scipy.sparse.linalg
+class Level:
+    __slots__ = ("coarser", "factors")
+    def __init__(self, coarser): self.coarser, self.factors = coarser, None
+    def __reduce__(self): return Level, (self.coarser,)
+    def solve(self):
+        self.factors = self.factors or scipy.sparse.linalg.splu(scipy.sparse.csc_array(np.eye(2)))
+        return self.factors.solve(np.ones(2)).sum()
+"""
+
+
+def test_a_link_is_saved_in_its_own_way_if_a_slot_cannot_be_saved(tmp_path):
+    emitted = "vars(self).setdefault('finest', Level(Level(None))).solve()"
+    assert differences_with_library(tmp_path, emitted, top=LEVELS) == []
+
+
+CHAIN = """
+def chain():
+    links = [small.Link([(x for x in ()) if number == 7 else None]) for number in range(600)]
+    for number, link in enumerate(links):
+        link.next = links[number - 1]
+    return links
+"""
+
+
+def test_no_link_of_a_long_chain_loses_its_neighbour(tmp_path):
+    emitted = "all(link.next for link in vars(self).setdefault('links', chain()))"
+    assert differences_with_library(tmp_path, emitted, top=CHAIN) == []

@@ -721,13 +721,13 @@ class Fingerprint(pickle.Pickler):
         self.size = 0
         self.savable = True
         self.named: list[Any] = []
-        self.has_factors = False
+        self.has_factors = self.is_too_deep = False
         self.opaque = False  # whether it holds an object that may change without changing the hash
         super().__init__(file := _HashingFile(), 4)
         try:
             self.dump(value)
-        except Exception:
-            self.savable, self.opaque = False, True
+        except Exception as error:
+            self.savable, self.opaque, self.is_too_deep = False, True, type(error) is RecursionError
         self.digest, self.size = file.hash.digest(), self.size + file.size
 
     def persistent_id(self, obj: Any) -> str | None:

@@ -591,14 +591,10 @@ class Saver(pickle.Pickler):
         # The `__reduce__` of a class that the build has made, such as one registry's quantity, may name another class.
         saves_itself = objects.saves_itself(cls) if kind is Kind.MUTABLE else id(cls) in self._items
         is_doubted = saves_itself or (kind is Kind.OTHER and objects.is_link(obj))
-        by_slots = objects.is_link_of_slots(obj)
-        is_doubted &= not by_slots  # each trial would walk the whole chain
-        if findable and is_doubted and kind in (Kind.MUTABLE, Kind.OTHER) and objects.has_only_entries(cls):
-            attributes = objects.entries(obj)  # its own way may drop some, so it is used only if it must be
-            has_address = any(type(one) is int and self._is_stale_address(one) for one in attributes.values())
-            if not has_address and Fingerprint(attributes, self._built.own, self._name_if_savable).savable:
-                return hashed.mend(obj, objects.by_attributes(obj))
-        if findable and (reduced := objects.by_attributes(obj) if by_slots else objects.reduce(obj)):
+        is_doubted = is_doubted and kind in (Kind.MUTABLE, Kind.OTHER) and objects.has_only_entries(cls)
+        # Its own way may drop some attributes, so that is used only if it must be.
+        by_entries = findable and is_doubted and self._goes_by_entries(obj)
+        if findable and (reduced := objects.by_attributes(obj) if by_entries else objects.reduce(obj)):
             if (borrowed := memory.borrowed_by(obj)) is not None:
                 return memory.data_over, (cls, borrowed)
             reduced = hashed.mend(obj, reduced)
@@ -622,6 +618,22 @@ class Saver(pickle.Pickler):
             for name, table in vars(cls).items()
             if name[:2] == "__" == name[-2:] and issubclass(type(table), tuple)
         }
+
+    def _goes_by_entries(self, obj: Any) -> bool:
+        """A link's neighbours are left to their own turn, or each trial would walk the whole chain."""
+        entries, link = objects.entries(obj), type(obj) if objects.is_link_of_slots(obj) else None
+        if any(type(one) is int and self._is_stale_address(one) for one in entries.values()):
+            return False
+
+        def name_of(one: Any) -> str | None:
+            return "link" if type(one) is link else self._name_if_savable(one)
+
+        trial = Fingerprint(entries, self._built.own, name_of)
+        if trial.is_too_deep and not self._built.has_long_chains:
+            raise RecursionError  # the stack may have run out only because the object lies far down a chain
+        if link and not trial.savable:  # its own way is no better, if that drops its neighbours
+            return link not in map(type, Fingerprint(obj, self._built.own, name_of).named)
+        return trial.savable
 
     def _name_if_savable(self, obj: Any) -> str | None:
         """For an object that this saver can carry, though `pickle` could not."""
