@@ -27,6 +27,7 @@ it. A block that moves is built again on its new worker, and its saved variables
     fortran     GNU Fortran's generators and units, with `fortran_printing`; `c_files` has the files that C opens
     compiled_modules  the objects and the state of compiled modules; `callable_globals` copies their operators
     compiled_mpi  refuses the MPI calls of compiled code; `mpi_packages` tells which installed packages may make theirs
+    mpi_memory  lets MPICH's shared memory end with a worker
     module_attributes, packages  what the job sets on a library's module, and the options that it sets in packages
     package_generators  the random generators of packages that blocks share
     scipy_callbacks  the thread-local variables of SciPy's solvers
