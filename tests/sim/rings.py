@@ -8,6 +8,7 @@ import types
 
 import msgspec
 
+from ebbtide.base import linux
 from ebbtide.protocol import peer
 from ebbtide.runtime.worker.shared_memory import SharedMemoryTransport
 
@@ -17,6 +18,7 @@ class WithRings:
 
     def __init__(self, *args):
         super().__init__(*args)
+        linux.raise_file_limit()  # a worker that is killed in a simulation keeps its descriptors
         mesh = types.SimpleNamespace(
             places=self.places,
             post=lambda tasks, message: self.send(tasks[0], message),
