@@ -19,9 +19,15 @@ A variable that differs between equal builds is now taken unless a new parameter
 
 **Cost.** Each build hashes its variables. More jobs are asked to choose with `--variables`.
 
-**Left.** `derived.py` goes by names in the source, and sees new parameters but not edited code. The log names every variable that is taken.
-Environment variables are not compared. A `cached_property` or a hand-made memo of a new parameter, which a tester found taken silently,
-now stops the job by name, as a value from `setup` does. None is worked out again, since a step may have changed it as well.
-`tests/known_issues/test_upgrade.py` shows all three faults.
+**Later.** Edited code, a changed environment variable, and a parameter that `setup` gave to compiled code were still ignored. Each save now has
+a *recipe* for every variable that hooks set once (`recipes.py`): a hash of the statements that lead to it, and of the values that they read. It also has the
+environment's first values. Our first recipes followed the constructor's code too, which would have asked about any edit to a shared record of settings.
+
+A `cached_property`, a memo or a value of `setup` used to stop the job. `reworking.py` runs its assignments in two trial builds, and takes the new value
+if the old parameters give exactly the saved one. That costs two more builds of the block.
+
+**Left.** Recipes go by names, and a call is not taken to change its arguments: that would ask about every array that `setup` passes on.
+0.4.0 saved no recipes, so only numbers that can be worked out again are compared. `setup` cannot be run for the rest, since it communicates and writes.
+`tests/known_issues/test_upgrade.py` shows what is left.
 
 **Test.** `tests/ranks/test_origins.py`, and `test_a_new_seed_is_a_conflict_for_a_job_that_starts_from_one`.

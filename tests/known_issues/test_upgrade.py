@@ -20,27 +20,17 @@ def test_a_job_that_keeps_all_in_its_state_goes_on_from_an_old_checkpoint(tmp_pa
     assert go_on(tmp_path, WORKING.replace("STEP", step), how="old")[0] == 6
 
 
-@pytest.mark.xfail(reason="`setup` is not run, and only parameters are followed through it", strict=True)
-def test_a_job_that_starts_from_another_does_not_ignore_an_edit_to_setup(tmp_path):
+@pytest.mark.xfail(reason="`setup` is not run, and a call is not taken to change its arguments", strict=True)
+def test_a_job_that_starts_from_another_does_not_ignore_an_edit_to_a_call_that_fills_a_variable(tmp_path):
     source = """
     class Job(Base):
+        def __init__(self): self.dt = np.zeros(1, np.uint8)
         def setup(self, block):
-            self.dt = X
+            ctypes.memset(self.dt.ctypes.data, X, 1)
             return super().setup(block)
-        def step(self, block, state): state["u"][0] = self.dt
+        def step(self, block, state): state["u"][0] = self.dt[0]
     """
     assert go_on(tmp_path, source, 1, 10)[0] != 1
-
-
-@pytest.mark.xfail(reason="the first values of the environment are not saved", strict=True)
-def test_a_new_parameter_in_a_changed_environment_variable_is_not_ignored(tmp_path):
-    source = """
-    import os
-    class Job(Base):
-        def __init__(self, x): os.environ["COUNT"] = str(x)
-        def step(self, block, state): state["u"][0] = os.environ["COUNT"] = str(int(os.environ["COUNT"]) + 1)
-    """
-    assert go_on(tmp_path, source, 1, 10)[0] != 3
 
 
 @pytest.mark.xfail(reason="the cache is taken to carry nothing, as those releases asked", strict=True)
@@ -74,20 +64,14 @@ def test_a_folder_that_one_block_made_is_on_every_worker_of_a_job_that_starts_fr
     assert client.wait(second.id, 100).state == "completed"
 
 
-@pytest.mark.xfail(reason="the value is not worked out again, so the job asks for `--variables`", strict=True)
-@pytest.mark.parametrize("used", ["self.every", "self.rate", "self.weight(2)"])
-def test_a_job_that_starts_from_another_works_out_again_what_follows_from_a_new_parameter(tmp_path, used):
-    source = f"""
+@pytest.mark.xfail(reason="a collective is not repeated, so the job asks for `--variables`", strict=True)
+def test_a_job_that_starts_from_another_works_out_again_what_follows_from_a_new_parameter(tmp_path):
+    source = """
     class Job(Base):
-        def __init__(self, x): self.x, self.memo = x, {{}}
+        def __init__(self, x): self.x = x
         def setup(self, block):
-            {"self.every = 2 * self.x" * (used == "self.every")}
+            self.dt = block.allreduce(2 * self.x)
             return super().setup(block)
-        @functools.cached_property
-        def rate(self): return 2 * self.x
-        def weight(self, k):
-            if k not in self.memo: self.memo[k] = k * self.x
-            return self.memo[k]
-        def step(self, block, state): state["u"][0] = {used}
+        def step(self, block, state): state["u"][0] = self.dt
     """
     assert go_on(tmp_path, source, 1, 10)[0] == 20

@@ -1,5 +1,8 @@
 """A job that starts from another neither ignores a new parameter nor drops a change, whatever holds the value."""
 
+import subprocess
+from collections import defaultdict
+
 import pytest
 
 from tests.ranks.test_inheriting import HEAD, go_on
@@ -69,16 +72,23 @@ def test_a_new_parameter_and_a_change_beside_it_both_count(tmp_path, value, chan
 @pytest.mark.parametrize(
     ("setup", "step", "right"),
     [
-        ("self.dt = half(self.cfl)", "", None),
-        ("", "if self.dt is None: self.dt = half(self.cfl)", None),
-        ("", "self.dt = self.dt or half(self.cfl)", None),
-        ("", "if block.iteration == 0: self.dt = half(self.cfl)", None),
+        ("self.dt = half(self.cfl)", "", 5),
+        ("", "if self.dt is None: self.dt = half(self.cfl)", 5),
+        ("", "self.dt = self.dt or half(self.cfl)", 5),
+        ("", "if block.iteration == 0: self.dt = half(self.cfl)", 5),
+        ("n = self.cfl + block.index; self.dx = np.full(2, n); self.dt = half(self.dx[0])", "", 5),
+        ("self.dt = block.allreduce(half(self.cfl))", "", None),
+        ("", "if self.dt is None: self.dt = half(self.cfl) + state['u'][0]", None),
+        ("", "self.dt = self.dt or half(self.cfl) + state['u'][0]", None),
+        ("", "if block.iteration == 0: self.dt = half(self.cfl) + state['u'][0]", None),
+        ("self.dt = np.array(half(self.cfl))", "np.add(self.dt, 1, out=self.dt)", None),
+        ("self.dt = half(self.cfl); self.all = []; self.all.append(self.dt)", "", None),
         ("self.dt = half(self.cfl)", "self.dt = half(self.cfl)", 5),
         ("self.dt = 3", "", 3),
         ("T = self.cfl; self.dt = np.ones(3).T.sum()", "", 3),
     ],
 )
-def test_a_value_that_a_hook_works_out_once_from_a_new_parameter_is_a_conflict(tmp_path, setup, step, right):
+def test_a_value_that_a_hook_works_out_once_from_a_new_parameter_is_new_or_a_conflict(tmp_path, setup, step, right):
     source = f"""
     def half(number): return number / 2
     class Job(Base):
@@ -153,7 +163,7 @@ def test_only_the_fields_of_a_record_that_setup_uses_count(tmp_path, field, righ
     class Job(Base):
         def __init__(self, x): self.options = dict(x=x, size=3)
         def setup(self, block):
-            self.cells = self.options["{field}"]
+            self.cells = block.allreduce(self.options["{field}"])
             return super().setup(block)
         def step(self, block, state): state["u"][0] = self.cells
     """
@@ -162,7 +172,7 @@ def test_only_the_fields_of_a_record_that_setup_uses_count(tmp_path, field, righ
 
 
 @pytest.mark.parametrize(("used", "named"), [("self.rate", "self.rate"), ("self.weight(2)", "self.memo[2]")])
-def test_a_hand_made_memo_of_a_new_parameter_is_a_conflict(tmp_path, used, named):
+def test_a_hand_made_memo_of_a_new_parameter_is_worked_out_again(tmp_path, used, named):
     source = f"""
     class Job(Base):
         def __init__(self, x): self.x, self.memo = x, {{}}
@@ -173,4 +183,98 @@ def test_a_hand_made_memo_of_a_new_parameter_is_a_conflict(tmp_path, used, named
             return self.memo[k]
         def step(self, block, state): state["u"][0] = {used}
     """
-    assert f"{named} had changed" in str(go_on(tmp_path, source, 1, 10)[0])
+    found, log = go_on(tmp_path, source, 1, 10)
+    assert found == 20 and f"from the new parameters: {named}" in log
+
+
+EDITED = """
+import json
+CFL, STEPS, CONFIG = {constant}, {steps}, json.loads(open(__file__.replace("job.py", "physics.py")).read())
+def half(number, by={default}): return number / by * {helper}
+class Clock:
+    def set(self, value): self.tick = value
+class Job(Base):
+    def __init__(self): self.speed, self.clock = {constructor}, Clock()
+    def setup(self, block):
+        u = {local}
+        self.dt = block.allreduce(half(u * CFL * self.speed * CONFIG["scale"]))
+        self.clock.set({argument})
+        print({remark})
+        return dict(u=np.full(1, {state}))
+    def step(self, block, state):
+        u = {step}
+        state["u"][0] = self.dt + self.clock.tick + u
+"""
+
+
+@pytest.mark.parametrize("edit", ["constant", "default", "helper", "constructor", "local", "argument", "file"])
+def test_an_edit_to_what_setup_works_a_variable_out_from_is_a_conflict(tmp_path, edit):
+    source = EDITED.format_map(defaultdict(lambda: 1, {edit: "X"}))
+    settings = '{"scale": X}' if edit == "file" else '{"scale": 1}'
+    assert "is worked out only once" in str(go_on(tmp_path, source, 1, 10, physics=settings, moves=1)[0])
+    assert go_on(tmp_path, source, 1, 10, "saved", physics=settings)[0] == 3
+
+
+@pytest.mark.parametrize(("edit", "right"), [("steps", 3), ("remark", 3), ("state", 3), ("step", 12)])
+def test_any_other_edit_is_none(tmp_path, edit, right):
+    source = EDITED.format_map(defaultdict(lambda: 1, {edit: "X"}))
+    assert go_on(tmp_path, source, 1, 10, physics='{"scale": 1}')[0] == right
+
+
+@pytest.mark.parametrize(
+    ("value", "change"),
+    [
+        ("np.ones(3)", "self.v += 1"),
+        ("np.linspace(0, 1, 3000)", ""),
+        ("ebbtide.scratch(3)", "self.v[:] = 2"),
+        ("np.random.rand(3)", ""),
+        ("np.empty(3)", ""),
+        ("[1]", "self.v.append(1)"),
+        ("list(range(3000))", "self.v.append(1)"),
+        ("time.perf_counter()", ""),
+        ("os.getpid()", ""),
+        ("np.ones(3); self.w = np.zeros(3)", "self.v, self.w = self.w, self.v"),
+    ],
+)
+def test_what_setup_has_read_is_no_conflict_if_no_new_parameter_is_in_it(tmp_path, value, change):
+    source = f"""
+    import os, time
+    class Job(Base):
+        def __init__(self, x): self.T = x; self.v = {value}
+        def setup(self, block):
+            self.first = block.allreduce(np.array(self.v).T.sum())
+            return super().setup(block)
+        def step(self, block, state):
+            {change}
+            state["u"][0] = self.T
+    """
+    assert go_on(tmp_path, source, 1, 10, moves=1)[0] == 10
+
+
+def test_a_new_parameter_that_setup_gives_to_compiled_code_is_a_conflict(tmp_path):
+    code = "static int dt; void set_dt(int value) { dt = value; } int get_dt(void) { return dt; }"
+    for name in "old", "new":
+        (tmp_path / name).mkdir()
+        words = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / name / "solver.so"]
+        subprocess.run(words, input=code, text=True, check=True)
+    source = """
+    class Job(Base):
+        def __init__(self, x): self.dt, self.lib = x, ctypes.CDLL(__file__.replace("job.py", "solver.so"))
+        def setup(self, block):
+            self.lib.set_dt(self.dt)
+            return super().setup(block)
+        def step(self, block, state): state["u"][0] = self.lib.get_dt()
+    """
+    assert "lib had changed" in str(go_on(tmp_path, source, 1, 10)[0])
+    assert go_on(tmp_path, source.replace("= x,", "= 3,"), 1, 10)[0] == 3
+
+
+def test_a_changed_environment_variable_is_taken_unless_a_parameter_starts_it_differently(tmp_path):
+    source = """
+    import os
+    class Job(Base):
+        def __init__(self, x): os.environ["COUNT"] = str(x)
+        def step(self, block, state): state["u"][0] = os.environ["COUNT"] = str(int(os.environ["COUNT"]) + 1)
+    """
+    assert "environment variable COUNT had changed" in str(go_on(tmp_path, source, 1, 10, moves=1)[0])
+    assert go_on(tmp_path, source.replace("str(x)", "'1'"), 1, 10)[0] == 3

@@ -6,18 +6,24 @@ A job that starts from another runs no `setup`, and finds such a variable set. S
 import ast
 import re
 from collections.abc import Collection, Iterable, Iterator
+from functools import lru_cache
 from types import ModuleType
 
 import numpy as np
 
 from ebbtide.job.ranks import sources
 
+_REMARKS = ("print", "debug", "info", "warning")
 _TRANSPOSE = ".T"  # or a record's field, if a parameter has that name
 
 
 def influenced_by(modules: Iterable[ModuleType], params: Iterable[str]) -> dict[str, str]:
     """By each name whose value may depend on the `params`, one of them. A record's fields go by their own names."""
-    flows = [(_used_in(value), name) for _, value, name in _flows(sources.trees(modules)) if not _is_record(value)]
+    return influenced_in(sources.trees(modules), params)
+
+
+def influenced_in(trees: list[ast.Module], params: Iterable[str]) -> dict[str, str]:
+    flows = [(_used_in(value), name) for _, value, name in _flows(trees) if not _is_record(value)]
     causes = {name: name for name in params}
     causes |= {_TRANSPOSE: "T"} if "T" in causes else {}
     for known in (names := list(causes)):  # which grows meanwhile
@@ -48,26 +54,52 @@ def _used_in(node: ast.AST) -> set[str]:
     return {sources.last_name(node)}.union(*map(_used_in, ast.iter_child_nodes(node))) - {""}
 
 
+class Once:
+    """The `nodes` of a source that its hooks run only once. By name, the variables that only those set."""
+
+    def __init__(self, trees: list[ast.Module]) -> None:
+        self.repeated = sources.reached_from("step", trees)
+        self.nodes = sources.reached_from("setup", trees) - self.repeated
+        self.nodes |= {one for node in self.repeated for one in _first_time(node)}
+        self.renewed = {changed_by(node) for node in self.repeated - self.nodes}
+        found = [flow for flow in _flows(trees) if _is_cached(flow[0]) or flow[0] in self.nodes]
+        assignments = (node for node in self.nodes if isinstance(node, ast.Assign))
+        found += [(node, node.value, changed_by(target)) for node in assignments for target in node.targets]
+        self.values: dict[str, list[ast.AST]] = {}
+        self.statements: dict[str, set[ast.stmt]] = {}
+        for node, value, name in found:
+            if isinstance(node, ast.stmt) and name not in self.renewed:
+                self.values.setdefault(name, []).append(value)
+                self.statements.setdefault(name, set()).add(node)
+
+
+@lru_cache(maxsize=8)
+def once_in(trees: tuple[ast.Module, ...]) -> Once:
+    return Once(list(trees))
+
+
 def derived_once(modules: Collection[ModuleType], params: Iterable[str]) -> dict[str, str]:
     """By the name of each such variable, one of the `params` that its value may depend on."""
-    trees, causes = sources.trees(modules), influenced_by(modules, params)
-    repeated = sources.reached_from("step", trees)
-    once = sources.reached_from("setup", trees) - repeated | {one for node in repeated for one in _first_time(node)}
-    renewed = {_changed_by(node) for node in repeated - once}
-    found = [
-        (value, name)
-        for node, value, name in _flows(trees)
-        if _is_cached(node) or (node in once and isinstance(node, ast.stmt))
-    ]
-    found += [
-        (node.value, _changed_by(target)) for node in once if isinstance(node, ast.Assign) for target in node.targets
-    ]
+    causes, found = influenced_by(modules, params), once_in(tuple(sources.trees(modules))).values
     return {
         name: causes[cause]
-        for value, name in found
-        if name not in renewed
+        for name in found
+        for value in found[name]
         for cause in sorted(_used_in(value) & causes.keys())
     }
+
+
+def name_in(path: str) -> str:
+    """By which the source knows the variable at this path."""
+    return path.partition("[")[0].rpartition(".")[2]
+
+
+def is_remark(statement: ast.stmt) -> bool:
+    """Whether it is a docstring, or only prints or logs."""
+    if not isinstance(statement, ast.Expr):
+        return False
+    value = statement.value
+    return isinstance(value, ast.Constant) or sources.last_name(getattr(value, "func", value)) in _REMARKS
 
 
 def _is_cached(node: ast.AST) -> bool:
@@ -82,12 +114,12 @@ def _first_time(node: ast.AST) -> Iterator[ast.AST]:
         test, body = node.value, list(ast.walk(node))
     else:
         return
-    name = "|".join({_changed_by(one) for one in body} - {""}) or "$^"
+    name = "|".join({changed_by(one) for one in body} - {""}) or "$^"
     unset = rf"\b({name}) (is (not )?None|== None|or )|not (in |hasattr\(\w+, ')?[\w.]*\b({name})\b|iteration == 0"
     yield from body if re.search(unset, ast.unparse(test)) else ()
 
 
-def _changed_by(node: ast.AST) -> str:
+def changed_by(node: ast.AST) -> str:
     """The name that a target of an assignment sets, or sets an item of."""
     if not isinstance(getattr(node, "ctx", None), ast.Store):
         return ""

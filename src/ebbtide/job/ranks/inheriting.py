@@ -3,8 +3,8 @@
 import os
 import re
 from collections import Counter
-from collections.abc import Callable
-from functools import lru_cache
+from collections.abc import Callable, Mapping
+from functools import cache, lru_cache
 from types import ModuleType
 from typing import Any, NamedTuple
 
@@ -12,14 +12,18 @@ import numpy as np
 
 from ebbtide.job import values
 from ebbtide.job.api import JobError
-from ebbtide.job.ranks import draws, inventory, objects, origins, resources, sources, structures
-from ebbtide.job.ranks.derived import derived_once, influenced_by
+from ebbtide.job.ranks import draws, inventory, objects, origins, recipes, resources, reworking, sources, structures
+from ebbtide.job.ranks.derived import derived_once, influenced_by, name_in
 from ebbtide.job.ranks.inventory import CACHE, SCALARS, Inventory, Item
 from ebbtide.job.ranks.objects import Array, Kind, Lost
 from ebbtide.job.ranks.restoring import TrustingRestorer
 from ebbtide.job.ranks.saving import Keep, state_parts
 from ebbtide.job.spec import Variables
 
+# Given whether to use the saved job's parameters, a holder's path and a label: see `reworking`. `...` if it cannot.
+WorkOut = Callable[[bool, str, Any], Any]
+
+_IS_EDITED = "is worked out only once, from code that has been edited since"
 _STARTS_DIFFERENTLY = "starts differently in this one"
 _CHOICE = "Say which is wanted, with `submit --from JOB --variables saved` or `--variables new`"
 
@@ -52,11 +56,14 @@ class InheritingRestorer(TrustingRestorer):
         super().__init__(*arguments)
         self.taken: list[str] = []
         self.left: list[str] = []
+        self._recipes: dict[str, bytes] | None = None
+        self.reworked: list[str] = []
         self._doubts: list[_Doubt] = []
         self._reordered: set[int] = set()
         self._choice = choice
         self._by_field: set[int] = set()  # the ids of the structures that have been dealt with
-        self._assigned: set[str] = set()  # those of `taken` that have got another object, and were not changed in place
+        # Those of `taken` that have got another object, and were not changed in place; with their holders and labels.
+        self._assigned: dict[str, tuple[Item, Any]] = {}
         self._strays: dict[int, str] = {}  # by id: the path of each saved object that this build does not have there
         self._changed_strays: dict[int, Any] = {}
         self._modules: set[str] = set()  # the paths of the saved job's
@@ -99,7 +106,7 @@ class InheritingRestorer(TrustingRestorer):
                     structures.set_field(obj, path, value)
 
     def set_origins(self, saved: dict[str, bytes]) -> None:
-        for path in sorted(self._built.by_path.keys() & (Counter(self.taken) - Counter(self._assigned))):
+        for path in sorted(self._built.by_path.keys() & (Counter(self.taken) - Counter(self._assigned.keys()))):
             item, first = self._built.by_path[path], saved.get(path)
             if item.origin and (first or self.version < 3):
                 near = first and first[origins.NEAR], path, item.origin[origins.NEAR]
@@ -144,10 +151,53 @@ class InheritingRestorer(TrustingRestorer):
             if influenced.keys().isdisjoint(re.findall(r"\w+", doubt.name)[-1:]) and is_by_chance(doubt, first, here):
                 continue
             raise _conflict(doubt.name, _STARTS_DIFFERENTLY)
-        causes = derived_once(modules, new_params) if new_params and self.taken else {}
-        for name in self.taken:
-            if cause := causes.get(name.partition("[")[0].rpartition(".")[2]):
-                raise _conflict(name, f"is worked out only once from the parameter {cause}, which is new")
+
+    def set_recipes(self, saved: dict[str, bytes] | None) -> None:
+        self._recipes = saved
+
+    def settle_derived(self, new_params: list[str], has_same_code: bool, work_out: WorkOut) -> None:
+        """Deals with what hooks work out only once. Release 0.4.0 saved no recipes, so its numbers are tried out."""
+        if self._choice == "saved" or not (self.taken or self._recipes):
+            return
+        modules = self._built.own.values()
+        by_params = derived_once(modules, new_params) if new_params else {}
+        old = self._recipes or {}
+        differing = dict((recipes.hashes_in(self._built, old) or {}).items() - old.items())
+        edited = {name for name, now in differing.items() if now[recipes.CODE] != old[name][recipes.CODE]}
+        causes = dict.fromkeys(differing.keys() - edited, "a value that differs in this one")
+        causes |= {name: f"the parameter {cause}, which is new" for name, cause in by_params.items()}
+        may_repeat = cache(lambda name: reworking.may_repeat(name, modules, [*new_params, name]))
+        holders = {item.path for item, _ in self._assigned.values() if type(item.obj) is not dict}
+        holders |= recipes.compiled_names(self._built)
+        for path in [*self.taken, *sorted(one for one in holders if name_in(one) in differing)]:
+            name, (item, label) = name_in(path), self._assigned.get(path, (None, None))
+            if name in edited and not has_same_code:
+                raise _conflict(path, _IS_EDITED)
+            if name not in causes and (has_same_code or self._recipes is not None):
+                continue
+            saved = objects.entries(item.obj).get(label, ...) if item else ...
+            is_simple = reworking.is_plain(saved) and not self._is_in_state(saved) and may_repeat(name)
+            former = work_out(True, item.path, label) if item and is_simple else ...
+            is_verified = former is not ... and reworking.are_equal(former, saved)
+            if name not in causes:
+                if former is not ... and inventory.is_setting(saved) and not is_verified:
+                    raise _conflict(path, _IS_EDITED)
+            elif item and is_verified and (new := work_out(False, item.path, label)) is not ...:
+                objects.assign(item.obj, old := objects.entries(item.obj), {**old, label: new})
+                self.taken.remove(path)
+                self.reworked.append(path)
+            else:
+                raise _conflict(path, f"is worked out only once from {causes[name]}")
+
+    def _is_in_state(self, value: Any) -> bool:
+        arrays = (part for part in state_parts(self.state) if isinstance(part, np.ndarray))
+        return isinstance(value, np.ndarray) and any(np.may_share_memory(value, array) for array in arrays)
+
+    def settle_environment(self, first: Mapping[str, bytes | None], here: Mapping[str, bytes | None]) -> None:
+        """Each has what a build set the changed variables to, in the saved job and in this one."""
+        for name in sorted(first) if self._choice != "saved" else ():
+            if first[name] != here[name]:
+                raise _conflict(f"the environment variable {name}", _STARTS_DIFFERENTLY)
 
     def find(self, path: str, cls: Any) -> Any:
         """The new code may have given an object's class another name, or a subclass."""
@@ -282,7 +332,7 @@ class InheritingRestorer(TrustingRestorer):
             if not is_origin and first is not ... and inventory.is_setting(here) and _differ(first, here):
                 conflict = f"starts at {here!r:.60} in this one, not at {first!r:.60}"
             if self._takes(item.path, name, conflict):
-                self._assigned.add(name)
+                self._assigned[name] = item, label
                 is_unknown = first is ... and self.version < 3
                 if (is_origin or is_unknown) and id(entries.get(label)) not in self._built.items:
                     self._doubts.append(_Doubt(name, first if is_origin else None, item.path, origin, label))

@@ -12,7 +12,7 @@ import signal
 import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import contextmanager, nullcontext
+from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import cache, lru_cache, partial
 from importlib.machinery import SourceFileLoader
 from pathlib import PurePath
@@ -56,6 +56,7 @@ from ebbtide.job.ranks import (
     removals,
     renaming,
     resources,
+    reworking,
     rewriting,
     saving,
     sharing,
@@ -418,6 +419,10 @@ class MovableRank(Rank):
 
     def _current_settings(self) -> dict[str, Any]:
         context, generators = self.context, self._generators()
+        environ = {
+            os.fsdecode(key): context.environ.get(key) and os.fsdecode(context.environ[key])
+            for key in {key for key, _ in self._first_environ.items() ^ context.environ.items()}
+        }
         return {
             "lacks_variables": self._lacks_variables,
             "older": self.is_from_older_release,
@@ -426,10 +431,8 @@ class MovableRank(Rank):
             "generators": generators,
             "drawn": [name for name in generators if generators[name] != self._first_generators.get(name)],
             "spare_normal": context.spare_normal,
-            "environ": {
-                os.fsdecode(key): context.environ.get(key) and os.fsdecode(context.environ[key])
-                for key in {key for key, _ in self._first_environ.items() ^ context.environ.items()}
-            },
+            "environ": environ,
+            "first_environ": self._environ_as_built(environ),
             "c": dict(sorted(c_settings.read().items() - self._first_c_settings.items())),
             "folders": renaming.hidden(self._built.folders),
             "held_files": self._held_files.save(handles := self._handles(), self._built.folders),
@@ -574,6 +577,9 @@ class MovableRank(Rank):
             restorer.doubt_generators({name: start.generators.get(name) for name in taken})
             build = partial(self._build_with, start.seeds or self._start.seeds)
             restorer.settle_doubts(self._start, build, self._ranks.new_params, self._ranks.has_same_code)
+            if self._ranks.new_params or not self._ranks.has_same_code:
+                self._settle_changes(restorer, settings, start.seeds or self._start.seeds)
+            self._ranks.report("worked out again from the new parameters", restorer.reworked)
             others = [*settings["environ"], *settings["native"], *(f"the generator of {name}" for name in taken)]
             self._ranks.report("taken from the saved job, in which they had changed", restorer.taken + others)
             self._ranks.report("built anew, though the saved job had changed them", restorer.left)
@@ -581,13 +587,46 @@ class MovableRank(Rank):
                 if (now := self._defaults.get(name, former)) != former:
                     self._ranks.warn(f"the default of {name} was {former} in the saved job, and is {now} in this one")
 
-    def _build_with(self, seeds: draws.Seeds, as_former: bool) -> tuple[Inventory, draws.Start]:
+    def _settle_changes(self, restorer: InheritingRestorer, settings: dict[str, Any], seeds: draws.Seeds) -> None:
+        """Sees that what the block has taken from another job hides no new parameter and no edit."""
+        with ExitStack() as stack:
+            trial = cache(lambda as_former: stack.enter_context(self._trial(seeds, as_former)))
+
+            def work_out(as_former: bool, holder: str, label: Any) -> Any:
+                with suppress(Exception):  # the job's code needs more than a build has
+                    rank, block = trial(as_former)
+                    with rank.entered():
+                        value = rank.contextvars.run(reworking.work_out, rank._built, block, holder, label)
+                    return value if reworking.is_plain(value) else ...
+                return ...
+
+            if (first := settings.get("first_environ")) is None and settings["environ"] and self._ranks.new_params:
+                first = trial(True)[0]._environ_as_built(settings["environ"])
+            restorer.settle_environment(first or {}, self._environ_as_built(settings["environ"]))
+            restorer.settle_derived(self._ranks.new_params, self._ranks.has_same_code, work_out)
+
+    def _environ_as_built(self, names: Iterable[str]) -> dict[str, bytes | None]:
+        """None for a value that the build has not set, or that has one of the block's own folders in it."""
+        found, folders = dict[str, bytes | None](), list(map(os.fsencode, self._built.folders.values()))
+        for name in names:
+            value = self._first_environ.get(key := os.fsencode(name))
+            is_given = value == self._ranks.first_context.environ.get(key)
+            found[name] = None if is_given or any(folder in (value or b"") for folder in folders) else value
+        return found
+
+    @contextmanager
+    def _trial(self, seeds: draws.Seeds, as_former: bool) -> Iterator[tuple["MovableRank", IsolatedBlock]]:
         """Builds the block once more, only to see how it would have started with those seeds and parameters."""
         trial = MovableRank(self._ranks, self.block.index, again=True, seeds=seeds, as_former=as_former)
-        trial.make_cache(trial.make_constant_and_save()[0])
+        block = IsolatedBlock(self.block.index, self.block.count, trial.make_constant_and_save()[0])
+        block.cache = trial.make_cache(block.constant)
         trial._lifetimes.take_back()
-        trial.close()
-        return trial._built, trial._start
+        with closing(trial):
+            yield trial, block
+
+    def _build_with(self, seeds: draws.Seeds, as_former: bool) -> tuple[Inventory, draws.Start]:
+        with self._trial(seeds, as_former) as (trial, _):
+            return trial._built, trial._start
 
     def restore_without_variables(self) -> None:
         self._lacks_variables = self.is_from_older_release = True

@@ -162,6 +162,9 @@ class Restorer(pickle.Unpickler):
             vars(child)["stdout"] = self.lost(what)
         return self._found[path]
 
+    def set_recipes(self, saved: dict[str, bytes] | None) -> None:
+        """They matter only to another job."""
+
     def set_origins(self, origins: dict[str, bytes]) -> None:
         for path, origin in origins.items():
             if item := self._by_path.get(path):

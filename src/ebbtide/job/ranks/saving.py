@@ -48,6 +48,7 @@ from ebbtide.job.ranks import (
     objects,
     pages,
     readers,
+    recipes,
     renaming,
     resources,
     sets,
@@ -274,6 +275,10 @@ class Saver(pickle.Pickler):
         # After unseeded draws the next build has other origins, and any of these may change later.
         wanted = (one for one in met if one.origin and (self._built.has_drawn or self._is_saved_whole(one)))
         self.dump(("set_origins", {one.path: one.origin for one in wanted}))
+        changed = recipes.changed_names(self._built) | (
+            recipes.compiled_names(self._built) if settings["native"] else set()
+        )
+        self.dump(("set_recipes", recipes.hashes_in(self._built, changed)))
         self.dump(("end", settings))
         if self._is_first_pass:
             self._find_aliases()

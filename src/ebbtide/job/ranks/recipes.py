@@ -1,0 +1,241 @@
+"""Hashes how a job's hooks work out each variable that they set only once, to tell whether another job would differ.
+
+A *recipe* covers the hooks' statements that lead to the variable, found by their names, and the values that those read.
+"""
+
+import ast
+import ctypes
+import re
+import sys
+from collections import ChainMap, defaultdict
+from collections.abc import Collection, Iterator
+from contextlib import suppress
+from functools import lru_cache
+from types import ModuleType
+from typing import Any, NamedTuple
+
+import numpy as np
+from xxhash import xxh3_64_digest
+
+from ebbtide.job.ranks import derived, inventory, objects, origins, sources
+from ebbtide.job.ranks.inventory import CACHE, CONSTANT, Inventory
+from ebbtide.job.ranks.objects import Kind
+
+CODE = slice(8)  # of a hash. The rest is of the values.
+Key = tuple[ast.FunctionDef | None, str]  # a name, with its function if it is local
+Source = tuple[ast.FunctionDef | None, ast.AST]  # a piece of code, with the function that it is in
+
+# What comes from these may differ between equal builds.
+_VARIES = re.compile(
+    sources.CLOCKS.pattern + r"|\w+_ns|ctime|process_time|uuid\d|token_hex|empty\w*|fileno|node|cpu_count|id"
+    r"|u?[rR]and\w*|default_rng|SeedSequence"
+)
+_OF_BLOCK = ("constant", CONSTANT), ("cache", CACHE)
+
+
+class Recipe(NamedTuple):
+    digest: bytes
+    names: set[str]  # in its code: `a` for a global, `self.a`, and `.a` for any other attribute or key
+
+
+class Recipes:
+    """Those of one source."""
+
+    def __init__(self, trees: tuple[ast.Module, ...]) -> None:
+        self._once = derived.once_in(trees)
+        self._in_setup = sources.reached_from("setup", list(trees)) | self._once.nodes
+        self._setters = defaultdict[Key, list[Source]](list)
+        self._callables = defaultdict[str, list[ast.FunctionDef]](list)
+        self.receivers = defaultdict[str, list[Source]](list)  # what is done once to the variable of each name
+        self._found: dict[str, Recipe] = {}
+        for tree in trees:
+            self._list(tree, None, [])
+
+    def _list(self, holder: ast.AST, function: ast.FunctionDef | None, guards: list[ast.AST]) -> None:
+        """`guards` decide whether, and how often, the holder's statements run."""
+        for node in ast.iter_child_nodes(holder):
+            if isinstance(node, ast.FunctionDef):
+                is_constructor = isinstance(holder, ast.ClassDef) and node.name in ("__init__", "__post_init__")
+                self._callables[vars(holder)["name"] if is_constructor else node.name].append(node)
+                given = [*node.args.posonlyargs, *node.args.args, *node.args.kwonlyargs]
+                defaults = dict(zip(given[::-1], [*node.args.defaults, *node.args.kw_defaults][::-1], strict=False))
+                for one in given:
+                    self._setters[node, one.arg] += [(None, default)] if (default := defaults.get(one)) else []
+                self._list(node, node, [])
+            elif not isinstance(node, ast.expr):
+                inner = [*guards, *(part for name in ("test", "iter") if (part := getattr(node, name, None)))]
+                parts = [(function, one) for one in (*inner, *_inputs_of(node))]
+                for key in _set_by(node, function):
+                    self._setters[key] += parts if key[0] or node in self._in_setup else ()
+                if node in self._once.nodes and (receiver := _receiver_in(node)):
+                    self.receivers[receiver] += parts
+                self._list(node, function, inner)
+
+    def of(self, name: str) -> Recipe:
+        if name not in self._found:
+            parts = [*self._leading_to((None, name), is_called=False), *self.receivers.get(name, ())]
+            seen, names = set[tuple[Key, bool]]([((None, name), False)]), set[str]()
+            for function, part in parts:  # which grows meanwhile
+                called = {node.func for node in ast.walk(part) if isinstance(node, ast.Call)}
+                for node in ast.walk(part):
+                    is_local = function and isinstance(node, ast.Name) and (function, node.id) in self._setters
+                    key = function if is_local else None, sources.last_name(node)
+                    names.add("" if is_local else _name_of(node))
+                    if key[1] and (key, node in called) not in seen:
+                        seen.add((key, node in called))
+                        parts += self._leading_to(key, node in called)
+            self._found[name] = Recipe(_hash(sorted({ast.dump(part) for _, part in parts})), names)
+        return self._found[name]
+
+    def _leading_to(self, key: Key, is_called: bool) -> list[Source]:
+        found = list(self._setters.get(key, ()))
+        for function in self._callables.get(key[1], ()):
+            if is_called or any(sources.last_name(one).endswith("property") for one in function.decorator_list):
+                found += ((function, statement) for statement in function.body if not derived.is_remark(statement))
+        return found
+
+    def has(self, name: str) -> bool:
+        return name in self._once.values or (name in self.receivers and name not in self._once.renewed)
+
+
+@lru_cache(maxsize=8)
+def _recipes_in(trees: tuple[ast.Module, ...]) -> Recipes:
+    return Recipes(trees)
+
+
+def recipes_of(modules: Collection[ModuleType]) -> Recipes:
+    return _recipes_in(tuple(sources.trees(modules)))
+
+
+def hashes_in(built: Inventory, names: Collection[str]) -> dict[str, bytes] | None:
+    """For those of the variables that are set once. None if the source is too deeply nested to be read."""
+    if not names:
+        return {}
+    with suppress(RecursionError):
+        recipes = recipes_of(built.own.values())
+        found = {name: recipes.of(name) for name in sorted(filter(recipes.has, names))}
+        return {
+            name: one.digest + _hash(sorted(_values(built, one.names - {name, f"self.{name}"})))
+            for name, one in found.items()
+        }
+    return None
+
+
+def changed_names(built: Inventory) -> set[str]:
+    """Of the variables that the last save found changed, and of those that hold them."""
+    found = set()
+    for item in built.items.values():
+        if item.changed or (item.kind is Kind.ARRAY and not item.checksum):
+            found.add(derived.name_in(item.path))
+            found.update(() if type(item.obj) in (list, dict) else (one for one in item.changed if type(one) is str))
+    return found
+
+
+def compiled_names(built: Inventory) -> set[str]:
+    """Of the globals and attributes of the job that hold its compiled code, or an object of that."""
+    modules = [one for one in built.own.values() if str(vars(one).get("__file__")).endswith(".so")]
+    homes = {"_cffi_backend", *(one.__name__ for one in modules)}
+
+    def is_compiled(value: Any) -> bool:
+        cls = type(value)
+        if issubclass(cls, ModuleType):
+            return str(vars(value).get("__file__")).endswith(".so") and value.__name__ not in sys.stdlib_module_names
+        return issubclass(cls, ctypes.CDLL) or cls.__module__ in homes or cls.__name__ in ("fortran", "_FuncPtr")
+
+    entries = (entry for holder in _roots(built) for entry in objects.entries(holder).items())
+    return {name for name, value in entries if type(name) is str and is_compiled(value)}
+
+
+def _roots(built: Inventory) -> list[Any]:
+    return [*built.own.values(), *([job.obj] if (job := built.by_path.get("self")) else [])]
+
+
+@lru_cache(maxsize=8)
+def _varying(trees: tuple[ast.Module, ...]) -> set[str]:
+    return set(
+        derived.influenced_in(list(trees), filter(_VARIES.fullmatch, set().union(*map(sources.names_in, trees))))
+    )
+
+
+def _values(built: Inventory, names: set[str]) -> set[str]:
+    """Describes each plain value or array that these names lead to, in any order, from the job and its globals."""
+    varying = _varying(tuple(sources.trees(built.own.values())))
+    wanted = [name.rpartition(".") for name in names if derived.name_in(name) not in varying]
+    of_any = {name for _, dot, name in wanted if dot}
+    of_job = of_any if "self" in names else {name for holder, _, name in wanted if holder}
+    entries = [(name, item.obj) for name, path in _OF_BLOCK if name in of_any and (item := built.by_path.get(path))]
+    for root in _roots(built):
+        entries += _entries_of(root, names - varying if issubclass(type(root), ModuleType) else of_job)
+    found, seen = set(), set()
+    for name, value in entries:  # which grows meanwhile
+        item = built.items.get(id(value))
+        if inventory.is_setting(value):
+            text = hex(value) if type(value) is int else repr(value)
+            found.add("" if "/" in text or origins.is_time(value) else f"{name}={text}")
+        elif item and (type(value) is dict or type(value) is ModuleType or objects.has_only_attributes(value)):
+            if id(value) not in seen:
+                seen.add(id(value))
+                entries += _entries_of(value, of_any)
+        elif type(value) in (list, np.ndarray):
+            root = built.items.get(id(objects.root_of(value))) if type(value) is np.ndarray else item
+            if root and root.origin and (root.checksum or (root.first is not None and not root.changed)):
+                found.add(f"{name}={root.origin[origins.NEAR]!r}")
+    return found
+
+
+def _entries_of(holder: Any, names: set[str]) -> list[tuple[str, Any]]:
+    spaces: list[Any] = (
+        [holder] if type(holder) is dict else [objects.entries(holder), *map(vars, type(holder).__mro__)]
+    )
+    return [(name, inside[name]) for name in names if name in (inside := ChainMap(*spaces))]
+
+
+def _name_of(node: ast.AST) -> str:
+    """As in `Recipe.names`. `self` stands for a call that is given the whole object."""
+    match node:
+        case ast.Subscript(slice=ast.Constant(str(key))) | ast.Call(
+            ast.Attribute(attr="get"), [ast.Constant(str(key)), *_]
+        ):
+            return f".{key}"
+        case ast.Attribute(holder, name):
+            return f"self.{name}" if sources.last_name(holder) == "self" else f".{name}"
+        case ast.Call(args=given) if "self" in map(sources.last_name, given):
+            return "self"
+    return sources.last_name(node)
+
+
+def _hash(data: Any) -> bytes:
+    return xxh3_64_digest(ascii(data).encode())
+
+
+def _targets(statement: ast.AST) -> Iterator[ast.AST]:
+    for target in getattr(statement, "targets", None) or [getattr(statement, "target", ast.Pass())]:
+        yield from filter(derived.changed_by, ast.walk(target))
+
+
+def _inputs_of(statement: ast.AST) -> list[ast.AST]:
+    parts = [getattr(statement, name, None) for name in ("value", "op")]
+    parts += (target.slice for target in _targets(statement) if isinstance(target, ast.Subscript))
+    return [part for part in parts if isinstance(part, ast.AST)]
+
+
+def _set_by(statement: ast.AST, function: ast.FunctionDef | None) -> Iterator[Key]:
+    for target in _targets(statement):
+        name, body = derived.changed_by(target), function.body if function else []
+        while isinstance(target, ast.Subscript):
+            target = target.value
+        is_global = any(isinstance(one, ast.Global) and name in one.names for one in body)
+        yield function if isinstance(target, ast.Name) and not is_global else None, name
+
+
+def _receiver_in(statement: ast.AST) -> str:
+    """The global, or attribute of `self`, within which the statement calls or sets something."""
+    if isinstance(statement, ast.Assign) and isinstance(target := statement.targets[0], ast.Attribute):
+        node = target.value
+    elif isinstance(statement, ast.Expr) and isinstance(statement.value, ast.Call) and not derived.is_remark(statement):
+        node = statement.value.func
+    else:
+        return ""
+    while isinstance(node, ast.Attribute | ast.Subscript) and sources.last_name(node.value) != "self":
+        node = node.value
+    return "" if sources.last_name(node) == "self" else sources.last_name(node)
