@@ -4,16 +4,17 @@ A block owns the memory that its libraries' statics and its handles lead to. Ebb
 allocation as it is made. It finds them afterwards, as a conservative garbage collector would: it walks glibc's heap, and takes
 any word that points into an allocation for a pointer.
 
-A collector can afford a false pointer. A restore cannot, since it would write over someone else's memory. Four things keep
+A collector can afford a false pointer. A restore cannot, since it would write over someone else's memory. Five things keep
 false ones out:
 
-1. Free memory is cleared before a build, so what `malloc` adds to an allocation holds few old pointers.
+1. Free memory is cleared before a build, and so is what `malloc` and `new` hand out during it. Unwritten bytes then hold few old pointers.
 2. During a build, a library's first 50,000 calls of `free` only shrink the allocation. A pointer that it leaves dangling then
    leads to nobody else's memory.
 3. Python's objects and NumPy's arrays are never followed.
 4. Memory is saved with the pointers that led to it, and is restored only where the new build has the same pointer, at the same
    offset, to an allocation of the same size. A path is not enough as a name: in a doubly linked list, the first path found
    differs from build to build.
+5. What the job's code has allocated for one block is never followed from another.
 
 What no plain pointer leads to is found in a list of the build's calls of `malloc`. Someone else may free such memory unseen, so each
 listed allocation ends with a mark, and counts only while that is intact.
@@ -22,7 +23,7 @@ listed allocation ends with a mark, and counts only while that is intact.
 the process is affected. A library's constructors run before that table can be reached. So while one of the job's libraries loads, the symbols of
 `malloc` and `free` in libc and libstdc++ point to the stand-ins, and a call counts only if it comes from the job's code.
 
-Those stand-ins are about 90 instructions of machine code, in `job/ranks/thunks`, which append each call to a log. The listing for x86-64 runs in the
+Those stand-ins are about 130 instructions of machine code, in `job/ranks/thunks`, which append each call to a log. The listing for x86-64 runs in the
 tests. That for AArch64 has been run only in an emulator (Unicorn), through each of its exits.
 
 | option | why it lost |

@@ -20,5 +20,8 @@ never shown the stall, since its Fortran did not compile.
 **Later.** A library with threads may print so too, on the thread that runs blocks. A statement on any other unit that another block has locked
 stops the job by name, since two units on one file would write over each other.
 
+An independent tester (a model) found that a worker aborted when two blocks communicated in callbacks of a pybind11 module. pybind11 keeps each thread's calls in
+a list, and checks that they return in order. Each block now has its own head of it (`tests/ranks/test_pybind11_calls.py`; also run with pybind11 2.13 and 3.1).
+
 **Still open.** A library's other threads cannot be lent a unit, since they may wait for the GIL for ever. One that prints while another block has the
 unit locked stalls the worker (`tests/known_issues/test_compiled_code_and_processes.py`). To lend a unit for every `print` would break `advance='no'`.

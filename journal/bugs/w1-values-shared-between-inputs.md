@@ -51,6 +51,9 @@ The same tester saw each block triangulate for itself, since `Delaunay` has a `_
 Blocks also shared nothing when another variable of the environment equalled `TMPDIR`, since each reads it as its own folder. That showed as two tests
 that failed only after a `cd` from that folder. A call of `once` in each step still copies an object each time, since the step may change it.
 
+A pointer to over 4 MiB of the job's own library's memory was shared too, so a solver's state reached other blocks. Each block now makes that call, and its memory
+moves with it (`tests/ranks/test_hidden_c_memory.py`). That costs the call's time in each block, and up to twice the memory, since each already kept a copy to compare with.
+
 **Left.** To compute every such object in each block would multiply the memory of jobs that 0.4.0 ran rightly, such as one that shares a Cholesky factor, and keep them
 at one size. So a call that keeps over 4 MiB outside arrays is shared again, unless the object leads to a block's own. A change to it cannot be seen: hashing C memory
 missed changes and crashed jobs, and a solver's work space would pass for a change. `tests/known_issues/test_variables.py` shows it.

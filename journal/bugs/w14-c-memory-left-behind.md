@@ -34,14 +34,22 @@ as it loads stays in place, and is swapped like a static variable. `tests/ranks/
 - The search for finalizers left a cycle that held a half-made greenlet, and the next collection crashed. Repeated runs of the tests showed it.
 - A `constant` that returned a view of a static array got another block's contents under `ebbtide.run`.
 
-**Still open.** A hidden or freed pointer still misleads if [its call was not watched](../../docs/jobs.md#compiled-code).
-`tests/known_issues/test_compiled_code_and_processes.py` shows one of each.
+**Past the limits.** An independent tester (a model) showed that plain C++ went wrong too. `tests/ranks/test_allocator_calls.py` tests these.
 
-- With bounded memory, a freed address must be used again at some time. To stop there would refuse every build that frees much.
-- The import that precedes `ebbtide.run` may precede that of Ebbtide too.
-- An offset pointer from a library's load may equal the start of an allocation that was not listed, and is then moved to each block's copy of that.
-  The suite found it, in one run of several, with the drawn layout of seed 5. To leave such pointers alone would share what `new`, `strdup` and other
-  libraries make. The case now has an expected failure that always shows it, and seed 5, unchanged, is one that may pass.
+| how it showed | cause | fix |
+| --- | --- | --- |
+| An offset pointer stayed behind, if the build later freed 50,000 temporaries or 256 MiB. | The whole list was dropped, since nothing said which of it had been freed. | Every allocation and free is entered in a table by address (`own_memory.py`). A record replaces the last one of its address, so temporaries no longer use up the list. |
+| A mesh of 10,000 C++ cells was silently wrong in two runs of five. Maps of strings, nested vectors and pybind11 objects started again for no reason. | Padding and spare capacity held old pointers, which matched the wrong allocations. A small one that was left unmatched was passed over. | In a build, `malloc` and `new` clear their memory, also within libstdc++. Changed memory of the job's own that is unmatched, or matched in two ways, counts as lost. |
+| An old pointer to another block's memory counted as a loss. | Nothing said whose an allocation was. | A build claims its own in that table, and no other follows a pointer into them. |
+| An offset pointer from a library's load equalled the start of another allocation, and was moved to each block's copy of that. The suite found it with the drawn layout of seed 5. | It looked like a plain pointer. | If a load has hidden memory, its small allocations from `new` stay in place too, and pointers to the loader's or to earlier memory are left alone. |
+
+**Still open.** `tests/known_issues/test_compiled_code_and_processes.py` shows these.
+
+- A pointer that dangles after the first 50,000 frees. With bounded memory, a freed address must be used again at some time. The table shows that the job freed
+  it, but not whether `strdup` or another library has handed it back to the job since. To stop there would refuse every build that frees much.
+- A hidden pointer from the import that precedes `ebbtide.run`. That may precede the import of Ebbtide too.
+- An offset pointer from a load that equals the start of what `strdup`, a string or another library has made in it, or of a container that is too large to
+  swap. To leave such pointers alone would share that memory.
 - Work space that compiled code first allocates in a step counts as lost, as state would. For a pybind11 object 0.4.0 did not look, and so moved it.
 - The old address of what `realloc` has moved is not kept from reuse. To copy at each call would make a growing array cost the square of its size.
 

@@ -95,18 +95,6 @@ def test_a_run_gives_each_block_its_own_memory_that_the_import_has_hidden(tmp_pa
     assert moves.by_run(tmp_path) == [moves.plainly(tmp_path)] * 2
 
 
-@pytest.mark.xfail(reason="it looks like a plain pointer, and is moved to the copy of that allocation", strict=True)
-def test_an_offset_pointer_from_a_librarys_load_may_equal_the_start_of_another_allocation(tmp_path):
-    source = """
-        double *other = new double(), *u;
-        long first = [] { auto own = new double[1]{7}; u = own - (own - other); return own - other; }();
-        extern "C" { void init() {} double go(int x) { return u[first]; } }
-    """
-    build(tmp_path, source, language="c++")
-    moves.write_probe(tmp_path, CALLS, LOADS)
-    assert_right_or_stopped(tmp_path)
-
-
 @pytest.mark.xfail(reason="in some runs its offset pointer equals the start of another allocation", strict=False)
 def test_a_drawn_layout_with_an_offset_pointer_from_its_load_moves(tmp_path):
     assert_hidden_layouts_move(tmp_path, seed=5)
@@ -151,3 +139,17 @@ def test_a_callable_global_with_two_names_may_keep_work_space(tmp_path):
     modules.build_module(tmp_path, modules.SHARED % code)
     moves.write_probe(tmp_path, modules.SEE, "import k")
     assert moves.moved(tmp_path) == moves.plainly(tmp_path)
+
+
+@pytest.mark.xfail(reason="it looks like a plain pointer, and is moved to the copy of that allocation", strict=True)
+def test_an_offset_pointer_from_a_librarys_load_may_equal_the_start_of_a_long_string(tmp_path):
+    source = """
+        #include <string>
+        std::string name(500000, 'a');
+        double *u = (double *)&name[0];
+        long first = new double[1]{7} - u;
+        extern "C" { void init() {} double go(int x) { return u[first]; } }
+    """
+    build(tmp_path, source, language="c++")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert_right_or_stopped(tmp_path)

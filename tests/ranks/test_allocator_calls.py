@@ -173,3 +173,89 @@ def test_watched_calls_fail_as_plain_ones_do(tmp_path):
     build(tmp_path, HEADS + source, language="c++")
     moves.write_probe(tmp_path, CALLS, LOADS)
     assert moves.moved(tmp_path) == moves.plainly(tmp_path) == [["31.0"] * moves.STEPS] * moves.BLOCKS
+
+
+@pytest.mark.parametrize(
+    "temporaries",
+    [
+        "for (int i = 0; i < 5000000; i++) free(a = malloc(8 + i % 99));",
+        "for (int i = 0; i < 1000; i++) a = malloc(500000), b = malloc(500000), free(a), free(b);",
+    ],
+    ids=["many", "large"],
+)
+def test_a_hidden_pointer_is_followed_whatever_the_build_has_allocated_and_freed(tmp_path, temporaries):
+    init = f"void init(void) {{ u = ~(long)calloc(1, 8); {temporaries} a = b = 0, v = ~(long)calloc(1, 8); }}"
+    go = "double go(int x) { return (*(double *)~u += x) * (*(double *)~v += 1); }"
+    build(tmp_path, f"{HEADS}long u, v; void *volatile a, *volatile b; {init} {go}")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert_right(tmp_path)
+
+
+def test_what_a_build_allocates_holds_nothing_of_an_earlier_owners(tmp_path):
+    source = """
+        #include <string>
+        static long seen;
+        static char *volatile last;
+        extern "C" void init() {
+            for (int i = 0; i < 60000; i++) {
+                seen += (last = (char *)malloc(40))[20], last[20] = 1, free(last);
+                seen += (last = (char *)operator new(40))[20], last[20] = 1, operator delete(last);
+                std::string text;
+                text.reserve(39), seen += (last = &text[0])[20], last[20] = 1;
+            }
+            last = 0;
+        }
+        extern "C" double go(int x) { return seen; }
+    """
+    build(tmp_path, HEADS + source, language="c++")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert moves.moved(tmp_path) == [["0.0"] * moves.STEPS] * moves.BLOCKS
+
+
+def test_a_stale_pointer_to_another_blocks_memory_is_not_followed(tmp_path):
+    """Such a one may be copied from the stack, with the padding of a structure."""
+    init = "void init(double **stack) { stale = *stack, *stack = u = calloc(9, 8); }"
+    build(tmp_path, f"{HEADS}double *u, *stale; {init} double go(int x) {{ return *u += x; }}")
+    top = "library, stack = load('./libk.so'), lambda: os.__dict__.setdefault('_stack', bytes(bytearray(8)))"
+    body = "def build(self): library.init(stack())\ndef see(self, block): return library.go(block.index + 1)"
+    moves.write_probe(tmp_path, body, LOADS + top)
+    assert moves.moved(tmp_path) == moves.plainly(tmp_path)
+
+
+@pytest.mark.parametrize(
+    "link", ["u[at = odd] = a", "u[0] = odd ? a : b, u[at = 1] = a, u[2] = b"], ids=["absent", "stale"]
+)
+def test_changed_memory_that_cannot_be_matched_for_sure_is_not_left_as_built(tmp_path, link):
+    init = f"void init(int odd) {{ u = calloc(9, 8); double *a = calloc(1, 8), *b = calloc(1, 8); {link}; }}"
+    build(tmp_path, f"{HEADS}double **u; int at; {init} double go(int x) {{ return *u[at] += x; }}")
+    top = "library, builds = load('./libk.so'), lambda: os.__dict__.setdefault('_builds', [])"
+    body = (
+        "def build(self): builds().append(0), library.init(len(builds()) % 2)\ndef see(self, _): return library.go(1)"
+    )
+    moves.write_probe(tmp_path, body, LOADS + top)
+    assert (outcome := moves.moved(tmp_path)) == moves.plainly(tmp_path) or str(outcome).startswith("lost: ")
+
+
+def test_an_offset_pointer_from_a_librarys_load_may_equal_the_start_of_another_allocation(tmp_path):
+    source = """
+        double *other = new double(), *u;
+        long first = [] { auto own = new double[1]{7}; u = own - (own - other); return own - other; }();
+        extern "C" { void init() {} double go(int x) { return u[first]; } }
+    """
+    build(tmp_path, source, language="c++")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert_right(tmp_path)
+
+
+@pytest.mark.parametrize("other", ['atol(getenv("EARLIER"))', 'dlopen("./libk.so", RTLD_LAZY | RTLD_NOLOAD)'])
+def test_or_that_of_an_earlier_one_or_of_the_loaders(tmp_path, other):
+    source = f"""
+        #include <dlfcn.h>
+        double *u;
+        long first = [] {{ auto own = new double[1]{{7}}; u = (double *){other}; return own - u; }}();
+        extern "C" {{ void init() {{}} double go(int x) {{ return u[first] += x; }} }}
+    """
+    build(tmp_path, HEADS + source, language="c++")
+    top = "(malloc := ctypes.CDLL(None).calloc).restype = ctypes.c_long\nos.environ['EARLIER'] = str(malloc(1, 99))"
+    moves.write_probe(tmp_path, CALLS, LOADS + top)
+    assert moves.moved(tmp_path) == moves.plainly(tmp_path)

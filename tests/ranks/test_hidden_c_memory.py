@@ -326,3 +326,20 @@ def test_a_search_for_instances_leaves_nothing_that_holds_other_objects():
         assert garbage.instances(lambda cls: cls is dict) and sys.getrefcount(other) == before
     finally:
         gc.enable()
+
+
+@pytest.mark.parametrize("returned", ["ctypes.c_void_p", "ctypes.POINTER(ctypes.c_double)"])
+def test_large_memory_that_the_jobs_library_allocates_under_once_is_each_blocks_own_and_moves(tmp_path, returned):
+    build(tmp_path, HEADS + "void *make(void) { return calloc(6, 1 << 20); } double go(double *u) { return ++*u; }")
+    top = f"""
+def make():
+    (made := load("./libk.so").make).restype = {returned}
+    return made()
+library = load("./libk.so")
+"""
+    body = """
+        def build(self): self.u = ebbtide.once(make)
+        def see(self, block): return library.go(ctypes.cast(self.u, ctypes.c_void_p))
+    """
+    moves.write_probe(tmp_path, body, LOADS + top)
+    assert_right(tmp_path)

@@ -17,6 +17,7 @@ it. A block that moves is built again on its new worker, and its saved variables
     native      the static variables of the job's own compiled libraries; `library_loads` finds them, `elf` reads them
     allocations the C memory that those lead to; `heap` knows `malloc`, and `c_mappings` knows `mmap`
     allocator_calls  a build's calls of `malloc` and `free`; `unreached` has the memory that no plain pointer leads to
+    own_memory  which allocations the job's code has made, and for which block
     loaded_memory  such memory from when a library loaded; `thunks` has the machine code that takes those calls
     c_threads, c_streams, c_callbacks      the threads, `FILE`s and callbacks that compiled code holds
     symbols     which variables of a library are the user's; `openmp` has those of a team's threads, and its settings
@@ -25,6 +26,8 @@ it. A block that moves is built again on its new worker, and its saved variables
     c_pools     keeps apart the pools of threads that blocks start in one library
     native_variables, patches  save and restore both; `c_copies` copies them for `ebbtide.run`
     fortran     GNU Fortran's generators and units, with `fortran_printing`; `c_files` has the files that C opens
+    fortran_generators  the generators of its threads
+    pybind11_calls  the calls that are under way in a pybind11 module
     compiled_modules  the objects and the state of compiled modules; `callable_globals` copies their operators
     compiled_mpi  refuses the MPI calls of compiled code; `mpi_packages` tells which installed packages may make theirs
     mpi_memory  lets MPICH's shared memory end with a worker

@@ -15,7 +15,7 @@ import numpy as np
 from xxhash import xxh3_64_hexdigest
 
 from ebbtide.job.api import JobError
-from ebbtide.job.ranks import c_mappings, c_streams, heap, patches
+from ebbtide.job.ranks import c_mappings, c_streams, heap, own_memory, patches
 from ebbtide.job.ranks.heap import Heap, Span, libc, view, word_at, words_of
 from ebbtide.job.ranks.losses import LostError
 
@@ -57,11 +57,13 @@ class Allocations:
         deep: bool = True,
         may_point_within: Callable[[int, int], bool] | None = None,
         through_arrays: bool = False,
+        block: int = 0,
     ) -> None:
         """Nothing is followed into `others`, which is memory that Python's objects own.
 
         `may_point_within` is asked about an allocation's start and any other address that would lead to it.
         With `through_arrays`, a pointer to a NumPy array that nothing else holds leads to its data.
+        With `block`, a number for `own_memory.claim`, nothing is followed into what another block has claimed.
         """
         self.roots, self.values = list(roots), list(roots.values())
         self.starts: list[int] = []
@@ -70,7 +72,8 @@ class Allocations:
         self.unknown: list[Root] = []  # that lead to memory from `mmap`, whose size nothing tells
         self.order: dict[int, int] = {}  # if pointers may mislead: the sizes by address, in the order of allocation
         self._restored: dict[int, bytes] = {}  # the small ones, as a restore left them
-        self._through_arrays = through_arrays
+        self._through_arrays, self._block = through_arrays, block
+        self._claimed: set[int] = set()  # those that the job's code is known to have allocated
         self._found_by: list[Pointer] = []
         if roots:
             self._follow(heap.overlap_test(others), deep, may_point_within)
@@ -111,6 +114,10 @@ class Allocations:
                     address != start and may_point_within and not may_point_within(start, address)
                 ):
                     continue
+                if self._block and (claimant := own_memory.claim(start, size, self._block)):
+                    if claimant != self._block:
+                        continue
+                    self._claimed.add(len(self.starts))
                 number = numbers[start] = len(self.starts)
                 self.starts.append(start)
                 self.first.append(contents := b"" if is_file else view(start, size).tobytes())
@@ -212,6 +219,7 @@ class Allocations:
             "zeros": np.packbits(zeros),
             "losses": losses,
             "files": files,
+            "claimed": np.packbits(np.array([number in self._claimed for number in range(count)], bool)),
         } | (self._saved_order(count) if self.order else {})
 
     def _saved_order(self, count: int) -> Saved:
@@ -266,6 +274,7 @@ class Allocations:
         numbers = {holder: holders.get(root) for holder, root in roots.items()}
         numbers |= (ordered := self._match_by_order(saved) if "order" in saved and not inherits else {})
         sizes, taken, troubles = saved["sizes"].tolist(), set(ordered.values()), []
+        claimed = set(np.flatnonzero(np.unpackbits(saved["claimed"])).tolist() if "claimed" in saved else ())
         by_holder: dict[int, list[Pointer]] = {}
         for pointer in map(Pointer._make, saved["pointers"].tolist()):
             by_holder.setdefault(pointer.holder, []).append(pointer)
@@ -281,9 +290,12 @@ class Allocations:
         while queue := queues[0] or queues[1] or queues[2]:
             holder, word, target, offset, is_doubtful = pointer = queue.popleft()
             is_doubted = "order" in saved and target not in ordered  # a hidden pointer may have led to it by chance
-            if target in numbers and offset == 0 and not is_doubted:
-                continue
             here = pointers.get((numbers[holder], word))  # type: ignore[arg-type]
+            if target in numbers and offset == 0 and not is_doubted:
+                is_contested = here and here.target != numbers[target] and target in claimed and target not in ordered
+                if is_contested and self._difference(pointer, here, sizes, None) is None:
+                    troubles.append((holder, target, "was linked differently"))  # and either pointer may be false
+                continue
             if (trouble := self._difference(pointer, here, sizes, numbers.get(target))) is None and here:
                 if target not in numbers and here.target not in taken:
                     numbers[target] = here.target
@@ -291,6 +303,8 @@ class Allocations:
                     enqueue(target)
                 elif is_doubted and not (is_doubtful or offset) and numbers.get(target) != here.target:
                     trouble = "was linked differently"
+            if not trouble and target in claimed and target not in numbers:
+                trouble = "was not found"
             troubles += [(holder, target, trouble)] if trouble else []
         needed = _needed(saved)
         for holder, target, trouble in troubles:

@@ -5,9 +5,12 @@ for the block's, and a restore would write over it. So until the build's memory 
 
 C code may also disguise a pointer, or keep it outside its allocation. So the allocations are listed as they are made.
 Someone else may free one unseen, so each ends with a mark, where its next owner would write.
+
+What a build allocates is cleared, or the old pointers in the bytes that it never writes would be followed.
 """
 
 import ctypes
+import itertools
 import os
 import re
 import sys
@@ -16,24 +19,25 @@ from contextlib import contextmanager
 from functools import cache
 from pathlib import Path
 
-from ebbtide.job.ranks import elf, fortran, heap, thunks
+from ebbtide.job.ranks import elf, fortran, heap, own_memory, thunks
 from ebbtide.job.ranks.heap import Span, libc, word_at
 from ebbtide.job.ranks.thunks import Log, Operand, Recipe, Record
 
 MOST_FREES = 50_000  # each may keep a mapping, and Linux allows a process 65,530
-MOST_ALLOCATIONS = 250_000
+MOST_ALLOCATIONS = 4_000_000  # at different addresses
 _ALLOCATES = re.compile(r"(?!_Z|__cxa|_?Py(?!Mem)).*alloc", re.IGNORECASE)
 _CPP_RUNTIME = re.compile(r"lib(std)?c\+\+")
 _SYMBOL_VALUE_AT = 8  # in an `Elf64_Sym`
 
 _SHRINK = Recipe("realloc", Operand.FIRST, Operand.ZERO)
-# The names that begin with _Z are C++'s `delete` and `new[]`. Containers, which use `new`, keep plain pointers.
+# The names that begin with _Z are C++'s `delete`, `new[]` and `new`.
+_NEW = "_Znwm"  # containers use it, and keep plain pointers, so it is listed only as a library loads
 _DELETES = [
     f"_Zd{form}Pv{sized}{aligned}" for form in "la" for sized in ("", "m") for aligned in ("", "St11align_val_t")
 ]
 _RECIPES = {
     **dict.fromkeys(("free", *_DELETES), _SHRINK),
-    **dict.fromkeys(("malloc", "_Znam", "_ZnamRKSt9nothrow_t"), Recipe("realloc", Operand.ZERO, Operand.FIRST)),
+    **dict.fromkeys(("malloc", _NEW, "_Znam", "_ZnamRKSt9nothrow_t"), Recipe("malloc", Operand.ZERO, Operand.FIRST)),
     **dict.fromkeys(("memalign", "aligned_alloc"), Recipe("memalign", Operand.FIRST, Operand.SECOND)),
     "_ZnamSt11align_val_t": Recipe("memalign", Operand.SECOND, Operand.FIRST),
     "posix_memalign": Recipe("memalign", Operand.SECOND, Operand.THIRD, place=Operand.FIRST),
@@ -50,6 +54,7 @@ _slots: dict[int, str] = {}  # and of that which each diverted word in a table o
 _exported: set[int] = set()  # the thunks that any library may have been linked to
 _own_code: dict[str, list[Span]] = {}  # of the job's libraries, by path
 _unwatched: list[str] = []  # the paths of those that allocate in some way that is not listed
+_numbers = itertools.count()
 _watching: list["AllocatorCalls"] = []
 
 
@@ -61,6 +66,8 @@ class AllocatorCalls:
         self.made: dict[int, Record] = {}  # what it has allocated and not freed, by address, in the order of the calls
         self.frees_left, self.allocations_left = MOST_FREES, MOST_ALLOCATIONS
         self.has_gaps = False
+        self.earlier: heap.Census | None = None  # for a load: the heap before it
+        self.number = next(_numbers) % own_memory.MOST_OWNERS + 1
         self.thread = 0  # the one on which it runs
 
     @contextmanager
@@ -92,11 +99,20 @@ class AllocatorCalls:
         """The sizes of those that are still the job's, by address. With `paths`, only what those libraries made."""
         is_own = heap.overlap_test(span for path in paths or _own_code for span in _own_code[path])
         memory, sizes = heap.Heap(), {}
-        for thunk, _, size, caller, _, start in self.made.values() if self.frees_left > 0 else ():
+        for thunk, _, size, caller, *_, start in self.made.values():
             is_wanted = (not paths and thunk not in _exported) or is_own(caller, caller + 1)
-            if is_wanted and is_marked(start, size) and not memory.is_cached(start):
+            is_wanted &= bool(paths) or not self.is_from_new(start)
+            if (
+                is_wanted
+                and own_memory.size_of(start) in (None, size)
+                and is_marked(start, size)
+                and not memory.is_cached(start)
+            ):
                 sizes[start] = size
         return sizes
+
+    def is_from_new(self, start: int) -> bool:
+        return _names[self.made[start].thunk] == _NEW
 
     def is_another_threads(self, start: int) -> bool:
         """If so, its place among the allocations can differ the next time."""
@@ -140,6 +156,11 @@ def _logs() -> tuple[Log, Log]:
     return Log(MOST_ALLOCATIONS), Log(MOST_FREES)
 
 
+@cache
+def _closed_log() -> Log:
+    return Log(1)
+
+
 @contextmanager
 def _logs_closed() -> Iterator[None]:
     """Gives the calls so far to whoever has watched them, and the later ones to whoever watches afterwards."""
@@ -150,6 +171,7 @@ def _logs_closed() -> Iterator[None]:
     try:
         yield
     finally:
+        thunks.clears().value = bool(_watching)
         if _names and _watching:
             calls = _watching[-1]
             calls.thread = thunks.this_thread()
@@ -159,11 +181,13 @@ def _logs_closed() -> Iterator[None]:
 
 @cache
 def _thunk(name: str, real: int, is_exported: bool) -> int:
+    frees = _RECIPES[name] is _SHRINK
+    log = _closed_log() if name == _NEW and not is_exported else _logs()[frees]
     with _logs_closed():
-        _names[thunk := thunks.recording(real, _RECIPES[name], _logs()[_RECIPES[name] is _SHRINK])] = name
+        _names[thunk := thunks.recording(real, _RECIPES[name], log, own_memory.ANYONE * is_exported)] = name
     if is_exported:
         _exported.add(thunk)
-    return thunk
+    return thunks.forgetting(thunk) if frees or name == "realloc" else thunk
 
 
 @cache
@@ -210,14 +234,26 @@ def keep_for_good(sizes: Mapping[int, int]) -> None:
             heap.set_word(slot, thunks.sieve(word_at(slot), stand_in, sizes))
 
 
+@cache
+def _add_cpp_runtime(path: str, base: int) -> None:
+    """It allocates and frees for the job's strings and streams."""
+    imports = elf.Elf(Path(path).read_bytes()).imports()
+    heap.divert(base, imports.get("malloc", ()), thunks.clearing_malloc())
+    heap.divert(base, imports.get("free", ()), thunks.forgetting(thunks.address_of(libc.free)))
+
+
 def add_library(path: str, base: int, imports: Mapping[str, list[int]]) -> None:
     _own_code[path] = [(low, high) for low, high, modes, name in heap.mappings() if name == path and "x" in modes]
     library = fortran.open_loaded(path)  # and so it stays loaded
     if any(map(_ALLOCATES.match, imports.keys() - _RECIPES.keys())):
         _unwatched.append(path)
+    for name in imports.keys() & {"PyMem_Free", "PyMem_Realloc"}:
+        heap.divert(base, imports[name], thunks.forgetting(thunks.address_of(libc[name])))
     for name in imports.keys() & _RECIPES.keys():
         real = thunks.address_of(getattr(libc, name, None) or getattr(library, name, None))
         is_replaced = name.startswith("_Z") and not _CPP_RUNTIME.match(os.path.basename(heap.library_at(real)[0]))
         if real and not is_replaced:
+            if name.startswith("_Z"):
+                _add_cpp_runtime(*heap.library_at(real))
             heap.divert(base, imports[name], _thunk(name, real, False))
             _slots.update(dict.fromkeys(heap.writable_slots(base, imports[name]), name))

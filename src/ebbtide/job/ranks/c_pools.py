@@ -94,7 +94,7 @@ class Pools:
 
     def _new_shadow(self) -> int:
         """It is never freed, since threads that nobody ends go on waiting in it."""
-        shadow = thunks.lasting_memory(self._high - self._low)
+        shadow = heap.lasting_memory(self._high - self._low)
         for part in self._parts:
             places = np.flatnonzero(words := heap.words_of(part))
             heap.words_of(heap.view(shadow + heap.span_of(part)[0] - self._low, len(part)))[places] = words[places]

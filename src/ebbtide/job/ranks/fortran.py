@@ -5,10 +5,10 @@ import itertools
 import os
 import weakref
 from collections.abc import Callable, Mapping
-from ctypes import byref, c_int, c_int64, c_size_t, c_ssize_t
+from ctypes import byref, c_int, c_int64, c_size_t
 from typing import Any
 
-from ebbtide.job.ranks import c_streams, fortran_printing, heap, thunks
+from ebbtide.job.ranks import c_streams, fortran_generators, fortran_printing, heap, thunks
 from ebbtide.job.ranks.context import Context, Region, process
 from ebbtide.job.ranks.losses import LostError
 
@@ -37,13 +37,23 @@ def open_loaded(path: str) -> ctypes.CDLL:
     return ctypes.CDLL(path, handle=heap.libc.dlopen(os.fsencode(path), os.RTLD_NOLOAD | os.RTLD_LAZY))
 
 
-def add_library(path: str, base: int, imports: Imports) -> None:
+def add_library(path: str, base: int, imports: Imports) -> Callable[[], memoryview] | None:
+    """For the first library that uses RANDOM_NUMBER, returns what gives each thread's generator."""
     used = {name.removeprefix(_PREFIX) for name in imports if name.startswith(_PREFIX)}
     if not used:
-        return
-    library = open_loaded(path)  # through which its own runtime is found
-    if any("random_" in name for name in used):
+        return None
+    generator, library = None, open_loaded(path)  # through which its own runtime is found
+    if (
+        any("random_" in name for name in used)
+        and thunks.address_of(library._gfortran_random_seed_i4) not in _generators
+    ):
         add_region("fortran.random_number", library._gfortran_random_seed_i4, _RandomNumber, library)
+        if found := fortran_generators.find(library):
+            master, generator = found
+            # It follows the last region, whose seeding changes it.
+            add_region(
+                "fortran.master", library._gfortran_random_r8, lambda name, _: Region(name, [master], int), library
+            )
     if not used.isdisjoint(("rand", "irand", "srand")):
         add_region("fortran.rand", library._gfortran_srand, _Rand, library)
     if "st_open" in used:
@@ -57,6 +67,7 @@ def add_library(path: str, base: int, imports: Imports) -> None:
             wrapped = fortran_printing.wrap(name, calls.get(name), library, _is_own_unit)
             function = thunks.gate(function, _Statement(wrapped), imports)
         heap.divert(base, imports[_PREFIX + name], function)
+    return generator
 
 
 def add_region(name: str, seed: Any, kind: Callable[[str, ctypes.CDLL], Region], library: ctypes.CDLL) -> None:
@@ -73,8 +84,7 @@ class _RandomNumber(Region):
         self._seed = library._gfortran_random_seed_i4
         self._seed(byref(size := c_int()), None, None)
         state = (c_int * size.value)()
-        # A descriptor: its data, an offset, the size of an item, its rank and type, a span, a stride and two bounds.
-        self._array = (c_ssize_t * 8)(ctypes.addressof(state), -1, 4, 1 << 32 | 1 << 40, 4, 1, 1, size.value)
+        self._array = fortran_generators.descriptor_of(state)
         super().__init__(name, [memoryview(state).cast("B")], lambda: self._seed(None, None, None))
 
     def read(self) -> list[bytes]:

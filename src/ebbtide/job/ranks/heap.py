@@ -5,6 +5,7 @@ import mmap
 import os
 from bisect import bisect_right
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from functools import cached_property
 from itertools import accumulate
 from pathlib import Path
@@ -22,6 +23,7 @@ LEAST_HIGH, LEAST_LOW, END = 1 << 32, 1 << 24, 1 << 48  # Python's heap has low 
 _MOST_ASKED = 256  # beyond this many candidates, reading the list of mappings is quicker than asking about each
 _MOST_INDEX, _SIMILAR_INDEX, _FEWEST_SIMILAR, _NEIGHBOUR_WORDS = 1 << 24, 1024, 4, 3
 _WALKS = 5
+_NO_RESERVE = 0x4000  # a flag of `mmap`
 _IS_MAPPED, _IN_THREADS_HEAP = 2, 4  # flags in the header of a chunk
 _CACHED_SIZES = [*range(24, 1040, 16)] * 7  # of the freed chunks that glibc keeps for each thread
 _DATA_AT, _FLAGS_AT, _OWNS_DATA = 16, 64, 4  # in a NumPy array
@@ -31,7 +33,7 @@ libc = ctypes.CDLL(None)
 for _name, _arguments in {"sbrk": 1, "malloc": 1, "free": 1, "calloc": 2, "realloc": 2, "memalign": 2}.items():
     getattr(libc, _name).argtypes, getattr(libc, _name).restype = [ctypes.c_size_t] * _arguments, ctypes.c_size_t
 libc.mprotect.argtypes = ctypes.c_size_t, ctypes.c_size_t, ctypes.c_int
-libc.dlopen.restype = ctypes.c_size_t
+libc.dlopen.restype = libc.pthread_getspecific.restype = ctypes.c_size_t
 libc.mincore.argtypes = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_char_p
 IS_LOW = libc.sbrk(0) < LEAST_HIGH
 _BELOW_ALL_MEMORY = (libc._handle if IS_LOW else min(libc._handle, libc.sbrk(0))) // 2  # that has high addresses
@@ -175,6 +177,14 @@ def span_of(buffer: Any) -> Span:
     return np.lib.array_utils.byte_bounds(array)
 
 
+def lasting_memory(size: int) -> int:
+    """The memory outlasts the interpreter, since libraries free memory as the process ends. Few pages may be used."""
+    ctypes.pythonapi.Py_IncRef(ctypes.py_object(memory := mmap.mmap(-1, size, mmap.MAP_PRIVATE | _NO_RESERVE)))
+    with suppress(OSError):  # this kernel has no huge pages
+        memory.madvise(mmap.MADV_NOHUGEPAGE)
+    return span_of(memory)[0]
+
+
 def overlap_test(spans: Iterable[Span]) -> Callable[[int, int], bool]:
     """A function that says whether the span between two addresses overlaps any of these."""
     ordered = sorted(spans)
@@ -316,3 +326,21 @@ class Heap:
                 page -= mmap.PAGESIZE
         self._mapped |= dict.fromkeys(passed, start := self._mapped.get(page, 0) if page >= low else 0)
         return start
+
+
+class Census:
+    """The chunks of the main heap that are in use at one moment, with the size and the first two words of each."""
+
+    def __init__(self) -> None:
+        starts, words = np.array(Heap()._starts, np.int64) // 8, np.frombuffer(_memory, np.uint64)
+        starts = starts[starts < libc.sbrk(0) // 8]
+        self._places = starts[:-1][words[starts[1:] - 2] % 2 == 1]
+        self._heads = words[self._places[:, None] + [-2, -1, 0]]
+
+    def has(self, start: int) -> bool:
+        """Whether the allocation was there, and begins as it did."""
+        at = int(np.searchsorted(self._places, start // 8))
+        if at == len(self._places) or self._places[at] != start // 8:
+            return False
+        header, *first = self._heads[at].tolist()
+        return bool(header | 1 == word_at(start - 8) | 1 and first == [word_at(start), word_at(start + 8)])

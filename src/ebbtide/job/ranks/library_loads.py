@@ -26,7 +26,7 @@ from ebbtide.job.ranks import (
 )
 from ebbtide.job.ranks.allocator_calls import AllocatorCalls
 from ebbtide.job.ranks.context import Context, process
-from ebbtide.job.ranks.heap import Heap
+from ebbtide.job.ranks.heap import Census, Heap
 
 # By path: the bits of the floating-point mode that loading it changed, as `-Ofast` makes it do, and their values.
 _modes: dict[str, tuple[int, int]] = {}
@@ -112,6 +112,7 @@ def _first_load(path: str, calls: AllocatorCalls) -> Iterator[None]:
     if process.current.index >= 0 and "/" in path and not native.has_libraries():
         Heap().clear_free_memory()
     with allocator_calls.exported(), calls.watching():
+        calls.earlier = Census()
         yield
 
 

@@ -6,10 +6,12 @@ It stays where it is, and the blocks take turns with it as they do with static v
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from ebbtide.job.ranks import allocations, allocator_calls, heap
+from ebbtide.job.ranks import allocations, allocator_calls, fortran, heap, own_memory
 from ebbtide.job.ranks.allocations import Allocations, Root
 from ebbtide.job.ranks.allocator_calls import AllocatorCalls
 from ebbtide.job.ranks.heap import Heap, Span
+
+_MOST_FROM_NEW, _MOST_BYTES_FROM_NEW = 1000, 64 << 10  # each is copied at every switch
 
 
 class Pinned(NamedTuple):
@@ -25,15 +27,26 @@ class Pinned(NamedTuple):
         return not is_there or memory.is_cached(start)
 
 
-def pin(roots: Mapping[Root, int], others: list[Span], calls: AllocatorCalls, paths: list[str]) -> list[Pinned]:
-    """Finds such memory of these libraries. From now on, no pointer is followed into it."""
+def pin(
+    roots: Mapping[Root, int], users: set[int], others: list[Span], calls: AllocatorCalls, paths: list[str]
+) -> list[Pinned]:
+    """Finds such memory of these libraries. From now on, no pointer is followed into it.
+
+    `users` has the allocations that the user's own variables lead to.
+    """
     is_others, listed = heap.overlap_test(others), calls.allocations(paths).items()
     sizes = {at: size for at, size in listed if not (is_others(at, at + size) or calls.is_another_threads(at))}
+    from_new = {at: sizes.pop(at) for at in list(filter(calls.is_from_new, sizes))}
     if not sizes or sizes.keys() <= set(Allocations(roots, others, may_point_within=lambda at, _: at in sizes).starts):
         return []
     hidden = {("", "", start): start for start in sizes}
+    # A pointer that lies outside its own allocation may even equal the start of another.
     found = Allocations({**roots, **hidden}, others, may_point_within=lambda at, _: at in sizes)
-    # A pointer that lies outside its own allocation may lie within another, and must not be moved to a copy of that.
+    others = others + _foreign(found, calls, paths)
+    found = Allocations({**roots, **hidden}, others, may_point_within=lambda at, _: at in sizes)
+    small = {at: size for at, size in from_new.items() if at in users and size <= _MOST_BYTES_FROM_NEW}
+    sizes |= small if len(small) <= _MOST_FROM_NEW else {}
+    # Or it may lie within another, and must not be moved to a copy of that.
     pinned = sizes.keys() | _pointed_into(found)
     allocations.pinned.update(pinned)
     words = [(byte // 8, value) for (_, _, byte), value in roots.items()]
@@ -48,6 +61,15 @@ def pin(roots: Mapping[Root, int], others: list[Span], calls: AllocatorCalls, pa
     named = [one for one in named if one.start in pinned]
     allocator_calls.keep_for_good({one.start: one.size for one in named})
     return named
+
+
+def _foreign(found: Allocations, calls: AllocatorCalls, paths: list[str]) -> list[Span]:
+    """Those of the allocations that were there before the load, or that the loader has made for itself."""
+    spans = [span for _, span in found.spans() if not own_memory.size_of(span[0])]
+    if not spans or not (earlier := calls.earlier):
+        return []
+    loaders = set(Allocations({("", path, 0): fortran.open_loaded(path)._handle for path in paths}).starts)
+    return [span for span in spans if span[0] in loaders or earlier.has(span[0])]
 
 
 def _pointed_into(found: Allocations) -> set[int]:

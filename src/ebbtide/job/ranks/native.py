@@ -14,7 +14,7 @@ from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import cache, lru_cache
+from functools import cache, lru_cache, partial
 from pathlib import Path
 from types import ModuleType
 from typing import Any
@@ -37,6 +37,7 @@ from ebbtide.job.ranks import (
     heap,
     loaded_memory,
     openmp,
+    pybind11_calls,
     symbols,
 )
 from ebbtide.job.ranks.allocations import Allocations, Root
@@ -82,6 +83,7 @@ class Library(Region):
     pinned: dict[int, Pinned] = field(default_factory=dict)  # by part
     has_freed_pinned: bool = False
     pools: c_pools.Pools | None = None
+    threads_parts: Callable[[], list[memoryview]] | None = None  # gives those of the thread that calls it
     team: openmp.Team | None = None
     random_table: c_runtime.RandomTable | None = None
 
@@ -172,7 +174,9 @@ class Load:
         self._first = Snapshot(self.images, {}, others)
         roots |= zip(self._first.allocations.roots, self._first.allocations.values, strict=True)
         paths = [one.name for one in self.images] if len(self._first.places) == len(self.images) else []
-        if paths and (sizes := loaded_memory.pin(roots, self._first.others, calls, paths)):
+        if paths and (
+            sizes := loaded_memory.pin(roots, set(self._first.allocations.starts), self._first.others, calls, paths)
+        ):
             (library := next(iter(self.images))).pin(sizes)
             self.images[library] = library.image()
             self._first = Snapshot(self.images, {}, others)
@@ -299,7 +303,7 @@ def find_libraries(
     calls: AllocatorCalls | None = None,
 ) -> None:
     """Gives each block its own static variables in those of the loaded libraries that are the job's."""
-    load, memory = Load(), Heap()
+    load, memory, known = Load(), Heap(), len(_seen)
     for path, base in sorted(loaded_libraries(just_loaded).items()):
         if path not in _seen and not is_scratch(path) and is_own(path):
             if not process.regions:  # a constructor runs in the caller's process, and no job has yet
@@ -314,6 +318,10 @@ def find_libraries(
         load.follow(list(map(heap.span_of, arrays)), calls or AllocatorCalls())
         for library in load.images:
             process.add(library)
+    if len(_seen) > known:
+        for library in libraries():
+            if library.threads_parts and not library.team:
+                library.team = openmp.team_of(library.name, library.threads_parts)
         former = process.current
         for context, restore in list(awaited.items()):
             if (method := restore()) and (context is former or threading.get_ident() == process.thread):
@@ -332,9 +340,10 @@ def guard_installed() -> None:
 def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) -> None:
     imports, is_module = file.imports(), b"PyInit_" in file.data
     is_runtime = _RUNTIMES.match(os.path.basename(path))
-    fortran.add_library(path, base, imports)
+    generator = fortran.add_library(path, base, imports)
     c_runtime.add_exceptions(path, imports)
-    openmp.add_settings(path, imports)
+    pybind11_calls.add_library(file, partial(thread_locals_of, path))
+    openmp.add_library(path, base, imports, bool(is_runtime))
     compiled_mpi.add_library(path, base, imports)
     for name in imports.keys() & c_settings.ENVIRONMENT_CALLS.keys():
         heap.divert(base, imports[name], c_settings.ENVIRONMENT_CALLS[name])
@@ -359,7 +368,7 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
             variables.append(Variable(size + at - start, length, name + "'" * (counts[name] - 1)))
         size += end - start
     chooses_table = not imports.keys().isdisjoint(("initstate", "setstate"))
-    if not size and not chooses_table:
+    if not (size or chooses_table or generator):
         return
     caches = list(filter(symbols.is_generated, statics))
     parts = [part for start, end, _ in groups[0] for part in _without(caches, base, start, end)]
@@ -386,12 +395,14 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
     library: Library = Library(path, parts, reset, variables, signature, frozenset(imports), load, other_roots)
     if c_pools.may_have_any(imports) and groups[0]:
         library.pools = c_pools.Pools(path, base, imports, [memory_at(base + at, end - at) for at, end, _ in groups[0]])
-    if groups[1] and any(name.startswith("GOMP_parallel") for name in imports) and not is_runtime:
-        library.team = openmp.Team(path, base, imports, own_parts)
+    if (groups[1] or generator) and not is_runtime:
+        library.threads_parts = lambda: own_parts() + ([generator()] if generator else [])
     if chooses_table:
         library.random_table = c_runtime.RandomTable(base)
         parts.append(library.random_table.choice)
         variables.append(Variable(size, len(parts[-1]), "<the table of `random`>"))
+    if not parts:  # it has only its threads' generators
+        parts.append(memoryview(bytearray(8)))
     load.images[library] = library.image()
 
 

@@ -229,10 +229,11 @@ class NativeVariables:
         _, signature, file_name = changes["team"]
         if not (library := self._find(*changes["team"])):
             return native.is_scratch(file_name)
-        if not library.team or library.signature != signature:
+        if library.signature != signature or not library.threads_parts:
             raise LostError(f"{name} had changed in the saved job, but cannot be told in this build of the library")
-        library.team.restore(changes["threads"], name)
-        return True
+        if library.team:
+            library.team.restore(changes["threads"], name)
+        return bool(library.team)
 
     def _restore_memory(self, changes: Saved) -> bool:
         libraries = {key: self._find(key, *facts) for key, facts in changes["libraries"].items()}

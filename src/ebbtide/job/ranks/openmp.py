@@ -13,10 +13,16 @@ from ebbtide.job.ranks.heap import words_of
 from ebbtide.job.ranks.losses import LostError
 
 _OUTSIDE = process.current  # stands for every context that is no block's
+_runtimes: list[ctypes.CDLL] = []  # the job's libraries that have parallel regions, through which OpenMP is found
+_undiverted: list[tuple[ctypes.CDLL, int, Mapping[str, list[int]]]] = []  # with their bases and imports
+_teams: list["Team"] = []
 
 
-def add_settings(path: str, imports: Mapping[str, list[int]]) -> None:
+def add_library(path: str, base: int, imports: Mapping[str, list[int]], is_runtime: bool) -> None:
     library = fortran.open_loaded(path)
+    if any(map(_begins_region, imports)) and not is_runtime:
+        _runtimes.append(library)
+        _undiverted.append((library, base, imports))
     if any(name.startswith("omp_set_") for name in imports) and hasattr(library, "omp_set_num_threads"):
         fortran.add_region("openmp", library.omp_set_num_threads, _Settings, library)
 
@@ -41,38 +47,59 @@ class _Settings(Region):
         self._library.omp_set_schedule(*self._values[2:])
 
 
+def team_of(path: str, own_parts: Callable[[], list[memoryview]]) -> "Team | None":
+    """None while the job has no parallel region. A library may be called from the regions of another."""
+    if not _runtimes:
+        return None
+    begin = CFUNCTYPE(None, c_size_t, c_size_t, c_uint)(_begin_region)
+    while _undiverted:
+        library, base, imports = _undiverted.pop()
+        for name in filter(_begins_region, imports):
+            heap.divert(base, imports[name], thunks.gate(library[name], thunks.preceded(library[name], begin), imports))
+    library = fortran.open_loaded(path)
+    _teams.append(Team(library if hasattr(library, "GOMP_parallel") else _runtimes[0], own_parts))
+    return _teams[-1]
+
+
+def _begins_region(function: str) -> bool:
+    return function.startswith("GOMP_parallel") and function != "GOMP_parallel_end"
+
+
+def _begin_region(_function: int, _data: int, size: int) -> None:
+    stale = [(team, its_size) for team in _teams if (its_size := team.size_if_stale(size))]
+    for team, _ in stale:  # all of them first, since a smaller team ends the other threads
+        team.store()
+    for team, its_size in stale:
+        team.put_in_place(its_size)
+
+
 class Team:
     """One library's variables in the threads other than the first. They are swapped as a parallel region begins."""
 
-    def __init__(
-        self, path: str, base: int, imports: Mapping[str, list[int]], own_parts: Callable[[], list[memoryview]]
-    ) -> None:
+    def __init__(self, runtime: ctypes.CDLL, own_parts: Callable[[], list[memoryview]]) -> None:
         """`own_parts` gives the variables of the thread that calls it."""
-        self._library, self._own_parts = fortran.open_loaded(path), own_parts
+        self._library, self._own_parts = runtime, own_parts
         self._images: weakref.WeakKeyDictionary[Context, dict[int, bytes]] = weakref.WeakKeyDictionary()  # by thread
         self._in_place, self._size = self._images.setdefault(_OUTSIDE, {}), 1  # whose the threads have, and how many
         with ThreadPoolExecutor(1) as pool:
             self._unused = pool.submit(lambda: b"".join(own_parts())).result()
         if process.current.index < 0:  # the caller of `ebbtide.run` may have set some already
             self._size = self._library.omp_get_max_threads()
-        begin = CFUNCTYPE(None, c_size_t, c_size_t, c_uint)(self._begin_region)
-        for name in imports:
-            if name.startswith("GOMP_parallel") and name != "GOMP_parallel_end":
-                real = self._library[name]
-                heap.divert(base, imports[name], thunks.gate(real, thunks.preceded(real, begin), imports))
 
     def _own_images(self) -> dict[int, bytes]:
         context = process.current if process.current.index >= 0 else _OUTSIDE
         return self._images.setdefault(context, dict(self._images[_OUTSIDE]))
 
-    def _begin_region(self, _function: int, _data: int, size: int) -> None:
-        size = size or self._library.omp_get_max_threads()
+    def size_if_stale(self, asked: int) -> int:
+        """That of a region which is about to begin, or 0 if its threads have the right variables."""
+        size = asked or self._library.omp_get_max_threads()
         if size == 1 or self._library.omp_get_level():
-            return
-        if self._own_images() is not self._in_place or size != self._size:
-            self._store()
-            self._in_place, self._size = self._own_images(), size
-            self._load()
+            return 0
+        return size if self._own_images() is not self._in_place or size != self._size else 0
+
+    def put_in_place(self, size: int) -> None:
+        self._in_place, self._size = self._own_images(), size
+        self._load()
 
     def _in_each_thread(self, function: Callable[[int], None]) -> None:
         def run(_: int) -> None:
@@ -82,7 +109,7 @@ class Team:
         if self._size > 1:
             self._library.GOMP_parallel(CFUNCTYPE(None, c_size_t)(run), None, self._size, 0)
 
-    def _store(self) -> None:
+    def store(self) -> None:
         self._in_each_thread(lambda thread: self._in_place.update({thread: b"".join(self._own_parts())}))
 
     def _load(self) -> None:
@@ -95,7 +122,7 @@ class Team:
 
     def images(self) -> dict[int, bytes]:
         """The current block's."""
-        self._store()
+        self.store()
         return dict(sorted(self._own_images().items()))
 
     def start_from(self, context: Context, images: dict[int, bytes]) -> None:

@@ -26,7 +26,7 @@ import numpy as np
 from ebbtide.job.frozen import freeze
 from ebbtide.job.loading.small_packages import is_blocks_file
 from ebbtide.job.numerics import is_sparse
-from ebbtide.job.ranks import frames, hashed, heap, objects, pages, resources, sets, sources
+from ebbtide.job.ranks import frames, hashed, heap, native, objects, pages, resources, sets, sources
 from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.keys import Key
 from ebbtide.job.ranks.objects import Array, Fingerprint, Kind
@@ -74,7 +74,7 @@ class _Parts(pickle.Pickler):
         self.copied = [one for _, one in self.memo.copy().values()]
         if not self._large_ints.isdisjoint([*map(id, self.copied), *(id(self.apart[at]) for at in self.roots)]):
             raise _OneBlocksOwn  # it has noted the `id` of one of its parts
-        if not is_large and any(map(heap.is_pointer, self._large_ints)):
+        if (not is_large or native.has_libraries()) and any(map(heap.is_pointer, self._large_ints)):
             raise _OneBlocksOwn  # compiled code may change or free that memory
         dicts = [id(objects.attributes_of(one)) for one in self.copied if self._is_own_object(one)]
         if len(set(dicts) - self._collections) < len(dicts):
@@ -165,7 +165,9 @@ class _Parts(pickle.Pickler):
         if self._has_opened:  # so it stands for a file or a connection
             return True
         return self.is_large and not any(
-            self._is_input(one) or (type(one) in (type, FunctionType) and one.__module__ in self._own)
+            self._is_input(one)
+            or _may_lead_to_own_library(one)
+            or (type(one) in (type, FunctionType) and one.__module__ in self._own)
             for _, one in Fingerprint([obj], self._own).memo.copy().values()
         )
 
@@ -254,6 +256,12 @@ def _function(code: Any, module: str, cells: Any) -> FunctionType:
 
 def _cell() -> CellType:
     return CellType()
+
+
+def _may_lead_to_own_library(obj: Any) -> bool:
+    """Each block can have such memory for itself, and take it along."""
+    is_pointer = issubclass(type(obj), objects.CTYPES) or any(one.__name__ == "_CDataBase" for one in type(obj).__mro__)
+    return is_pointer and objects.kind_of(obj, ()) is not Kind.HANDLE and native.has_libraries()
 
 
 def _is_used_up(obj: Any) -> bool:

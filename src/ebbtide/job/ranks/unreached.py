@@ -21,7 +21,7 @@ def follow(
 ) -> Allocations:
     """`arrays` and `views` are memory that Python carries. `loaded` has the pointers set as libraries loaded."""
     uses_python = compiled_modules.has_compiled_modules()
-    found, sizes = Allocations(roots, arrays, through_arrays=uses_python), calls.allocations()
+    found, sizes = Allocations(roots, arrays, through_arrays=uses_python, block=calls.number), calls.allocations()
     is_viewed = heap.overlap_test([*arrays, *views])
     reached = set(found.starts)
     listed = {start: size for start, size in sizes.items() if start in reached or not is_viewed(start, start + size)}
@@ -43,6 +43,7 @@ def follow(
         arrays,
         may_point_within=is_own,
         through_arrays=uses_python,
+        block=calls.number,
     )
     found.order = {start: size for start, size in listed.items() if kinds[start] not in threaded}
     return found

@@ -3,7 +3,8 @@
 A callback needs the GIL, for which a library's thread may wait for ever, and it loses a pending exception.
 
 Workers have no compiler. So each processor's listing gives every instruction's bytes after `//`, and
-`python -m tests.ranks.assemble` writes those. A routine finds its settings in the eight words before its code.
+`python -m tests.ranks.assemble` writes those. A routine finds its settings in the eight words before its code,
+and `record` finds the owner in the word before those.
 """
 
 import atexit
@@ -20,8 +21,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from ebbtide.job.ranks import c_threads, heap
+from ebbtide.job.ranks import c_threads, heap, own_memory
 from ebbtide.job.ranks.context import process
+from ebbtide.job.ranks.heap import lasting_memory
 
 MARK, MARK_BYTES = 0xEBB7_1DE0_A110_CA7E, 24  # what `record` puts after an allocation, with two words of zeros
 _SETTINGS_BYTES = 64
@@ -37,7 +39,10 @@ class Operand(enum.IntEnum):
 
 
 class Recipe(NamedTuple):
-    """How `record` serves a call: by libc's `function(first, count * size + room for the mark)`."""
+    """How `record` serves a call: by libc's `function(first, count * size + room for the mark)`.
+
+    `malloc` gets only the second of those arguments.
+    """
 
     function: str
     first: Operand
@@ -52,18 +57,21 @@ class Record(NamedTuple):
     size: int
     caller: int
     thread: int
+    serial: int
     start: int
 
 
 class Log:
-    """Calls are recorded in it while it is open and has room. All others go straight to the real function."""
+    """Calls are recorded in it while it is open and has room. A record replaces the last one of the same address."""
 
     def __init__(self, capacity: int) -> None:
         # The next record and the end. For frees: the budget, the address of the heap's end, and its ceiling.
-        self._header = (ctypes.c_size_t * 5).from_address(lasting_memory(40))
+        # Then the table of `own_memory`, a like table of each address's record, and the next serial number.
+        self._header = (ctypes.c_size_t * 8).from_address(lasting_memory(64))
         self.address, self._size = ctypes.addressof(self._header), 8 * len(Record._fields)
         self._header[0] = self._start = lasting_memory(capacity * self._size)
         self._header[3] = address_of(heap.libc["__curbrk"])
+        self._header[5], self._header[6] = own_memory.table(), lasting_memory(8 * own_memory.SLOTS)
 
     def open(self, room: int) -> None:
         self._header[2], self._header[4] = _BUDGET_BYTES, heap.libc.sbrk(0) + _BUDGET_BYTES
@@ -78,19 +86,37 @@ class Log:
         words = heap.words_of(heap.view(self._start, max(min(self._header[0], end) - self._start, 0)))
         rows, words[:] = words.reshape(-1, len(Record._fields)).copy(), 0
         rows[:, 0] += np.uint64(_SETTINGS_BYTES)
-        return list(map(Record._make, rows[rows[:, -1] != 0].tolist()))  # a thread may not have written its own yet
+        rows = rows[rows[:, -1] != 0]  # a thread may not have written its own yet
+        return list(map(Record._make, rows[np.argsort(rows[:, -2])].tolist()))
 
 
 def address_of(function: Any) -> int:
     return ctypes.cast(function, ctypes.c_void_p).value or 0
 
 
-def recording(real: int, recipe: Recipe, log: Log) -> int:
+def recording(real: int, recipe: Recipe, log: Log, owner: int) -> int:
     """The address of a stand-in for the function at `real`, which still gets calls that fail or ask for nothing."""
     function, least_size = address_of(getattr(heap.libc, recipe.function)), recipe.size != Operand.ZERO
-    return _place(
-        "record", real, log.address, function, recipe.first, recipe.count_, recipe.size, recipe.place, least_size
-    )
+    if recipe.function == "malloc":
+        function = _place("second", clearing_malloc())
+    settings = real, log.address, function, recipe.first, recipe.count_, recipe.size, recipe.place, least_size
+    return _place("record", *settings, owner=owner * own_memory.PER_OWNER)
+
+
+@cache
+def clears() -> ctypes.c_size_t:
+    return new_word()
+
+
+@cache
+def clearing_malloc() -> int:
+    """What calls `calloc` while the word `clears` is set, and otherwise `malloc`."""
+    return _place("clear", address_of(heap.libc.malloc), address_of(heap.libc.calloc), ctypes.addressof(clears()))
+
+
+def forgetting(real: int) -> int:
+    """What notes in `own_memory` that its first argument is freed, and then calls the function at `real`."""
+    return _place("forget", real, own_memory.table())
 
 
 def gate(real: Any, callback: Any, imports: Iterable[str]) -> Any:
@@ -152,15 +178,10 @@ def code_of(routine: str, processor: str = platform.machine()) -> bytes:
     return bytes.fromhex("".join(re.findall(r"// (.*)", listing.partition(f"{routine}:\n")[2].partition("\n\n")[0])))
 
 
-def _place(routine: str, *settings: int) -> int:
-    image = struct.pack(f"{len(settings)}Q", *settings).ljust(_SETTINGS_BYTES, b"\0") + code_of(routine)
+def _place(routine: str, *settings: int, owner: int = 0) -> int:
+    head = struct.pack("8xQ", owner) + struct.pack(f"{len(settings)}Q", *settings).ljust(_SETTINGS_BYTES, b"\0")
+    image = head + code_of(routine)
     heap.view(start := lasting_memory(len(image)), len(image))[:] = image
     if heap.libc.mprotect(start, len(image), mmap.PROT_READ | mmap.PROT_EXEC):
         raise PermissionError("this system does not let a process make its memory executable")
-    return start + _SETTINGS_BYTES
-
-
-def lasting_memory(size: int) -> int:
-    """The memory outlasts the interpreter, since libraries free memory as the process ends."""
-    ctypes.pythonapi.Py_IncRef(ctypes.py_object(memory := mmap.mmap(-1, size, mmap.MAP_PRIVATE)))
-    return heap.span_of(memory)[0]
+    return start + len(head)

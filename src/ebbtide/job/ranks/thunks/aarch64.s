@@ -54,16 +54,54 @@ precede:
     ldr x16, precede - 64               // 90 fc ff 58
     br x16                              // 00 02 1f d6
 
+renumber:
+    ldr x10, renumber - 56              // 4a fe ff 58
+    ldr w9, [x0, 4]                     // 09 04 40 b9
+    cmp w9, 6                           // 3f 19 00 71
+    b.hi 1f                             // 68 00 00 54
+    ldr w9, [x10, x9, lsl 2]            // 49 79 69 b8
+    str w9, [x0, 4]                     // 09 04 00 b9
+1:  ldr x16, renumber - 64              // 50 fd ff 58
+    br x16                              // 00 02 1f d6
+
+second:
+    mov x0, x1                          // e0 03 01 aa
+    ldr x16, second - 64                // f0 fd ff 58
+    br x16                              // 00 02 1f d6
+
+clear:
+    ldr x9, clear - 48                  // 89 fe ff 58
+    ldr x9, [x9]                        // 29 01 40 f9
+    ldr x16, clear - 64                 // d0 fd ff 58
+    cbz x9, 1f                          // 69 00 00 b4
+    mov x1, 1                           // 21 00 80 d2
+    ldr x16, clear - 56                 // b0 fd ff 58
+1:  br x16                              // 00 02 1f d6
+
+forget:
+    cbz x0, 1f                          // 20 01 00 b4
+    lsr x14, x0, 26                     // 0e fc 5a d3
+    mov x9, 40503                       // e9 c6 93 d2
+    lsr x12, x0, 5                      // 0c fc 45 d3
+    madd x14, x14, x9, x12              // ce 31 09 9b
+    and x14, x14, 0x3fffff              // ce 55 40 92
+    ldr x9, forget - 56                 // 89 fd ff 58
+    add x9, x9, x14, lsl 4              // 29 11 0e 8b
+    stp x0, xzr, [x9]                   // 20 7d 00 a9
+1:  ldr x16, forget - 64                // f0 fc ff 58
+    br x16                              // 00 02 1f d6
+
 record:
     adr x11, record - 64                // 0b fe ff 10
     ldr x10, [x11, 8]                   // 6a 05 40 f9
     ldp x9, x12, [x10]                  // 49 31 40 a9
     cmp x9, x12                         // 3f 01 0c eb
-    b.hs 5f                             // c2 08 00 54
+    csetm x13, lo                       // ed 23 9f da
     /* A free is real once the budget is spent, if the heap has also passed its ceiling. */
     ldr x15, [x11, 56]                  // 6f 1d 40 f9
-    cbnz x15, 1f                        // af 01 00 b5
-    cbz x0, 5f                          // 60 08 00 b4
+    cbnz x15, 1f                        // cf 01 00 b5
+    tst x0, x13                         // 1f 00 0d ea
+    b.eq 5f                             // c0 0b 00 54
     tst x0, 0xfff                       // 1f 2c 40 f2
     b.eq 1f                             // 40 01 00 54
     ldur x9, [x0, -8]                   // 09 80 5f f8
@@ -74,10 +112,11 @@ record:
     ldp x9, x12, [x10, 24]              // 49 b1 41 a9
     ldr x9, [x9]                        // 29 01 40 f9
     cmp x9, x12                         // 3f 01 0c eb
-    b.hi 5f                             // 08 07 00 54
-    /* The stack holds the five operands, then the settings, the size and the caller. */
+    b.hi 5f                             // 68 0a 00 54
+    /* The stack holds the five operands, the settings, the size, the caller, and whether the log is open. */
 1:  mov x9, 1                           // 29 00 80 d2
-    stp xzr, x9, [sp, -64]!             // ff 27 bc a9
+    stp xzr, x9, [sp, -80]!             // ff 27 bb a9
+    str x13, [sp, 64]                   // ed 23 00 f9
     stp x0, x1, [sp, 16]                // e0 07 01 a9
     stp x2, x11, [sp, 32]               // e2 2f 02 a9
     ldr x9, [x11, 24]                   // 69 0d 40 f9
@@ -88,17 +127,32 @@ record:
     mul x1, x9, x12                     // 21 7d 0c 9b
     stp x1, x30, [sp, 48]               // e1 7b 03 a9
     umulh x9, x9, x12                   // 29 7d cc 9b
-    cbnz x9, 4f                         // 09 05 00 b5
+    cbnz x9, 4f                         // 49 08 00 b5
     cmp x1, x15                         // 3f 00 0f eb
-    b.lo 4f                             // c3 04 00 54
+    b.lo 4f                             // 03 08 00 54
+    cbz x13, 9f                         // 8d 00 00 b4
     adds x1, x1, 31                     // 21 7c 00 b1
-    b.cs 4f                             // 82 04 00 54
+    b.cs 4f                             // a2 07 00 54
     and x1, x1, -8                      // 21 f0 7d 92
-    ldr x16, [x11, 16]                  // 70 09 40 f9
+9:  ldr x16, [x11, 16]                  // 70 09 40 f9
     blr x16                             // 00 02 3f d6
     ldp x11, x2, [sp, 40]               // eb 8b 42 a9
     ldr x30, [sp, 56]                   // fe 1f 40 f9
-    cbz x0, 4f                          // c0 03 00 b4
+    cbz x0, 4f                          // e0 06 00 b4
+    /* Enter it in the table of sizes. */
+    ldr x10, [x11, 8]                   // 6a 05 40 f9
+    lsr x14, x0, 26                     // 0e fc 5a d3
+    mov x9, 40503                       // e9 c6 93 d2
+    lsr x12, x0, 5                      // 0c fc 45 d3
+    madd x14, x14, x9, x12              // ce 31 09 9b
+    and x14, x14, 0x3fffff              // ce 55 40 92
+    ldr x9, [x10, 40]                   // 49 15 40 f9
+    add x9, x9, x14, lsl 4              // 29 11 0e 8b
+    ldur x12, [x11, -8]                 // 6c 81 5f f8
+    orr x12, x12, x2                    // 8c 01 02 aa
+    stp x0, x12, [x9]                   // 20 31 00 a9
+    ldr x9, [sp, 64]                    // e9 23 40 f9
+    cbz x9, 2f                          // 69 04 00 b4
     /* Write the mark. */
     add x9, x2, 7                       // 49 1c 00 91
     and x9, x9, -8                      // 29 f1 7d 92
@@ -109,31 +163,43 @@ record:
     movk x12, 0xca7e                    // cc 4f 99 f2
     str x12, [x9]                       // 2c 01 00 f9
     stp xzr, xzr, [x9, 8]               // 3f fd 00 a9
-    /* Append the record. */
-    ldr x10, [x11, 8]                   // 6a 05 40 f9
+    /* Replace the last record of this address, or append one. */
+    ldr x15, [x10, 48]                  // 4f 19 40 f9
+    ldr x9, [x15, x14, lsl 3]           // e9 79 6e f8
+    cbz x9, 6f                          // 89 00 00 b4
+    ldr x12, [x9, 48]                   // 2c 19 40 f9
+    cmp x12, x0                         // 9f 01 00 eb
+    b.eq 8f                             // 20 01 00 54
 6:  ldxr x9, [x10]                      // 49 7d 5f c8
-    add x12, x9, 48                     // 2c c1 00 91
+    add x12, x9, 56                     // 2c e1 00 91
     stxr w13, x12, [x10]                // 4c 7d 0d c8
     cbnz w13, 6b                        // ad ff ff 35
     ldr x12, [x10, 8]                   // 4c 05 40 f9
     cmp x9, x12                         // 3f 01 0c eb
-    b.hs 2f                             // c2 00 00 54
-    ldr x12, [sp, 16]                   // ec 0b 40 f9
+    b.hs 2f                             // a2 01 00 54
+    str x9, [x15, x14, lsl 3]           // e9 79 2e f8
+8:  ldr x12, [sp, 16]                   // ec 0b 40 f9
     stp x11, x12, [x9]                  // 2b 31 00 a9
     stp x2, x30, [x9, 16]               // 22 79 01 a9
+    add x10, x10, 56                    // 4a e1 00 91
+7:  ldxr x14, [x10]                     // 4e 7d 5f c8
+    add x12, x14, 1                     // cc 05 00 91
+    stxr w13, x12, [x10]                // 4c 7d 0d c8
+    cbnz w13, 7b                        // ad ff ff 35
     mrs x12, tpidr_el0                  // 4c d0 3b d5
-    stp x12, x0, [x9, 32]               // 2c 01 02 a9
+    stp x12, x14, [x9, 32]              // 2c 39 02 a9
+    str x0, [x9, 48]                    // 20 19 00 f9
     /* Return the address, or store it and return zero. */
 2:  ldr x9, [x11, 48]                   // 69 19 40 f9
     ldr x9, [sp, x9, lsl 3]             // e9 7b 69 f8
     cbz x9, 3f                          // 69 00 00 b4
     str x0, [x9]                        // 20 01 00 f9
     mov x0, 0                           // 00 00 80 d2
-3:  add sp, sp, 64                      // ff 03 01 91
+3:  add sp, sp, 80                      // ff 43 01 91
     ret                                 // c0 03 5f d6
     /* Leave the call to the real function, which fails in its own way. */
 4:  ldp x0, x1, [sp, 16]                // e0 07 41 a9
     ldr x2, [sp, 32]                    // e2 13 40 f9
-    add sp, sp, 64                      // ff 03 01 91
+    add sp, sp, 80                      // ff 43 01 91
 5:  ldr x16, [x11]                      // 70 01 40 f9
     br x16                              // 00 02 1f d6

@@ -51,17 +51,53 @@ precede:
     pop rdi                             // 5f
     jmp [rip + precede - 64]            // ff 25 a2 ff ff ff
 
+renumber:
+    mov r11, [rip + renumber - 56]      // 4c 8b 1d c1 ff ff ff
+    mov eax, [rdi + 4]                  // 8b 47 04
+    cmp eax, 6                          // 83 f8 06
+    ja 1f                               // 77 07
+    mov eax, [r11 + 4 * rax]            // 41 8b 04 83
+    mov [rdi + 4], eax                  // 89 47 04
+1:  jmp [rip + renumber - 64]           // ff 25 a4 ff ff ff
+
+second:
+    mov rdi, rsi                        // 48 89 f7
+    jmp [rip + second - 64]             // ff 25 b7 ff ff ff
+
+clear:
+    mov rax, [rip + clear - 48]         // 48 8b 05 c9 ff ff ff
+    cmp qword ptr [rax], 0              // 48 83 38 00
+    je 1f                               // 74 0b
+    mov esi, 1                          // be 01 00 00 00
+    jmp [rip + clear - 56]              // ff 25 b0 ff ff ff
+1:  jmp [rip + clear - 64]              // ff 25 a2 ff ff ff
+
+forget:
+    test rdi, rdi                       // 48 85 ff
+    jz 1f                               // 74 30
+    mov rcx, rdi                        // 48 89 f9
+    shr rcx, 26                         // 48 c1 e9 1a
+    imul rcx, rcx, 40503 * 32           // 48 69 c9 e0 c6 13 00
+    add rcx, rdi                        // 48 01 f9
+    shr rcx, 5                          // 48 c1 e9 05
+    and ecx, 0x3fffff                   // 81 e1 ff ff 3f 00
+    shl ecx, 4                          // c1 e1 04
+    add rcx, [rip + forget - 56]        // 48 03 0d 9e ff ff ff
+    mov [rcx], rdi                      // 48 89 39
+    mov qword ptr [rcx + 8], 0          // 48 c7 41 08 00 00 00 00
+1:  jmp [rip + forget - 64]             // ff 25 85 ff ff ff
+
 record:
     lea r11, [rip + record - 64]        // 4c 8d 1d b9 ff ff ff
     mov r10, [r11 + 8]                  // 4d 8b 53 08
     mov rax, [r10]                      // 49 8b 02
     cmp rax, [r10 + 8]                  // 49 3b 42 08
-    jae 5f                              // 0f 83 0d 01 00 00
+    sbb r9, r9                          // 4d 19 c9
     /* A free is real once the budget is spent, if the heap has also passed its ceiling. */
     cmp qword ptr [r11 + 56], 0         // 49 83 7b 38 00
     jne 1f                              // 75 2c
-    test rdi, rdi                       // 48 85 ff
-    jz 5f                               // 0f 84 fd 00 00 00
+    test rdi, r9                        // 4c 85 cf
+    jz 5f                               // 0f 84 70 01 00 00
     test edi, 0xfff                     // f7 c7 ff 0f 00 00
     jz 1f                               // 74 1b
     mov rax, [rdi - 8]                  // 48 8b 47 f8
@@ -70,9 +106,11 @@ record:
     mov rax, [r10 + 24]                 // 49 8b 42 18
     mov rax, [rax]                      // 48 8b 00
     cmp rax, [r10 + 32]                 // 49 3b 42 20
-    ja 5f                               // 0f 87 da 00 00 00
-    /* The stack holds the five operands, then the settings, the size and the caller. */
-1:  push 0                              // 6a 00
+    ja 5f                               // 0f 87 4d 01 00 00
+    /* The stack holds the five operands, the settings, the size, whether the log is open (twice), and the caller. */
+1:  push r9                             // 41 51
+    push r9                             // 41 51
+    push 0                              // 6a 00
     push r11                            // 41 53
     push rdx                            // 52
     push rsi                            // 56
@@ -85,19 +123,39 @@ record:
     mov rcx, [r11 + 40]                 // 49 8b 4b 28
     mov rax, [rsp + 8 * rax]            // 48 8b 04 c4
     mul qword ptr [rsp + 8 * rcx]       // 48 f7 24 cc
-    jo 4f                               // 0f 80 a7 00 00 00
+    jo 4f                               // 0f 80 13 01 00 00
     cmp rax, [r11 + 56]                 // 49 3b 43 38
-    jb 4f                               // 0f 82 9d 00 00 00
+    jb 4f                               // 0f 82 09 01 00 00
     mov [rsp + 48], rax                 // 48 89 44 24 30
+    test r9, r9                         // 4d 85 c9
+    jz 6f                               // 74 0e
     add rax, 31                         // 48 83 c0 1f
-    jc 4f                               // 0f 82 8e 00 00 00
+    jc 4f                               // 0f 82 f5 00 00 00
     and rax, -8                         // 48 83 e0 f8
-    mov rsi, rax                        // 48 89 c6
+6:  mov rsi, rax                        // 48 89 c6
     call [r11 + 16]                     // 41 ff 53 10
     test rax, rax                       // 48 85 c0
-    jz 4f                               // 74 7e
-    /* Write the mark. */
+    jz 4f                               // 0f 84 e1 00 00 00
+    /* Enter it in the table of sizes. */
+    mov r11, [rsp + 40]                 // 4c 8b 5c 24 28
+    mov r10, [r11 + 8]                  // 4d 8b 53 08
     mov rdx, [rsp + 48]                 // 48 8b 54 24 30
+    mov rcx, rax                        // 48 89 c1
+    shr rcx, 26                         // 48 c1 e9 1a
+    imul rcx, rcx, 40503 * 32           // 48 69 c9 e0 c6 13 00
+    add rcx, rax                        // 48 01 c1
+    shr rcx, 5                          // 48 c1 e9 05
+    and ecx, 0x3fffff                   // 81 e1 ff ff 3f 00
+    shl ecx, 4                          // c1 e1 04
+    mov r8, rcx                         // 49 89 c8
+    add rcx, [r10 + 40]                 // 49 03 4a 28
+    mov [rcx], rax                      // 48 89 01
+    mov rsi, [r11 - 8]                  // 49 8b 73 f8
+    or rsi, rdx                         // 48 09 d6
+    mov [rcx + 8], rsi                  // 48 89 71 08
+    cmp qword ptr [rsp + 56], 0         // 48 83 7c 24 38 00
+    je 2f                               // 0f 84 80 00 00 00
+    /* Write the mark. */
     lea rcx, [rdx + 7]                  // 48 8d 4a 07
     and rcx, -8                         // 48 83 e1 f8
     movabs rsi, 0xebb71de0a110ca7e      // 48 be 7e ca 10 a1 e0 1d b7 eb
@@ -105,29 +163,37 @@ record:
     xor esi, esi                        // 31 f6
     mov [rax + rcx + 8], rsi            // 48 89 74 08 08
     mov [rax + rcx + 16], rsi           // 48 89 74 08 10
-    /* Append the record. */
-    mov r11, [rsp + 40]                 // 4c 8b 5c 24 28
-    mov r10, [r11 + 8]                  // 4d 8b 53 08
-    mov ecx, 48                         // b9 30 00 00 00
+    /* Replace the last record of this address, or append one. */
+    shr r8, 1                           // 49 d1 e8
+    add r8, [r10 + 48]                  // 4d 03 42 30
+    mov rcx, [r8]                       // 49 8b 08
+    jrcxz 7f                            // e3 06
+    cmp [rcx + 48], rax                 // 48 39 41 30
+    je 8f                               // 74 13
+7:  mov ecx, 56                         // b9 38 00 00 00
     lock xadd [r10], rcx                // f0 49 0f c1 0a
     cmp rcx, [r10 + 8]                  // 49 3b 4a 08
-    jae 2f                              // 73 2a
-    mov [rcx], r11                      // 4c 89 19
+    jae 2f                              // 73 3c
+    mov [r8], rcx                       // 49 89 08
+8:  mov [rcx], r11                      // 4c 89 19
     mov rsi, [rsp + 16]                 // 48 8b 74 24 10
     mov [rcx + 8], rsi                  // 48 89 71 08
     mov [rcx + 16], rdx                 // 48 89 51 10
-    mov rsi, [rsp + 56]                 // 48 8b 74 24 38
+    mov rsi, [rsp + 72]                 // 48 8b 74 24 48
     mov [rcx + 24], rsi                 // 48 89 71 18
     mov rsi, fs:0                       // 64 48 8b 34 25 00 00 00 00
     mov [rcx + 32], rsi                 // 48 89 71 20
-    mov [rcx + 40], rax                 // 48 89 41 28
+    mov esi, 1                          // be 01 00 00 00
+    lock xadd [r10 + 56], rsi           // f0 49 0f c1 72 38
+    mov [rcx + 40], rsi                 // 48 89 71 28
+    mov [rcx + 48], rax                 // 48 89 41 30
     /* Return the address, or store it and return zero. */
 2:  mov rcx, [r11 + 48]                 // 49 8b 4b 30
     mov rcx, [rsp + 8 * rcx]            // 48 8b 0c cc
     jrcxz 3f                            // e3 05
     mov [rcx], rax                      // 48 89 01
     xor eax, eax                        // 31 c0
-3:  add rsp, 56                         // 48 83 c4 38
+3:  add rsp, 72                         // 48 83 c4 48
     ret                                 // c3
     /* Leave the call to the real function, which fails in its own way. */
 4:  add rsp, 16                         // 48 83 c4 10
@@ -135,5 +201,5 @@ record:
     pop rsi                             // 5e
     pop rdx                             // 5a
     pop r11                             // 41 5b
-    pop rax                             // 58
+    add rsp, 24                         // 48 83 c4 18
 5:  jmp [r11]                           // 41 ff 23
