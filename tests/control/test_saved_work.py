@@ -311,3 +311,38 @@ def test_a_cancellation_says_that_it_waits_for_a_store_that_hangs(world: World) 
     job = cancel_with_no_coordinator(world)
     world.run(api.CANCEL_S)
     assert world.status(job).reason == "it waits for the checkpoint store before it is cancelled"
+
+
+def test_a_broken_job_that_waits_for_the_store_uses_up_no_limit(world: World) -> None:
+    job = world.start()
+    run_past_a_checkpoint(world, job)
+    world.blobs.down = True
+    world.kill_machine(world.tasks(job)[0].machine)
+    world.run(20)
+    before = world.status(job)
+    world.run(200)
+    world.blobs.down = False
+    world.until(lambda: world.status(job).term == 2)
+    assert (world.status(job).run_s, world.status(job).machine_minutes) == (before.run_s, before.machine_minutes)
+
+
+def test_a_resumed_job_does_not_wait_for_a_new_pin_that_the_cloud_cannot_serve(world: World) -> None:
+    job = world.start(2)
+    world.cloud.capacity = 1
+    world.commands.suspend(world.now, world.key(), job)
+    reach(world, job, "suspended")
+    world.scale(job, 8)
+    world.commands.resume(world.now, world.key(), job)
+    reach(world, job, "running")
+    world.cloud.capacity = 2
+    world.until(lambda: world.status(job).request.state == "granted")
+
+
+def test_limits_that_exclude_the_size_that_a_job_must_keep_are_refused(world: World) -> None:
+    job = world.start(4)
+    world.scale(job, 8)
+    world.until(lambda: world.status(job).request.state == "granted")
+    world.core.jobs[job].record.lost_variable = "a generator cannot move"
+    world.commands.unpin(world.now, world.key(), job)
+    with pytest.raises(ConflictError, match="keeps one size"):
+        world.commands.change_limits(world.now, world.key(), job, api.LimitsChange(max_workers=4))

@@ -341,3 +341,13 @@ def test_a_pin_at_the_present_size_gets_its_whole_cores_on_a_machine_that_cannot
     pool.ledger.drain(pool.now, only, "repairs")
     pin(job, 4)
     pool.until(lambda: job.claim is None, within_s=5)
+
+
+def test_a_job_does_not_recover_on_a_drained_machine_whose_replacement_is_booting() -> None:
+    pool, (only,) = pool_of(1, SLOTS, quota=2)
+    job, _ = place(pool, "job", {only: 2}), place(pool, "neighbour", {only: 2})
+    pool.ledger.drain(pool.now, only, "repairs")
+    pool.run(5)
+    job.stage = Stage.RECOVERING
+    pool.until(lambda: job.size == 2, within_s=100)
+    assert only not in job.members

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import os
 import re
-import shutil
 import signal
 import socket
 import sys
@@ -19,6 +18,7 @@ from ebbtide.agent import channel, lifeline, templates
 from ebbtide.agent.channel import Announce, ChildMessage, Crashed, Fork, JobSettings, Preload
 from ebbtide.agent.machine import Ending
 from ebbtide.base import linux
+from ebbtide.base.folders import remove_tree
 from ebbtide.job.process import crashes, supervisor
 from ebbtide.job.process.position import Position
 from ebbtide.job.process.supervisor import End, Ended, Stopped
@@ -91,7 +91,7 @@ def remove_in_background(*folders: str | os.PathLike[str]) -> None:
 
     def remove() -> None:
         for folder in folders:
-            shutil.rmtree(folder, ignore_errors=True)
+            remove_tree(folder)
 
     threading.Thread(target=remove, name="remove", daemon=True).start()
 

@@ -15,6 +15,7 @@ import msgspec
 from msgspec import Struct, structs
 
 from ebbtide.base.cluster_files import CHECKPOINTS, OURS, RECORD, UNFINISHED
+from ebbtide.base.folders import make_writable
 from ebbtide.base.tomlfile import ConfigError
 from ebbtide.cluster import ClusterError
 from ebbtide.cluster.config import ClusterConfig
@@ -165,6 +166,7 @@ def _remove(path: Path) -> None:
     """Follows no link. A volume that is mounted here is emptied, and stays."""
     if path.is_symlink() or not path.is_dir():
         return path.unlink(missing_ok=True)
+    make_writable(path)
     for child in path.iterdir():
         if child.name != "lost+found":
             _remove(child)

@@ -76,8 +76,10 @@ class Placement:
     def _irreplaceable(self) -> list[Machine]:
         """The drained machines that a job may recover on, since it would otherwise wait for others to end."""
         supply = self._supply
+        if not supply.is_full or supply.booting:
+            return []
         kept = {id for id in supply.drained if supply.obstacle or self._occupancy.planned[id] > ROUNDING}
-        return [supply.drained[id] for id in sorted(kept & supply.ledger.reachable)] if supply.is_full else []
+        return [supply.drained[id] for id in sorted(kept & supply.ledger.reachable)]
 
     def _recover(self, tenants: list[Tenant]) -> None:
         """Gives every recovering job its minimum first, so that none waits while another has more than its minimum."""

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import itertools
 import os
-import shutil
 import signal
 import sys
 from collections.abc import Callable, Iterator
@@ -14,6 +13,7 @@ from pathlib import Path
 import msgspec
 
 from ebbtide.base import linux
+from ebbtide.base.folders import remove_tree
 from ebbtide.base.history import DIRECTORY_VARIABLE
 from ebbtide.cloud.simulated import cable, slowdown
 from ebbtide.cloud.simulated import messages as m
@@ -71,7 +71,7 @@ class SimulatedMachine:
             self._site.tell_killer(f"-{agent.pid}")
         except OSError as error:
             self.cut_power(f"it could not start: {error}")
-        await asyncio.to_thread(shutil.rmtree, self._home, ignore_errors=True)
+        await asyncio.to_thread(remove_tree, self._home)
         return str(self._why_off)
 
     async def _end_with_lease(self) -> None:

@@ -3,13 +3,13 @@
 import asyncio
 import logging
 import os
-import shutil
 import subprocess
 import sys
 import tarfile
 from collections.abc import Callable, Coroutine
 from pathlib import Path
 
+from ebbtide.base.folders import remove_tree
 from ebbtide.base.service import ServiceError
 from ebbtide.cloud.simulated import kill_on_exit
 from ebbtide.cloud.simulated import messages as m
@@ -30,7 +30,7 @@ class MachineRunner:
         self._send: Callable[[m.FromHost], None] = _drop
         directory = directory.resolve()
         # Whatever an earlier run left are the disks of machines that died with it. They hold credentials.
-        shutil.rmtree(directory / "machines", ignore_errors=True)
+        remove_tree(directory / "machines")
         (directory / "logs").mkdir(parents=True, exist_ok=True)
         (directory / "machines").mkdir(mode=0o700, exist_ok=True)
         self._killer = subprocess.Popen(

@@ -202,6 +202,10 @@ class Commands:
             limits, pinned = _changed_limits(job, change), job.record.pinned
             if pinned is not None and not limits.min_workers <= pinned <= limits.max_workers:
                 raise ConflictError(f"the job is pinned at {pinned} workers, outside these limits; unpin it first")
+            changes_sizes = change.min_workers is not None or change.max_workers is not None
+            if changes_sizes and job.is_immovable and not limits.min_workers <= job.size <= limits.max_workers:
+                why = summaries.fixed_size_reason(job)
+                raise ConflictError(f"the job has {job.size} workers, outside these limits; {why}. Suspend it first")
             with self._carrying_out(key, record, job):
                 job.set_limits(now, limits)
 

@@ -203,6 +203,10 @@ class Job:
         until = record.suspended_at or record.ended_at or now
         return 0.0 if began is None else max(0.0, until - began - record.suspended_s)
 
+    def awaits_store(self, now: float) -> bool:
+        """Whether its attempt has broken, and cannot be rolled back until the checkpoint store answers."""
+        return self.broken is not None and self.search.is_slow(now)
+
     def attempt_s(self, now: float) -> float:
         """For how long the current attempt has held its tasks. After a takeover, this may be too little."""
         return self.tasks.run_seconds(now) - self._run_s_before_attempt
@@ -297,7 +301,7 @@ class Job:
             claim=None if record.lost_variable and not self.has_tasks else tasks.record.claim,
         )
         demand.granted_pin, demand.immovable = record.granted_pin or 0, self.is_immovable
-        demand.awaits_store = self.broken is not None and self.search.is_slow(now)
+        demand.awaits_store = self.awaits_store(now)
         advised = self.sizing.recommendation.size if self.sizing.recommendation else record.limits.workers
         demand.regains = min(record.granted_pin or min(advised, record.limits.workers), demand.size)
         if self._awaits_full_size(now):
@@ -373,6 +377,15 @@ class Job:
         self.sizing.set_wait(wait)
         if wait is not None:
             self.log.decision(now, f"wait: {wait.cause.value}", wait.reason)
+        if wait and wait.refused and not self.has_tasks and self._asks_to_grow and not self.record.pin_waits:
+            self.record.pin_waits = True  # so it starts at its own size
+            self.save()
+
+    @property
+    def _asks_to_grow(self) -> bool:
+        """Whether it is pinned at a size above any that is its own."""
+        record = self.record
+        return (record.pinned or 0) > (record.granted_pin or record.limits.workers)
 
     def may_wait_for_room(self, now: float) -> bool:
         """Whether the job is queued, or could go back to the queue at little cost."""
@@ -413,7 +426,8 @@ class Job:
     def update_members(self, now: float, membership: Membership) -> None:
         """Frees the tasks that the runtime no longer needs. This is also the runtime's sign of life."""
         was_in_flight, declined = self.tasks.in_flight, membership.declined
-        self.tasks.resume_meter()
+        if self.broken is None:
+            self.tasks.resume_meter()
         if self.tasks.apply_membership(now, self.record.term, membership):
             self.context.request_pass()
         self._expect_report(now + self.context.tuning.coordinator_s)
@@ -819,11 +833,13 @@ class Job:
         """Whether `tick` may have anything to do. Most jobs have not, and are spared a transaction."""
         if not self.has_tasks:
             return False
-        is_waiting = self.record.state == "suspending" or self.search.is_retry_due(now)
+        is_waiting = self.record.state == "suspending" or self.search.is_retry_due(now) or self.awaits_store(now)
         return is_waiting or self.limit_reached(now) is not None or self._waits_for_room(now)
 
     def tick(self, now: float) -> None:
         self.search.retry_if_due(now)
+        if self.awaits_store(now):
+            self.tasks.stop_meter(now)
         if self.record.state == "suspending":
             self._check_stop(now)
         elif limit := self.limit_reached(now):
@@ -903,7 +919,7 @@ class Job:
         """Takes all tasks away and raises the attempt number, which fences off any of them that still runs."""
         record = self.record
         if self.has_tasks and record.pinned and (self.sizing.wait or event is Event.SUSPEND):
-            record.pin_waits = record.pinned > (record.granted_pin or record.limits.workers)
+            record.pin_waits = self._asks_to_grow
         self._release_tasks(now)
         self._move(event)
         record.term, record.term_began_at = record.term + 1, None

@@ -44,7 +44,7 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
         claim=job.tasks.record.claim if job.has_tasks else None,
         how_to_resume=_how_to_resume(job.id, record.state, resumes_from, at_limit),
     )
-    if job.broken and job.search.is_slow(now) and record.state != "suspending":  # the rollback is not recorded yet
+    if job.broken and job.awaits_store(now) and record.state != "suspending":  # the rollback is not recorded yet
         reason = f"attempt {record.term} has broken ({job.broken.cause:.300}), and waits for the checkpoint store"
         return structs.replace(summary, state="recovering", workers=0, reason=reason)
     return summary

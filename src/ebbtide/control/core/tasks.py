@@ -180,7 +180,7 @@ class TaskSet:
         self._save()
 
     def stop_meter(self, alive_at: float) -> None:
-        """Nothing is known of the tasks since `alive_at`."""
+        """The tasks are not known to have worked since `alive_at`."""
         if self.by_number and self.record.unheard_since is None:
             self.record.unheard_since = alive_at
             self._save()

@@ -8,7 +8,6 @@ group, and so outlives a killed owner for long enough to clean up. The supervise
 import contextlib
 import os
 import select
-import shutil
 import signal
 import socket
 import tempfile
@@ -19,6 +18,7 @@ import msgspec
 from msgspec import Struct
 
 from ebbtide.base import linux
+from ebbtide.base.folders import remove_tree
 from ebbtide.job.process.crashes import STACK_THEN_DIE
 
 NAME = "ebb-supervisor"
@@ -76,7 +76,7 @@ def fork_supervised(channel: socket.socket, folders: Sequence[str] = ()) -> int:
     channel.close()
     end_descendants()
     for folder in (temporary, *folders):
-        shutil.rmtree(folder, ignore_errors=True)
+        remove_tree(folder)
     os._exit(0)
 
 

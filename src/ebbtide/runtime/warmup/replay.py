@@ -5,7 +5,6 @@ the kernel confines to a private folder, with its writes redirected there and wh
 """
 
 import os
-import shutil
 import sys
 import tempfile
 import threading
@@ -15,6 +14,7 @@ from typing import Any
 
 from msgspec import Struct
 
+from ebbtide.base.folders import remove_tree
 from ebbtide.job import values
 from ebbtide.job.process.position import tracker
 from ebbtide.job.ranks import constants, sharing
@@ -51,7 +51,7 @@ def warm_up(ranks: ProgramRanks, context: TaskContext, recording: Recording) -> 
 
     _replace_results(sharing.harmless_results())  # neither the redirection nor the kernel covers an open file
     with ExitStack() as stack:
-        stack.callback(shutil.rmtree, private, ignore_errors=True)
+        stack.callback(remove_tree, private)
         _mute(stack)
         redirection = stack.enter_context(WriteRedirection(private))
         tracker.enter("step", recording.iteration, recording.block)
