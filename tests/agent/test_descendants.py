@@ -76,7 +76,7 @@ async def test_shared_memory_that_a_killed_worker_made_is_removed(rig):
 
 def test_the_agent_removes_folders_off_its_event_loop(monkeypatch, tmp_path):
     may_finish, finished = threading.Event(), threading.Event()
-    monkeypatch.setattr(children.shutil, "rmtree", lambda *_, **__: may_finish.wait(30) and finished.set())
+    monkeypatch.setattr("shutil.rmtree", lambda *_, **__: may_finish.wait(30) and finished.set())
     children.remove_in_background(tmp_path)
     assert not finished.is_set()
     may_finish.set()
