@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import tempfile
 import time
 from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
@@ -42,6 +43,20 @@ def _own_ports() -> None:
     for module in deployment, plan:
         share = len(module.FREE_PORTS) // count
         module.FREE_PORTS = module.FREE_PORTS[index % count * share :][:share]
+
+
+@pytest.fixture(scope="session", autouse=True)
+def _own_temporary_folder(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
+    """Tests kill supervisors, and run jobs that leave temporary files. Its path is short, since sockets lie in it."""
+    tmp_path_factory.getbasetemp()
+    with (
+        tempfile.TemporaryDirectory(prefix="", ignore_cleanup_errors=True) as folder,
+        pytest.MonkeyPatch.context() as patch,
+    ):
+        os.chmod(folder, 0o1777)
+        patch.setenv("TMPDIR", folder)
+        patch.setattr(tempfile, "tempdir", folder)
+        yield
 
 
 def quick_cluster(folder: Path, **settings: Any) -> "Cluster":

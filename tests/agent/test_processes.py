@@ -361,3 +361,19 @@ async def test_a_coordinator_is_told_whether_a_worker_that_is_long_in_a_hook_com
     for server in servers:
         server.close()
     assert set(labels["asleep"]) == {f"1/{AGENT}"}
+
+
+async def test_a_new_agent_removes_the_temporary_folders_that_a_power_cut_has_left(rig):
+    rig.add_job(act="print(os.environ['TMPDIR'], os.getppid(), 'known')")
+    await rig.start()
+    rig.order(1)
+    folder, supervisor = (
+        await rig.until(lambda: re.search(r"(\S+/ebb-\w+)\S* (\d+) known", rig.logs.get(1, "")))
+    ).groups()
+    rig.agent.send_signal(signal.SIGSTOP)
+    os.waitpid(rig.agent.pid, os.WUNTRACED)
+    os.kill(int(supervisor), signal.SIGKILL)
+    rig.close()
+    assert os.path.exists(folder)
+    await rig.start()
+    await rig.until(lambda: not os.path.exists(folder))

@@ -106,3 +106,27 @@ class OwnDatasets(Writes):
 
     def write(self, block, state):
         block.cache[block.iteration % 8] = block.iteration
+
+
+class ConsumesElsewhere(Writes):
+    """Each constructor makes a folder beside `until`, with a file that `setup` uses up."""
+
+    def __init__(self, until, how=""):
+        from mpi4py import MPI
+
+        super().__init__(until)
+        self.own = f"{until}-{MPI.COMM_WORLD.rank}"
+        os.mkdir(self.own)
+        with open(f"{self.own}/deck", "w") as deck:
+            deck.write("1")
+
+    def cache(self, block):
+        open(f"local-{block.index}", "x").close()
+        os.mkdir(f"{self.until}.cache-{block.index}")
+
+    def setup(self, block):
+        os.rename(f"{self.own}/deck", f"{self.own}/used")
+        return {}
+
+    def write(self, block, state):
+        pass

@@ -19,32 +19,6 @@ def assert_right_or_stopped(folder):
     assert isinstance(outcome, str) or outcome == moves.plainly(folder)
 
 
-@pytest.mark.xfail(reason="nothing shows which files elsewhere a script opens", strict=True)
-def test_a_script_that_a_build_runs_does_not_empty_what_programs_write_elsewhere(tmp_path):
-    (folder := tmp_path / "job").mkdir()
-    (folder / "begin.sh").write_text(f": > {tmp_path}/$1")
-    body = f"""
-        def cache(self, block): os.system(f"sh begin.sh {{block.index}}")
-        def see(self, block):
-            os.system(f"echo >> {tmp_path}/{{block.index}}")
-            return os.path.getsize(f"{tmp_path}/{{block.index}}")
-    """
-    moves.write_probe(folder, body)
-    assert_right_or_stopped(folder)
-
-
-@pytest.mark.xfail(reason="a build must find the files that it makes", strict=True)
-def test_a_new_workers_build_does_not_bring_back_a_file_elsewhere(tmp_path):
-    (folder := tmp_path / "job").mkdir()
-    body = f"""
-        def build(self): open(f"{tmp_path}/{{MPI.COMM_WORLD.rank}}", "w").close()
-        def start(self, block): os.remove(f"{tmp_path}/{{block.index}}")
-        def see(self, block): return os.path.exists(f"{tmp_path}/{{block.index}}")
-    """
-    moves.write_probe(folder, body, "from mpi4py import MPI")
-    assert moves.moved(folder) == [["False"] * moves.STEPS] * moves.BLOCKS
-
-
 @pytest.mark.xfail(reason="a worker's blocks share an installed package that cannot be imported twice", strict=True)
 def test_each_block_has_its_own_count_in_a_package(tmp_path, monkeypatch):
     (installed := tmp_path / "site-packages").mkdir()

@@ -6,18 +6,6 @@ from tests.conftest import found_under
 from tests.data import test_shared_maps as maps
 from tests.data.common_files import DrawnDatabase, DrawnSettings, OneLogAndAProgram
 from tests.data.test_files_of_all_blocks import run
-from tests.ranks import moves
-
-
-@pytest.mark.xfail(reason="a folder that is there may be a lock, or an earlier run's", strict=True)
-def test_a_rebuild_may_make_its_folder_elsewhere_again(tmp_path):
-    (folder := tmp_path / "job").mkdir()
-    body = f"""
-        def cache(self, block): os.mkdir(f"{tmp_path}/{{block.index}}")
-        def see(self, block): return 0
-    """
-    moves.write_probe(folder, body)
-    assert moves.moved(folder) == [["0"] * moves.STEPS] * moves.BLOCKS
 
 
 @pytest.mark.xfail(reason="the kernel does not say who has read a file", strict=False)

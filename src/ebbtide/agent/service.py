@@ -20,6 +20,7 @@ from ebbtide.agent.logs import Logs
 from ebbtide.arithmetic import probes
 from ebbtide.base.history import History
 from ebbtide.base.linux import file_limit, tree_cpu_s
+from ebbtide.base.task_folders import temporary_folders
 from ebbtide.job.process import crashes
 from ebbtide.protocol.agent_settings import ENLISTED_FILE, LEASE_FILE, LEASE_FORMAT, PREEMPTED_FILE, Settings
 from ebbtide.protocol.control import HEARTBEAT_S, MachineReport, Orders
@@ -89,7 +90,8 @@ class Agent:
 
     async def run(self) -> machine.PowerOff:
         (self._directory / "jobs").mkdir(mode=0o700, parents=True, exist_ok=True)
-        remove_in_background(*(self._directory / "jobs").iterdir())  # an earlier incarnation's
+        earlier = (*temporary_folders(self._directory), *(self._directory / "jobs").iterdir())
+        remove_in_background(*earlier)  # an earlier incarnation's
         with open(self._directory / LEASE_FILE, "w+b", buffering=0) as file:  # mapped, so that a slow disk is no delay
             file.write(struct.pack(LEASE_FORMAT, 0, self._machine.lease_left_s))
             self._lease_note = mmap.mmap(file.fileno(), 0)

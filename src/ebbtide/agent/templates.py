@@ -88,7 +88,7 @@ def _run_template(channel: socket.socket, settings_file: int, entry: Entry) -> N
         failure = "" if Path(settings.folder).is_dir() else _fetch_in_child(channel, settings, network)
         request, channel, record = _fork_on_request(channel)
         with _process(channel, supervisor.NAME):
-            supervisor_pid = supervisor.fork_supervised(channel, [request.folder])
+            supervisor_pid = supervisor.fork_supervised(channel, request.folder)
             lifeline.start_group(settings.lifeline)
             crashes.record_in(record)
             _run_task(channel, supervisor_pid, request, settings, network, failure, entry)

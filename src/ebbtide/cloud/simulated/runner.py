@@ -11,6 +11,7 @@ from pathlib import Path
 
 from ebbtide.base.folders import remove_tree
 from ebbtide.base.service import ServiceError
+from ebbtide.base.task_folders import temporary_folders
 from ebbtide.cloud.simulated import kill_on_exit
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.cloud.simulated.machine import SimulatedMachine, Site
@@ -30,6 +31,8 @@ class MachineRunner:
         self._send: Callable[[m.FromHost], None] = _drop
         directory = directory.resolve()
         # Whatever an earlier run left are the disks of machines that died with it. They hold credentials.
+        for folder in [one for disk in directory.glob("machines/*/disk") for one in temporary_folders(disk)]:
+            remove_tree(folder)
         remove_tree(directory / "machines")
         (directory / "logs").mkdir(parents=True, exist_ok=True)
         (directory / "machines").mkdir(mode=0o700, exist_ok=True)

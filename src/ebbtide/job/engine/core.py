@@ -272,11 +272,16 @@ class Engine:
                 rank, constants.build_first(rank) if new_constant else constants.build_again(rank, constant)
             )
         except BaseException as error:
-            if isinstance(error, JobError) and not doing:
-                raise  # the import or the constructor has failed, as its text says
-            raise JobError.caused_by(error, f"block {index} failed {doing or 'to be built'}", index) from error
+            if new_constant or not self.ranks.may_repeat(error):
+                if isinstance(error, JobError) and not doing:
+                    raise  # the import or the constructor has failed, as its text says
+                raise JobError.caused_by(error, f"block {index} failed {doing or 'to be built'}", index) from error
+            if doing:
+                rank.close()
+                del rank
         finally:
             tracker.leave()
+        return self.build(index, constant)
 
     def adopt(
         self,

@@ -15,7 +15,7 @@ from ebbtide.job.loading.program import Program, is_within, lies_in
 from ebbtide.job.loading.project import Plan, SeenImports, plan
 from ebbtide.job.mpi_guard import refuse_mpi
 from ebbtide.job.process import fresh
-from ebbtide.job.ranks import mpi_memory
+from ebbtide.job.ranks import exclusive, mpi_memory
 
 
 class BuildReport(Struct, frozen=True):
@@ -52,7 +52,8 @@ def _build_here(
     use_source(files)
     path_before, modules_before = set(sys.path), set(sys.modules)
     try:
-        blocks = program.build(params, optional).blocks
+        with exclusive.trial():
+            blocks = program.build(params, optional).blocks
     finally:
         mpi_memory.unlink_shared_memory()
     # A folder that the job puts on its path is part of its project if it lies nearby, as ../lib does.

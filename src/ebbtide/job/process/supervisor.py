@@ -12,13 +12,13 @@ import signal
 import socket
 import tempfile
 import time
-from collections.abc import Sequence
 
 import msgspec
 from msgspec import Struct
 
 from ebbtide.base import linux
 from ebbtide.base.folders import remove_tree
+from ebbtide.base.task_folders import TEMPORARY_LINK
 from ebbtide.job.process.crashes import STACK_THEN_DIE
 
 NAME = "ebb-supervisor"
@@ -48,14 +48,15 @@ class Ended(Struct, frozen=True, tag=True):
     peak_bytes: int = 0  # of its resident memory
 
 
-def fork_supervised(channel: socket.socket, folders: Sequence[str] = ()) -> int:
+def fork_supervised(channel: socket.socket, folder: str = "") -> int:
     """Makes the calling process a supervisor. Returns only in the new, supervised process, with the supervisor's pid.
 
-    The supervised process gets a temporary folder of its own. The supervisor removes that, and `folders`, at the end.
+    The supervised process gets a temporary folder of its own. The supervisor removes that, and `folder`, at the end.
+    A link beside `folder` lets `temporary_folders` find it, should the supervisor be killed too.
     """
     linux.name_process(NAME)
     linux.adopt_orphans()
-    # The path is supervised short, since multiprocessing makes sockets in it.
+    # The path is kept short, since multiprocessing makes sockets in it.
     supervisor, temporary = os.getpid(), os.path.join(tempfile.gettempdir(), f"ebb-{os.urandom(5).hex()}")
     detached, detaching = os.pipe()
     if (supervised := os.fork()) == 0:
@@ -67,6 +68,9 @@ def fork_supervised(channel: socket.socket, folders: Sequence[str] = ()) -> int:
         os.close(detached)
         if os.getppid() != supervisor:
             os._exit(1)
+        if folder:
+            with contextlib.suppress(OSError):  # the disk is full, or the job's folder is being removed
+                os.symlink(temporary, folder + TEMPORARY_LINK)
         os.mkdir(temporary, 0o700)
         os.environ["TMPDIR"] = tempfile.tempdir = temporary
         return supervisor
@@ -75,7 +79,10 @@ def fork_supervised(channel: socket.socket, folders: Sequence[str] = ()) -> int:
     _report(channel, _wait_for(supervised, channel))
     channel.close()
     end_descendants()
-    for folder in (temporary, *folders):
+    remove_tree(temporary)
+    if folder:
+        with contextlib.suppress(OSError):
+            os.unlink(folder + TEMPORARY_LINK)
         remove_tree(folder)
     os._exit(0)
 

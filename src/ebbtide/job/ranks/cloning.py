@@ -15,8 +15,9 @@ import os
 import pickle
 import signal
 import sys
+import weakref
 from collections.abc import Iterator, Mapping
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 from pathlib import Path
 from types import CellType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
@@ -535,6 +536,8 @@ def cloned_ranks(job: Job) -> Iterator[ClonedRanks]:
     adapt_libraries()
     resources.wrap_open()
     folders: list[str] = []
+    # Made first, so that at the process's exit it runs after the finalizers of the blocks' temporary files.
+    at_exit = weakref.finalize(process, temporary.remove_empty, folders)
     try:
         yield (ranks := ClonedRanks(job, caller, folders))
         compiled_modules.refuse_changed_modules()
@@ -542,8 +545,7 @@ def cloned_ranks(job: Job) -> Iterator[ClonedRanks]:
             raise JobError(f"a block has set an attribute on {name} or its members: give it a first value in the class")
     finally:
         caller.enter()
-        for folder in folders:
-            with suppress(OSError):  # the job has left files in it
-                os.rmdir(folder)
+        if temporary.remove_empty(folders):
+            at_exit.detach()
         if caller.index < 0:
             sharing.results.clear()

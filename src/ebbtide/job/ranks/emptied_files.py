@@ -2,8 +2,11 @@
 
 A script or a threaded library may do that, on any worker. So a block whose build has run one keeps the sizes of the
 files that it adds to there. If one shrinks for no cause that the block has seen, and a move follows, that is a loss.
+It also keeps those of the files that its scripts name, once they have grown, whatever has written them.
 """
 
+import glob
+import itertools
 import os
 import sys
 import time
@@ -23,6 +26,9 @@ _SLACK_NS = 2_000_000_000  # by which another worker of the same attempt may hav
 _sizes: dict[str, int] = {}
 _shrunk: list[str] = []
 _is_explained = [False]  # a hook has started a program since the sizes were read
+_patterns: dict[str, bool] = {}  # as `scripts.endangered` gives them
+_first_sizes: dict[str, int] = {}  # of the files that match those
+_grown: dict[str, int] = {}  # the sizes of those that have grown since
 
 
 @cache
@@ -43,10 +49,11 @@ def _on_event(event: str, args: tuple[Any, ...]) -> None:
             add(removals.name_of(args[0]), empties=bool(args[2] & os.O_TRUNC))
     elif event in STARTS:
         _is_explained[0] |= not removals.current()
-    elif event in _CHANGES and _sizes and not removals.current():
+    elif event in _CHANGES and (_sizes or _grown) and not removals.current():
         named = tuple(f"{name}/" for name in map(removals.name_of, args[:2]) if name)
-        for path in [path for path in _sizes if f"{path}/".startswith(named)]:
+        for path in [path for path in (*_sizes, *_grown) if f"{path}/".startswith(named)]:
             _sizes.pop(path, None)
+            _grown.pop(path, None)
 
 
 def add(path: str, empties: bool = False) -> None:
@@ -63,6 +70,29 @@ def _size(path: str) -> int:
     return 0
 
 
+def _matches(pattern: str, removes: bool) -> list[str]:
+    paths = (
+        one for top in glob.iglob(pattern) for one in itertools.chain([top], removals.under(top) if removes else ())
+    )
+    names = (removals.name_of(path) for path in itertools.islice(paths, _MOST_FILES) if os.path.isfile(path))
+    return [name for name in names if not removals.is_workers(name) and not name.startswith(("/dev/", "/proc/"))]
+
+
+def add_patterns(patterns: Mapping[str, bool]) -> None:
+    """A build has ended, whose scripts name these."""
+    _patterns.update(patterns)
+    for pattern, removes in patterns.items():
+        _first_sizes.update((path, _size(path)) for path in _matches(pattern, removes))
+
+
+def search() -> None:
+    """A new file that would only be emptied must first grow, since another block's build may have written it."""
+    for pattern, removes in _patterns.items():
+        for path in _matches(pattern, removes) if len(_grown) < _MOST_FILES else ():
+            if (size := _size(path)) > _first_sizes.setdefault(path, 0 if removes or "*" not in pattern else size):
+                _grown.setdefault(path, size)
+
+
 def look() -> dict[str, int]:
     """Call it between rounds. Returns the sizes."""
     for path, before in list(_sizes.items()):
@@ -70,8 +100,12 @@ def look() -> dict[str, int]:
             _sizes[path] = now = _size(path)
             if now < before and not _is_explained[0]:
                 _shrunk[:] = [path]
+    for path, before in list(_grown.items()):
+        _grown[path] = _size(path)
+        if _grown[path] < before and _sizes.get(path, 0) >= 0:
+            _shrunk[:] = [path]
     _is_explained[0] = False
-    return _sizes
+    return _grown | _sizes
 
 
 def loss_at_move() -> str | None:

@@ -38,6 +38,7 @@ from ebbtide.job.ranks import (
     construction,
     draws,
     emptied_files,
+    exclusive,
     finalizers,
     fortran,
     heap,
@@ -197,6 +198,10 @@ class Ranks:
         """`again` says that the block has run before, here or elsewhere. Raises JobError."""
         return Rank(self.job, index, self.blocks)
 
+    def may_repeat(self, error: BaseException) -> bool:
+        """Whether a build that has failed may have done so because of what other builds did to its files."""
+        return False
+
 
 class MovableRank(Rank):
     """A block that is built from the job's files, and can be saved and restored."""
@@ -210,7 +215,8 @@ class MovableRank(Rank):
         self.again, self._ranks = again, ranks
         self._stages = self._slices = 0  # of its build; there are more of the second if it gave way to other blocks
         self.removals = removals.Removals(top := f"{absences.top}/", rewriting.is_as_shipped, again)
-        self.removals.clear_away((ranks.leftovers if index == 0 else {}) | absences.left_behind.get(index, {}))
+        failed, ranks.failed = ranks.failed.added() if ranks.failed else {}, None
+        self.removals.clear_away((ranks.leftovers if index == 0 else {}) | absences.left_behind.get(index, {}) | failed)
         self.removals.lend_shipped()
         self.rewrites = rewriting.Rewrites(top)
         self.removals.replaces = self.rewrites.replaces
@@ -319,6 +325,8 @@ class MovableRank(Rank):
                 self.context.capture()
         except BaseException:
             self._end_build()
+            self.removals.mark_remade()
+            self._ranks.failed = self.removals
             raise
         finally:
             self.context.set_while_current(nullcontext)
@@ -351,6 +359,7 @@ class MovableRank(Rank):
             writers.after_build(self.block.index, self.again)
             if self.removals.has_started_program or native.has_libraries():
                 emptied_files.watch()
+                emptied_files.add_patterns(self.removals.endangered)
                 for descriptor, path in writers.open_descriptors("").items():
                     emptied_files.add(path if descriptor in built.descriptors else "")
             self._note_surroundings()
@@ -398,6 +407,7 @@ class MovableRank(Rank):
         with self.entered(), self._lifetimes.whole():
             background.wait()
             rewriting.refuse_changed_links()
+            emptied_files.search()
             context.capture()
             for item in self._list_import():  # it went unnoticed, so the hook may have changed them since
                 item.checksum = item.members = None
@@ -437,6 +447,7 @@ class MovableRank(Rank):
             "folders": renaming.hidden(self._built.folders),
             "held_files": self._held_files.save(handles := self._handles(), self._built.folders),
             "handles": self._handle_settings.save(handles),
+            "elsewhere": self.removals.elsewhere.save(),
             "changed_files": self.removals.changed_since(),
             "sizes": dict(emptied_files.look()),
             "removed": self.removals.removed_since(),
@@ -546,6 +557,7 @@ class MovableRank(Rank):
             if not inherits:
                 self.removals.changed.update(settings.get("changed_files", ()))
                 if type(restorer) is Restorer:
+                    self.removals.elsewhere.follow(*settings.get("elsewhere", ({}, ())))
                     self.rewrites.stand_ins.write_through(self.removals.changed)
                     self.rewrites.stand_ins.discard()
                 self.removals.remove_again(settings.get("removed", []))
@@ -657,6 +669,7 @@ class MovableRank(Rank):
                 if id(resource) not in objects.shared:  # the blocks that stay may still use it
                     resources.close(resource)
             fortran.units_of(self.context).close()
+        self.removals.elsewhere.close()
         registries.forget(self.context)
         writers.abandon([one for one, inode in self._inodes.items() if writers.inode_of(one) == inode])
         temporary.remove(self._saved_files)
@@ -690,12 +703,15 @@ class ProgramRanks(Ranks):
         self.left_bytes = 0  # in the arrays of blocks that have left since the last garbage collection
         self.leftovers: dict[str, removals.Version] = {}  # of the first build, if that was discarded
         self.destroyed: list[str] = []  # the files elsewhere that a rebuild could not keep from a program
+        self.failed: removals.Removals | None = None  # of the last build that has failed
+        self._vanished = 0
         self._warned: set[str] = set()
         self.first_context = process.start(swap_all=False)
         adapt_libraries()
         resources.wrap_open()
         registries.watch()
         emptied_files.began_ns()
+        exclusive.begin()
         rewriting.note_shipped(self.folder)
         self._spare: MovableRank | None = self._build_first()
         self.job, self.blocks = self._spare.job, count_blocks(self._spare.job)
@@ -704,21 +720,44 @@ class ProgramRanks(Ranks):
 
     def _build_first(self) -> MovableRank:
         """It passes for block 0's on every worker, so several may clash over that block's files elsewhere."""
-        for number in range(1, _FIRST_BUILDS):
+        number = 0
+        while True:
             rank, began = MovableRank.__new__(MovableRank), time.monotonic()
             try:
                 MovableRank.__init__(rank, self, 0, again=True)
+                if rank.context.asked_rank:  # so it will be discarded
+                    rank.removals.mark_remade()
                 return rank
-            except JobError:
-                if not (rank.context.asked_rank and rank.removals.has_written_elsewhere):
-                    raise
+            except JobError as error:
+                if not self.may_repeat(error):
+                    number += 1
+                    if number == _FIRST_BUILDS or not (rank.context.asked_rank and rank.removals.has_written_elsewhere):
+                        raise
             self.leftovers = {path: removals.version_of(path) for path in rank.removals.leftovers()}
             del rank
             finalizers.free_dropped()
             gc.collect()
             rewriting.note_first_build()
             time.sleep(secrets.SystemRandom().uniform(0, number * min(0.1 + time.monotonic() - began, 1)))
-        return MovableRank(self, 0, again=True)
+
+    def may_repeat(self, error: BaseException) -> bool:
+        """A block's owner may have removed what another rebuild had made, just as this one came to use it."""
+        if not self.failed:
+            return False
+        if isinstance(cause := exclusive.os_error_behind(error), FileNotFoundError) and self.failed.again:
+            path = removals.name_of(cause.filename)
+            if not removals.is_workers(path) if path else self.failed.has_written_elsewhere:
+                self._vanished += 1
+                return self._vanished % _FIRST_BUILDS != 0
+        return exclusive.learn_from(error)
+
+    def _construct(self, index: int, again: bool) -> MovableRank:
+        while True:
+            try:
+                return MovableRank(self, index, again)
+            except JobError as error:
+                if not exclusive.learn_from(error):
+                    raise
 
     def build(self, index: int, again: bool) -> MovableRank:
         spare, self._spare = self._spare, None
@@ -736,10 +775,10 @@ class ProgramRanks(Ranks):
         if not again:
             self.destroyed.clear()
         finalizers.free_dropped()
-        if self.left_bytes > _COLLECT_BYTES:  # a module and its functions refer to each other
+        if self.left_bytes > _COLLECT_BYTES or self.failed:  # a module and its functions refer to each other
             self.left_bytes = 0
             gc.collect()
-        rank = MovableRank(self, index, again)
+        rank = self._construct(index, again)
         if rank.job.blocks != self.blocks:
             raise JobError(f"the job has {self.blocks} blocks when built once, and {rank.job.blocks} the next time")
         return rank

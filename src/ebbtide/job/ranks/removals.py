@@ -21,11 +21,12 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import cache, partial, update_wrapper, wraps
-from pathlib import Path
 from typing import Any
 
-from ebbtide.job.ranks import absences, reopening, writers
+from ebbtide.job.ranks import absences, exclusive, remade, reopening, scripts, writers
 from ebbtide.job.ranks.context import process
+from ebbtide.job.ranks.remade import status_of
+from ebbtide.job.ranks.stand_ins import COMPRESSED
 from ebbtide.job.ranks.temporary import is_temporary
 
 Version = tuple[int, ...]
@@ -70,14 +71,8 @@ def under(folder: str) -> Iterator[str]:
         yield from (os.path.join(parent, name) for name in (*folders, *files))
 
 
-def _status(path: str) -> os.stat_result | None:
-    with suppress(OSError, ValueError):
-        return os.lstat(path)
-    return None
-
-
 def version_of(path: str) -> Version:
-    if not (status := _status(path)):
+    if not (status := status_of(path)):
         return ()
     return (status.st_ino,) if stat.S_ISDIR(status.st_mode) else (status.st_ino, status.st_size, status.st_mtime_ns)
 
@@ -115,6 +110,9 @@ class Removals:
         self._removed = absences.removed()
         self._lent: dict[str, Version] = {}  # the shipped files that are back only for this build
         self._taken: set[str] = set()  # what it was seen to remove or rename
+        self._remade: set[str] = set()  # elsewhere: absent until this build made them, or marked by another
+        self.elsewhere = remade.BuiltElsewhere()
+        self.endangered: dict[str, bool] = {}  # elsewhere, by its scripts
 
     @contextmanager
     def in_force(self) -> Iterator[None]:
@@ -139,16 +137,21 @@ class Removals:
     def must_stay(self, path: str) -> bool:
         if not (self.again and path) or path in self.made or self._is_local(path) or is_temporary(path):
             return False
-        return bool(status := _status(path)) and stat.S_IFMT(status.st_mode) in (stat.S_IFREG, stat.S_IFDIR)  # type: ignore[union-attr]
+        return bool(status := status_of(path)) and stat.S_IFMT(status.st_mode) in (stat.S_IFREG, stat.S_IFDIR)  # type: ignore[union-attr]
 
-    def creates(self, path: str) -> bool:
+    def creates(self, path: str, must_be_new: bool = False) -> bool:
         """The build opens the path to write, or makes it. Returns True if it is there, though it seems absent."""
+        is_first = path not in self.written
         if self._is_local(path) or (path and not is_temporary(path)):
             self.written.add(path)
-        if path and not os.path.lexists(path):
-            self.made.add(path)
         is_hidden = path in self._gone
         self._gone.discard(path)
+        if path and not os.path.lexists(path):
+            self.made.add(path)
+        elif path and not is_workers(path):
+            is_hidden = is_hidden or (must_be_new and is_first and exclusive.passes_over(path, self.again))
+            if remade.take(path):
+                self._remade.add(path)
         return is_hidden
 
     def makes_folder(self, path: str) -> bool:
@@ -156,7 +159,7 @@ class Removals:
         if self._is_local(path) and not os.path.lexists(path):
             _folders_made[path] = process.current.index
         is_own = path not in self.written and _folders_made.get(path) == process.current.index
-        return not ((self.creates(path) or is_own) and os.path.isdir(path))
+        return not ((self.creates(path, must_be_new=True) or is_own) and os.path.isdir(path))
 
     def removes(self, path: str, is_folder: bool) -> bool:
         """Returns whether to remove it. Raises OSError as the call would."""
@@ -200,12 +203,16 @@ class Removals:
             posix.unlink(path)
             self._gone.remove(path)
 
-    def starts_program(self, words: Iterable[Any], folder: Any = None) -> None:
+    def starts_program(self, words: Iterable[Any], folder: Any = None, environment: Any = None) -> None:
         self.has_started_program = True
         self.before_program()
         self.hold(under(self._folder))
         texts = [os.fsdecode(word) for word in words]
-        parts = {*texts, *(part for text in texts for part in _SEPARATORS.split(text))} if self.again else set()
+        variables = {os.fsdecode(key): os.fsdecode(value) for key, value in (environment or os.environ).items()}
+        with writers.own_work():
+            patterns = scripts.endangered(texts, name_of(folder or "."), variables)
+        self.endangered |= {pattern: removes for pattern, removes in patterns.items() if not is_workers(pattern)}
+        parts = {*texts, *(part for text in texts for part in _SEPARATORS.split(text))}
         clears = not _CLEARING.isdisjoint(map(os.path.basename, parts))
         for word in parts:
             word = os.path.expanduser(os.path.expandvars(re.sub(r"[^/]*[*?].*", "", word)))
@@ -213,25 +220,27 @@ class Removals:
                 self.shows(path)
                 if not (os.path.lexists(path) or self._is_local(path)):
                     self.made.add(path)
-                elif clears or not os.path.isdir(path):  # in a folder, files may come and go for other reasons
+                elif not is_workers(path) and remade.take(path):
+                    self._remade.add(path)
+                if clears or not os.path.isdir(path):  # in a folder, files may come and go for other reasons
                     self._watch(path)
 
     def _watch(self, top: str) -> None:
         if self.must_stay(top) and not self._folder.startswith(f"{top}/"):
             for path in (top, *itertools.islice(under(top), _MOST_WATCHED)):
-                if path not in self.made and (status := _status(path)) and stat.S_ISREG(status.st_mode):
+                if path not in self.made and (status := status_of(path)) and stat.S_ISREG(status.st_mode):
                     self._named.setdefault(path, status.st_size)
 
     def destroyed(self) -> list[str]:
         """The files elsewhere that have shrunk or gone since a program was given their names. Each is named once."""
         named, self._named = self._named, {}
-        return [path for path, size in named.items() if not (now := _status(path)) or now.st_size < size]
+        return [path for path, size in named.items() if not (now := status_of(path)) or now.st_size < size]
 
     def hold(self, paths: Iterable[str]) -> None:
         """Those that the build has found in the worker's folder will be there when it has ended."""
         if new := [path for path in paths if self._is_found(path) and path not in self._held]:
             with writers.own_work():
-                self._opened = self._opened or in_use()  # no other block has run since
+                self._opened = self._opened or writers.in_use()  # no other block has run since
                 for path in new:
                     with suppress(OSError):  # a warm-up may write nothing, and removes nothing
                         self._hold(path, path in self._opened)
@@ -279,11 +288,28 @@ class Removals:
     def has_written_elsewhere(self) -> bool:
         return not all(map(self._is_local, self.written))
 
+    def added(self) -> dict[str, Version]:
+        """To the worker's folder."""
+        return {path: version_of(path) for path in self._new}
+
     def is_own(self, path: str) -> bool:
         """Whether nothing is lost if the file is replaced, but what this build has written."""
         return path in self._new or self._is_as_shipped(path) or not os.path.isfile(path)
 
+    def mark_remade(self) -> set[str]:
+        """Returns all the paths elsewhere that the build has written."""
+        paths = {path for path in self.written | self.made | self._remade if not is_workers(path)}
+        if paths:
+            with writers.own_work():
+                opened = writers.open_descriptors("").items()
+                writers.flush([one for one, path in opened if path in paths and not path.endswith(COMPRESSED)])
+                remade.mark(paths & (self.made | self._remade) if self.again else ())
+        return paths
+
     def note_built(self) -> None:
+        self.elsewhere = remade.BuiltElsewhere(self.mark_remade())
+        if not self.again:
+            self.elsewhere.follow({}, ())
         self._built = {path: version for path in sorted(self.written) if (version := version_of(path))}
 
     def removed_since(self) -> list[str]:
@@ -321,13 +347,13 @@ class Removals:
         lent, self._lent = self._lent, {}
         unwanted = {path for path, version in lent.items() if version_of(path) == version and path not in held}
         unwanted |= self._removed & self._new if self.again else set()
-        for path in sorted(unwanted and unwanted - in_use(), reverse=True):
+        for path in sorted(unwanted and unwanted - writers.in_use(), reverse=True):
             _libc.remove(os.fsencode(path))
         absences.once_absent.update(found - present)
         absences.excused.update((found - present) & self._taken if self.has_given_way else found - present)
 
     def _bring_all_back(self, held: dict[str, str]) -> None:
-        opened, missing = in_use(), {}
+        opened, missing = writers.in_use(), {}
         for path, link in held.items():
             if not (link and _is_same_file(path, link)):
                 missing[path] = link
@@ -342,9 +368,9 @@ class Removals:
             _libc.remove(os.fsencode(path))
 
     def _remove_new_names(self, held: dict[str, str]) -> None:
-        inodes = {status.st_ino for link in held.values() if (status := _status(link))}
+        inodes = {status.st_ino for link in held.values() if (status := status_of(link))}
         for path in under(self._folder):
-            if path not in held and (status := _status(path)) and status.st_ino in inodes and status.st_nlink > 1:
+            if path not in held and (status := status_of(path)) and status.st_ino in inodes and status.st_nlink > 1:
                 _libc.unlink(os.fsencode(path))
 
     def _bring_back(self, path: str, link: str) -> None:
@@ -372,22 +398,7 @@ class Removals:
 
 
 def _is_same_file(path: str, link: str) -> bool:
-    return bool(status := _status(path)) and os.path.samestat(status, os.lstat(link))  # type: ignore[arg-type]
-
-
-def in_use() -> set[str]:
-    """The paths of the files that this process has open or mapped."""
-    maps = os.fsdecode(Path("/proc/self/maps").read_bytes())
-    return {
-        *re.findall(r"(?m) (/.*)$", maps),
-        *(_target(f"/proc/self/fd/{name}") for name in os.listdir("/proc/self/fd")),
-    }
-
-
-def _target(link: str) -> str:
-    with suppress(OSError):  # it has just been closed
-        return os.readlink(link)
-    return ""
+    return bool(status := status_of(path)) and os.path.samestat(status, os.lstat(link))  # type: ignore[arg-type]
 
 
 def _rename(source: str, target: str) -> bool:
@@ -406,12 +417,14 @@ class _Function(partial[Any]):
         return vars(self)["__name__"]
 
 
-def guard(owner: Any, name: str, allows: Callable[..., object]) -> None:
-    """A build's call of the function is left out if `allows` returns False."""
+def guard(owner: Any, name: str, allows: Callable[..., object], notes: Callable[..., None] | None = None) -> None:
+    """A build's call of the function is left out if `allows` returns False. `notes` is told of the other calls."""
     real = getattr(owner, name)
 
     def call(*args: Any, **options: Any) -> Any:
         is_left_out = (removals := current()) and allows(removals, *args, **options) is False
+        if notes and not removals and remade.followed():
+            notes(*args, **options)
         return None if is_left_out else real(*args, **options)
 
     if isinstance(owner, type):
@@ -434,11 +447,18 @@ def watch() -> None:
     def rename(removals: Removals, src: Any, dst: Any, src_dir_fd: Any = None, dst_dir_fd: Any = None) -> bool:
         return removals.renames(name_of(src, src_dir_fd), name_of(dst, dst_dir_fd))
 
-    def link(removals: Removals, src: Any, dst: Any, *_: Any, **options: Any) -> None:
-        removals.creates(name_of(dst, options.get("dst_dir_fd") or options.get("dir_fd")))
+    def link(removals: Removals, src: Any, dst: Any, *_: Any, **options: Any) -> bool:
+        return not removals.creates(name_of(dst, options.get("dst_dir_fd") or options.get("dir_fd")), must_be_new=True)
+
+    def note_removal(path: Any, dir_fd: int | None = None) -> None:
+        remade.note_removal(name_of(path, dir_fd), with_contents=False)
+
+    def note_rename(src: Any, dst: Any, src_dir_fd: Any = None, dst_dir_fd: Any = None) -> None:
+        remade.note_removal(source := name_of(src, src_dir_fd), os.path.isdir(source))
+        remade.note_creation(name_of(dst, dst_dir_fd))
 
     def start(removals: Removals, _: Any, words: Any, *how: Any) -> None:
-        removals.starts_program([words] if isinstance(words, str | bytes | os.PathLike) else words, how[4])
+        removals.starts_program([words] if isinstance(words, str | bytes | os.PathLike) else words, how[4], how[5])
 
     def connect(removals: Removals, database: Any, *_: Any, **__: Any) -> None:
         if database not in ("", ":memory:"):
@@ -446,12 +466,17 @@ def watch() -> None:
             removals.creates(path)
 
     for name, allows in {"remove": remove(False), "unlink": remove(False), "rmdir": remove(True)}.items():
-        guard(os, name, allows)
+        guard(os, name, allows, note_removal)
     for name in ("link", "symlink"):
         guard(os, name, link)
-    guard(os, "rename", rename)
-    guard(os, "replace", rename)
-    guard(os, "mkdir", lambda removals, path, mode=0, dir_fd=None: removals.makes_folder(name_of(path, dir_fd)))
+    guard(os, "rename", rename, note_rename)
+    guard(os, "replace", rename, note_rename)
+    guard(
+        os,
+        "mkdir",
+        lambda removals, path, mode=0, dir_fd=None: removals.makes_folder(name_of(path, dir_fd)),
+        lambda path, mode=0, dir_fd=None: remade.note_creation(name_of(path, dir_fd)),
+    )
     guard(os, "system", lambda removals, command: removals.starts_program([command]))
     guard(subprocess.Popen, "_execute_child", start)
     guard(sqlite3, "connect", connect)

@@ -23,7 +23,7 @@ from typing import Any
 
 from ebbtide.base import linux
 from ebbtide.job.api import JobError
-from ebbtide.job.ranks import absences, removals, reopening, unseen_access, writers
+from ebbtide.job.ranks import absences, remade, removals, reopening, unseen_access, writers
 from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.stand_ins import COMPRESSED, StandIns, begins_with
 from ebbtide.job.ranks.temporary import is_temporary
@@ -133,7 +133,13 @@ def open_for_build(path: Any, flags: int, mode: int = 0o666) -> int | None:
         return None
     if flags & _WRITES:
         unshare(path)
-    if flags & os.O_CREAT and (build := removals.current()) and build.creates(removals.name_of(path)):
+    if flags & os.O_CREAT and remade.followed() and not removals.current():
+        remade.note_creation(removals.name_of(path))
+    if (
+        flags & os.O_CREAT
+        and (build := removals.current())
+        and build.creates(removals.name_of(path), bool(flags & os.O_EXCL))
+    ):
         flags = flags & ~os.O_EXCL | os.O_TRUNC
         if rewrites := current():
             rewrites.paths.add(os.path.realpath(os.fsdecode(path)))

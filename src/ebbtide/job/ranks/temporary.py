@@ -62,6 +62,14 @@ def give_folder(context: Context) -> None:
         posix.mkdir(folder)
 
 
+def remove_empty(folders: list[str]) -> bool:
+    """Returns whether all are gone."""
+    for folder in folders:
+        with suppress(OSError):  # the job has left files in it
+            os.rmdir(folder)
+    return not any(map(os.path.exists, folders))
+
+
 def read(folder: str) -> dict[str, Entry]:
     found: dict[str, Entry] = {}
     with suppress(OSError):  # the folder is nearly always empty, and this is ten times quicker than a search
@@ -91,11 +99,15 @@ def _without_time(entry: Entry) -> Entry:
     return entry[:2] if type(entry) is tuple else entry
 
 
+def _is_link(entry: Entry) -> bool:
+    return type(entry) is tuple and type(entry[1]) is str
+
+
 def changes(folder: str, first: dict[str, int]) -> dict[str, Entry]:
     """Of a file that is as it was built, only the time is listed."""
     found: dict[str, Entry] = {}
     for path, entry in (dict.fromkeys(first) | read(folder)).items():
-        if hash(_without_time(entry)) != first.get(path):
+        if hash(_without_time(entry)) != first.get(path) or _is_link(entry):
             found[path] = entry
         elif type(entry) is tuple and stat.S_ISREG(entry[0]):
             found[path] = entry[0], None, entry[2]
@@ -105,11 +117,12 @@ def changes(folder: str, first: dict[str, int]) -> dict[str, Entry]:
 def write(entries: dict[str, Entry]) -> None:
     """Files are written in place, since the new build may have opened or mapped them."""
     for path, entry in entries.items():
-        kind = stat.S_IFMT(entry[0]) if type(entry) is tuple and type(entry[1]) is not str else None
+        kind = stat.S_IFMT(entry[0]) if type(entry) is tuple else None
         with suppress(OSError):  # it is absent
             if (now := stat.S_IFMT(os.lstat(path).st_mode)) != kind:
                 shutil.rmtree(path) if now == stat.S_IFDIR else os.unlink(path)
-    for path, entry in sorted(entries.items(), key=lambda item: type(item[1]) is tuple and type(item[1][1]) is str):
+    _regroup(entries)
+    for path, entry in sorted(entries.items(), key=lambda item: _is_link(item[1])):
         if type(entry) is str:
             os.makedirs(os.path.dirname(path), exist_ok=True)
             os.symlink(entry, path)
@@ -122,10 +135,36 @@ def write(entries: dict[str, Entry]) -> None:
                 os.utime(path, ns=(entry[2], entry[2]))
 
 
+def _regroup(entries: dict[str, Entry]) -> None:
+    """Joins and parts the build's files as the hooks did with hard links. One that is open stays the same file."""
+    groups: dict[str, list[str]] = {}
+    for path, entry in entries.items():
+        if type(entry) is tuple and stat.S_ISREG(entry[0]) and os.path.exists(path):
+            groups.setdefault(entry[1] if _is_link(entry) else path, []).append(path)
+    if all(paths == [first] and os.stat(first).st_nlink == 1 for first, paths in groups.items()):
+        return
+    opened, taken = writers.in_use(), set[int]()
+    for first, paths in sorted(groups.items(), key=lambda group: opened.isdisjoint(group[1])):
+        kept = min(paths, key=lambda path: (path not in opened, path != first))
+        if os.stat(kept).st_ino in taken:
+            os.replace(shutil.copy2(kept, f"{kept}.parted"), kept)
+        taken.add(os.stat(kept).st_ino)
+        if first in paths and not os.path.samefile(first, kept):
+            _write_one(kept, os.stat(first).st_mode, Path(first).read_bytes())
+        _link(kept, first)
+
+
+def _link(source: str, path: str) -> None:
+    if os.path.exists(source) and not (os.path.exists(path) and os.path.samefile(source, path)):
+        remove([path])
+        os.makedirs(os.path.dirname(path), exist_ok=True)
+        os.link(source, path)
+
+
 def _write_one(path: str, mode: int, contents: bytes | str) -> None:
     os.makedirs(path if stat.S_ISDIR(mode) else os.path.dirname(path), exist_ok=True)
     if isinstance(contents, str):
-        os.link(contents, path)
+        _link(contents, path)
     elif stat.S_ISREG(mode):
         if os.path.exists(path):
             os.chmod(path, mode | stat.S_IWUSR)

@@ -90,6 +90,21 @@ def mapped(folder: str | os.PathLike[str]) -> set[str]:
     return {path for path in map(os.fsdecode, found) if path.startswith(f"{folder}/")}
 
 
+def in_use() -> set[str]:
+    """The paths of the files that this process has open or mapped."""
+    maps = os.fsdecode(Path("/proc/self/maps").read_bytes())
+    return {
+        *re.findall(r"(?m) (/.*)$", maps),
+        *(_target(f"/proc/self/fd/{name}") for name in os.listdir("/proc/self/fd")),
+    }
+
+
+def _target(link: str) -> str:
+    with suppress(OSError):  # it has just been closed
+        return os.readlink(link)
+    return ""
+
+
 def descriptors_of(path: str) -> list[int]:
     return [one for one, name in open_descriptors(os.path.dirname(path)).items() if name == path]
 

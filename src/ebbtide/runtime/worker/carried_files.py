@@ -13,7 +13,7 @@ from typing import BinaryIO
 
 from msgspec import structs
 
-from ebbtide.job.ranks import removals, reopening, rewriting
+from ebbtide.job.ranks import reopening, rewriting, writers
 from ebbtide.protocol.files import CarriedFile
 from ebbtide.store.blobs import Buffer
 
@@ -112,7 +112,7 @@ class Unpacker:
         if os.path.lexists(path):
             status = os.lstat(path)
             has_links = stat.S_ISREG(status.st_mode) and status.st_nlink > 1
-            is_shared = has_links and (rewriting.is_shared(path) or path not in removals.in_use())
+            is_shared = has_links and (rewriting.is_shared(path) or path not in writers.in_use())
             if stat.S_ISREG(status.st_mode) and stat.S_ISREG(entry.mode) and not is_shared:
                 os.chmod(path, stat.S_IMODE(status.st_mode) | stat.S_IWUSR)
             elif not (stat.S_ISDIR(status.st_mode) and stat.S_ISDIR(entry.mode)):

@@ -21,7 +21,7 @@ from msgspec import structs
 from ebbtide.base.other_writers import may_have_writer
 from ebbtide.job.api import JobError
 from ebbtide.job.engine.core import HeldBlock
-from ebbtide.job.ranks import absences, emptied_files, removals, reopening, rewriting, writers
+from ebbtide.job.ranks import absences, emptied_files, remade, removals, reopening, rewriting, writers
 from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.losses import LostError
 from ebbtide.job.ranks.sources import uses_positions
@@ -40,6 +40,7 @@ from ebbtide.store.files import ABOVE, StoredFile, Writing
 # Within a worker's own folder. The shipped files lie some levels down, so that `../results` is stored too.
 WALKED_FOLDER = "work"
 CODE_FOLDER = f"{WALKED_FOLDER}/_/_/_/code"
+_LOOKING_SHARE = 0.01  # of a worker's time, at most, goes to the files that builds have written elsewhere
 
 Held = Mapping[int, HeldBlock]
 Build = Callable[[int], HeldBlock]
@@ -116,6 +117,7 @@ class WorkingDirectory(Files):
         self._numbers = itertools.count()
         self._had_files = False
         self._emptied: str | None = None
+        self._look_at = 0.0
 
     def watch(self, shipped: Path) -> None:
         """Begins to watch this process, for good. `shipped` is the machine's copy of the job's files."""
@@ -148,12 +150,22 @@ class WorkingDirectory(Files):
             self._maps.note_set_up()
 
     def note_move(self) -> None:
+        self._look_elsewhere()
         emptied_files.look()
         self._emptied = emptied_files.loss_at_move()
 
     def loss(self) -> str | None:
+        if time.monotonic() >= self._look_at:
+            self._look_elsewhere()
         emptied_files.look()
         return self._emptied or self.users.loss()
+
+    def _look_elsewhere(self) -> None:
+        began = time.monotonic()
+        emptied_files.search()
+        for built in remade.followed():
+            built.sweep()
+        self._look_at = began + (time.monotonic() - began) / _LOOKING_SHARE
 
     def copy(self, held: Held, closing: bool = False) -> FileCopy | None:
         began = time.thread_time()
@@ -369,7 +381,7 @@ class WorkingDirectory(Files):
 
     def _apply_removals(self, gone: list[CarriedFile], held: Held, arriving: Held) -> None:
         """What the blocks here have written or hold open stays, and so does what departed blocks have left."""
-        here, opened = self._blocks_by_user(held), removals.in_use() if gone else set()
+        here, opened = self._blocks_by_user(held), writers.in_use() if gone else set()
         bringers = self._blocks_by_user(arriving)
         for file in sorted(gone, key=self._path, reverse=True):
             absences.expected.add(path := self._path(file))
@@ -410,7 +422,7 @@ class WorkingDirectory(Files):
         for file in placed:
             if file.entry.linked_to:
                 groups[file.entry.linked_to].append(self._path(file))
-        opened = removals.in_use() if groups else set()
+        opened = writers.in_use() if groups else set()
         for paths in groups.values():
             first, *others = sorted(paths, key=lambda path: path not in opened)
             for path in others:

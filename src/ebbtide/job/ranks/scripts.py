@@ -1,0 +1,86 @@
+"""Reads the scripts that a command runs, to find the files that they may empty or remove."""
+
+import glob
+import os
+import re
+import shlex
+import shutil
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from io import FileIO
+
+_MOST_BYTES, _MOST_SCRIPTS = 64 << 10, 16
+_SUFFIXES = (".sh", ".bash", ".py", ".mk", "Makefile", "makefile")
+_UNKNOWN = "\0"  # stands for a value that is not known
+_VARIABLE = re.compile(r"\$(?:(\w+)|[{(](\w+)(?::?-([^}]*))?[})])")
+_COMPUTED = re.compile(r"\$\([^)]*\)|`[^`]*`|\$?\{[^}]*\}")
+_ASSIGNMENT = re.compile(r"\s*(?:export |local |readonly )?(\w+) *[:?]?= *(\S+)\s*")
+_REMOVES = re.compile(r"\b(rm|mv|delete|remove|unlink|rmtree)\b")
+_EMPTIES = re.compile(r"""\b(truncate|tee|write_text|write_bytes)\b|, *['"]w[b+]*['"]""")
+_TARGET = re.compile(r"(?:(?<!>)>\|?\s*|\bcp\s.*\s)([^\s>]+)")
+_WORD = re.compile(r"""[^\s;&|<>()=,+]+""")
+_QUOTE = re.compile(r"""(?<=[ (=])f(?=['"])|['"]""")
+
+
+def endangered(words: list[str], folder: str, environment: Mapping[str, str]) -> dict[str, bool]:
+    """Patterns for `glob`, each with whether its files may be removed, and not only emptied."""
+    reader = _Reader(folder)
+    for command in (shlex.join(words), *words):  # any word may be a command for a shell
+        reader.read(command, dict(environment), is_script=False)
+    return reader.patterns
+
+
+def _split(command: str) -> list[str]:
+    with suppress(ValueError):  # a quotation is left open
+        return shlex.split(command)
+    return command.split()
+
+
+class _Reader:
+    def __init__(self, folder: str) -> None:
+        self.patterns: dict[str, bool] = {}
+        self._folders = {folder}  # in which a relative name may lie
+        self._scripts: set[tuple[str, ...]] = set()
+
+    def read(self, text: str, variables: dict[str, str], is_script: bool = True) -> None:
+        for written in re.split(r"[\n;]|&&|\|\|", re.sub(r"(?m)(^|\s)#.*|\\\n", " ", text)):
+            command = _VARIABLE.sub(lambda it: variables.get(it[1] or it[2], it[3] or _UNKNOWN), written)
+            bare = _QUOTE.sub("", command := _COMPUTED.sub(_UNKNOWN, command).strip())
+            words = _WORD.findall(bare)
+            if assignment := _ASSIGNMENT.fullmatch(bare):
+                variables[assignment[1]] = assignment[2]
+            self._folders.update(word for word in words if word[0] == "/" and word[1:] and os.path.isdir(word))
+            if is_script:
+                removes = bool(_REMOVES.search(command))
+                for word in words if removes or _EMPTIES.search(command) else _TARGET.findall(bare):
+                    for pattern in self._patterns_of(word):
+                        self.patterns[pattern] = removes or self.patterns.get(pattern, False)
+            self._read_scripts(_split(command), variables)
+
+    def _patterns_of(self, word: str) -> Iterator[str]:
+        if (word := word.removeprefix(f"{_UNKNOWN}/")).strip(f"{_UNKNOWN}/."):
+            for folder in self._folders:
+                yield os.path.normpath(os.path.join(glob.escape(folder), word.replace(_UNKNOWN, "*")))
+
+    def _read_scripts(self, words: list[str], variables: dict[str, str]) -> None:
+        for at, word in enumerate(words):
+            name = "Makefile" if word == "make" else word
+            if _UNKNOWN in name or not (at == 0 or name.endswith(_SUFFIXES) or words[at - 1].endswith("sh")):
+                continue
+            paths = {os.path.join(folder, name) for folder in self._folders}
+            if name.endswith(_SUFFIXES):
+                paths.add(shutil.which(name, path=variables.get("PATH")) or "")
+            for path in sorted(paths):
+                call = (path, *words[at + 1 :])
+                if call not in self._scripts and len(self._scripts) < _MOST_SCRIPTS and (text := _script_at(path)):
+                    self._scripts.add(call)
+                    given = dict(one.split("=", 1) for one in words if "=" in one)
+                    self.read(text, variables | given | {str(number): one for number, one in enumerate(call)})
+
+
+def _script_at(path: str) -> str:
+    with suppress(OSError, ValueError):
+        if os.path.isfile(path) and os.path.getsize(path) <= _MOST_BYTES:
+            with FileIO(path) as file:
+                return "" if _UNKNOWN in (text := file.readall().decode()) else text
+    return ""

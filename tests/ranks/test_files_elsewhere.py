@@ -1,0 +1,120 @@
+"""What a rebuild makes, finds or has a script clear outside the worker's folder."""
+
+import shutil
+
+import pytest
+
+from tests.ranks import moves
+
+
+def probe(tmp_path, body):
+    """Each block has a path of its own, `self.own`, in the folder `OUT`."""
+    (folder := tmp_path / "job").mkdir()
+    (tmp_path / "out").mkdir()
+    top = f"import shutil, sys\nfrom pathlib import Path\nfrom mpi4py import MPI\nOUT = '{tmp_path}/out'"
+    moves.write_probe(folder, body, f"{top}\nBase.own = Path(OUT, str(MPI.COMM_WORLD.rank))")
+    return folder
+
+
+def always(seen):
+    return [[repr(seen)] * moves.STEPS] * moves.BLOCKS
+
+
+@pytest.mark.parametrize(
+    ("make", "remove"),
+    [
+        ("open(self.own, 'w').close()", "os.remove(self.own)"),
+        ("self.own.write_text('deck')", "self.own.rename(f'{self.own}.used')"),
+        ("self.log = open(self.own, 'w'); self.log.write('head')", "self.own.rename(f'{self.own}.used')"),
+        ("self.own.mkdir(exist_ok=True); (self.own / 'deck').write_text('1')", "shutil.rmtree(self.own)"),
+        ("os.system(f'echo > {self.own}')", "os.system(f'rm {self.own}')"),
+    ],
+)
+def test_what_a_hook_has_removed_stays_so(tmp_path, make, remove):
+    body = f"""
+        def build(self): {make}
+        def start(self, block): {remove}
+        def see(self, block): return self.own.exists()
+    """
+    assert moves.moved(probe(tmp_path, body)) == always(False)
+
+
+def test_a_file_that_a_hook_has_removed_and_made_again_stays(tmp_path):
+    body = """
+        def build(self): self.own.write_text("1")
+        def see(self, block):
+            was_there = self.own.exists()
+            self.own.unlink() if was_there else self.own.write_text("1")
+            return was_there == (block.iteration % 2 == 0)
+    """
+    assert moves.moved(probe(tmp_path, body)) == always(True)
+
+
+@pytest.mark.parametrize("hook", ["build(self)", "cache(self, block)"])
+def test_a_rebuild_may_make_its_folder_again(tmp_path, hook):
+    body = f"""
+        def {hook}:
+            os.mkdir(self.own)
+            os.makedirs(self.own / "a" / "b")
+            os.symlink("a", self.own / "link")
+            with open(self.own / "log", "x") as log: log.write("0")
+        def see(self, block):
+            with open(self.own / "log", "a") as log: log.write("1")
+            return (self.own / "log").read_text() == "01" + "1" * block.iteration
+    """
+    assert moves.moved(probe(tmp_path, body)) == always(True)
+
+
+@pytest.mark.parametrize("hook", ["build(self)", "cache(self, block)"])
+def test_a_first_build_does_not_take_the_folder_of_an_earlier_run(tmp_path, hook):
+    folder = probe(tmp_path, f"def {hook}: os.mkdir(self.own); (self.own / 'result').write_text('new')")
+    (tmp_path / "out/0").mkdir()
+    (tmp_path / "out/0/result").write_text("old")
+    assert "FileExistsError" in moves.moved(folder)
+    assert (tmp_path / "out/0/result").read_text() == "old"
+
+
+def test_a_rebuild_that_looks_for_a_free_name_leaves_an_earlier_run_alone(tmp_path):
+    body = """
+        def cache(self, block):
+            for number in range(100):
+                try: os.mkdir(f"{OUT}/{number}")
+                except FileExistsError: continue
+                return Path(f"{OUT}/{number}/new").touch()
+        def see(self, block): pass
+    """
+    folder = probe(tmp_path, body)
+    (tmp_path / "out/0").mkdir()
+    assert moves.moved(folder) == always(None)
+    assert not [*(tmp_path / "out/0").iterdir()]
+
+
+SCRIPTS = {
+    "sh begin.sh {self.own.name}": ": > OUT/$1",
+    "N={self.own.name} sh begin.sh": 'out="OUT"\ncd "$out" && rm -f "${N}"',
+    "{sys.executable} begin.py {self.own.name}": "import sys\nopen(f'OUT/{sys.argv[1]}', 'w').close()",
+}
+APPENDS_BY_PROGRAM = """
+def cache(self, block): os.system(f"COMMAND")
+def see(self, block):
+    os.system(f"echo >> {self.own}")
+    return self.own.stat().st_size - block.iteration
+"""
+
+
+def with_script(tmp_path, command, script):
+    folder = probe(tmp_path, APPENDS_BY_PROGRAM.replace("COMMAND", command))
+    (folder / "begin.sh").write_text(script.replace("OUT", f"{tmp_path}/out"))
+    shutil.copy(folder / "begin.sh", folder / "begin.py")
+    return folder
+
+
+@pytest.mark.parametrize("command", SCRIPTS)
+def test_it_is_a_loss_if_a_script_clears_what_programs_have_written(tmp_path, command):
+    outcome = moves.moved(with_script(tmp_path, command, SCRIPTS[command]))
+    assert str(outcome).startswith("lost: ") and "emptied or removed" in outcome
+
+
+def test_it_is_no_loss_if_a_script_shortens_its_own_log(tmp_path):
+    script = "if test -e OUT/$1; then echo > OUT/$1.log; else echo the first time > OUT/$1.log; fi"
+    assert moves.moved(with_script(tmp_path, "sh begin.sh {self.own.name}", script)) == always(1)
