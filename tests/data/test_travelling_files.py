@@ -87,6 +87,7 @@ def test_a_job_that_reads_nothing_that_it_misses_goes_on_moving(client, tmp_path
         ("ReadsTheHdf5OfAll", [2]),
         ("SearchesTheHdf5OfAll", [2]),
         ("GrowsInTheHdf5OfAll", [2]),
+        ("GrowsADatasetThatAllBuild", [2]),
         ("ScriptEmptiesLogElsewhere", [2]),
         ("ScriptEmptiesLogElsewhere", ["suspend"]),
         ("CDescriptorFromSetup", [2]),

@@ -189,6 +189,20 @@ class GrowsInTheHdf5OfAll(OneHdf5ForAll):
         return len(block.cache)
 
 
+class GrowsADatasetThatAllBuild(Four):
+    """Every worker's file has every dataset, so only their lengths differ."""
+
+    def build(self):
+        file = h5py.File("rows.h5", "a")
+        self.rows = [file.require_dataset(str(one), (0,), "u1", maxshape=(None,)) for one in range(self.blocks)]
+
+    def write(self, block, index, iteration):
+        self.rows[index].resize((self.rows[index].shape[0] + 1,))
+
+    def count(self, block, index):
+        return len(self.rows[index])
+
+
 class ScriptEmptiesLogElsewhere(Four):
     def cache(self, block):
         Path("begin.sh").write_text(f": > {self.until}.$1")

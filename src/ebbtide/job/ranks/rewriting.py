@@ -141,8 +141,9 @@ def open_for_build(path: Any, flags: int, mode: int = 0o666) -> int | None:
         and build.creates(removals.name_of(path), bool(flags & os.O_EXCL))
     ):
         flags = flags & ~os.O_EXCL | os.O_TRUNC
-        if rewrites := current():
-            rewrites.paths.add(os.path.realpath(os.fsdecode(path)))
+        if not (rewrites := current()):
+            return _real_os_open(path, flags, mode)
+        rewrites.paths.add(os.path.realpath(os.fsdecode(path)))
     if flags & _WRITES and (rewrites := current()):
         rewrites.protect(path, only_maps=True)
     if not flags & os.O_EXCL and (rewrites := current()) and rewrites.concerns(path, flags):
