@@ -1,6 +1,6 @@
 # Files that a job had removed came back after a move or a resume
 
-Status: fixed, except outside the working directory
+Status: fixed, except while a build runs outside the working directory
 
 **Found by** an independent tester (a model). A generator of file operations found the variants.
 
@@ -13,8 +13,11 @@ a folder that a block had left on an earlier worker. Some were only fetched: eac
 and into checkpoints. It removes or hides only versions to which no hook has added anything. A build is lent the shipped files that
 are gone, so it finds what the first did. A block that returns clears away what it left and did not bring back.
 
-**Left.** Elsewhere, a rebuild makes a removed file again until its block arrives, and a new worker's first build makes block 0's for good. Removing
-those could take a file that the real block 0 has just found, and a stand-in would not show in the build's listings.
+**Elsewhere,** a rebuild made the file again while its block ran on, so the block no longer saw it as removed. Each new worker's first build did that
+to block 0. The builder cannot simply remove what it has made, since it may be on a host that needs it. So it marks the file, in the last digits
+of its time. The block's owner removes a marked file that it has seen go, if it has the size that the first build left (`remade.py`).
 
-**Test.** `tests/data/test_drawn_operations.py`, and `MadeByProgram` and `Consumed` in `tests/data/ordinary_files.py`. What is left:
-`test_a_new_workers_build_does_not_bring_back_a_file_elsewhere`.
+**Left.** The file is there while that build runs. A file system that keeps times only to the microsecond or less loses the mark.
+
+**Test.** `tests/data/test_drawn_operations.py`, `MadeByProgram` and `Consumed` in `tests/data/ordinary_files.py`, and `test_files_elsewhere.py` in
+`tests/data` and `tests/ranks`. What is left is in `tests/known_issues/test_files.py`.

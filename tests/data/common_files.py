@@ -114,11 +114,12 @@ class ConsumesElsewhere(Writes):
     def __init__(self, until, how=""):
         from mpi4py import MPI
 
-        super().__init__(until)
+        super().__init__(until, how)
         self.own = f"{until}-{MPI.COMM_WORLD.rank}"
         os.mkdir(self.own)
         with open(f"{self.own}/deck", "w") as deck:
             deck.write("1")
+        time.sleep(0.1 if how else 0)
 
     def cache(self, block):
         open(f"local-{block.index}", "x").close()
@@ -129,4 +130,5 @@ class ConsumesElsewhere(Writes):
         return {}
 
     def write(self, block, state):
-        pass
+        if self.how == "a program looks":
+            assert os.system(f"test -e {self.own}/deck")

@@ -4,8 +4,10 @@ import pytest
 
 from tests.conftest import found_under
 from tests.data import test_shared_maps as maps
-from tests.data.common_files import DrawnDatabase, DrawnSettings, OneLogAndAProgram
+from tests.data.common_files import ConsumesElsewhere, DrawnDatabase, DrawnSettings, OneLogAndAProgram
 from tests.data.test_files_of_all_blocks import run
+from tests.ranks import moves
+from tests.ranks import test_files_elsewhere as elsewhere
 
 
 @pytest.mark.xfail(reason="the kernel does not say who has read a file", strict=False)
@@ -30,3 +32,15 @@ def test_a_database_whose_name_each_build_draws_does_not_start_the_job_again(sha
 @pytest.mark.xfail(reason="stamps would triple the cost of each large map", raises=AssertionError, strict=True)
 def test_a_large_map_that_each_worker_has_filled_is_fetched_whole(shared_cluster, tmp_path):
     maps.test_a_map_is_fetched_whole(shared_cluster, tmp_path, "setup, large, filled", 2, ())
+
+
+@pytest.mark.xfail(reason="nothing shows which files elsewhere a program opens", raises=AssertionError, strict=True)
+def test_a_script_that_works_out_a_path_does_not_empty_what_programs_write_there(tmp_path):
+    folder = elsewhere.with_script(tmp_path, "sh begin.sh {self.own.name}", ': > "$(cat where)/$1"')
+    (folder / "where").write_text(f"{tmp_path}/out")
+    assert isinstance(outcome := moves.moved(folder), str) or outcome == elsewhere.always(1)
+
+
+@pytest.mark.xfail(reason="a build must find the files that it makes", raises=AssertionError, strict=False)
+def test_a_program_does_not_find_a_removed_file_elsewhere_while_its_block_is_built_again(shared_cluster, tmp_path):
+    run(shared_cluster, tmp_path, ConsumesElsewhere, "a program looks", (4,))
