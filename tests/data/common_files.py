@@ -1,5 +1,6 @@
 """Jobs whose blocks all open one file."""
 
+import ctypes
 import os
 import sqlite3
 import time
@@ -76,6 +77,49 @@ class DrawnDatabase(Writes):
         block.cache.execute("insert into steps values(1)")
 
 
+class ReadsDrawnDatabase(Writes):
+    def cache(self, block):
+        folder = os.path.dirname(self.until) if self.how == "elsewhere" else "."
+        database = sqlite3.connect(f"{folder}/{block.index}-{time.time_ns()}.db")
+        database.executescript("pragma synchronous=off; create table steps(i)")
+        if self.how == "wal":
+            database.executescript("pragma journal_mode=wal; select * from steps")
+        database.create_function("twice", 1, lambda number: 2 * number)
+        database.row_factory = sqlite3.Row
+        return database, database.cursor()
+
+    def write(self, block, state):
+        database, cursor = block.cache
+        with database:
+            cursor.execute("insert into steps values(twice(1))")
+        total = database.execute("select sum(i) total from steps").fetchone()["total"]
+        assert total == 2 * (block.iteration + 1), total
+
+
+class ProgramWritesInConstructor(Writes):
+    def __init__(self, until, how=""):
+        from mpi4py import MPI
+
+        super().__init__(until)
+        if MPI.COMM_WORLD.size > 1:  # submitting runs the constructor too, in the tests' own folder
+            os.system(f"date +%N > began-{MPI.COMM_WORLD.rank}")
+
+    def write(self, block, state):
+        pass
+
+
+class ClosesTheFolderOfAll(Writes):
+    def setup(self, block):
+        os.makedirs("out", exist_ok=True)
+        open(f"out/{block.index}", "w").close()
+        if block.index == int(self.how):
+            os.chmod("out", 0o700)
+        return {}
+
+    def write(self, block, state):
+        assert block.index != int(self.how) or os.stat("out").st_mode & 0o777 == 0o700
+
+
 class OneWritesTheDatabase(Writes):
     def cache(self, block):
         database = sqlite3.connect("rows.db", isolation_level=None)
@@ -90,6 +134,11 @@ class OneWritesTheDatabase(Writes):
 class OneLogAndAProgram(OneLog):
     def cache(self, block):
         os.system("true")
+
+
+class OneLogAndALibrary(OneLog):
+    def cache(self, block):
+        ctypes.CDLL("libm.so.6")
 
 
 class DrawnSettings(Writes):
@@ -130,5 +179,7 @@ class ConsumesElsewhere(Writes):
         return {}
 
     def write(self, block, state):
+        assert os.listdir(self.own) == [entry.name for entry in os.scandir(self.own)] == ["used"]
+        assert not os.path.exists(f"{self.own}/deck")
         if self.how == "a program looks":
             assert os.system(f"test -e {self.own}/deck")

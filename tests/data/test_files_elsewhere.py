@@ -10,3 +10,7 @@ def test_a_constructor_may_make_a_folder_with_a_file_that_a_hook_uses_up(shared_
 
     run(shared_cluster, tmp_path, ConsumesElsewhere, "", (4, look, 1, look, 3, 0))
     look()
+
+
+def test_a_hook_does_not_find_a_removed_file_while_its_block_is_built_again(shared_cluster, tmp_path):
+    run(shared_cluster, tmp_path, ConsumesElsewhere, "slowly", (4, 2))

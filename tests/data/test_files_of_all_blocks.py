@@ -4,7 +4,21 @@ import h5py
 import pytest
 
 from tests.conftest import eventually, found_under
-from tests.data.common_files import BLOCKS, OnceInSteps, OneHdf5File, OneLog, OneMap, OneWritesTheDatabase, OwnDatasets
+from tests.data.common_files import (
+    BLOCKS,
+    ClosesTheFolderOfAll,
+    DrawnDatabase,
+    DrawnSettings,
+    OnceInSteps,
+    OneHdf5File,
+    OneLog,
+    OneLogAndAProgram,
+    OneMap,
+    OneWritesTheDatabase,
+    OwnDatasets,
+    ProgramWritesInConstructor,
+    ReadsDrawnDatabase,
+)
 from tests.data.test_drawn_files import disturb
 
 
@@ -63,3 +77,36 @@ def test_a_job_starts_again_if_a_blocks_dataset_is_not_in_its_new_workers_file(s
             (tmp_path / "until").touch()
         status = client.wait(job, 100)
         assert (status.state, status.rollbacks) == ("completed", 1), status.error
+
+
+def test_another_program_may_read_the_log_of_a_job_that_starts_programs(shared_cluster, tmp_path):
+    def read_logs():
+        assert [path.read_text() for path in found_under(shared_cluster.directory, "appended")]
+
+    run(shared_cluster, tmp_path, OneLogAndAProgram, "", (3, *[read_logs] * 5))
+
+
+def test_a_file_whose_name_each_build_draws_is_fetched_once(shared_cluster, tmp_path):
+    files, _ = run(shared_cluster, tmp_path, DrawnSettings, "", (0,))
+    assert len(files) == DrawnSettings.blocks
+
+
+def test_a_database_whose_name_each_build_draws_does_not_start_the_job_again(shared_cluster, tmp_path):
+    run(shared_cluster, tmp_path, DrawnDatabase, "", (3,))
+
+
+@pytest.mark.parametrize("how", ["", "wal", "elsewhere"])
+def test_a_block_finds_its_rows_in_a_database_whose_name_each_build_draws(shared_cluster, tmp_path, how):
+    events = (3, 1, 2) if how == "elsewhere" else (3, 1, 0, 2)  # a resume may repeat a step, whose row stays there
+    files, _ = run(shared_cluster, tmp_path, ReadsDrawnDatabase, how, events)
+    assert len(files) == (0 if how == "elsewhere" else BLOCKS)
+
+
+def test_what_a_program_writes_in_a_discarded_build_is_not_fetched(shared_cluster, tmp_path):
+    files, _ = run(shared_cluster, tmp_path, ProgramWritesInConstructor, "", (4, 0))
+    assert sorted(path.name for path in files) == [f"began-{block}" for block in range(BLOCKS)]
+
+
+@pytest.mark.parametrize("block", [0, BLOCKS - 1])
+def test_a_folder_keeps_the_mode_that_one_of_its_blocks_has_set(shared_cluster, tmp_path, block):
+    run(shared_cluster, tmp_path, ClosesTheFolderOfAll, str(block), (1, 2, 0))

@@ -4,29 +4,18 @@ import pytest
 
 from tests.conftest import found_under
 from tests.data import test_shared_maps as maps
-from tests.data.common_files import ConsumesElsewhere, DrawnDatabase, DrawnSettings, OneLogAndAProgram
+from tests.data.common_files import ConsumesElsewhere, OneLogAndALibrary
 from tests.data.test_files_of_all_blocks import run
 from tests.ranks import moves
 from tests.ranks import test_files_elsewhere as elsewhere
 
 
 @pytest.mark.xfail(reason="the kernel does not say who has read a file", strict=False)
-def test_another_program_may_read_the_log_of_a_job_that_starts_programs(shared_cluster, tmp_path):
+def test_another_program_may_read_the_log_of_a_job_that_loads_compiled_code(shared_cluster, tmp_path):
     def read_logs():
         assert [path.read_text() for path in found_under(shared_cluster.directory, "appended")]
 
-    run(shared_cluster, tmp_path, OneLogAndAProgram, "", (3, *[read_logs] * 5))
-
-
-@pytest.mark.xfail(reason="the block may need what its latest build has made", strict=True)
-def test_a_file_whose_name_each_build_draws_is_fetched_once(shared_cluster, tmp_path):
-    files, _ = run(shared_cluster, tmp_path, DrawnSettings, "", (0,))
-    assert len(files) == DrawnSettings.blocks
-
-
-@pytest.mark.xfail(reason="SQLite refuses to write to a file that is renamed", raises=AssertionError, strict=True)
-def test_a_database_whose_name_each_build_draws_does_not_start_the_job_again(shared_cluster, tmp_path):
-    run(shared_cluster, tmp_path, DrawnDatabase, "", (3,))
+    run(shared_cluster, tmp_path, OneLogAndALibrary, "", (3, *[read_logs] * 5))
 
 
 @pytest.mark.xfail(reason="stamps would triple the cost of each large map", raises=AssertionError, strict=True)

@@ -57,6 +57,8 @@ class StoredFile(Struct, frozen=True):
     is_map_as_built: bool = False  # those stamps show that no hook has written to it
     is_stamps: bool = False  # it is no file of the job's, but those stamps
     has_base: bool = False  # the map's base is stored in their place
+    is_redrawn: bool = False  # a rebuild's double, under another name, of a file that the first build wrote
+    mode_ns: int = 0  # of a folder: when its mode was found changed
     linked_to: bytes = b""  # the first of its paths, if the job has made hard links to it
     built: bytes = b""  # what builds had put in it before hooks wrote it: see `runtime/worker/built_files.py`
 
@@ -139,6 +141,7 @@ def without_removed(files: list[StoredFile]) -> list[StoredFile]:
 def list_files(blobs: Blobs, job: str, saved: StoredFiles) -> StoredFiles:
     """The files of a checkpoint, and any that an older release stored for the job, each under a name of its own."""
     files = [file for file in without_removed(saved.files) if stat.S_ISREG(file.mode) and not file.is_stamps]
+    files = [file for file in files if not file.is_redrawn]
     older = indexed_files(blobs, job)
     named = with_distinct_names([*files, *older.files])
     maps = _maps_among(files, {file.stamps: file for file in saved.files if file.is_stamps})

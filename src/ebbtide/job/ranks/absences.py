@@ -13,6 +13,7 @@ originals: dict[str, str] = {}  # by its path in the worker's folder: the machin
 expected: set[str] = set()  # shipped, made by a build, or copied to or from another worker
 once_absent: set[str] = set()  # if such a path is back, it is no longer what was shipped
 left_behind: dict[int, dict[str, tuple[int, ...]]] = {}  # by departed block: what it alone had used, with versions
+redrawn: set[str] = set()  # made by a rebuild, in place of a file to which the first build gave another name
 excused: set[str] = set()  # absent, though no hook of a block that is here has removed them
 
 

@@ -56,7 +56,7 @@ def _files_at(top: str) -> Iterator[str]:
 
 def _is_this_jobs(path: str) -> bool:
     status = remade.status_of(path)
-    return not status or remade.is_marked(status, even_if_taken=True) or status.st_mtime_ns > _began_ns[0]
+    return not status or remade.is_marked(status) or remade.is_needed(status) or status.st_mtime_ns > _began_ns[0]
 
 
 @contextmanager

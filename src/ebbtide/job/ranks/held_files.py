@@ -21,7 +21,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from ebbtide.job.ranks import objects, pages, removals, renaming, reopening, writers
+from ebbtide.job.ranks import objects, pages, removals, renaming, reopening, sqlite_settings, writers
 from ebbtide.job.ranks.losses import LostError
 from ebbtide.job.ranks.temporary import is_temporary
 
@@ -172,7 +172,9 @@ class HeldFiles:
 
     def _may_be_drawn(self, one: _Held) -> bool:
         """Whether the block must get this very file back, if its next build opens one of another name."""
-        is_data = one.name in self._mapped or (removals.is_workers(one.name) and self._is_sqlite(one))
+        is_data = one.name in self._mapped or self._is_sqlite(one)
+        if one.name.endswith("-shm") and one.name[:-4] in self._databases:
+            return False
         return bool(one.variable or is_data) and one.flags != os.O_RDONLY and not is_temporary(one.name)
 
     def _matches(self, saved: Collection[Key]) -> dict[Key, _Held]:
@@ -203,15 +205,31 @@ class HeldFiles:
         for key, (place, name_stays) in places.items():
             is_on_other_host = isinstance(place, str) and not (removals.is_workers(place) or os.path.exists(place))
             if (one := matches.get(key)) and place != one.name and not is_on_other_host:
-                if self._is_sqlite(one) and key[0] != one.name:  # it refuses to write to a file that is renamed
+                if not self._is_sqlite(one) or key[0] == one.name:
+                    by_inode[one.status.st_ino] = place, name_stays
+                elif not self._reconnect(one, place, is_own) and removals.is_workers(one.name):
                     raise LostError(f"each build opens a database of another name than {os.path.basename(key[0])}")
-                by_inode[one.status.st_ino] = place, name_stays
         moves = [
             (one, *by_inode[one.status.st_ino]) for one in self._by_key().values() if one.status.st_ino in by_inode
         ]
         self._unnamed = {place: one.link for one, place, _ in moves if isinstance(place, int)}
         drawn = {one.name for key, one in matches.items() if not isinstance(key, str) and key[0] != one.name}
         _Mover({one.descriptor for one, *_ in moves}, contents, is_own, drawn).move(moves)
+
+    def _reconnect(self, one: _Held, place: Place, is_own: Callable[[str], bool]) -> bool:
+        """SQLite refuses to write to a file that is renamed while it is open. Returns False if nothing can be done."""
+        connections, is_local = sqlite_settings.connections_to(one.name), removals.is_workers(one.name)
+        if isinstance(place, int) or sum(other.name == one.name for other in self._held) != 1:
+            return False
+        if len(connections) != 1 or (is_local and not (is_own(one.name) and is_own(place))):
+            return False
+        with sqlite_settings.reconnected(connections, place):
+            if is_local:
+                os.makedirs(os.path.dirname(place), exist_ok=True)
+                os.rename(one.name, place)
+        self._held = [other for other in self._held if not other.name.startswith(f"{one.name}-")]
+        one.descriptor, one.status = max(writers.descriptors_of(place)), os.stat(place)
+        return True
 
     def share_unnamed(self) -> None:
         """A hook may have opened the same files."""

@@ -448,6 +448,7 @@ class MovableRank(Rank):
             "held_files": self._held_files.save(handles := self._handles(), self._built.folders),
             "handles": self._handle_settings.save(handles),
             "elsewhere": self.removals.elsewhere.save(),
+            "built_files": self.removals.local_names(),
             "changed_files": self.removals.changed_since(),
             "sizes": dict(emptied_files.look()),
             "removed": self.removals.removed_since(),
@@ -557,6 +558,7 @@ class MovableRank(Rank):
             if not inherits:
                 self.removals.changed.update(settings.get("changed_files", ()))
                 if type(restorer) is Restorer:
+                    self.removals.note_first_names(settings.get("built_files", []))
                     self.removals.elsewhere.follow(*settings.get("elsewhere", ({}, ())))
                     self.rewrites.stand_ins.write_through(self.removals.changed)
                     self.rewrites.stand_ins.discard()
@@ -769,6 +771,8 @@ class ProgramRanks(Ranks):
             return spare
         if spare:
             found = spare.removals.leftovers()
+            if not spare.context.asked_rank:
+                spare.removals.mark_remade()
             spare.close()
             self.leftovers = {path: removals.version_of(path) for path in found}
         spare = None

@@ -2,52 +2,76 @@
 
 A build must find what it makes, and cannot know what its block has done since. So it *marks* what it had to make, in
 the last digits of the file's time, where any write clears the mark. The block's owner, which may be on another host,
-removes a marked file if it has seen that file go.
+removes a marked file if it has seen that file go. While the rebuild still needs the file, its time of access has the
+mark, and the owner only hides it from its hooks.
 """
 
 import os
 import posix
 import stat
+import time
 import weakref
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 
 _MARK_NS, _STEP_NS = 271_828, 1_000_000
-_TAKEN_NS = _MARK_NS + 1  # marked, but a rebuild is using it
+_AHEAD_NS = 86_400 * 10**9  # a time of access that lies in the future outlasts reads and writes
+_MARKING_S = 0.25  # in all, for which a block waits for a file that has just been made to get its mark
+_POLL_S = 0.002
+gone_names: set[str] = set()  # the last parts of the paths that have ever been gone
 _running: "weakref.WeakSet[BuiltElsewhere]" = weakref.WeakSet()
 
 
 def status_of(path: str) -> os.stat_result | None:
     with suppress(OSError, ValueError):
-        return os.lstat(path)
+        return posix.lstat(path)
     return None
 
 
-def is_marked(status: os.stat_result, even_if_taken: bool = False) -> bool:
-    digits = status.st_mtime_ns % _STEP_NS
-    return digits == _MARK_NS or (even_if_taken and digits == _TAKEN_NS)
+def is_marked(status: os.stat_result) -> bool:
+    return status.st_mtime_ns % _STEP_NS == _MARK_NS
+
+
+def is_needed(status: os.stat_result) -> bool:
+    """By a rebuild that has made it."""
+    return status.st_atime_ns % _STEP_NS == _MARK_NS and status.st_atime_ns > status.st_ctime_ns
+
+
+def _with_mark(time_ns: int) -> int:
+    return time_ns + (_MARK_NS - time_ns) % _STEP_NS
+
+
+def _set_times(path: str, needed: bool, marked: bool) -> None:
+    with suppress(OSError, ValueError):  # it has gone, or is another user's
+        status = posix.lstat(path)
+        accessed_ns = _with_mark(time.time_ns() + _AHEAD_NS) if needed else status.st_ctime_ns
+        modified_ns = _with_mark(status.st_mtime_ns) if marked else status.st_mtime_ns + is_marked(status)
+        os.utime(path, ns=(accessed_ns, modified_ns), follow_symlinks=False)
+
+
+def mark_needed(path: str) -> None:
+    _set_times(path, needed=True, marked=False)
 
 
 def mark(paths: Iterable[str]) -> None:
     for path in paths:
-        with suppress(OSError):  # it has gone, or is another user's
-            status = os.lstat(path)
-            marked_ns = status.st_mtime_ns + (_MARK_NS - status.st_mtime_ns) % _STEP_NS
-            os.utime(path, ns=(status.st_atime_ns, marked_ns), follow_symlinks=False)
+        _set_times(path, needed=False, marked=True)
 
 
 def take(path: str, for_good: bool = False) -> bool:
-    """Keeps it from being removed. Returns whether it was marked."""
-    with suppress(OSError, ValueError):
-        if is_marked(status := os.lstat(path), even_if_taken=True):
-            taken_ns = status.st_mtime_ns // _STEP_NS * _STEP_NS + _TAKEN_NS + for_good
-            os.utime(path, ns=(status.st_atime_ns, taken_ns), follow_symlinks=False)
-            return True
-    return False
+    """Keeps it from being removed. Returns whether a rebuild had made it."""
+    if is_remade := bool((status := status_of(path)) and (is_marked(status) or is_needed(status))):
+        _set_times(path, needed=not for_good, marked=False)
+    return is_remade
 
 
 def _size(status: os.stat_result) -> int | None:
     return None if stat.S_ISDIR(status.st_mode) else status.st_size
+
+
+def _remove(path: str) -> None:
+    with suppress(OSError):  # another block was first, or the folder has come to hold something
+        (posix.rmdir if stat.S_ISDIR(posix.lstat(path).st_mode) else posix.unlink)(path)
 
 
 class BuiltElsewhere:
@@ -58,6 +82,7 @@ class BuiltElsewhere:
         self._gone: dict[str, int] = {}  # each with the time that it had, since its removal may have failed
         self._back: set[str] = set()  # gone, and then there with no mark
         self._recurring: set[str] = set()  # and then gone again, so something other than a build makes it
+        self._waited_s = 0.0
 
     def save(self) -> tuple[dict[str, int | None], list[str]]:
         return dict(self._sizes), self.sweep()
@@ -84,21 +109,44 @@ class BuiltElsewhere:
                 else:
                     self._gone.setdefault(path, 0)
             elif path in self._gone:
-                if is_marked(status) and _size(status) == self._sizes[path] and status.st_mtime_ns != self._gone[path]:
+                if self._is_left_over(path, status):
                     self._back.discard(path)
-                    with suppress(OSError):  # another block was first, or the folder has come to hold something
-                        (posix.rmdir if stat.S_ISDIR(status.st_mode) else posix.unlink)(path)
-                else:
+                    _remove(path)
+                elif not is_needed(status):
                     self._back.add(path)
+        gone_names.update(map(os.path.basename, self._gone))
         return sorted(self._gone)
+
+    def _is_left_over(self, path: str, status: os.stat_result) -> bool:
+        return is_marked(status) and _size(status) == self._sizes[path] and status.st_mtime_ns != self._gone.get(path)
+
+    def hides(self, path: str) -> bool:
+        """Whether it has gone, and only a rebuild may have made it since."""
+        while (former_ns := self._gone.get(path)) is not None:
+            if not (status := status_of(path)):
+                return True
+            if status.st_mtime_ns == former_ns:
+                return False
+            if is_needed(status) or self._is_left_over(path, status):
+                return True
+            if self._waited_s > _MARKING_S:
+                return False
+            self._waited_s += _POLL_S
+            time.sleep(_POLL_S)
+        return False
 
     def note_removal(self, top: str, with_contents: bool) -> None:
         inside = [path for path in self._sizes if path.startswith(f"{top}/")] if with_contents else []
-        for path in (top, *inside):
-            if path in self._sizes and (status := status_of(path)):
+        for path in sorted((top, *inside), reverse=True):
+            if self.hides(path):
+                _remove(path)
+            elif path in self._sizes and (status := status_of(path)):
                 self._gone[path] = status.st_mtime_ns
+                gone_names.add(os.path.basename(path))
 
     def note_creation(self, path: str) -> None:
+        if self.hides(path):
+            self.note_removal(path, with_contents=self._sizes[path] is None)
         self._gone.pop(path, None)
 
 
@@ -106,8 +154,9 @@ def followed() -> list[BuiltElsewhere]:
     return [*_running] if _running else []
 
 
-def note_removal(path: str, with_contents: bool) -> None:
+def note_removal(path: str) -> None:
     """A hook is about to remove or rename it."""
+    with_contents = bool((status := status_of(path)) and stat.S_ISDIR(status.st_mode))
     for one in followed():
         one.note_removal(path, with_contents)
 

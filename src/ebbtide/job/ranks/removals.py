@@ -81,6 +81,21 @@ def _error(number: int, path: str) -> OSError:
     return OSError(number, os.strerror(number), path)
 
 
+def is_hidden(path: Any, dir_fd: int | None = None) -> bool:
+    """Whether a hook must not find it. See `remade`."""
+    if not remade.gone_names or isinstance(path, int) or current():
+        return False
+    if os.path.basename(os.fsdecode(path).rstrip("/")) not in remade.gone_names:
+        return False
+    name = name_of(path, dir_fd)
+    return any(one.hides(name) for one in remade.followed())
+
+
+def refuse_hidden(path: Any, dir_fd: int | None = None) -> None:
+    if is_hidden(path, dir_fd):
+        raise _error(errno.ENOENT, os.fspath(path))
+
+
 class Removals:
     """What one build has made and removed. `again` says that its block has run before."""
 
@@ -111,6 +126,8 @@ class Removals:
         self._lent: dict[str, Version] = {}  # the shipped files that are back only for this build
         self._taken: set[str] = set()  # what it was seen to remove or rename
         self._remade: set[str] = set()  # elsewhere: absent until this build made them, or marked by another
+        self._first_names: list[str] | None = None
+        self.making = ""  # the one of those that the current call is about to make
         self.elsewhere = remade.BuiltElsewhere()
         self.endangered: dict[str, bool] = {}  # elsewhere, by its scripts
 
@@ -141,18 +158,24 @@ class Removals:
 
     def creates(self, path: str, must_be_new: bool = False) -> bool:
         """The build opens the path to write, or makes it. Returns True if it is there, though it seems absent."""
-        is_first = path not in self.written
+        is_first, self.making = path not in self.written, ""
         if self._is_local(path) or (path and not is_temporary(path)):
             self.written.add(path)
         is_hidden = path in self._gone
         self._gone.discard(path)
         if path and not os.path.lexists(path):
             self.made.add(path)
+            self.making = path if self.again and not is_workers(path) else ""
         elif path and not is_workers(path):
             is_hidden = is_hidden or (must_be_new and is_first and exclusive.passes_over(path, self.again))
             if remade.take(path):
                 self._remade.add(path)
         return is_hidden
+
+    def note_made(self) -> None:
+        if self.making:
+            remade.mark_needed(self.making)
+            self.making = ""
 
     def makes_folder(self, path: str) -> bool:
         """Returns whether to make it. A block that comes back finds the folders that it made here before."""
@@ -288,6 +311,20 @@ class Removals:
     def has_written_elsewhere(self) -> bool:
         return not all(map(self._is_local, self.written))
 
+    def local_names(self) -> list[str]:
+        """Of the files that the block's first build has written in the worker's folder."""
+        if self._first_names is None:
+            paths = (path for path in self._new | self.written if self._is_local(path) and os.path.isfile(path))
+            self._first_names = sorted(path.removeprefix(self._folder) for path in paths)
+        return self._first_names
+
+    def note_first_names(self, names: list[str]) -> None:
+        """If this build has not written one of those, it has drawn another name for it."""
+        first, self._first_names = {self._folder + name for name in names}, names
+        suffixes = {os.path.splitext(path)[1] for path in first - self._new - self.written}
+        absences.redrawn.update(path for path in self._new - first if os.path.splitext(path)[1] in suffixes)
+        absences.redrawn -= first
+
     def added(self) -> dict[str, Version]:
         """To the worker's folder."""
         return {path: version_of(path) for path in self._new}
@@ -307,6 +344,7 @@ class Removals:
         return paths
 
     def note_built(self) -> None:
+        self.local_names()
         self.elsewhere = remade.BuiltElsewhere(self.mark_remade())
         if not self.again:
             self.elsewhere.follow({}, ())
@@ -425,14 +463,22 @@ def guard(owner: Any, name: str, allows: Callable[..., object], notes: Callable[
         is_left_out = (removals := current()) and allows(removals, *args, **options) is False
         if notes and not removals and remade.followed():
             notes(*args, **options)
-        return None if is_left_out else real(*args, **options)
+        returned = None if is_left_out else real(*args, **options)
+        if removals:
+            removals.note_made()
+        return returned
 
+    replace(owner, name, call)
+
+
+def replace(owner: Any, name: str, call: Callable[..., Any]) -> None:
+    real = getattr(owner, name)
     if isinstance(owner, type):
         setattr(owner, name, wraps(real)(call))
         return
     setattr(owner, name, function := update_wrapper(_Function(call), real))
     function.__module__ = owner.__name__
-    for functions in (os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks):
+    for functions in (os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks, os.supports_effective_ids):
         if real in functions:
             functions.add(function)
 
@@ -451,10 +497,10 @@ def watch() -> None:
         return not removals.creates(name_of(dst, options.get("dst_dir_fd") or options.get("dir_fd")), must_be_new=True)
 
     def note_removal(path: Any, dir_fd: int | None = None) -> None:
-        remade.note_removal(name_of(path, dir_fd), with_contents=False)
+        remade.note_removal(name_of(path, dir_fd))
 
     def note_rename(src: Any, dst: Any, src_dir_fd: Any = None, dst_dir_fd: Any = None) -> None:
-        remade.note_removal(source := name_of(src, src_dir_fd), os.path.isdir(source))
+        remade.note_removal(name_of(src, src_dir_fd))
         remade.note_creation(name_of(dst, dst_dir_fd))
 
     def start(removals: Removals, _: Any, words: Any, *how: Any) -> None:

@@ -42,6 +42,7 @@ from ebbtide.job.ranks import (
     handle_settings,
     hdf5_rewriting,
     held_files,
+    hiding,
     log_handlers,
     objects,
     removals,
@@ -121,6 +122,7 @@ def wrap_open() -> None:
     sqlite_settings.watch()
     removals.watch()
     rewriting.watch()
+    hiding.watch()
     background.watch()
 
 

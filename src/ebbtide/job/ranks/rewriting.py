@@ -135,6 +135,7 @@ def open_for_build(path: Any, flags: int, mode: int = 0o666) -> int | None:
         unshare(path)
     if flags & os.O_CREAT and remade.followed() and not removals.current():
         remade.note_creation(removals.name_of(path))
+    removals.refuse_hidden(path)
     if (
         flags & os.O_CREAT
         and (build := removals.current())
@@ -148,6 +149,10 @@ def open_for_build(path: Any, flags: int, mode: int = 0o666) -> int | None:
         rewrites.protect(path, only_maps=True)
     if not flags & os.O_EXCL and (rewrites := current()) and rewrites.concerns(path, flags):
         return rewrites.open(path, flags, mode)
+    if flags & os.O_CREAT and build and build.making:
+        descriptor = _real_os_open(path, flags, mode)
+        build.note_made()
+        return descriptor
     return None
 
 

@@ -1,8 +1,8 @@
 """What a SQLite connection holds outside its database: options, functions, attached databases and temporary tables."""
 
 import sqlite3
-from collections.abc import Callable
-from contextlib import closing, suppress
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
 from functools import cache, wraps
 from typing import Any
 from weakref import WeakSet
@@ -25,7 +25,7 @@ _connections: WeakSet[sqlite3.Connection] = WeakSet()
 
 
 class Connection(sqlite3.Connection):
-    """Remembers the calls that hooks make to set it up."""
+    """Remembers the calls that have opened it and set it up."""
 
     __module__ = "sqlite3"
 
@@ -36,9 +36,8 @@ def _remembering(name: str) -> Callable[..., Any]:
     @wraps(method)
     def call(connection: Connection, *args: Any, **options: Any) -> Any:
         returned = method(connection, *args, **options)
-        if not removals.current():
-            key = (name, *(*args, *options.values())[: _CALLS[name]])
-            vars(connection).setdefault("_calls", {})[key] = name, args, options
+        key = (name, *(*args, *options.values())[: _CALLS[name]])
+        vars(connection).setdefault("_first_calls" if removals.current() else "_calls", {})[key] = name, args, options
         return returned
 
     return call
@@ -56,6 +55,8 @@ def watch() -> None:
         connection = real(*args, **options if len(args) > 5 else {"factory": Connection} | options)
         if type(connection) is not sqlite3.Connection:  # which allows no weak reference
             _connections.add(connection)
+        if type(connection) is Connection:
+            vars(connection)["_opening"] = args[1:], {key: one for key, one in options.items() if key != "database"}
         return connection
 
     vars(sqlite3)["connect"] = connect
@@ -71,6 +72,29 @@ def as_job_sees(path: str) -> sqlite3.Connection:
                 (copy := sqlite3.connect(":memory:")).deserialize(data[:18] + b"\1\1" + data[20:])
                 return copy
     return sqlite3.connect(path, timeout=0)
+
+
+def connections_to(path: str) -> list[Connection]:
+    found = []
+    for connection in writers.instances(Connection):
+        with suppress(sqlite3.Error):  # it is closed, or is another thread's
+            found += [connection] if rows(connection, "pragma database_list")[0][2] == path else []
+    return found
+
+
+@contextmanager
+def reconnected(connections: list[Connection], path: str) -> Iterator[None]:
+    """Closes them meanwhile, and then opens that database with each, set up as it was."""
+    settings = [read(connection) for connection in connections]
+    for connection in connections:
+        connection.commit()
+        connection.close()
+    yield
+    for connection, its in zip(connections, settings, strict=True):
+        (args, options), calls = vars(connection)["_opening"], vars(connection).get("_first_calls", {})
+        sqlite3.Connection.__init__(connection, path, *args, **options)
+        write(connection, its | {"calls": [*calls.values()]})
+        vars(connection).pop("_calls", None)
 
 
 def rows(connection: sqlite3.Connection, statement: str) -> list[Any]:

@@ -21,6 +21,7 @@ from time import perf_counter
 from typing import Any
 from weakref import WeakKeyDictionary
 
+from ebbtide.base import linux
 from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.process.position import tracker
@@ -76,6 +77,7 @@ class FileUsers:
         self._has_asked_kernel = self._is_own_work = False
         self._may_have_children = self._hooks_start_programs = self._is_handling = False
         self._starter: tuple[removals.Removals, int] | None = None  # the last build to start a program, and its user
+        self._threads_start_programs = False
         self._switched_at = 0.0
         self._held_open: Container[str] = ()
         self._numbers: WeakKeyDictionary[Context, int] = WeakKeyDictionary()
@@ -216,7 +218,9 @@ class FileUsers:
         """Why the blocks cannot go on, if one has read a file that it misses."""
         if not (self.missed.users or self.doubted or self.doubts_all):
             return None
+        have_ended = self._may_have_children and not self._threads_start_programs and not _has_programs()
         self._catch_up()
+        self._may_have_children &= not have_ended
         return self.missed.loss()
 
     def forget(self, path: str) -> None:
@@ -288,7 +292,7 @@ class FileUsers:
     def _may_have_read(self, path: str, use: _Use) -> bool:
         """The kernel does not say who has read a file, and it may have been `tail` or a backup."""
         is_open = use.may_be_read or unseen_access.is_open_to_read(path)
-        return is_open or self._may_have_children or unseen_access.by_compiled_code()
+        return is_open or self._may_have_children or self._threads_start_programs or unseen_access.by_compiled_code()
 
     def _note_unseen_write(self, path: str, use: _Use, user: int) -> None:
         """Only its size shows whether a program appends to a file."""
@@ -325,6 +329,7 @@ class FileUsers:
     def _on_event_in_thread(self, event: str, args: tuple[Any, ...]) -> None:
         """Several blocks may share the thread, so its user is only inferred."""
         if event in STARTS:
+            self._threads_start_programs = True
             self._note_start()
         if (user := self._threads.get(threading.current_thread())) is None:
             return
@@ -442,6 +447,14 @@ class FileUsers:
         except OSError:  # the job has removed its current folder
             return None
         return path if path.startswith(self._root) and "/__pycache__" not in path else None
+
+
+def _has_programs() -> bool:
+    """Whether one that the job has started may be running. A daemon has become a child of the worker's supervisor."""
+    with suppress(ChildProcessError):
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        return True
+    return [*itertools.islice(linux.with_descendants(os.getppid()), 3)] != [os.getppid(), os.getpid()]
 
 
 def _is_within_once() -> bool:

@@ -114,6 +114,8 @@ class WorkingDirectory(Files):
         self._behind: defaultdict[int, dict[str, Identity]] = defaultdict(dict)  # by block: its own, and still here
         self._first_names: dict[int, bytes] = {}  # by inode, of the files that had several when last listed
         self._stamps: dict[str, CarriedFile] = {}  # by name, those of the maps that are arriving
+        self._modes: dict[str, tuple[int, int]] = {}  # of folders, each with its `mode_ns`
+        self._usual_mode = status.st_mode if (status := _status(str(self._root))) else 0
         self._numbers = itertools.count()
         self._had_files = False
         self._emptied: str | None = None
@@ -231,13 +233,16 @@ class WorkingDirectory(Files):
         users, missing = self.users.sharers(path), self.users.missed.users.get(path, ())
         blocks = sorted(survey.blocks[user] for user in users if user in survey.blocks)
         is_open = path in survey.opened and path not in survey.mapped  # a map outlasts a build that is discarded
+        by_build, writing = bool(users) and self.users.writing(path) == "built", self._writing(path, survey)
         return structs.replace(
             self._entry(path, status),
             blocks=blocks,
-            stray=self.users.is_certain(path) and not (blocks or is_open or path in self._left),
-            by_build=bool(users) and self.users.writing(path) == "built",
-            writing=(writing := self._writing(path, survey)),
             built=b"" if writing == "built" else self._built.encode(path, self.users.may_be_read(path)),
+            stray=(self.users.is_certain(path) or by_build) and not (blocks or is_open or path in self._left),
+            by_build=by_build,
+            writing=writing,
+            is_redrawn=path in absences.redrawn and by_build and writing == "built",
+            mode_ns=self._mode_ns(path, status) if stat.S_ISDIR(status.st_mode) else 0,
             is_vital=path in survey.mapped or path in survey.torn,
             is_torn=path in survey.torn,
             by_once=path in rewriting.left_open_by_once or (path in survey.opened and path in writers.opened_for_all),
@@ -246,6 +251,13 @@ class WorkingDirectory(Files):
             positions=survey.positions.get(path, {}),
             linked_to=self._first_names.get(status.st_ino, b""),
         )
+
+    def _mode_ns(self, folder: str, status: os.stat_result) -> int:
+        """When its mode was changed, on this worker or another, or 0 if it has the usual one."""
+        usual = self._shipped.get(folder, (self._usual_mode,))[0]
+        if (known := self._modes.get(folder, (usual, 0)))[0] != status.st_mode:
+            known = self._modes[folder] = status.st_mode, max(status.st_ctime_ns, known[1] + 1)
+        return known[1]
 
     def _writing(self, path: str, survey: open_files.Survey) -> Writing:
         seen = self.users.writing(path)
@@ -441,7 +453,8 @@ class WorkingDirectory(Files):
         blocks = {block: one or _try_build(build, block) for block, one in built.items()}
         files = self._under_new_names(files, {block: one for block, one in blocks.items() if one})
         files = [one for file in files if (one := self._joined_with_build(file, blocks))]
-        first = {file.entry.path: file for file in reversed(files) if file.share != "name"}
+        in_order = sorted(reversed(files), key=lambda file: file.entry.mode_ns)
+        first = {file.entry.path: file for file in in_order if file.share != "name"}
         placed = self._put_in_place([*first.values()], gone, blocks, build, held)
         arrived = {block: one for block, one in blocks.items() if one}
         numbers = {block: self.users.number(one.rank.context) for block, one in arrived.items()}
@@ -531,6 +544,7 @@ class WorkingDirectory(Files):
         if entry.supersedes:
             self._note_copied(path, entry)
         absences.excused.discard(path)
+        (absences.redrawn.add if entry.is_redrawn else absences.redrawn.discard)(path)
         if stat.S_ISDIR(entry.mode):
             absences.once_absent.add(path)
         if entry.missed_by:
@@ -584,6 +598,8 @@ class WorkingDirectory(Files):
         for file in sorted(files, key=self._path):
             path = self._path(file)
             status = _status(path)
+            if stat.S_ISDIR(file.entry.mode):
+                file = self._with_newer_mode(file, status if not self.users.of(path).isdisjoint(here) else None)
             if status is not None and stat.S_ISREG(status.st_mode) and self._is_written(path, status):
                 is_as_built = self.users.writing(path) == "built" and not (path in opened or file.entry.by_build)
                 if not (is_as_built or self.users.sharers(path).isdisjoint(here)):
@@ -594,6 +610,14 @@ class WorkingDirectory(Files):
                 self._write(file, is_last_use)
                 placed.append(file)
         return placed
+
+    def _with_newer_mode(self, folder: CarriedFile, used: os.stat_result | None) -> CarriedFile:
+        """`used` is the status of what has its name, if the blocks here use that."""
+        path, entry = self._path(folder), folder.entry
+        if used and stat.S_ISDIR(used.st_mode) and (own_ns := self._mode_ns(path, used)) > entry.mode_ns:
+            entry = structs.replace(entry, mode=used.st_mode, mode_ns=own_ns)
+        self._modes[path] = entry.mode, entry.mode_ns
+        return structs.replace(folder, entry=entry)
 
     def _join(self, file: CarriedFile, survey: open_files.Survey) -> CarriedFile:
         """Deals with a file that has not got its place. Returns it, with the blocks that now miss it."""
