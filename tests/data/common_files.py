@@ -183,3 +183,23 @@ class ConsumesElsewhere(Writes):
         assert not os.path.exists(f"{self.own}/deck")
         if self.how == "a program looks":
             assert os.system(f"test -e {self.own}/deck")
+
+
+class BufferedLog(Writes):
+    def cache(self, block):
+        if self.how != "c":
+            return open(f"log-{block.index}", "w")
+        self.libc = ctypes.CDLL(None)
+        self.libc.fopen.restype = ctypes.c_void_p
+        return self.libc.fopen(b"log-%d" % block.index, b"w")
+
+    def write(self, block, state):
+        pass
+
+    def result(self, block, state):
+        self.libc.fputs(b"end", ctypes.c_void_p(block.cache)) if self.how == "c" else block.cache.write("end")
+
+
+class RewritesFields(Writes):
+    def write(self, block, state):
+        np.save(f"field-{block.index}", np.full(1 << 19, BLOCKS * block.iteration + block.index))

@@ -118,3 +118,17 @@ def test_it_is_a_loss_if_a_script_clears_what_programs_have_written(tmp_path, co
 def test_it_is_no_loss_if_a_script_shortens_its_own_log(tmp_path):
     script = "if test -e OUT/$1; then echo > OUT/$1.log; else echo the first time > OUT/$1.log; fi"
     assert moves.moved(with_script(tmp_path, "sh begin.sh {self.own.name}", script)) == always(1)
+
+
+def test_a_file_that_another_thread_writes_while_a_hook_runs_is_not_the_blocks(tmp_path):
+    """The thread has none of the job's code on its stack, like one that stores a checkpoint."""
+    body = """
+        def cache(self, block): os.system("true")
+        def start(self, block):
+            import threading
+            (thread := threading.Thread(target=self.own.write_text, args=["draft"])).start()
+            thread.join()
+        def see(self, block): pass
+    """
+    folder = probe(tmp_path, body)
+    assert moves.moved(folder, between=lambda: (tmp_path / "out/0").unlink(missing_ok=True)) == always(None)

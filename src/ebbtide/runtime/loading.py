@@ -14,10 +14,12 @@ from ebbtide.job.inputs import Opened, anchored, portable_names, use_source
 from ebbtide.job.loading.program import Program
 from ebbtide.job.mpi_guard import refuse_mpi
 from ebbtide.job.numerics import build_dtype
+from ebbtide.job.ranks import emptied_files
 from ebbtide.job.ranks.rank import ProgramRanks
 from ebbtide.job.tiles import Box, TiledArray
 from ebbtide.protocol.control import LaunchSpec
 from ebbtide.runtime.store_io import RetryingStore, store_waits
+from ebbtide.store.blobs import DirectorySpec
 from ebbtide.store.bundle import beside, read_bundle_index
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.transport.network import Network
@@ -29,6 +31,8 @@ def build_job(launch: LaunchSpec, network: Network, folder: Path) -> ProgramRank
     """Imports and builds the job from this process's own copy of its files. Raises JobError."""
     spec = launch.spec
     refuse_mpi()
+    if isinstance(launch.blobs, DirectorySpec):
+        emptied_files.not_the_jobs.append(f"{Path(launch.blobs.path).resolve()}/")
     program = Program(folder, spec.entry)
     inputs = StoredInputs(launch, network, folder, program.file.parent)
     use_source(inputs, relayed=bool(inputs.by_name))

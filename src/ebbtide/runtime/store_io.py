@@ -150,6 +150,10 @@ class BackgroundStore:
         if blocks_wait:
             store_waits.report_while(self._loop, thread.is_alive)
 
+    def wait_for(self, call: Callable[[CheckpointStore], None]) -> None:
+        """As `start`, but nothing else runs meanwhile."""
+        store_waits.block_on(lambda: self.retrying_store().retry(lambda: call(self._checkpoints)))
+
     def upload(self, call: Callable[[CheckpointStore], None], size: int) -> None:
         """As `start`, but at `upload_rate` if the store is across a network."""
         spec = self._context.launch.blobs

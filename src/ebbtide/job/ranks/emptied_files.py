@@ -9,12 +9,14 @@ import glob
 import itertools
 import os
 import sys
+import threading
 import time
 from collections.abc import Mapping
 from contextlib import suppress
 from functools import cache
 from typing import Any
 
+from ebbtide.job.loading.user_code import callers_frame
 from ebbtide.job.process.position import tracker
 from ebbtide.job.ranks import removals
 
@@ -23,6 +25,7 @@ _CHANGES = frozenset({"os.remove", "os.rename", "os.truncate"})
 _MOST_FILES = 64  # the newest
 _SLACK_NS = 2_000_000_000  # by which another worker of the same attempt may have begun earlier
 
+not_the_jobs = ["/dev/", "/proc/"]  # and the checkpoint store's folder, which threads write while hooks run
 _sizes: dict[str, int] = {}
 _shrunk: list[str] = []
 _is_explained = [False]  # a hook has started a program since the sizes were read
@@ -45,7 +48,7 @@ def watch() -> None:
 
 def _on_event(event: str, args: tuple[Any, ...]) -> None:
     if event == "open":
-        if args[2] & (os.O_WRONLY | os.O_RDWR) and tracker.in_hook and not removals.current():
+        if args[2] & (os.O_WRONLY | os.O_RDWR) and tracker.in_hook and not removals.current() and _is_jobs_thread():
             add(removals.name_of(args[0]), empties=bool(args[2] & os.O_TRUNC))
     elif event in STARTS:
         _is_explained[0] |= not removals.current()
@@ -56,9 +59,13 @@ def _on_event(event: str, args: tuple[Any, ...]) -> None:
             _grown.pop(path, None)
 
 
+def _is_jobs_thread() -> bool:
+    return threading.current_thread() is threading.main_thread() or bool(callers_frame(sys._getframe()))
+
+
 def add(path: str, empties: bool = False) -> None:
     """A file that is written anew time and again has no size to keep."""
-    if path and not removals.is_workers(path) and not path.startswith(("/dev/", "/proc/")):
+    if path and not removals.is_workers(path) and not path.startswith(tuple(not_the_jobs)):
         _sizes[path] = -1 if empties and path in _sizes else _sizes.get(path, 0)
         if len(_sizes) > _MOST_FILES:
             del _sizes[next(iter(_sizes))]
@@ -75,7 +82,7 @@ def _matches(pattern: str, removes: bool) -> list[str]:
         one for top in glob.iglob(pattern) for one in itertools.chain([top], removals.under(top) if removes else ())
     )
     names = (removals.name_of(path) for path in itertools.islice(paths, _MOST_FILES) if os.path.isfile(path))
-    return [name for name in names if not removals.is_workers(name) and not name.startswith(("/dev/", "/proc/"))]
+    return [name for name in names if not removals.is_workers(name) and not name.startswith(tuple(not_the_jobs))]
 
 
 def add_patterns(patterns: Mapping[str, bool]) -> None:
@@ -97,7 +104,10 @@ def look() -> dict[str, int]:
     """Call it between rounds. Returns the sizes."""
     for path, before in list(_sizes.items()):
         if before >= 0:
-            _sizes[path] = now = _size(path)
+            now = _size(path)
+            if path not in _sizes:  # a thread has just removed it
+                continue
+            _sizes[path] = now
             if now < before and not _is_explained[0]:
                 _shrunk[:] = [path]
     for path, before in list(_grown.items()):

@@ -14,6 +14,8 @@ import weakref
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 
+from ebbtide.job.ranks import unflushed
+
 _MARK_NS, _STEP_NS = 271_828, 1_000_000
 _AHEAD_NS = 86_400 * 10**9  # a time of access that lies in the future outlasts reads and writes
 _MARKING_S = 0.25  # in all, for which a block waits for a file that has just been made to get its mark
@@ -79,6 +81,9 @@ class BuiltElsewhere:
 
     def __init__(self, paths: Iterable[str] = ()) -> None:
         self._sizes = {path: _size(status) for path in sorted(paths) if (status := status_of(path))}
+        for path, size in self._sizes.items():
+            if size is not None and os.path.isfile(path):
+                self._sizes[path] = size + len(unflushed.end_of(path))
         self._gone: dict[str, int] = {}  # each with the time that it had, since its removal may have failed
         self._back: set[str] = set()  # gone, and then there with no mark
         self._recurring: set[str] = set()  # and then gone again, so something other than a build makes it

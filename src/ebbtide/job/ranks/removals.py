@@ -336,11 +336,11 @@ class Removals:
     def mark_remade(self) -> set[str]:
         """Returns all the paths elsewhere that the build has written."""
         paths = {path for path in self.written | self.made | self._remade if not is_workers(path)}
-        if paths:
+        if new := paths & (self.made | self._remade) if self.again else set():
             with writers.own_work():
                 opened = writers.open_descriptors("").items()
-                writers.flush([one for one, path in opened if path in paths and not path.endswith(COMPRESSED)])
-                remade.mark(paths & (self.made | self._remade) if self.again else ())
+                writers.flush([one for one, path in opened if path in new and not path.endswith(COMPRESSED)])
+                remade.mark(new)
         return paths
 
     def note_built(self) -> None:

@@ -2,6 +2,7 @@
 
 import bz2
 import ctypes
+import errno
 import gc
 import gzip
 import io
@@ -15,19 +16,22 @@ import tarfile
 import weakref
 import zipfile
 import zlib
-from collections.abc import Callable, Collection
-from contextlib import AbstractContextManager, nullcontext, suppress
+from collections.abc import Callable, Collection, Iterator
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
 
+from ebbtide.job.api import JobError
 from ebbtide.job.ranks import background
 
 COMPRESSORS = (gzip.GzipFile, bz2.BZ2File, lzma.LZMAFile)
 # Outer layers go first. Any other class counts as 1, since it may be a compressor between text and a buffer.
 _FLUSH_ORDER: dict[type, int] = {io.TextIOWrapper: 0, io.BufferedWriter: 2, io.BufferedRandom: 2, io.FileIO: 3}
 _GZIP_HEADER = b"\x1f\x8b\x08\0\0\0\0\0\0\xff"
-_libc = ctypes.CDLL(None)
+_DISK_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO, errno.EROFS)
+_libc = ctypes.CDLL(None, use_errno=True)
+_failures: list[OSError] = []  # the first flush that the disk has refused
 _found: dict[tuple[int, int], list[weakref.ref[Any]]] = {}  # the streams over each descriptor, by it and its inode
 _abandoned: dict[int, int] = {}  # the inode of each descriptor that a block which has gone had left open
 opened_for_all: set[str] = set()  # the working files that `once` has opened, so that a worker's blocks share a stream
@@ -117,18 +121,41 @@ def flush(descriptors: Collection[int], close: bool = False) -> None:
         _found.clear()
         for archive in instances(tarfile.TarFile):
             if _descriptor_of(archive.fileobj) in descriptors:
-                with suppress(Exception):
+                with _flushing():
                     archive.close()
     for stream in sorted(streams_over(descriptors), key=layer_of):
-        with suppress(Exception):  # it is closed, or is of a class of the job's own
+        with _flushing():  # it may be closed, or of a class of the job's own
             stream.close() if close else flush_stream(stream)
     if h5py := sys.modules.get("h5py"):
         for file in [*h5py.h5f.get_obj_ids(types=h5py.h5f.OBJ_FILE), *hdf5_files(descriptors)]:
             if file.valid:
                 h5py.File(file).close() if close else h5py.h5f.flush(file)
     for library in set(re.findall(rb"(/.*/libgfortran[^/ \n]*)\n", Path("/proc/self/maps").read_bytes())):
-        ctypes.CDLL(os.fsdecode(library))._gfortran_flush_i4(None)
-    _libc.fflush(None)
+        flush_units = ctypes.CDLL(os.fsdecode(library), use_errno=True)._gfortran_flush_i4
+        ctypes.set_errno(0)
+        flush_units(None)  # which returns nothing
+        _note_failure(ctypes.get_errno())
+    if _libc.fflush(None):
+        _note_failure(ctypes.get_errno())
+
+
+@contextmanager
+def _flushing() -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        _note_failure(getattr(error, "errno", 0))
+
+
+def _note_failure(number: int) -> None:
+    if number in _DISK_ERRORS and not _failures:
+        _failures.append(OSError(number, os.strerror(number)))
+
+
+def refuse_failed_flush() -> None:
+    """The job has had no error, and a buffer may have dropped its contents. So the files must not be saved or moved."""
+    for error in _failures:
+        raise JobError(f"what the job has written to its open files could not be put on disk: {error.strerror}")
 
 
 def layer_of(stream: Any) -> int:

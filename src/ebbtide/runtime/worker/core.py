@@ -59,6 +59,7 @@ class Host:
     round_began: Callable[[], None] = lambda: None
     round_ended: Callable[[], None] = lambda: None
     files: Files = field(default_factory=Files)  # its working directory
+    store_files_now: Callable[[FileCopy, int], None] = lambda copy, iteration: None  # and waits for that
     # Fills in what the worker has used of its machine, and also returns the spans in which it had a core.
     add_usage: Callable[[peer.Done], tuple[peer.Done, Sequence[object]]] = lambda done: (done, ())
     schedule_build: Callable[[Callable[[], None]], None] = lambda build: build()  # for a block that is to move here
@@ -342,6 +343,8 @@ class Worker:
         self._migration.give(epoch.first, leaving)
         if leaving and not self._mine and (files := self._host.files.copy({})):
             self._left_files[epoch.first] = files
+            if files.needs_originals:
+                self._host.store_files_now(files, epoch.first)
 
     def _begin(self, stage: Stage, iteration: int, copying: bool) -> None:
         self.state, self.iteration = State.COMPUTING, iteration
@@ -412,6 +415,9 @@ class Worker:
     def _copy_files(self, closing: bool) -> None:
         self._file_copy = self._host.files.copy(self.engine.held, closing)
         self._copy_s += self._file_copy.cpu_s if self._file_copy else 0.0
+        if self._file_copy and self._file_copy.needs_originals and not closing:
+            assert self._snapshot
+            self._host.store_files_now(self._file_copy, self._snapshot.iteration)
 
     def _collect(self, pieces: list[Piece]) -> None:
         snapshot = self._snapshot

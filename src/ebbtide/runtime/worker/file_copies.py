@@ -1,7 +1,8 @@
 """Copies a worker's files for a checkpoint, and stores the copies while the job goes on.
 
 At the boundary, the segments that the store lacks are copied to a staging file on the worker's own disk. So a slow or
-absent store never holds the blocks up, and their later writes are no part of the checkpoint.
+absent store never holds the blocks up, and their later writes are no part of the checkpoint. If that disk has no room,
+a little is kept in memory, and for more the blocks wait until it is stored.
 """
 
 import os
@@ -32,6 +33,7 @@ from ebbtide.store.files import StoredFile
 
 SEGMENT_BYTES = 4 << 20
 SPARE_DISK_BYTES = 64 << 20  # staging leaves the job this much, and as much again as it has taken
+MEMORY_BYTES = 16 << 20  # of one copy
 # A write in the same tick of the file system's clock as the one before it may leave a file's times unchanged.
 CLOCK_TICK_NS = 2_000_000_000
 LEAST_LIVE_SHARE = 0.5  # a stream with less still in use is stored again, so that the old one can be deleted
@@ -88,6 +90,12 @@ class FileCopy:
     # The CPU time that any later checkpoint will take too. Copying new bytes is left out: waiting would not lessen it.
     cpu_s: float = 0.0
     copy_s: float = 0.0  # all the time that copying took
+
+    @property
+    def needs_originals(self) -> bool:
+        """Whether the files must stay as they are until it is stored."""
+        sources = (one.source for _, segments in self.files for one in segments)
+        return any(isinstance(source, tuple) and isinstance(source[0], str) for source in sources)
 
 
 class FileCopier:
@@ -188,11 +196,11 @@ class _Staging:
     """A file with no name, which is freed once all the segments in it are stored."""
 
     def __init__(self, folder: Path) -> None:
-        self._folder, self._size = folder, 0
+        self._folder, self._size, self._in_memory = folder, 0, 0
         self._file: IO[bytes] | None = None
 
-    def add(self, data: Buffer) -> tuple[IO[bytes], int] | None:
-        """Returns None if the disk has no room to spare."""
+    def add(self, data: Buffer) -> tuple[IO[bytes], int] | bytes | None:
+        """Returns None if there is no room to spare."""
         with suppress(OSError):
             disk = os.statvfs(self._folder)
             if disk.f_bavail * disk.f_frsize > SPARE_DISK_BYTES + self._size:
@@ -200,7 +208,10 @@ class _Staging:
                 if os.pwrite(self._file.fileno(), data, offset := self._size) == len(data):
                     self._size += len(data)
                     return self._file, offset
-        return None
+        if self._in_memory + len(data) > MEMORY_BYTES:
+            return None
+        self._in_memory += len(data)
+        return bytes(data)
 
 
 def _patched(data: bytes, offset: int, length: int, patches: Patches) -> Buffer:

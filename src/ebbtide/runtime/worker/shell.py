@@ -21,6 +21,7 @@ from ebbtide.runtime.worker.builder import Builder
 from ebbtide.runtime.worker.bulk_channel import BulkChannel
 from ebbtide.runtime.worker.core import Host, Worker
 from ebbtide.runtime.worker.driver import Driver
+from ebbtide.runtime.worker.file_copies import FileCopy
 from ebbtide.runtime.worker.lease_renewal import LeaseRenewal
 from ebbtide.runtime.worker.shared_memory import SharedMemoryTransport
 from ebbtide.runtime.worker.spool import OutputSpool
@@ -46,6 +47,7 @@ class WorkerShell(Shell):
             round_began=lambda: self._warm_up.round_began(),
             round_ended=lambda: self._warm_up.round_ended(),
             files=workdir or Files(),
+            store_files_now=self._store_files_now,
             add_usage=Usage(turns, queueing, cores.count).complete,
             schedule_build=builder.run,
             received_bytes=lambda but_from: self._transport.received_bytes(but_from),
@@ -180,6 +182,17 @@ class WorkerShell(Shell):
             io.answer(action.then, files, time.monotonic() - began + action.copy.copy_s)
 
         io.start(store)
+
+    def _store_files_now(self, copy: FileCopy, iteration: int) -> None:
+        workdir, order, io, began = self._context.workdir, self._context.order, self._store_io, time.monotonic()
+        assert workdir
+
+        def store(checkpoints: CheckpointStore) -> None:
+            key = checkpoints.new_files_key(iteration, order.term)
+            workdir.copier.store(copy, io.retrying_store(), key, order.task, order.term)
+
+        io.wait_for(store)
+        copy.copy_s += time.monotonic() - began
 
     def _fetch_files(self, action: FetchFiles) -> None:
         workdir, io = self._context.workdir, self._store_io

@@ -172,6 +172,7 @@ class WorkingDirectory(Files):
     def copy(self, held: Held, closing: bool = False) -> FileCopy | None:
         began = time.thread_time()
         writers.settle(self._root, closing)
+        writers.refuse_failed_flush()
         with self.users.handling_files(opened := self._opened()):
             return self._copy(held, opened, began)
 
@@ -282,6 +283,7 @@ class WorkingDirectory(Files):
             gone = self._removals(survey.blocks)
         super().take(leaving, staying)
         writers.settle(self._root, final=False)
+        writers.refuse_failed_flush()
         with self.users.handling_files(were_open):
             by_block = defaultdict[int, list[tuple[str, StoredFile]]](list)
             for path, status in self._written():  # closing may have changed them, and made others

@@ -1,0 +1,46 @@
+"""A worker's own disk is full, or has no room for a copy of the job's files."""
+
+import numpy as np
+
+from tests.data.common_files import BLOCKS, BufferedLog, RewritesFields
+from tests.data.test_drawn_files import disturb
+from tests.data.test_files_in_checkpoints import save_again
+from tests.small_disk import SmallDisk, may_mount
+
+
+def machines_disk(cluster):
+    return SmallDisk(cluster.directory / "services/cloud/data/machines", 60)
+
+
+def end_on_a_full_disk(cluster, client, folder, how):
+    disk = machines_disk(cluster)
+    job = client.submit(BufferedLog, {"until": str(folder / "until"), "how": how}, workers=1, policy="fixed").id
+    disturb(client, job, ())
+    disk.fill()
+    (folder / "until").touch()
+    status = client.wait(job, 100)
+    disk.clear()
+    assert status.state == "failed" and "No space left" in status.error
+
+
+@may_mount
+def test_a_job_does_not_complete_if_its_buffers_find_no_room(cluster, client, tmp_path):
+    end_on_a_full_disk(cluster, client, tmp_path, "python")
+
+
+@may_mount
+def test_a_job_does_not_complete_if_the_buffers_of_c_find_no_room(cluster, client, tmp_path):
+    end_on_a_full_disk(cluster, client, tmp_path, "c")
+
+
+@may_mount
+def test_files_that_each_step_rewrites_are_saved_with_no_room_for_a_copy(start_cluster, tmp_path):
+    machines_disk(cluster := start_cluster(tuning={"save_every_s": 0.3}))
+    with cluster.client() as client:
+        job = client.submit(RewritesFields, {"until": str(tmp_path / "until")}, workers=1, policy="fixed").id
+        disturb(client, job, [lambda: save_again(client, job)] * 2)
+        client.cancel(job)
+        status = client.wait(job, 100)
+        fields = [np.load(path) for path in client.save_files(job, tmp_path / "fetched")]
+    assert not status.rollbacks
+    assert np.unique(fields).tolist() == [BLOCKS * (status.saved - 1) + block for block in range(BLOCKS)]
