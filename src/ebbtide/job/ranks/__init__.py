@@ -13,6 +13,7 @@ it. A block that moves is built again on its new worker, and its saved variables
     background  waits for the job's threads and pools; `writers` flushes its files, and `hdf5_flags` mends their copies
     rewriting   what happens to the files that a build writes again; `unflushed` reads what it has left in buffers
     remade, exclusive  the files elsewhere that a rebuild brings back, or finds in its way; `scripts` reads its scripts
+    hiding      keeps from hooks what a rebuild has brought back
     reopening   gives other contents to a file that HDF5, SQLite or `zipfile` holds open
     c_settings  the time zone, the locale, the umask and the floating-point mode
     native      the static variables of the job's own compiled libraries; `library_loads` finds them, `elf` reads them

@@ -22,6 +22,7 @@ from typing import Any
 from weakref import WeakKeyDictionary
 
 from ebbtide.base import linux
+from ebbtide.base.other_writers import may_have_writer
 from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.process.position import tracker
@@ -77,7 +78,7 @@ class FileUsers:
         self._has_asked_kernel = self._is_own_work = False
         self._may_have_children = self._hooks_start_programs = self._is_handling = False
         self._starter: tuple[removals.Removals, int] | None = None  # the last build to start a program, and its user
-        self._threads_start_programs = False
+        self._threads_start_programs = self._is_ending_build = False
         self._switched_at = 0.0
         self._held_open: Container[str] = ()
         self._numbers: WeakKeyDictionary[Context, int] = WeakKeyDictionary()
@@ -175,9 +176,10 @@ class FileUsers:
         self._is_handling = False
         try:
             yield
+            self._is_ending_build = True
             self._catch_up()
         finally:
-            self._is_handling = was_handling
+            self._is_handling, self._is_ending_build = was_handling, False
 
     @contextmanager
     def _own_work(self) -> Iterator[None]:
@@ -298,7 +300,8 @@ class FileUsers:
         """Only its size shows whether a program appends to a file."""
         before, use.size = use.size, _size(path)
         self._watch_missed(path)
-        if not (is_building() or use.is_seen) and user in self.of(path):
+        is_builds = is_building() or (self._is_ending_build and not (os.path.isfile(path) and may_have_writer(path)))
+        if not (is_builds or use.is_seen) and user in self.of(path):
             use.writers.add(user)
             if before is not None and before != use.size:
                 use.only_grows &= before < (use.size or 0)
