@@ -166,6 +166,6 @@ MUTANTS = [
         "supervisor-spares",
         "A worker's descendants end with it",
         "tests/agent/test_descendants.py::test_children_grandchildren_daemons_and_files_end_with_their_worker",
-        ("job/process/supervisor.py", "    end_descendants()\n    shutil.rmtree", "    shutil.rmtree"),
+        ("job/process/supervisor.py", "    end_descendants()\n    remove_tree", "    remove_tree"),
     ),
 ]
