@@ -14,7 +14,9 @@ contents (`held_files.py`). Renaming the file serves HDF5 and memory maps too. I
 at the right file instead, and where that cannot work the job starts again. A first version lost track of HDF5 files, which get another
 descriptor when they are given their contents. A later tester found needless restarts, for a map over a named temporary file, an HDF5 file
 elsewhere with a drawn name, and a shared database whose settings were read. Those are mended. SQLite will not write to a renamed file,
-so a changed database with a drawn name starts the job again (`tests/known_issues/test_files.py`).
+so the connection to a database with a drawn name is closed and opened again under the first name, with its functions and settings
+(`ReadsDrawnDatabase`). Outside the working directory such a database used to begin anew, with no warning. A connection with a `factory` of
+its own, or a second one, is not opened again (`tests/known_issues/test_files.py`).
 
 That mending broke a memory map with a drawn name outside the working directory and `TMPDIR`, as a rerun of the tester's cases showed.
 0.4.0 moved such a job. Now the block wanted its first file back, which can be neither renamed there nor reached through the descriptor, so the job

@@ -1,6 +1,6 @@
 # Files that a job had removed came back after a move or a resume
 
-Status: fixed, except while a build runs outside the working directory
+Status: fixed, except for what programs see outside the working directory while a build runs
 
 **Found by** an independent tester (a model). A generator of file operations found the variants.
 
@@ -17,7 +17,9 @@ are gone, so it finds what the first did. A block that returns clears away what 
 to block 0. The builder cannot simply remove what it has made, since it may be on a host that needs it. So it marks the file, in the last digits
 of its time. The block's owner removes a marked file that it has seen go, if it has the size that the first build left (`remade.py`).
 
-**Left.** The file is there while that build runs. A file system that keeps times only to the microsecond or less loses the mark.
+While that build runs, the file has a mark in its time of access, and the owner hides it from Python's `open`, `stat` and listings (`hiding.py`).
+
+**Left.** Programs and compiled code still see it meanwhile. A file system that keeps times only to the microsecond or less loses the mark.
 
 **Test.** `tests/data/test_drawn_operations.py`, `MadeByProgram` and `Consumed` in `tests/data/ordinary_files.py`, and `test_files_elsewhere.py` in
 `tests/data` and `tests/ranks`. What is left is in `tests/known_issues/test_files.py`.

@@ -149,6 +149,18 @@ class DrawnSettings(Writes):
         pass
 
 
+class DrawnInConstructor(DrawnSettings):
+    def __init__(self, until, how=""):
+        from mpi4py import MPI
+
+        super().__init__(until)
+        if MPI.COMM_WORLD.size > 1:  # submitting runs the constructor too, in the tests' own folder
+            open(f"{MPI.COMM_WORLD.rank}-{os.urandom(8).hex()}", "w").close()
+
+    def cache(self, block):
+        pass
+
+
 class OwnDatasets(Writes):
     def cache(self, block):
         return h5py.File("out.h5", "a").require_dataset(str(block.index), (8,), int)

@@ -4,7 +4,7 @@ import pytest
 
 from tests.conftest import found_under
 from tests.data import test_shared_maps as maps
-from tests.data.common_files import ConsumesElsewhere, OneLogAndALibrary
+from tests.data.common_files import ConsumesElsewhere, DrawnInConstructor, OneLogAndALibrary
 from tests.data.test_files_of_all_blocks import run
 from tests.ranks import moves
 from tests.ranks import test_files_elsewhere as elsewhere
@@ -33,3 +33,23 @@ def test_a_script_that_works_out_a_path_does_not_empty_what_programs_write_there
 @pytest.mark.xfail(reason="a build must find the files that it makes", raises=AssertionError, strict=False)
 def test_a_program_does_not_find_a_removed_file_elsewhere_while_its_block_is_built_again(shared_cluster, tmp_path):
     run(shared_cluster, tmp_path, ConsumesElsewhere, "a program looks", (4,))
+
+
+@pytest.mark.xfail(
+    reason="a discarded build's file may be the only one of its kind", raises=AssertionError, strict=True
+)
+def test_a_file_whose_name_a_discarded_build_has_drawn_is_not_fetched(shared_cluster, tmp_path):
+    files, _ = run(shared_cluster, tmp_path, DrawnInConstructor, "", ())
+    assert len(files) == DrawnInConstructor.blocks
+
+
+@pytest.mark.xfail(reason="how such a connection was set up is not known", raises=AssertionError, strict=True)
+def test_a_database_with_a_drawn_name_and_a_factory_moves(tmp_path):
+    body = """
+        def build(self):
+            self.database = sqlite3.connect(f"{time.time_ns()}.db", isolation_level=None, factory=sqlite3.Connection)
+            self.database.execute("create table steps(i)")
+        def see(self, block): return self.database.execute("insert into steps values(1)").rowcount
+    """
+    moves.write_probe(tmp_path, body, "import sqlite3")
+    assert moves.moved(tmp_path) == elsewhere.always(1)

@@ -1,0 +1,11 @@
+# A job completed with lines missing, after its worker's disk had been full
+
+Status: fixed
+
+**Found by** an independent tester (a model): 230 of 400 lines, or empty logs, with no warning.
+
+**Cause.** Ebbtide flushes the job's streams at a checkpoint and at the end, and ignored all errors. C's library then drops its buffer.
+
+**Fix.** After a flush that the disk has refused, the worker saves and moves nothing more.
+
+**Test.** `tests/data/test_tight_disk.py`.
