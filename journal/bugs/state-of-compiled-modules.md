@@ -19,6 +19,7 @@ Status: partly fixed
 | A `tmpfile` and a Fortran scratch file went back to the build's contents. | They have no name. | The first travels. A change to the second counts as lost, since libgfortran keeps its length and state apart. |
 | A callable global with work space, which 0.4.0 ran correctly, was refused. | Work space cannot be told from state. | Each block gets a copy, which travels, so either is right. |
 | A `cdef class` with a memory view started the job again whenever its block moved, even unchanged. | Cython pickles the view as an object that `pickle` refuses. | It is saved as an array over the same memory. |
+| That fix silently parted a view from an array or a pointer that led to the same memory, as an independent tester (a model) found. | The restored object got new memory. | The build lists the view's array, so it is restored in place. A view of memory that is not NumPy's must stay unchanged, or is lost. |
 
 **Still open.** A callable global that `pickle` refuses, or to which a second name, a bound method or a view leads, is still refused if it changes: a copy
 would part from those (`tests/known_issues/test_compiled_code_and_processes.py`).

@@ -12,9 +12,17 @@ from tests.ranks.test_compiled import assert_right, build
 
 SOURCE = """
 import numpy as np
+cdef double *chosen
+cdef double table[3]
+def of_table(): return <double[:3]> table
+def read(): return chosen[0]
 cdef class Field:
-    cdef double[:] u
+    cdef public double[:] u
     def __init__(self, u): self.u = u
+    def choose(self):
+        global chosen
+        chosen = &self.u[1]
+        return self
     def __call__(self, x):
         self.u[1] += x
         return self.u[1]
@@ -48,7 +56,13 @@ def write(folder, module, made, seen, top="import k"):
 
 @pytest.mark.parametrize(
     ("viewed", "added"),
-    [("np.ones(5)", 0), ("np.ones(5)", 1), ("self.u[::-2]", 1), ("__import__('array').array('d', [1, 2])", 1)],
+    [
+        ("np.ones(5)", 0),
+        ("k.of_table()", 0),
+        ("np.ones(5)", 1),
+        ("self.u[::-2]", 1),
+        ("__import__('array').array('d', [1, 2])", 0),
+    ],
 )
 def test_an_object_with_a_memory_view_moves(tmp_path, module, viewed, added):
     write(tmp_path, module, f"k.Field({viewed})", f"block.cache({added} * block.index), self.u.sum()")
@@ -67,3 +81,20 @@ def test_a_callable_global_is_each_blocks_own_and_moves(tmp_path, module, top, m
 def test_one_to_which_something_else_leads_is_not_copied_and_so_must_not_change(tmp_path, module, name):
     write(tmp_path, module, "0", f"k.{name}(1)")
     assert (outcome := moves.moved(tmp_path)).startswith("failed: ") and "of the compiled module k" in outcome
+
+
+@pytest.mark.parametrize("call", ["make()", "ebbtide.once(make)"])
+def test_an_array_that_is_made_of_a_view_stays_one_with_it(tmp_path, module, call):
+    top = "import k\ndef make(): return (field := k.Field(np.ones(5))), np.asarray(field.u)"
+    write(tmp_path, module, call, "block.cache[0](1), block.cache[1].sum()", top)
+    assert_right(tmp_path)
+
+
+def test_so_does_a_pointer_into_it(tmp_path, module):
+    write(tmp_path, module, "k.Field(np.ones(5)).choose()", "block.cache(1), k.read()")
+    assert_right(tmp_path)
+
+
+def test_a_changed_view_of_other_memory_counts_as_lost(tmp_path, module):
+    write(tmp_path, module, "k.Field(__import__('array').array('d', [1, 2]))", "block.cache(1)")
+    assert moves.moved(tmp_path).startswith("lost: ")

@@ -431,7 +431,7 @@ class Inventory:
                     found.append(one)
                 elif not named and not issubclass(type(one), ModuleType) and one is not obj:
                     level += [] if type(one) is dict and "__builtins__" in one else [one]
-        return found
+        return found + objects.arrays_viewed_by(obj)
 
     @staticmethod
     def _numbered(path: str, held: list[Any]) -> list[tuple[str, Any]]:

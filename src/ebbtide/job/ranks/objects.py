@@ -677,9 +677,10 @@ def reduce(obj: Any) -> Any:
             return make, args, (nodes, obj.data, *rest)
         if reducer := copyreg.dispatch_table.get(cls):
             return reducer(obj)
-        if is_by_cython(reduced := obj.__reduce_ex__(4)):
-            return _with_arrays(obj, reduced)
-        return _for_subclass(obj, reduced) if is_users_class(cls) else reduced
+        reduced = obj.__reduce_ex__(4)
+        if not is_users_class(cls):
+            return reduced
+        return _with_arrays(obj, reduced) if is_by_cython(reduced) else _for_subclass(obj, reduced)
     return None
 
 
@@ -693,15 +694,29 @@ def _with_arrays(obj: Any, reduced: Any) -> Any:
     make, (*head, fields), *state = reduced
     again = obj.__reduce_ex__(4)
     pairs = zip(state[0] if state else fields, again[2] if state else again[1][-1], strict=True)
-    fields = tuple(_array_of(one) if one is not other and hasattr(one, "is_c_contig") else one for one, other in pairs)
+    fields = tuple(_array_of(one) if one is not other and _is_cython_view(one) else one for one, other in pairs)
     return (make, (*head, None), fields) if state else (make, (*head, fields))
 
 
-def _array_of(view: Any) -> Array:
-    array = np.asarray(view)
-    if array.size and isinstance(view.base, np.ndarray) and is_flat(root := root_of(view.base)):
+def _array_of(view: Any) -> Any:
+    """Only if it lies in NumPy's own memory. Nothing would tell what else leads to other memory."""
+    array, base = np.asarray(view), view.base
+    while _is_cython_view(base):
+        base = base.base
+    if isinstance(base, np.ndarray) and (root := root_of(base)).flags.owndata and array.size and is_flat(root):
         return view_of(root, *describe_view(array, root))
-    return array
+    return view
+
+
+def _is_cython_view(obj: Any) -> bool:
+    return hasattr(type(obj), "is_c_contig")
+
+
+def arrays_viewed_by(obj: Any) -> list[Array]:
+    """Through typed memory views, which the collector does not see."""
+    reduced: Any = reduce(obj) if getattr(type(obj).__reduce__, "__name__", "") == "__reduce_cython__" else None
+    fields = (reduced[1][-1] or reduced[-1]) if is_by_cython(reduced) else ()
+    return [root_of(one) for one in fields if type(one) is np.ndarray]
 
 
 class _HashingFile:
@@ -755,6 +770,8 @@ class Fingerprint(pickle.Pickler):
         self.savable &= id(obj) in shared
         if kind is Kind.HANDLE:
             return slice, (id(obj),)
+        if _is_cython_view(obj):
+            return slice, (np.asarray(obj),)
         if cls is GeneratorType:
             inside: Any = obj.gi_frame and obj.gi_frame.f_lasti
         elif hasattr(cls, "hexdigest"):  # a running hash

@@ -17,6 +17,7 @@ import sys
 import weakref
 from collections.abc import Callable
 from functools import WRAPPER_ASSIGNMENTS, partial
+from itertools import pairwise
 from pathlib import PurePath
 from types import BuiltinMethodType, CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
@@ -81,6 +82,9 @@ class _Parts(pickle.Pickler):
             raise _OneBlocksOwn  # one of its parts holds the `__dict__` of another
         if len(set(self._buffers).difference(self._read, map(id, self.copied))) < len(self._buffers):
             raise _OneBlocksOwn  # something else uses an array's memory
+        spans = sorted(heap.span_of(self.apart[at]) for at in self.roots)
+        if self.can_change and any(start < end for (_, end), (start, _) in pairwise(spans)):
+            raise _OneBlocksOwn  # compiled code has made one array a view of another
         has_arrays = any(isinstance(one, np.ndarray) for one in self.apart)
         self.can_change |= has_arrays and sources.recasts_arrays(self._own.values())
         orders = [(one, *sets.order_of(one)) for one in self.copied if isinstance(one, set | frozenset)]
