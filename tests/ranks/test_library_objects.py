@@ -135,7 +135,7 @@ def test_it_is_lost_if_it_comes_out_differently(tmp_path):
     ("top", "made"),
     [
         ("import pandas", "list(pandas.DataFrame({'a': [1, 2], 'b c': [3, 4]}).itertuples())"),
-        ("import collections", "list(map(collections.namedtuple('Row', 'a b', defaults=[7]), (1, 2)))"),
+        ("import collections", "list(map(collections.namedtuple('Row', 'a b', defaults=[7], module='os'), (1, 2)))"),
     ],
     ids=["itertuples", "namedtuple"],
 )

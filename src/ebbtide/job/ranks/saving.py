@@ -657,14 +657,13 @@ class Saver(pickle.Pickler):
         return self._spaces.setdefault(id(space), space if is_whole else {})
 
     def _is_importable(self, cls: type) -> bool:
-        """Or `_global` can make it again. One that a hook has made with a call only seems to be in its module."""
+        """A class that a hook has made with a call, such as `namedtuple`, only seems to be in its module."""
         module = self._built.own.get(cls.__module__)
         return (
             not module
             or objects.is_compiled(module)
             or ctypes.Array in cls.__bases__
             or vars(module).get(cls.__qualname__) is cls
-            or bool(named_tuples.recipe(cls))
         )
 
     def _global(self, obj: Any) -> Any:
