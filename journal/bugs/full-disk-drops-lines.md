@@ -6,6 +6,8 @@ Status: fixed
 
 **Cause.** Ebbtide flushes the job's streams at a checkpoint and at the end, and ignored all errors. C's library then drops its buffer.
 
-**Fix.** After a flush that the disk has refused, the worker saves and moves nothing more.
+**Fix.** After a flush that the disk has refused, the worker saves and moves nothing more. If its own disk is full, that counts against the
+machine, and the job rolls back. Otherwise the job fails, and keeps its work. So does one whose temporary files find no room at a restore: they may
+never fit, and the job would buy machines for ever.
 
 **Test.** `tests/data/test_tight_disk.py`.

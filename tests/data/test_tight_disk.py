@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from tests.conftest import eventually
 from tests.data.common_files import BLOCKS, BufferedLog, RewritesFields
 from tests.data.test_drawn_files import disturb
 from tests.data.test_files_in_checkpoints import save_again
@@ -18,18 +19,20 @@ def end_on_a_full_disk(cluster, client, folder, how):
     disturb(client, job, ())
     disk.fill()
     (folder / "until").touch()
-    status = client.wait(job, 100)
+    eventually(lambda: (now := client.job(job)).rollbacks or now.state in ("failed", "completed"), 100)
     disk.clear()
-    assert status.state == "failed" and "No space left" in status.error
+    status = client.wait(job, 100)
+    assert status.state == "completed", status.error
+    assert [path.read_text() for path in client.save_files(job, folder / "fetched")] == ["end"] * BLOCKS
 
 
 @may_mount
-def test_a_job_does_not_complete_if_its_buffers_find_no_room(cluster, client, tmp_path):
+def test_a_job_rolls_back_if_its_buffers_find_no_room(cluster, client, tmp_path):
     end_on_a_full_disk(cluster, client, tmp_path, "python")
 
 
 @may_mount
-def test_a_job_does_not_complete_if_the_buffers_of_c_find_no_room(cluster, client, tmp_path):
+def test_a_job_rolls_back_if_the_buffers_of_c_find_no_room(cluster, client, tmp_path):
     end_on_a_full_disk(cluster, client, tmp_path, "c")
 
 

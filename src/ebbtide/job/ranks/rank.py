@@ -477,6 +477,7 @@ class MovableRank(Rank):
             if saver.needs_second_pass:
                 parts = (saver := Saver(self._built, state, saver.aliases)).save(*variables)
         except _PASSING_ERRORS as error:
+            writers.note_failure(getattr(error, "errno", 0))
             raise JobError(f"block {self.block.index} cannot save {saver.where}: {error!r}") from error
         except (Exception, losses.LostError) as error:
             self._ranks.warn(f"{(why := f'{saver.where} cannot be saved ({error!r})')}. {_WILL_START_AGAIN} moves")

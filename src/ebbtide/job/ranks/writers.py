@@ -31,7 +31,7 @@ _FLUSH_ORDER: dict[type, int] = {io.TextIOWrapper: 0, io.BufferedWriter: 2, io.B
 _GZIP_HEADER = b"\x1f\x8b\x08\0\0\0\0\0\0\xff"
 _DISK_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO, errno.EROFS)
 _libc = ctypes.CDLL(None, use_errno=True)
-_failures: list[OSError] = []  # the first flush that the disk has refused
+failures: list[OSError] = []  # the first flush that the disk has refused
 _found: dict[tuple[int, int], list[weakref.ref[Any]]] = {}  # the streams over each descriptor, by it and its inode
 _abandoned: dict[int, int] = {}  # the inode of each descriptor that a block which has gone had left open
 opened_for_all: set[str] = set()  # the working files that `once` has opened, so that a worker's blocks share a stream
@@ -134,9 +134,9 @@ def flush(descriptors: Collection[int], close: bool = False) -> None:
         flush_units = ctypes.CDLL(os.fsdecode(library), use_errno=True)._gfortran_flush_i4
         ctypes.set_errno(0)
         flush_units(None)  # which returns nothing
-        _note_failure(ctypes.get_errno())
+        note_failure(ctypes.get_errno())
     if _libc.fflush(None):
-        _note_failure(ctypes.get_errno())
+        note_failure(ctypes.get_errno())
 
 
 @contextmanager
@@ -144,17 +144,17 @@ def _flushing() -> Iterator[None]:
     try:
         yield
     except Exception as error:
-        _note_failure(getattr(error, "errno", 0))
+        note_failure(getattr(error, "errno", 0))
 
 
-def _note_failure(number: int) -> None:
-    if number in _DISK_ERRORS and not _failures:
-        _failures.append(OSError(number, os.strerror(number)))
+def note_failure(number: int) -> None:
+    if number in _DISK_ERRORS and not failures:
+        failures.append(OSError(number, os.strerror(number)))
 
 
 def refuse_failed_flush() -> None:
     """The job has had no error, and a buffer may have dropped its contents. So the files must not be saved or moved."""
-    for error in _failures:
+    for error in failures:
         raise JobError(f"what the job has written to its open files could not be put on disk: {error.strerror}")
 
 

@@ -285,6 +285,7 @@ class Worker:
         self._tell_coordinator(peer.Damaged(cause))
 
     def fail(self, error: JobError) -> None:
+        self._host.files.blame_disk()
         self.state = State.ENDED
         self._tell_coordinator(
             peer.Failed(str(error), self.engine.loss_behind(error) or self._host.files.loss_behind(error))

@@ -18,6 +18,7 @@ from pathlib import Path
 
 from msgspec import structs
 
+from ebbtide.base.diskspace import lacks_room
 from ebbtide.base.other_writers import may_have_writer
 from ebbtide.job.api import JobError
 from ebbtide.job.engine.core import HeldBlock
@@ -77,6 +78,9 @@ class Files:
         if reopening.lacking_objects and "identifier" in str(error):
             return missed_files.explain(min(reopening.lacking_objects))
         return self.loss()
+
+    def blame_disk(self) -> None:
+        """Raises OSError, which counts against the machine, if its disk had no room for the buffers of a save."""
 
     def note_set_up(self) -> None:
         """The blocks have all run `setup`."""
@@ -146,6 +150,10 @@ class WorkingDirectory(Files):
         if mapped := open_files.mapped(self._root):
             with writers.own_work():
                 self._maps.note_built(mapped)
+
+    def blame_disk(self) -> None:
+        if writers.failures and lacks_room(self._scratch):
+            raise writers.failures[0]
 
     def note_set_up(self) -> None:
         with writers.own_work():
