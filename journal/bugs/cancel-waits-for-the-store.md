@@ -7,7 +7,8 @@ Status: fixed
 **Cause.** If its coordinator is silent, a job's attempt ends only after a search for checkpoints that were never reported. A stop gave that
 search 60 s, though a cancellation is promised within 15 s. The command printed the state as it was.
 
-**Fix.** After 15 s a cancellation goes ahead if the search has found the store down. The job keeps its recorded checkpoints. A search that has
+**Fix.** After 15 s a cancellation goes ahead if the search has found the store down. A resume [searches again](stop-in-an-outage-forgets-work.md).
+A search that has
 had no answer is still waited for, since it may find work. Then `cancel` says "is being cancelled", and the job's reason names the store.
 
 **Tests.** `tests/control/test_saved_work.py`, the two that begin `test_a_cancellation`.

@@ -64,6 +64,10 @@ def disturb(world: World, job: Job, draw: random.Random) -> None:
     elif action == "finish" and job.has_tasks:
         final = CheckpointRef(job.record.iteration + 100, job.record.term, f"jobs/{job.id}/end", "sum", final=True)
         world.core.store_request_done(world.now, Adopt(job.id, job.record.term, None), final)
+    elif action == "finish" and job.record.state == "queued":
+        job.record.unsearched = term = job.record.term - 1
+        final = CheckpointRef(job.record.iteration + 100, term, f"jobs/{job.id}/end", "sum", final=True)
+        world.core.store_request_done(world.now, Adopt(job.id, term, None), final)
     elif coordinator and action == "break":
         coordinator.broken = Broken("a link was reset")
     elif coordinator and action == "freeze":

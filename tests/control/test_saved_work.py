@@ -346,3 +346,26 @@ def test_limits_that_exclude_the_size_that_a_job_must_keep_are_refused(world: Wo
     world.commands.unpin(world.now, world.key(), job)
     with pytest.raises(ConflictError, match="keeps one size"):
         world.commands.change_limits(world.now, world.key(), job, api.LimitsChange(max_workers=4))
+
+
+@pytest.mark.parametrize("final", [False, True])
+@pytest.mark.parametrize("cause", ["shutdown", "cancel"])
+def test_a_resume_finds_what_a_stop_in_a_store_outage_could_not(world: World, monkeypatch, cause, final) -> None:
+    job = world.start()
+    run_past_a_checkpoint(world, job)
+    unrecorded = CheckpointRef(40, 1, f"jobs/{job}/state/x", "sum", final)
+    monkeypatch.setattr("ebbtide.store.markers.adopt", lambda _, __, term, ___: unrecorded if term == 1 else None)
+    world.blobs.down = True
+    world.kill_machine(world.tasks(job)[0].machine)
+    world.until(lambda: searches(world))
+    world.core.jobs[job].stop(world.now, cause, save=False)
+    world.until(lambda: world.core.jobs[job].is_stopped, 90)
+    world.flush()
+    world.take_over()
+    world.commands.resume(world.now, world.key(), job)
+    world.run(100)
+    assert world.status(job).state == "queued" and "checkpoint store" in world.status(job).reason
+    world.blobs.down = False
+    reach(world, job, "completed" if final else "running")
+    assert world.status(job).saved == 40
+    assert final or world.coordinator(job).directive.restore == unrecorded

@@ -371,7 +371,9 @@ class Judge:
         demand(new.term >= old.term and (new.saved or 0) >= (old.saved or 0), "%s is wound back", name)
         for ref in new.checkpoints:
             if ref.key not in job.needs:
-                demand(ref.term == old.term, "attempt %d of %s saves in attempt %d", ref.term, name, old.term)
+                never_ran = not any(task.term > ref.term for task in job.tasks.values())
+                may = ref.term == old.term or (ref.term == old.unsearched and never_ran)
+                demand(may, "attempt %d of %s saves in attempt %d", ref.term, name, old.term)
                 self._check_saved(name, job, ref)
         if new.term > old.term:
             restored = new.restore and new.restore.iteration

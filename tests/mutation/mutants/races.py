@@ -89,7 +89,7 @@ MUTANTS = [
         "old-attempt-saves",
         "Only the current attempt saves",
         ATTEMPTS + "offers_that_are_late_or_of_an_older_attempt_are_refused",
-        (JOB, "if ref.term != record.term or not own or", "if not own or"),
+        (JOB, "if ref.term != self._saving_attempt or not own or", "if not own or"),
     ),
     mutant(
         "late-manifest",

@@ -19,7 +19,8 @@ class CheckpointSearch:
         self._outbox = outbox
         self._current_until = -math.inf
         self._request: Adopt | None = None
-        self._is_answered = self._is_store_down = False
+        self._is_answered = False
+        self.failed: Failed | None = None  # if the last try has
         self._retry_at = self._began_at = self._store_up_since = math.inf
 
     @property
@@ -28,7 +29,7 @@ class CheckpointSearch:
 
     @property
     def found_store_down(self) -> bool:
-        return self.is_under_way and self._is_store_down
+        return self.failed is not None and self.failed.is_down
 
     def is_slow(self, now: float) -> bool:
         return self.is_under_way and now - self._began_at > 2 * RETRY_S
@@ -51,15 +52,14 @@ class CheckpointSearch:
         if self._request is None and not self.is_current(now):
             self._request = Adopt(self._job, attempt, newest)
             self._began_at = self._store_up_since = now
-            self._is_store_down = False
             self._outbox.request(self._request)
         return not self.is_under_way
 
     def answered(self, now: float, request: Adopt, failed: Failed | None, is_stopping: bool) -> None:
         """A store that is down is waited for, since a new attempt would need it too. Only a stop does not wait."""
         if request == self._request:
-            self._is_store_down = failed is not None and failed.is_down
-            if self._is_store_down:
+            self.failed = failed
+            if failed and failed.is_down:
                 self._store_up_since = now
             waited_s = now - (self._began_at if is_stopping else self._store_up_since)
             self._is_answered = failed is None or waited_s >= PATIENCE_S
@@ -75,4 +75,4 @@ class CheckpointSearch:
 
     def forget(self) -> None:
         """Drops the search, because the attempt has ended, or goes on after all and may store more."""
-        self._request, self._is_answered, self._retry_at = None, False, math.inf
+        self._request, self.failed, self._is_answered, self._retry_at = None, None, False, math.inf

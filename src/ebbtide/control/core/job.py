@@ -171,6 +171,16 @@ class Job:
         )
 
     @property
+    def owes_search(self) -> bool:
+        """Whether it has been resumed, and its last attempt may have stored more than is recorded."""
+        return self.record.unsearched is not None and self.record.state == "queued"
+
+    @property
+    def _saving_attempt(self) -> int | None:
+        """The only attempt whose checkpoints may be recorded. No later one has had tasks."""
+        return self.record.unsearched if self.owes_search else self.record.term
+
+    @property
     def resume_point(self) -> CheckpointRef | None:
         """Where a new attempt would begin. None stands for the job's setup."""
         return self.record.checkpoints[-1] if self.record.checkpoints else self.submitted.origin
@@ -271,7 +281,7 @@ class Job:
     def demand(self, now: float) -> Demand | None:
         """What the job asks of the allocator's next pass. None if it has no part of the quota."""
         record, tasks = self.record, self.tasks
-        if record.state == "suspended" or self.room_wait:
+        if record.state == "suspended" or self.room_wait or self.owes_search:
             return None
         pinned = record.granted_pin if record.pin_waits and not self.has_tasks else record.pinned
         coordinator, others, members, busy = None, [], self.former_slots, False
@@ -400,8 +410,7 @@ class Job:
         """Keeps the job queued, or with None lets it start. A job that runs gives up its attempt."""
         if reason and self.has_tasks:
             self._move(Event.STOP)
-            self._next_attempt(now, Event.SUSPEND, reason)
-            self._move(Event.RESUME)
+            self._requeue(now, reason)
             self.record.suspended_at = now
         if bool(reason) != bool(self.room_wait):
             self.log.event(now, "room", reason or "the checkpoint store has room for it")
@@ -497,7 +506,7 @@ class Job:
         record, newest = self.record, self.resume_point
         # The runtime runs its user's code, so it may neither point at another job's data nor swell the record.
         own = ref.key.startswith(f"jobs/{self.full_id}/") and len(ref.key + ref.checksum) <= _REF_CHARS
-        if ref.term != record.term or not own or ref.size_bytes < 0 or (newest and ref.rank <= newest.rank):
+        if ref.term != self._saving_attempt or not own or ref.size_bytes < 0 or (newest and ref.rank <= newest.rank):
             return
         self.context.save_budget.count_deleted(now, record.checkpoints[:-1])
         record.checkpoints = [*(old for old in record.checkpoints if old.iteration < ref.iteration), ref][-2:]
@@ -567,6 +576,7 @@ class Job:
         refs = filter(None, (record.set_aside, *record.checkpoints))
         record.set_aside, record.checkpoints = max(refs, key=lambda ref: ref.rank, default=None), []
         record.missing = None
+        self.search.forget()  # nor can it go on from any that are unrecorded
         self._outbox.note("set_aside", job=self.id)
 
     def fail(self, now: float, error: str) -> None:
@@ -719,12 +729,14 @@ class Job:
 
     def search_done(self, now: float, search: Adopt, found: CheckpointRef | None, failed: Failed | None) -> None:
         self.search.answered(now, search, failed, is_stopping=self.record.state == "suspending")
-        if found is not None and found.term == self.record.term:
+        if found is not None and found.term == self._saving_attempt:
             self.log.event(now, "adopt", f"iteration {found.iteration} was saved while no controller was listening")
             self._outbox.note("adopted", job=self.id, term=found.term, iteration=found.iteration)
             self.record_checkpoint(now, found, found.running_s)
             if self.record.state == "completed":  # its time ended when it stored its result
                 self.record.suspended_s += now - (self.record.finished_at or now)
+            elif self.owes_search and self.resume_point != self.record.restore:  # which only a new attempt may change
+                self._requeue(now, "a later checkpoint was found")
 
     def _count_failure(self, now: float, blame: Blame) -> None:
         """An attempt that got further than any before it clears the count of crashes and kills."""
@@ -832,7 +844,7 @@ class Job:
     def needs_tick(self, now: float) -> bool:
         """Whether `tick` may have anything to do. Most jobs have not, and are spared a transaction."""
         if not self.has_tasks:
-            return False
+            return self.owes_search
         is_waiting = self.record.state == "suspending" or self.search.is_retry_due(now) or self.awaits_store(now)
         return is_waiting or self.limit_reached(now) is not None or self._waits_for_room(now)
 
@@ -840,7 +852,9 @@ class Job:
         self.search.retry_if_due(now)
         if self.awaits_store(now):
             self.tasks.stop_meter(now)
-        if self.record.state == "suspending":
+        if self.owes_search:
+            self._check_owed_search(now)
+        elif self.record.state == "suspending":
             self._check_stop(now)
         elif limit := self.limit_reached(now):
             self.log.event(now, "limit", f"it has reached {limit}")
@@ -854,6 +868,14 @@ class Job:
         if record.state == "suspending" and record.suspending_at is not None:
             record.suspending_at = min(now, record.suspending_at + now - alive_at)
             self.save()
+
+    def _check_owed_search(self, now: float) -> None:
+        assert self.record.unsearched is not None
+        if self.search.may_end_attempt(now, self.record.unsearched, self.resume_point):
+            self.record.unsearched = None
+            self.search.forget()
+            self.save()
+            self.context.request_pass()
 
     def _waits_for_room(self, now: float) -> bool:
         """Whether the job has held its machines for too long, only because its final checkpoint finds no room."""
@@ -892,6 +914,8 @@ class Job:
 
     def _finish_stop(self, now: float, cause: str) -> None:
         record = self.record
+        if self.has_tasks and self.search.failed:
+            record.unsearched = record.term
         if record.stop_cause == "cancel":
             self._end(now, Event.CANCEL)
             return
@@ -927,6 +951,10 @@ class Job:
         self._sample_without_workers(now)
         facts = {"restore": record.restore, "state": record.state, "rollbacks": record.rollbacks, "cause": cause}
         self._outbox.note("term", job=self.id, term=record.term, **facts)
+
+    def _requeue(self, now: float, cause: str) -> None:
+        self._next_attempt(now, Event.SUSPEND, cause)
+        self._move(Event.RESUME)
 
     def _end(self, now: float, event: Event, error: str | None = None) -> None:
         """Takes all tasks away and ends the job."""

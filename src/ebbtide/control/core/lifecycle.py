@@ -64,6 +64,7 @@ class Event(Enum):
 TRANSITIONS: dict[JobState, dict[Event, JobState]] = {
     "queued": {
         Event.GRANT: "starting",
+        Event.COMPLETE: "completed",  # its last attempt had finished, and was stopped while the store was down
         Event.SUSPEND: "suspended",
         Event.CANCEL: "cancelled",
     },

@@ -97,6 +97,7 @@ class JobRecord(Record):
     restore: CheckpointRef | None = None  # where this attempt begins
     checkpoints: list[CheckpointRef] = []  # the newest two that are not known to be damaged, oldest first
     missing: CheckpointRef | None = None  # the newest one that was given up as missing, until the job passes it
+    unsearched: int | None = None  # an attempt that was stopped while the store could not be searched for its work
     returns: int = 0  # how often it has gone forward again to such a checkpoint
     kept_output: dict[int, bytes] = {}  # by iteration: the `output_links` of checkpoints that were given up as damaged
     lost_variable: str | None = None  # what a move or a restore has lost. From then on the job's blocks never move

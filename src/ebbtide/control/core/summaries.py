@@ -90,6 +90,8 @@ def obstacle(job: Job) -> str | None:
     record, tasks, sizing = job.record, job.tasks, job.sizing
     if stopped := _stop_reason(job) or job.room_wait:
         return stopped
+    if job.owes_search:
+        return "it waits for the checkpoint store, which may hold later work of its last attempt"
     if job.save_trouble:
         return f"{'it waits to save its end' if job.phase == 'finishing' else 'saving is delayed'}: {job.save_trouble}"
     if record.failed_starts > 1:

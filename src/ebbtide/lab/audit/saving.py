@@ -18,12 +18,13 @@ def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool, res
     `resumes` counts the requests to resume the job. Each allows it to be reopened once after a failure or cancellation.
     """
     attempt, assignment, ended = 1, 0, None
+    last_to_run = 1  # the newest attempt that has had tasks
     last: Event | None = record.origin
     for event in record.events:
         match event["e"]:
             case "saved" | "resaved":
                 checks["saved-forward"].expect(
-                    event["term"] == attempt and not ended and _rank(event) > _rank(last),
+                    event["term"] in (attempt, last_to_run) and not ended and _rank(event) > _rank(last),
                     "job %s: attempt %d saved iteration %d, when the record stood at attempt %d and iteration %d",
                     *(job, event["term"], event["iteration"], attempt, _rank(last)[0]),
                 )
@@ -47,7 +48,7 @@ def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool, res
                 )
                 attempt, last = event["term"], restore
             case "assignment":
-                assignment = event["number"]
+                assignment, last_to_run = event["number"], attempt
             case "ended":
                 ended = event["state"]
             case "reopened":
@@ -67,6 +68,8 @@ def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool, res
                     *(job, event["leader"], event["state"], event["term"], event["assignment"], _key(newest)),
                     *(attempt, assignment, _key(last)),
                 )
+                if (event["assignment"] or 0) > assignment:
+                    last_to_run = event["term"]
                 attempt, last, assignment = event["term"], newest, event["assignment"] or 0
                 ended = event["state"] if event["state"] in ENDED else None
 
