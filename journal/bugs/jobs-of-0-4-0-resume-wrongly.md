@@ -25,11 +25,14 @@ does not find a folder. No restored writer leaves a hole. An array of `once` tha
 **What was rejected.** Giving the files' contents back. An index names neither a block nor an iteration, and no rollback undid a write, so a
 file may be a piece, or ahead of the checkpoint. Every worker would also have to fetch every file.
 
-**Still open.** A view that compiled code made in a hook was saved as an array of its own, and equal bytes do not show that two arrays were one.
-Nor is there a trace of data in `scratch`, of C memory and packages' options that 0.4.0 did not follow, or of a file whose name was lost and which
-the job only tests for. Only starting every older job again would cover these, at the cost of all their work.
+We had first called the rest traceless, but most of it shows in the source or in later steps. These now count as lost: a view that `setup` got from a Numba
+function, an option that it set in a library, a `scratch` array that only it fills or that steps only add to, memory behind a hidden pointer that changes
+after the restore, and a listing of a folder that the steps write in, if the earlier files' names are unknown.
+
+**Still open.** A `scratch` array that is passed to a function looks the same whether it carries data or not. Nor is there a trace of hidden memory
+that only `setup` changed, or of a file whose name was lost and which the job only tests for. Only starting every older job again would cover these.
 
 **Cost.** A job in doubt starts again even if it would have been right, and under `--from` it stops. Each rebuild of a block with a cache hook
 hashes its constant twice.
 
-**Test.** `tests/upgrade/test_stored_habits.py`, and `tests/known_issues/test_upgrade.py`.
+**Test.** `tests/upgrade/test_stored_habits.py`, `test_stored_variables.py` beside it, and `tests/known_issues/test_upgrade.py`.

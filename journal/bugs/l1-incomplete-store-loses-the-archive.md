@@ -1,6 +1,6 @@
 # One `list` on an incomplete store lost every archived job
 
-Status: partly fixed
+Status: fixed
 
 **Found by** independent testers (models): with the checkpoints still being copied back, and with a web page at the S3 endpoint.
 
@@ -14,7 +14,7 @@ A 0.2.0 log that is away when its job is archived is kept, and read later.
 
 **Test.** `tests/control/test_lost_catalogue.py`, `test_stores_that_are_not_there_yet_are_waited_for`, `tests/store/test_marks.py`.
 
-**Left.** While jobs are missing, a submission id that is remembered as used is refused. Keys are remembered for 7 days, so an older one
-counts as unused (`tests/known_issues/test_controller.py`).
+**Submission ids.** While jobs are missing, an id that is remembered as used is refused. At first that was for 7 days, so an older one ran again.
+Ids that users chose now stay until `max_keys` needs their room, at one small record each.
 We first meant to keep the old root too, but the jobs' own
 objects hold all that it does.

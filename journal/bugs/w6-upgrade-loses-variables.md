@@ -20,6 +20,10 @@ sequence was put over the saved one. The changed globals of a module loaded by p
 At first every job that reused a work array or seeded a global generator started again too. `job/ranks/work_space.py` now exempts an attribute or a generator
 that every function sets before it reads it. Filling such arrays with NaN for one step was rejected: a comparison swallows NaN, and one step says nothing of the next.
 
+That exemption caused a wrong answer, which an independent tester (a model) found: a generator that `setup` seeds, and that steps draw from through SciPy
+or under another name, began anew. It is now exempt only if `step` seeds it first, and is checked after `result` too. An iterator or a file in the cache
+that the steps read on in is a loss as well.
+
 **Cost.** A job that sets a work array in pieces or in another function, or passes a table on `self` to C, still starts again. It resumed under 0.4.0.
 `tests/known_issues/test_upgrade.py` shows it.
 
@@ -27,4 +31,4 @@ that every function sets before it reads it. Filling such arrays with NaN for on
 `tests/control/test_replays.py`. The later tests of the first file cover calls and work space, and `tests/upgrade/test_stored_variables.py` covers 0.4.0.
 
 **Left.** The checkpoint has no trace of its variables, so this rests on reading the source. A library's function that writes to an argument under
-an unusual name is taken to read it, and a cache to carry nothing. Only starting every old job again would need no such judgement.
+an unusual name is taken to read it. Only starting every old job again would need no such judgement.

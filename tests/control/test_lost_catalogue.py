@@ -121,3 +121,16 @@ def test_the_submission_id_of_a_job_that_is_missing_from_the_store_makes_no_seco
     with pytest.raises(ConflictError, match="has made a job before"), world.restoring(job):
         world.submit_uploaded("nightly")
     assert job not in world.core.jobs
+
+
+def test_the_submission_id_of_an_old_job_that_is_missing_from_the_store_makes_no_second_job():
+    world = World()
+    world.commands.cancel(world.now, world.key(), job := world.submit_uploaded("nightly"))
+    archive(world, job)
+    world.core.keys.expire(world.now + 8 * 86400)
+    take_away(world, objects(world, job))
+    lose_catalogue(world)
+    world.until(lambda: world.core.archiver.warning)
+    with pytest.raises(ConflictError, match="has made a job before"), world.restoring(job):
+        world.submit_uploaded("nightly")
+    assert job not in world.core.jobs

@@ -120,3 +120,23 @@ def test_arrays_that_are_allocated_for_more_steps_get_the_earlier_ones(client, t
     for steps in 1, 2, 4:
         job = client.wait(client.submit(target, {"steps": steps}, from_job=job).id, 100).id
     assert client.result(job) == [[[1, 2, 3, 4]] * 2] * 2
+
+
+ONE_FOLDER = """
+import os, ebbtide
+class Job(ebbtide.Job):
+    blocks = 2
+    def setup(self, block):
+        if block.index == 0: os.mkdir("out")
+        return {}
+    def step(self, block, state):
+        if block.iteration: open(f"out/{block.index}", "w").close()
+        return True
+"""
+
+
+def test_a_folder_that_one_block_made_is_on_every_worker_of_a_job_that_starts_from_it(client, tmp_path):
+    (tmp_path / "job.py").write_text(ONE_FOLDER)
+    first = client.wait(client.submit(target := f"{tmp_path}/job.py:Job", workers=1).id, 100)
+    second = client.submit(target, workers=2, policy="fixed", from_job=first.id, keep_iterating=True)
+    assert client.wait(second.id, 100).state == "completed"

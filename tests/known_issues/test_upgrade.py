@@ -3,13 +3,12 @@
 import pytest
 
 from tests.ranks.test_inheriting import WORKING, go_on
-from tests.upgrade.test_stored_habits import resumed, start
+from tests.upgrade.test_stored_variables import JOBS, resume
 
 
-@pytest.mark.xfail(reason="0.4.0 saved the view as an array of its own", strict=True)
-def test_a_view_that_compiled_code_made_is_still_one_after_an_upgrade(tmp_path):
-    with start(tmp_path) as cluster, cluster.client() as client:
-        resumed(client, "ViewFromAKernel")
+@pytest.mark.xfail(reason="an array that is passed on may be set anew by the call", strict=True)
+def test_data_that_a_function_keeps_in_a_scratch_array_is_not_dropped_by_an_upgrade(tmp_path):
+    resume(tmp_path, "Sums", "seen != 1", JOBS.replace("self.work[0] += 1", "np.add(self.work, 1, self.work)"))
 
 
 @pytest.mark.xfail(reason="the source does not show that no step needs what the old checkpoint lacks", strict=True)
@@ -31,37 +30,6 @@ def test_a_job_that_starts_from_another_does_not_ignore_an_edit_to_a_call_that_f
         def step(self, block, state): state["u"][0] = self.dt[0]
     """
     assert go_on(tmp_path, source, 1, 10)[0] != 1
-
-
-@pytest.mark.xfail(reason="the cache is taken to carry nothing, as those releases asked", strict=True)
-def test_a_cache_that_was_being_read_is_a_loss_for_an_old_checkpoint(tmp_path):
-    source = """
-    class Job(Base):
-        def cache(self, block): return iter([1, 2])
-        def step(self, block, state): state["u"][0] = next(block.cache)
-    """
-    assert go_on(tmp_path, source, how="old")[0] != 1
-
-
-ONE_FOLDER = """
-import os, ebbtide
-class Job(ebbtide.Job):
-    blocks = 2
-    def setup(self, block):
-        if block.index == 0: os.mkdir("out")
-        return {}
-    def step(self, block, state):
-        if block.iteration: open(f"out/{block.index}", "w").close()
-        return True
-"""
-
-
-@pytest.mark.xfail(reason="a folder goes only to the blocks that have used it", strict=True)
-def test_a_folder_that_one_block_made_is_on_every_worker_of_a_job_that_starts_from_it(client, tmp_path):
-    (tmp_path / "job.py").write_text(ONE_FOLDER)
-    first = client.wait(client.submit(target := f"{tmp_path}/job.py:Job", workers=1).id, 100)
-    second = client.submit(target, workers=2, policy="fixed", from_job=first.id, keep_iterating=True)
-    assert client.wait(second.id, 100).state == "completed"
 
 
 @pytest.mark.xfail(reason="a collective is not repeated, so the job asks for `--variables`", strict=True)

@@ -393,3 +393,29 @@ def test_work_space_is_no_loss_for_an_old_checkpoint(tmp_path, step):
 )
 def test_what_may_be_read_before_it_is_set_is_no_work_space(tmp_path, step):
     assert str(go_on(tmp_path, WORKING.replace("STEP", step), how="old")[0]).startswith("lost")
+
+
+@pytest.mark.parametrize("draw", ["npr.random()", "scipy.sparse.random(5, 5, 0.5)"])
+def test_a_generator_that_only_setup_seeds_is_no_work_space_if_a_step_draws_unseen(tmp_path, draw):
+    source = "import scipy.sparse, numpy.random as npr" + WORKING.replace("STEP", draw)
+    assert "changes numpy.random" in str(go_on(tmp_path, source, how="old")[0])
+
+
+@pytest.mark.parametrize(
+    ("cache", "step", "is_lost"),
+    [
+        ("iter([1, 2])", "next(block.cache)", True),
+        ("dict(file=open(__file__))", "block.cache['file'].readline()", True),
+        ("open(__file__)", "block.cache.seek(block.iteration); block.cache.read(1)", False),
+        ("open(__file__ + '.log', 'w')", "block.cache.write('1')", False),
+        ("np.savez(__file__, [1]) or np.load(__file__ + '.npz')", "block.cache['arr_0']", False),
+    ],
+)
+def test_a_cache_that_was_being_read_is_a_loss_for_an_old_checkpoint(tmp_path, cache, step, is_lost):
+    source = f"""
+    class Job(Base):
+        def cache(self, block): return {cache}
+        def step(self, block, state): {step}
+    """
+    found = go_on(tmp_path, source, how="old")[0]
+    assert str(found).startswith("lost") if is_lost else found == 0

@@ -64,3 +64,25 @@ def test_a_job_that_starts_from_one_has_its_files_and_stops_if_it_would_read_les
         for name in ("ReadsBack", "CountsInAFile"):
             assert getattr(habits, name).lost in run_from(name, {}).error
         assert run_from("ReadsBack", {}, variables="new").state == "completed"
+
+
+def test_a_view_that_a_kernel_made_is_still_one_after_an_upgrade(client):
+    assert resumed(client, "ViewFromAKernel").rollbacks
+
+
+LISTS = """
+import glob, ebbtide
+class Job(ebbtide.Job):
+    blocks = BLOCKS
+    def setup(self, block): return {}
+    def step(self, block, state): return open(f"{block.iteration}.part", "w").close() is None
+    def result(self, block, state): return glob.glob("*.part")
+"""
+
+
+def test_a_listing_that_lacks_the_files_of_a_failed_job_is_a_loss(tmp_path):
+    (tmp_path / "lists").mkdir()
+    (file := tmp_path / "lists/job.py").write_text(LISTS.replace("BLOCKS", str(habits.Base.blocks)))
+    with start(tmp_path) as cluster, cluster.client() as client:
+        job = client.submit(f"{file}:Job", workers=1, from_job="FailedReader", variables="saved")
+        assert "lists the folder" in str(client.wait(job.id, 120).error)

@@ -1,5 +1,7 @@
 """The files of the working directory that go with a block, when it moves or is restored."""
 
+import stat
+from collections.abc import Iterable
 from typing import Literal
 
 from msgspec import Struct, structs
@@ -8,6 +10,7 @@ from ebbtide.store.files import StoredFile
 
 # "own": the one version that there is. "copy": another worker has it too. "name": it stays with other blocks.
 Share = Literal["own", "copy", "name"]
+_MOST_FOLDERS = 16
 
 
 class CarriedFile(Struct, frozen=True, array_like=True):
@@ -17,6 +20,11 @@ class CarriedFile(Struct, frozen=True, array_like=True):
     share: Share = "own"
     data: bytes = b""
     staged: str = ""  # instead of `data`: the name of a file in the worker's own folder that has the contents
+
+    @property
+    def is_folders_name(self) -> bool:
+        """Whether it only says that another block has such a folder, so that it can be made if it is needed."""
+        return self.share == "name" and stat.S_ISDIR(self.entry.mode) and not self.entry.blocks
 
     def for_blocks(self, blocks: list[int]) -> "CarriedFile":
         """As it goes to a worker that gets only these of its blocks."""
@@ -28,3 +36,10 @@ class CarriedFile(Struct, frozen=True, array_like=True):
         if self.share == "name":
             entry = structs.replace(entry, spans=[], supersedes=[], built=b"")
         return structs.replace(self, entry=entry)
+
+
+def folders_by_name(entries: Iterable[StoredFile]) -> list[CarriedFile]:
+    """The topmost of the folders. A job's first block often makes one for all."""
+    paths = {one.path for one in entries if stat.S_ISDIR(one.mode) and one.path.strip(b"./") and not one.is_older}
+    topmost = sorted(paths, key=lambda path: (path.count(b"/"), len(path), path))[:_MOST_FOLDERS]
+    return [CarriedFile(StoredFile("", 0, 0, 0, "", [], path, stat.S_IFDIR), "name") for path in topmost]

@@ -114,7 +114,7 @@ class Commands:
             raise _reused(key, other.action)
         if job_id(key) in core.retention.erasing:
             raise BusyError(f"the job that the key {key!r} made before is still being deleted")
-        if other and core.archiver.record.missing:
+        if core.keys.has_made_job(key) and core.archiver.record.missing:
             raise ConflictError(
                 f"the key {key!r} has made a job before, which may be among the {core.archiver.warning}"
             )

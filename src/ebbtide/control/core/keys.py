@@ -1,5 +1,7 @@
 """Idempotency keys, and the fate of each scaling request. A key is written atomically with its request's effect."""
 
+import re
+from itertools import islice
 from typing import Literal
 
 from msgspec import structs
@@ -12,6 +14,7 @@ from ebbtide.protocol.api import ScaleStatus
 
 KEPT_S = 7 * 86400.0  # or `retain_s`, if that is shorter. A submission's key counts for as long as its job exists
 SUBMIT = "submit"  # the action of every submission. Its job holds the rest of the request
+_DRAWN = re.compile("[0-9a-f]{24}")  # by a client, for the tries of one call
 _EXPIRED_A_TICK = 100
 
 
@@ -22,6 +25,11 @@ class Keys:
         self._outbox = outbox
         self._tuning = tuning
         self.known = dict(sorted(records.items(), key=lambda item: item[1].at))
+        self._submitted: dict[str, None] = {}  # the expired keys that users chose for submissions, oldest first
+
+    def has_made_job(self, key: str) -> bool:
+        """Known even if the job is missing from the archive."""
+        return self.known[key].action == SUBMIT if key in self.known else key in self._submitted
 
     def add(self, key: str, record: KeyRecord, group: str | None = None, about: Job | None = None) -> None:
         """`group` is the write group of the request's effect, if it has one."""
@@ -68,6 +76,12 @@ class Keys:
 
     def expire(self, now: float) -> None:
         kept_s = min(self._tuning.retain_s or KEPT_S, KEPT_S)
+        for key in list(
+            islice(self._submitted, max(len(self._submitted) + len(self.known) - self._tuning.max_keys, 0))
+        ):
+            self._submitted.pop(key)
+            if key not in self.known:
+                self._outbox.write_last(f"keys/{key}", None)
         for _ in range(min(_EXPIRED_A_TICK, len(self.known))):
             key, record = next(iter(self.known.items()))
             if now - record.at < kept_s and len(self.known) <= self._tuning.max_keys:
@@ -75,5 +89,7 @@ class Keys:
             del self.known[key]
             if record.scale and record.scale.state == "queued":
                 record.at, self.known[key] = now, record
+            elif record.action == SUBMIT and kept_s == KEPT_S and not _DRAWN.fullmatch(key):
+                self._submitted[key] = None
             else:
                 self._outbox.write_last(f"keys/{key}", None)

@@ -224,6 +224,8 @@ class Engine:
         else:
             fiber.leave()
             returned = (rank.job.step if self.stage is Stage.STEP else rank.job.result)(block, held.state)
+        if self.stage is Stage.RESULT:
+            rank.check_result()
         if rank.lost and (used := list(filter(losses.was_used, rank.lost))):  # the job has caught the error
             raise losses.LostError(losses.explanation_of(used[0]))
         if losses.raised and rank.context and rank.context in losses.raised:

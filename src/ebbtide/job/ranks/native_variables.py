@@ -248,6 +248,11 @@ class NativeVariables:
                 memory.restore(changes, its, self._inherits)
         return True
 
+    def changed_hidden_memory(self) -> set[str]:
+        """Names the allocations that have changed, and to which no plain pointer leads."""
+        changes = (one for one in self.save().values() if isinstance(one, dict) and "roots" in one)
+        return {name for one in changes for _, name, *_ in one["roots"].values() if unreached.HIDDEN in name}
+
     def _restore_old(self, name: str, patch: patches.Patch) -> bool:
         """Formats 1 and 2 name a library by its file, and memory by the word and the pointers that led to it."""
         libraries = sorted(native.libraries(), key=lambda one: one.load.loader() is self._context)

@@ -5,18 +5,26 @@ Two signs show that they may not be: its hooks may change one, by their source, 
 """
 
 import ast
+import io
+import re
+import sqlite3
 from collections.abc import Container, Iterable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any
 
-from ebbtide.job.ranks import objects, sources
-from ebbtide.job.ranks.inventory import CACHE, Inventory
+from ebbtide.job.ranks import derived, objects, sources
+from ebbtide.job.ranks.inventory import CACHE, Inventory, is_scratch
 from ebbtide.job.ranks.losses import LostError
 from ebbtide.job.ranks.passed_variables import Flow
 from ebbtide.job.ranks.saving import ids_in_state, state_parts
 from ebbtide.job.ranks.work_space import WorkSpace
 
 _HOOKS = ("constant", "setup", "step")
+_TAKES_NEXT = re.compile(r"next|__next__|send|islice|zip|read\w*|load\w*|fromfile|fromiter|genfromtxt|get_chunk")
+_SETTERS = ("set_option", "set_options", "set_config")
+# Release 0.4.0 saved the settings of these, or they only style pictures.
+_NEED_NO_OPTIONS = ("builtins", "decimal", "logging", "os", "sys", "matplotlib")
+_READERS = ("sum", "mean", "min", "max", "copy", "tolist")
 _MUTATORS = frozenset({"append", "clear", "extend", "fill", "insert", "pop", "remove", "seed", "setdefault", "update"})
 
 
@@ -34,6 +42,97 @@ def not_saved(what: str) -> LostError:
 def assigned_variables(built: Inventory, work: WorkSpace) -> Iterator[str]:
     yield from assigned_in_source(built, work.nodes)
     yield from passed_variables(built, harmless=work.nodes)
+
+
+def read_from_cache(built: Inventory) -> Iterator[str]:
+    """The iterators and files in the cache that the steps may read on in. A step that seeks needs no position."""
+    nodes = sources.reached_from("step", sources.trees(built.own.values()))
+    hooks = [one for one in nodes if isinstance(one, ast.FunctionDef) and one.name in ("cache", "constant")]
+    nodes.difference_update(*map(ast.walk, hooks))  # `block.cache` is no call of the hook
+    if not any(isinstance(node, ast.Break) or _TAKES_NEXT.fullmatch(sources.last_name(node)) for node in nodes):
+        return
+    seeks = "seek" in map(sources.last_name, nodes)
+    for item in (one for one in built.items.values() if one.path.startswith(CACHE)):
+        if issubclass(cls := type(item.obj), io.IOBase):
+            yield from () if seeks or item.obj.closed or item.obj.writable() else [item.path]
+        elif issubclass(cls, Iterator) and cls is not sqlite3.Cursor:
+            yield item.path
+
+
+def options_from_setup(built: Inventory) -> Iterator[str]:
+    """What the hooks set only once in a library's module. No earlier release saved that."""
+    trees, libraries = sources.trees(built.own.values()), set()
+    for node in (node for tree in trees for node in ast.walk(tree) if not getattr(node, "level", 0)):
+        for one in node.names if isinstance(node, ast.Import | ast.ImportFrom) else ():
+            if getattr(node, "module", one.name).partition(".")[0] not in (*built.own, *_NEED_NO_OPTIONS):
+                libraries.add(one.asname or one.name.partition(".")[0])
+    for node in derived.once_in(tuple(trees)).nodes:
+        is_set = isinstance(node, ast.Attribute | ast.Subscript) and isinstance(node.ctx, ast.Store)
+        if (
+            isinstance(node, ast.expr)
+            and (is_set or sources.last_name(node) in _SETTERS)
+            and _root_of(node) in libraries
+        ):
+            yield ast.unparse(node)
+
+
+def views_from_kernels(built: Inventory) -> set[str]:
+    """The names that hooks set once to a view that a Numba function returns. Release 0.4.0 saved a copy of it."""
+    trees = sources.trees(built.own.values())
+    functions = (node for tree in trees for node in ast.walk(tree) if isinstance(node, ast.FunctionDef))
+    kernels = {one.name for one in functions if any(map(_compiles, one.decorator_list)) and _returns_view(one)}
+
+    def is_view(value: ast.AST) -> bool:
+        called = getattr(value, "func", ast.Pass())
+        lambdas = (one for one in ast.walk(called) if isinstance(one, ast.Lambda))
+        return sources.last_name(called) in kernels or (_compiles(called) and any(map(_returns_view, lambdas)))
+
+    nodes = derived.once_in(tuple(trees)).nodes
+    return {name for node in nodes for value, name in sources.flows_in(node) if is_view(value)}
+
+
+def _compiles(node: ast.AST) -> bool:
+    return not sources.names_in(node).isdisjoint(("jit", "njit"))
+
+
+def _returns_view(function: sources.Definition) -> bool:
+    def is_view(node: ast.AST | None) -> bool:
+        match node:
+            case ast.Tuple(parts):
+                return any(map(is_view, parts))
+            case (
+                ast.Subscript(whole)
+                | ast.Attribute(whole, "T")
+                | ast.Call(ast.Attribute(whole, "reshape" | "ravel" | "view" | "transpose"))
+            ):
+                return is_view(whole) or getattr(whole, "id", None) in [one.arg for one in function.args.args]
+        return False
+
+    if isinstance(function, ast.Lambda):
+        return is_view(function.body)
+    return any(is_view(one.value) for one in ast.walk(function) if isinstance(one, ast.Return))
+
+
+def scratch_with_data(built: Inventory) -> Iterator[str]:
+    """The scratch arrays that only `setup` fills, or that steps only ever add to. Release 0.4.0 saved none."""
+    trees = sources.trees(built.own.values())
+    once, parents = derived.once_in(tuple(trees)), dict[ast.AST, ast.AST]()
+    for node in once.repeated:
+        parents |= dict.fromkeys(ast.iter_child_nodes(node), node)
+
+    def use_of(node: ast.AST) -> str:
+        while isinstance(parent := parents[node], ast.Subscript) and parent.value is node:
+            node = parent
+        if isinstance(parent, ast.AugAssign):
+            return "added to" if parent.target is node else "read"
+        is_read = isinstance(parent, ast.BinOp | ast.Compare) or sources.last_name(parent) in _READERS
+        return "read" if is_read else "may be set"
+
+    for item in built.items.values():
+        if is_scratch(item.obj) and "[" not in item.path and (name := derived.name_in(item.path)):
+            uses = {use_of(node) for node in once.repeated if sources.last_name(node) == name}
+            if uses and "may be set" not in uses and ("added to" in uses or name in once.values):
+                yield item.path
 
 
 def without_work_space(changed: Iterable[str], work: WorkSpace, job: Any, state: Any) -> list[str]:

@@ -45,6 +45,15 @@ class OlderRestorer(Restorer):
         for function in (one for item in self._built.items.values() for one in _keep_their_globals(item.obj)):
             for name in changed.intersection(Key(function, self._built.own).globals):
                 raise older_releases.not_saved(f"the value that {name} had when {function.__name__} first ran")
+        for path in older_releases.scratch_with_data(self._built):
+            raise older_releases.not_saved(f"the data in the scratch array {path}")
+        for option in older_releases.options_from_setup(self._built):
+            raise older_releases.not_saved(option)
+        views = older_releases.views_from_kernels(self._built)
+        for item in self._built.items.values():
+            for name in views.intersection(item.changed):
+                if isinstance(objects.entries(item.obj).get(name), np.ndarray):
+                    raise older_releases.not_saved(f"that {item.path}.{name} is a view")
         self._put_sets_in_order()
         return settings
 

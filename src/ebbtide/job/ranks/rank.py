@@ -180,6 +180,9 @@ class Rank:
     def restore_without_variables(self) -> None:
         """The block goes on from a checkpoint of an older release. Raises JobError if it needs its variables."""
 
+    def check_result(self) -> None:
+        """Its last hook has run. Raises LostError if that has needed what such a checkpoint lacked."""
+
     def close(self) -> None:
         """The block has been saved, and is about to leave."""
 
@@ -232,6 +235,7 @@ class MovableRank(Rank):
         self._resources: list[Any] = []
         self._last_save, self._lifetimes = LastSave(self._built), Lifetimes(self._built)
         self._lacks_variables = False  # it once went on without them, which is right only if they never change
+        self._hidden_memory: set[str] | None = None  # that release 0.4.0 had saved. No other may change.
         self._start = draws.Start(draws.record(context, seeds or {}), {})
         variables, drawn = copy_of_context(contextvars.copy_context()), process.entropy_draws
         with self._building():
@@ -407,6 +411,7 @@ class MovableRank(Rank):
         with self.entered(), self._lifetimes.whole():
             background.wait()
             rewriting.refuse_changed_links()
+            self._check_hidden_memory()
             emptied_files.search()
             context.capture()
             for item in self._list_import():  # it went unnoticed, so the hook may have changed them since
@@ -439,7 +444,7 @@ class MovableRank(Rank):
             "defaults": self._defaults,
             "start": (self._start.seeds if self._built.has_drawn else {}, self._start.generators),
             "generators": generators,
-            "drawn": [name for name in generators if generators[name] != self._first_generators.get(name)],
+            "drawn": self._drawn(),
             "spare_normal": context.spare_normal,
             "environ": environ,
             "first_environ": self._environ_as_built(environ),
@@ -507,6 +512,8 @@ class MovableRank(Rank):
             self._restore(restorer, inherits)
             if not inherits:
                 self._lifetimes.retire_all_but(restorer.paths_used)
+            if type(restorer) is OlderRestorer and native.has_libraries():
+                self._hidden_memory = self._native.changed_hidden_memory()
         self.saved_bytes = len(data)
         return restorer.state, restorer.cache
 
@@ -647,6 +654,23 @@ class MovableRank(Rank):
         self._lacks_variables = self.is_from_older_release = True
         with self.entered(), self._lifetimes.whole():
             self._refuse_any(older_releases.assigned_variables(self._built, self._work_space()))
+            self._refuse_any(older_releases.read_from_cache(self._built))
+
+    def check_result(self) -> None:
+        self._check_hidden_memory()
+        if self._lacks_variables:
+            self.context.capture()
+            for name in sorted(set(self._drawn()) - self._work_space().names):
+                raise older_releases.loss_of(name)
+
+    def _check_hidden_memory(self) -> None:
+        if self._hidden_memory is not None:
+            for name in sorted(self._native.changed_hidden_memory() - self._hidden_memory):
+                loss = older_releases.not_saved(f"the memory behind {name}")
+                raise JobError(f"block {self.block.index} cannot go on: {loss}") from loss
+
+    def _drawn(self) -> list[str]:
+        return [name for name, now in self._generators().items() if now != self._first_generators.get(name)]
 
     def _work_space(self) -> WorkSpace:
         return work_space_of(tuple(sources.trees(self._built.own.values())))

@@ -13,6 +13,7 @@ from ebbtide.job.ranks.allocations import Allocations, Root
 from ebbtide.job.ranks.allocator_calls import AllocatorCalls
 from ebbtide.job.ranks.heap import Span
 
+HIDDEN = "hidden pointer"  # in the name of each root that stands for one
 Kind = tuple[int, int]  # of an allocation: its size, and the address of the code that has made it
 
 
@@ -58,9 +59,9 @@ def _names(hidden: dict[int, int], reached: set[int], kinds: dict[int, Kind], th
     for start, size in hidden.items():
         if kinds[start] not in unordered:
             places[size] += 1
-            name = f"a hidden pointer to {size} bytes that the build allocated ({places[size]} of {counts[size]})"
+            name = f"a {HIDDEN} to {size} bytes that the build allocated ({places[size]} of {counts[size]})"
             named["", name, 0] = start
         elif kinds[start] in missed:  # no other build has this root, so a change to its memory counts as lost
-            name = f"one of the hidden pointers to {size} bytes that threads allocated"
+            name = f"one of the {HIDDEN}s to {size} bytes that threads allocated"
             named["", name, secrets.randbits(62)] = start
     return named

@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 
 from msgspec import structs
 
-from ebbtide.protocol.files import CarriedFile, Share
+from ebbtide.protocol.files import CarriedFile, Share, folders_by_name
 from ebbtide.protocol.peer import FilesLeft
 from ebbtide.store.files import StoredFile, by_claim, without_removed
 
@@ -49,6 +49,9 @@ class FileList:
                 )
                 key = (file.path, file.checksum, stat.S_IFMT(file.mode)) if may_merge else id(one)
                 carried[task][key] = _merged(carried[task][key], one) if key in carried[task] else one
+        folders = folders_by_name(file for file in without_removed(self.files) if file.blocks)
+        for task in set(owners) if folders else ():
+            carried[task].update((id(folder), folder) for folder in folders)
         return {task: [*files.values()] for task, files in carried.items()}
 
 

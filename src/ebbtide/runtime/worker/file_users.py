@@ -38,11 +38,12 @@ from ebbtide.store.files import Writing
 _RENAMES = frozenset({"os.rename", "os.link", "os.symlink"})  # the second argument is the new path
 _REMOVALS = frozenset({"os.remove", "os.rmdir"})
 _CHANGES = frozenset({"os.truncate", "os.chmod", "os.utime"})
+_LISTINGS = frozenset({"os.listdir", "os.scandir"})
 _HDF5 = "ebbtide.open_hdf5"
 _EVENTS = frozenset({"open", _HDF5, "sqlite3.connect", "mmap.__new__", "os.mkdir"}) | _RENAMES | _REMOVALS | _CHANGES
 _LOADS = frozenset({"ctypes.dlopen", "import"})
 _THREADS = frozenset({"_thread.start_new_thread", "_thread.start_joinable_thread"})
-_WATCHED = _EVENTS | STARTS | _LOADS | _THREADS
+_WATCHED = _EVENTS | STARTS | _LOADS | _THREADS | _LISTINGS
 _WRITING_MODULES = frozenset({"_cffi_backend", "netCDF4", "tables"})
 _WRITES = os.O_WRONLY | os.O_RDWR
 _REPLACES, _ADDS = os.O_WRONLY | os.O_TRUNC, os.O_RDWR | os.O_APPEND
@@ -87,6 +88,7 @@ class FileUsers:
         self.missed = MissedFiles(self._running)
         self.doubted: set[str] = set()  # if hooks change one of these, it had more in it before an older release's save
         self.doubts_all = False
+        self._listed: set[str] = set()  # the folders that hooks have listed in this round, if so
         self.held_since_build: Container[str] = ()  # closing one of these does not show that it has been written
         self.before_writing: Callable[[str, int, int], None] = lambda path, user, flags: None
 
@@ -105,6 +107,8 @@ class FileUsers:
                 return
             elif event in _EVENTS:
                 self._on_event(event, args)
+            elif event in _LISTINGS:
+                self._on_listing(args[0])
             elif event in _THREADS:
                 self._note_thread(args[0], self.number(process.current))
             elif event in STARTS or (not self._has_asked_kernel and _may_open_files(event, args)):
@@ -223,7 +227,17 @@ class FileUsers:
         have_ended = self._may_have_children and not self._threads_start_programs and not _has_programs()
         self._catch_up()
         self._may_have_children &= not have_ended
+        listed, self._listed = self._listed, set()
+        for path, use in self._uses.items() if listed else ():
+            if use.writers and os.path.dirname(path) in listed and os.path.lexists(path):
+                return (
+                    f"the job lists the folder of {os.path.basename(path)}, whose files an earlier release did not save"
+                )
         return self.missed.loss()
+
+    def _on_listing(self, folder: object) -> None:
+        if self.doubts_all and self._running() is not None and not _is_within_librarys_import():
+            self._listed.add(self._within("." if folder is None else folder) or "")
 
     def forget(self, path: str) -> None:
         self._uses.pop(path, None)

@@ -28,7 +28,7 @@ from ebbtide.job.ranks.losses import LostError
 from ebbtide.job.ranks.sources import uses_positions
 from ebbtide.job.spec import ORIGIN_TERM
 from ebbtide.job.spec import Variables as Choice
-from ebbtide.protocol.files import CarriedFile, Share
+from ebbtide.protocol.files import CarriedFile, Share, folders_by_name
 from ebbtide.runtime.worker import missed_files, open_files, timed_names
 from ebbtide.runtime.worker.built_files import BuiltFiles
 from ebbtide.runtime.worker.carried_files import Packer, Unpacker, remove
@@ -108,7 +108,8 @@ class WorkingDirectory(Files):
         self._as_built = open_files.AsBuilt(self._root)
         self.users.held_since_build = self._as_built
         self._built = BuiltFiles(self._is_as_built)
-        self.users.before_writing = self._built.note_writing
+        self.users.before_writing = self._before_writing
+        self._folders_elsewhere: dict[str, StoredFile] = {}  # that blocks on other workers have made
         self._inherited = InheritedFiles(self._scratch, self._built, choice, has_new_params)
         self._left: set[str] = set()  # written by blocks that have left
         self._given: dict[str, Identity] = {}  # gone with a block but still open, and stored if they change
@@ -131,6 +132,12 @@ class WorkingDirectory(Files):
         absences.note_shipped(str(shipped), str(self._scratch / CODE_FOLDER))
         self.users.watch()
         writers.around_build, writers.after_build = self._building, self._note_built
+
+    def _before_writing(self, path: str, user: int, flags: int) -> None:
+        if (folder := os.path.dirname(path)) in self._folders_elsewhere and not os.path.lexists(folder):
+            with writers.own_work(), suppress(OSError):  # a file has the name of a folder above it
+                os.makedirs(folder)
+        self._built.note_writing(path, user, flags)
 
     def _is_as_built(self, path: str) -> bool:
         """Stores through an earlier build's map leave no trace."""
@@ -289,6 +296,8 @@ class WorkingDirectory(Files):
                 if entry.is_vital:
                     entries[path] = structs.replace(entry, checksum=checksum_of(path))
             gone = self._removals(survey.blocks)
+            made = (entry for entry in entries.values() if entry.blocks)
+            folders = folders_by_name([*made, *self._folders_elsewhere.values()])
         super().take(leaving, staying)
         writers.settle(self._root, final=False)
         writers.refuse_failed_flush()
@@ -299,6 +308,8 @@ class WorkingDirectory(Files):
                 for block in entry.blocks:
                     by_block[block].append((path, structs.replace(entry, modified_ns=status.st_mtime_ns)))
             taken = self._take(by_block, leaving, self._blocks_by_user({**staying, **leaving}))
+        for files in taken.values():
+            files += folders
         for entry in gone.values():
             for block in leaving.keys() & entry.blocks:
                 taken[block].append(CarriedFile(entry).for_blocks([block]))
@@ -382,6 +393,8 @@ class WorkingDirectory(Files):
                 one.rank.follow_files(variables, is_own)
             return one
 
+        self._folders_elsewhere |= {self._path(file): file.entry for file in files if file.is_folders_name}
+        files = [file for file in files if not file.is_folders_name]
         self._remove_left_behind(built, {self._path(file) for file in files if not file.entry.is_removal}, held)
         if not files:
             return super().receive(files, built, build, held, saved)
