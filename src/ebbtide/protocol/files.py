@@ -1,7 +1,8 @@
 """The files of the working directory that go with a block, when it moves or is restored."""
 
 import stat
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Collection, Iterable
 from typing import Literal
 
 from msgspec import Struct, structs
@@ -38,8 +39,14 @@ class CarriedFile(Struct, frozen=True, array_like=True):
         return structs.replace(self, entry=entry)
 
 
-def folders_by_name(entries: Iterable[StoredFile]) -> list[CarriedFile]:
-    """The topmost of the folders. A job's first block often makes one for all."""
-    paths = {one.path for one in entries if stat.S_ISDIR(one.mode) and one.path.strip(b"./") and not one.is_older}
-    topmost = sorted(paths, key=lambda path: (path.count(b"/"), len(path), path))[:_MOST_FOLDERS]
-    return [CarriedFile(StoredFile("", 0, 0, 0, "", [], path, stat.S_IFDIR), "name") for path in topmost]
+def folders_by_name(entries: Iterable[StoredFile], blocks: Collection[int]) -> list[CarriedFile]:
+    """The topmost folders, each as missed by those of the blocks that have not used it. One often makes it for all."""
+    users = defaultdict[bytes, set[int]](set)
+    for one in entries:
+        if stat.S_ISDIR(one.mode) and one.path.strip(b"./") and not one.is_older:
+            users[one.path].update(one.blocks)
+    found = []
+    for path in sorted(users, key=lambda path: (path.count(b"/"), len(path), path))[:_MOST_FOLDERS]:
+        if others := [block for block in blocks if block not in users[path]]:
+            found.append(CarriedFile(StoredFile("", 0, 0, 0, "", [], path, stat.S_IFDIR, missed_by=others), "name"))
+    return found

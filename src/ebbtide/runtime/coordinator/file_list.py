@@ -49,9 +49,13 @@ class FileList:
                 )
                 key = (file.path, file.checksum, stat.S_IFMT(file.mode)) if may_merge else id(one)
                 carried[task][key] = _merged(carried[task][key], one) if key in carried[task] else one
-        folders = folders_by_name(file for file in without_removed(self.files) if file.blocks)
-        for task in set(owners) if folders else ():
-            carried[task].update((id(folder), folder) for folder in folders)
+        folders = [file for file in without_removed(self.files) if file.blocks and stat.S_ISDIR(file.mode)]
+        for folder in folders_by_name(folders, range(len(owners))):
+            by_task = defaultdict[int, list[int]](list)
+            for block in folder.entry.missed_by:
+                by_task[owners[block]].append(block)
+            for task, blocks in by_task.items():
+                carried[task][folder.entry.path] = CarriedFile(structs.replace(folder.entry, missed_by=blocks), "name")
         return {task: [*files.values()] for task, files in carried.items()}
 
 

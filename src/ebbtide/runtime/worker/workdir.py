@@ -109,7 +109,7 @@ class WorkingDirectory(Files):
         self.users.held_since_build = self._as_built
         self._built = BuiltFiles(self._is_as_built)
         self.users.before_writing = self._before_writing
-        self._folders_elsewhere: dict[str, StoredFile] = {}  # that blocks on other workers have made
+        self._others_folders = defaultdict[int, dict[str, StoredFile]](dict)  # by each block that has not used them
         self._inherited = InheritedFiles(self._scratch, self._built, choice, has_new_params)
         self._left: set[str] = set()  # written by blocks that have left
         self._given: dict[str, Identity] = {}  # gone with a block but still open, and stored if they change
@@ -134,7 +134,9 @@ class WorkingDirectory(Files):
         writers.around_build, writers.after_build = self._building, self._note_built
 
     def _before_writing(self, path: str, user: int, flags: int) -> None:
-        if (folder := os.path.dirname(path)) in self._folders_elsewhere and not os.path.lexists(folder):
+        unused, folder = self._others_folders[process.current.index], os.path.dirname(path)
+        unused.pop(path, None)
+        if unused.pop(folder, None) and not os.path.lexists(folder):
             with writers.own_work(), suppress(OSError):  # a file has the name of a folder above it
                 os.makedirs(folder)
         self._built.note_writing(path, user, flags)
@@ -296,8 +298,7 @@ class WorkingDirectory(Files):
                 if entry.is_vital:
                     entries[path] = structs.replace(entry, checksum=checksum_of(path))
             gone = self._removals(survey.blocks)
-            made = (entry for entry in entries.values() if entry.blocks)
-            folders = folders_by_name([*made, *self._folders_elsewhere.values()])
+            folders = [entry for entry in entries.values() if entry.blocks and stat.S_ISDIR(entry.mode)]
         super().take(leaving, staying)
         writers.settle(self._root, final=False)
         writers.refuse_failed_flush()
@@ -308,8 +309,8 @@ class WorkingDirectory(Files):
                 for block in entry.blocks:
                     by_block[block].append((path, structs.replace(entry, modified_ns=status.st_mtime_ns)))
             taken = self._take(by_block, leaving, self._blocks_by_user({**staying, **leaving}))
-        for files in taken.values():
-            files += folders
+        for block, files in taken.items():
+            files += folders_by_name([*folders, *self._others_folders.pop(block, {}).values()], [block])
         for entry in gone.values():
             for block in leaving.keys() & entry.blocks:
                 taken[block].append(CarriedFile(entry).for_blocks([block]))
@@ -393,7 +394,9 @@ class WorkingDirectory(Files):
                 one.rank.follow_files(variables, is_own)
             return one
 
-        self._folders_elsewhere |= {self._path(file): file.entry for file in files if file.is_folders_name}
+        for file in (file for file in files if file.is_folders_name):
+            for block in file.entry.missed_by:
+                self._others_folders[block][self._path(file)] = file.entry
         files = [file for file in files if not file.is_folders_name]
         self._remove_left_behind(built, {self._path(file) for file in files if not file.entry.is_removal}, held)
         if not files:
