@@ -28,3 +28,17 @@ def test_a_jobs_record_fits_one_write_however_long_it_runs_and_its_cost_stays_tr
     assert all(
         before_s == pytest.approx((at - START) / 2, abs=SPAN_S / 2) for at, before_s in record.baseline_before.items()
     )
+
+
+def test_a_joined_span_keeps_each_mark_exactly_and_moves_it_only_back_to_its_start():
+    tasks = TaskSet("job", 1, TasksRecord(), mock.Mock(), mock.Mock(), lambda at: (int(at), int(at) + 1))
+    tasks.charge_borrowed(START, 0.0)
+    tasks.slots = 1.3
+    marks = {START + hour * HOUR: hour * HOUR / 2 for hour in range(0, HOURS + 1, 6)}
+    for at, before_s in marks.items():
+        tasks.mark_baseline(at, before_s)
+        tasks.charge_borrowed(at, 0.0)
+    kept = tasks.record.baseline_before
+    assert list(kept.values()) == list(marks.values())
+    assert all(at - at % SPAN_S <= kept_at <= at for at, kept_at in zip(marks, kept, strict=True))
+    assert max(kept) == max(marks)

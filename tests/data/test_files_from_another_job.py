@@ -78,6 +78,19 @@ def test_a_file_that_new_parameters_build_differently_is_a_conflict(client, tmp_
     assert client.result(extend("new", gain=5).id) == [2, 3, "5"]
 
 
+class ReadsRate(Tables):
+    def result(self, block, state):
+        return [*super().result(block, state), int(self.file["rate"][()])]
+
+
+def test_a_file_that_is_merged_holds_the_new_parameter(client, tmp_path):
+    target = f"{shutil.copy(__file__, tmp_path)}:ReadsRate"
+    first = client.wait(client.submit(target).id, 100).id
+    for param, right in ("rate", [2, 3, "1", 5]), ("gain", [2, 3, "5", 1]):
+        second = client.wait(client.submit(target, {"steps": 2, param: 5}, from_job=first).id, 100)
+        assert client.result(second.id) == right
+
+
 class Preallocates(Tables):
     def __init__(self, steps):
         import h5py

@@ -276,6 +276,18 @@ def test_files_are_whole_once_their_writers_have_settled(tmp_path, start):
     assert (done.stdout.split(), done.stderr) == (["whole"] * 4 + ["0"], "")
 
 
+def test_rows_in_a_database_whose_name_each_build_draws_are_a_loss_if_its_first_name_is_taken(tmp_path):
+    """No worker clears away the files of a block that leaves here."""
+    body = """
+        def build(self):
+            self.database = sqlite3.connect(f"{os.urandom(4).hex()}.db", isolation_level=None)
+            self.database.execute("create table steps(i)")
+        def see(self, block): return self.database.execute("insert into steps values(1)").lastrowid
+    """
+    moves.write_probe(tmp_path, body, "import sqlite3")
+    assert "opens a database of another name" in moves.moved(tmp_path)
+
+
 def test_rows_in_a_database_whose_name_each_build_draws_are_a_loss_if_it_has_a_factory(tmp_path):
     body = """
         def build(self):

@@ -157,6 +157,19 @@ def test_a_variable_with_two_names_is_no_conflict(tmp_path):
     assert go_on(tmp_path, JOB.format(value=value, change="self.v.n += 1", count="self.w.n"))[0] == 2
 
 
+@pytest.mark.parametrize(("field", "right"), [("size", 3), ("x", 10)])
+def test_a_field_of_a_record_that_setup_copies_is_worked_out_again(tmp_path, field, right):
+    source = f"""
+    class Job(Base):
+        def __init__(self, x): self.options = dict(x=x, size=3)
+        def setup(self, block):
+            self.cells = self.options["{field}"]
+            return super().setup(block)
+        def step(self, block, state): state["u"][0] = self.cells
+    """
+    assert go_on(tmp_path, source, 1, 10)[0] == right
+
+
 @pytest.mark.parametrize(("field", "right"), [("size", 3), ("x", None)])
 def test_only_the_fields_of_a_record_that_setup_uses_count(tmp_path, field, right):
     source = f"""

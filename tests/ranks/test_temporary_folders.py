@@ -41,3 +41,11 @@ def test_a_run_leaves_no_folder_if_the_job_removes_its_files_only_at_the_exit(tm
     command = [sys.executable, "-c", "import ebbtide, probe; ebbtide.run(probe.Probe())"]
     subprocess.run(command, cwd=tmp_path, env=os.environ | {"TMPDIR": str(temporary)}, check=True)
     assert not [*temporary.iterdir()]
+
+
+def test_each_block_has_its_own_folder_where_tmpdir_is_not_set(tmp_path, monkeypatch):
+    monkeypatch.delenv("TMPDIR")
+    moves.write_probe(tmp_path, "def see(self, block): print(tempfile.gettempdir())")
+    command = [sys.executable, "-c", "import ebbtide, probe; ebbtide.run(probe.Probe())"]
+    folders = set(subprocess.check_output(command, cwd=tmp_path, text=True).split())
+    assert len(folders) == moves.BLOCKS and not any(map(os.path.exists, folders))
