@@ -20,6 +20,8 @@ Status: partly fixed
 | A callable global with work space, which 0.4.0 ran correctly, was refused. | Work space cannot be told from state. | Each block gets a copy, which travels, so either is right. |
 | A `cdef class` with a memory view started the job again whenever its block moved, even unchanged. | Cython pickles the view as an object that `pickle` refuses. | It is saved as an array over the same memory. |
 | That fix silently parted a view from an array or a pointer that led to the same memory, as an independent tester (a model) found. | The restored object got new memory. | The build lists the view's array, so it is restored in place. A view of memory that is not NumPy's must stay unchanged, or is lost. |
+| An object with `py::pickle` silently parted from an array over its buffer, or from the object that it was a reference into. | It was restored as a copy. | One whose memory all travels is the new build's object, and `ebbtide.run` constructs it for each block. Such a reference from a step counts as lost. |
+| An object of a small C type with no `tp_new` crashed the job after a copy. | It passed for a Python class. | A class with C methods of its own does not. |
 
 **Still open.** A callable global that `pickle` refuses, or to which a second name, a bound method or a view leads, is still refused if it changes: a copy
 would part from those (`tests/known_issues/test_compiled_code_and_processes.py`).

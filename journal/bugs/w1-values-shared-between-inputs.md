@@ -54,6 +54,9 @@ that failed only after a `cd` from that folder. A call of `once` in each step st
 A pointer to over 4 MiB of the job's own library's memory was shared too, so a solver's state reached other blocks. Each block now makes that call, and its memory
 moves with it (`tests/ranks/test_hidden_c_memory.py`). That costs the call's time in each block, and up to twice the memory, since each already kept a copy to compare with.
 
+A small object that `pickle` refuses started its job again at the first move, though 0.4.0 had moved it. Its fields and the C memory behind them are now hashed after the call,
+and the next build's object is used while they are unchanged (`tests/ranks/test_opaque_objects.py`). Here a false change costs only what was lost before.
+
 **Left.** To compute every such object in each block would multiply the memory of jobs that 0.4.0 ran rightly, such as one that shares a Cholesky factor, and keep them
 at one size. So a call that keeps over 4 MiB outside arrays is shared again, unless the object leads to a block's own. A change to it cannot be seen: hashing C memory
 missed changes and crashed jobs, and a solver's work space would pass for a change. `tests/known_issues/test_variables.py` shows it.

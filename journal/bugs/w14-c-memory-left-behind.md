@@ -43,6 +43,10 @@ as it loads stays in place, and is swapped like a static variable. `tests/ranks/
 | An old pointer to another block's memory counted as a loss. | Nothing said whose an allocation was. | A build claims its own in that table, and no other follows a pointer into them. |
 | An offset pointer from a library's load equalled the start of another allocation, and was moved to each block's copy of that. The suite found it with the drawn layout of seed 5. | It looked like a plain pointer. | If a load has hidden memory, its small allocations from `new` stay in place too, and pointers to the loader's or to earlier memory are left alone. |
 
+**Memory from a step.** A pybind11 object that sized its vector at first use started the job again, where 0.4.0 had ignored it. Work space cannot be told from state,
+so both now travel, if the table shows that the job's own code allocated them (`tests/ranks/test_late_memory.py`). The first version crashed at a block's second move: the
+saved address passed for a leftover of the process before.
+
 **Still open.** `tests/known_issues/test_compiled_code_and_processes.py` shows these.
 
 - A pointer that dangles after the first 50,000 frees. With bounded memory, a freed address must be used again at some time. The table shows that the job freed
@@ -50,7 +54,8 @@ as it loads stays in place, and is swapped like a static variable. `tests/ranks/
 - A hidden pointer from the import that precedes `ebbtide.run`. That may precede the import of Ebbtide too.
 - An offset pointer from a load that equals the start of what `strdup`, a string or another library has made in it, or of a container that is too large to
   swap. To leave such pointers alone would share that memory.
-- Work space that compiled code first allocates in a step counts as lost, as state would. For a pybind11 object 0.4.0 did not look, and so moved it.
+- Linked work space that a step allocates, such as a `std::map`, counts as lost, as state would. For a pybind11 object 0.4.0 did not look, and so moved it.
+  A pointer into the middle of an allocation cannot be told from an offset pointer to its neighbour.
 - The old address of what `realloc` has moved is not kept from reuse. To copy at each call would make a growing array cost the square of its size.
 
 **What failed.** Keeping the list of allocations once frees went unwatched made correct jobs count as lost, as an independent tester (a model) found.

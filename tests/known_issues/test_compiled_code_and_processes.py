@@ -8,7 +8,6 @@ import pytest
 
 from tests.ranks import moves
 from tests.ranks import test_compiled_modules as modules
-from tests.ranks import test_fortran_output as printing
 from tests.ranks.test_allocator_calls import REUSES
 from tests.ranks.test_compiled import CALLS, LOADS, assert_hidden_layouts_move, build
 from tests.ranks.test_hidden_c_memory import HEADS, whose_memory_travels
@@ -49,17 +48,6 @@ def test_a_run_walks_a_set_of_strings_as_a_worker_does(tmp_path):
     assert len({subprocess.check_output(command, cwd=tmp_path, env=one) for one in environments}) == 1
 
 
-@pytest.mark.xfail(
-    reason="a thread cannot be lent a unit, since that needs the GIL", raises=subprocess.TimeoutExpired, strict=True
-)
-def test_a_thread_may_print_while_another_block_communicates_within_a_fortran_print(tmp_path):
-    prints = "!$omp parallel num_threads(2)\nprint *\n!$omp end parallel\nwrite(6"
-    build(tmp_path, printing.SOURCE.format(unit=6).replace("write(6", prints), "libk.so", "-fopenmp", language="f95")
-    (tmp_path / "job.py").write_text(printing.JOB)
-    command = [sys.executable, "-c", "import ebbtide, job; ebbtide.run(job.Prints())"]
-    subprocess.run(command, cwd=tmp_path, capture_output=True, timeout=10, check=True)
-
-
 @pytest.mark.xfail(reason="the caller's import runs before anything watches its calls of `malloc`", strict=True)
 def test_a_run_gives_each_block_its_own_memory_that_the_import_has_hidden(tmp_path):
     source = "long u; void init(void) { u = ~(long)calloc(1, 8); } double go(int x) { return *(double *)~u += x; }"
@@ -72,14 +60,6 @@ def test_a_run_gives_each_block_its_own_memory_that_the_import_has_hidden(tmp_pa
 @pytest.mark.xfail(reason="in some runs its offset pointer equals the start of another allocation", strict=False)
 def test_a_drawn_layout_with_an_offset_pointer_from_its_load_moves(tmp_path):
     assert_hidden_layouts_move(tmp_path, seed=5)
-
-
-@pytest.mark.xfail(reason="work space that is allocated late cannot be told from state", strict=True)
-def test_a_compiled_object_may_allocate_its_work_space_in_a_step(tmp_path):
-    go = "double go(int x) { *work = *work ? *work : malloc(8); return **work = x; }"
-    build(tmp_path, f"{HEADS}volatile double **work; void init(void) {{ work = calloc(9, 8); }} {go}")
-    moves.write_probe(tmp_path, CALLS, LOADS)
-    assert moves.moved(tmp_path) == moves.plainly(tmp_path)
 
 
 @pytest.mark.xfail(reason="only so many freed allocations can be kept from reuse", strict=True)
@@ -127,3 +107,12 @@ def test_an_offset_pointer_from_a_librarys_load_may_equal_the_start_of_a_long_st
     build(tmp_path, source, language="c++")
     moves.write_probe(tmp_path, CALLS, LOADS)
     assert_right_or_stopped(tmp_path)
+
+
+@pytest.mark.xfail(reason="linked work space cannot be told from state", strict=True)
+def test_a_compiled_object_may_fill_a_map_as_work_space(tmp_path):
+    go = "void init() { work = new std::map<int, int>; } double go(int x) { return (*work)[x] = x; }"
+    source = f'#include <map>\nstd::map<int, int> *work; extern "C" {{ {go} }}'
+    build(tmp_path, source, language="c++")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert moves.moved(tmp_path) == moves.plainly(tmp_path)

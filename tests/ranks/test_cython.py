@@ -26,6 +26,21 @@ cdef class Field:
     def __call__(self, x):
         self.u[1] += x
         return self.u[1]
+from libc.stdlib cimport calloc
+cdef class Buffer:
+    cdef double *u
+    def __init__(self, first=0):
+        self.u = <double *>calloc(9, 8)
+        self.u[0] = first
+    def __reduce__(self): return Buffer, (self.u[0],)
+    def view(self): return np.asarray(<double[:9]> self.u)
+    def reference(self):
+        cdef Buffer other = Buffer.__new__(Buffer)
+        other.u = self.u
+        return other
+    def add(self, x):
+        self.u[0] += x
+        return self.u[0]
 class Stencil:
     def __init__(self):
         self.work = np.zeros(5000)
@@ -98,3 +113,24 @@ def test_so_does_a_pointer_into_it(tmp_path, module):
 def test_a_changed_view_of_other_memory_counts_as_lost(tmp_path, module):
     write(tmp_path, module, "k.Field(__import__('array').array('d', [1, 2]))", "block.cache(1)")
     assert moves.moved(tmp_path).startswith("lost: ")
+
+
+@pytest.mark.parametrize(("other", "read"), [("view()", "[0]"), ("reference()", ".add(0)")])
+def test_an_object_that_can_be_pickled_stays_one_with_what_shares_its_memory(tmp_path, module, other, read):
+    write(tmp_path, module, f"(own := k.Buffer()), own.{other}", f"block.cache[0].add(1), block.cache[1]{read}")
+    assert_right(tmp_path)
+
+
+def test_such_a_reference_from_a_step_counts_as_lost(tmp_path, module):
+    write(tmp_path, module, "k.Buffer()", "vars(self).setdefault('kept', block.cache.reference()).add(1)")
+    assert moves.moved(tmp_path).startswith("lost: ")
+
+
+def test_a_run_constructs_such_an_object_for_each_block(tmp_path, module):
+    shutil.copy(module, tmp_path)
+    body = """
+        def build(self): self.own = k.Buffer(); self.u = self.own.view()
+        def see(self, block): return self.own.add(1), self.u[0]
+    """
+    moves.write_probe(tmp_path, body, "import k")
+    assert_right(tmp_path)

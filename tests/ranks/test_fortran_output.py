@@ -60,3 +60,12 @@ def test_a_workers_blocks_may_too(client, tmp_path):
     assert client.wait(job, 100).state == "completed"
     lines = "".join(line.text for line in client.logs(job, follow=True)).splitlines()
     assert sorted(line for line in lines if line.startswith("block")) == EXPECTED
+
+
+def test_a_thread_may_print_while_another_block_communicates_within_a_fortran_print(tmp_path):
+    prints = "!$omp parallel num_threads(2)\nprint *\n!$omp end parallel\nwrite(6"
+    build(tmp_path, SOURCE.format(unit=6).replace("write(6", prints), "libk.so", "-fopenmp", language="f95")
+    (tmp_path / "job.py").write_text(JOB)
+    command = [sys.executable, "-c", "import ebbtide, job; ebbtide.run(job.Prints())"]
+    printed = subprocess.check_output(command, cwd=tmp_path, timeout=100, text=True)
+    assert sorted(printed.splitlines()) == [""] * 12 + EXPECTED

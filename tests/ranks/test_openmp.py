@@ -76,3 +76,8 @@ def test_so_are_the_generators_of_fortrans_threads(tmp_path):
     build(tmp_path, DRAWS, "libk.so", "-fopenmp", language="f95")
     moves.write_probe(tmp_path, CALLS, LOADS)
     assert_right(tmp_path)
+
+
+def test_so_is_the_depth_to_which_regions_nest(tmp_path):
+    write_probe(tmp_path, "omp_set_max_active_levels(index + 1)", "omp_get_max_active_levels()")
+    assert_right(tmp_path)

@@ -19,6 +19,7 @@ it. A block that moves is built again on its new worker, and its saved variables
     native      the static variables of the job's own compiled libraries; `library_loads` finds them, `elf` reads them
     allocations the C memory that those lead to; `heap` knows `malloc`, and `c_mappings` knows `mmap`
     allocator_calls  a build's calls of `malloc` and `free`; `unreached` has the memory that no plain pointer leads to
+    late_memory  the buffers that it allocates in a hook
     own_memory  which allocations the job's code has made, and for which block
     loaded_memory  such memory from when a library loaded; `thunks` has the machine code that takes those calls
     c_threads, c_streams, c_callbacks      the threads, `FILE`s and callbacks that compiled code holds
@@ -56,5 +57,6 @@ it. A block that moves is built again on its new worker, and its saved variables
     late_imports, sources      modules that a hook imports; what the user's source says about seeds and descriptors
     sharing     work that the blocks of a process can share unnoticed, under the exact keys of `keys`
     shared_values, pages      what each block gets of a value of `once`, and the pages that equal arrays share
+    opaque_objects  shows that such a value has not changed, though `pickle` refuses it
     memos, kernels      the blocks' `lru_cache` and Numba kernels; `library_memos` has those of `cachetools`
 """

@@ -9,13 +9,14 @@ import mmap
 import os
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
 from xxhash import xxh3_64_hexdigest
 
 from ebbtide.job.api import JobError
-from ebbtide.job.ranks import c_mappings, c_streams, heap, own_memory, patches
+from ebbtide.job.ranks import c_mappings, c_streams, heap, late_memory, own_memory, patches
 from ebbtide.job.ranks.heap import Heap, Span, libc, view, word_at, words_of
 from ebbtide.job.ranks.losses import LostError
 
@@ -71,6 +72,7 @@ class Allocations:
         self.pointers: list[Pointer] = []  # the first that has each target is the one by which it was found
         self.unknown: list[Root] = []  # that lead to memory from `mmap`, whose size nothing tells
         self.order: dict[int, int] = {}  # if pointers may mislead: the sizes by address, in the order of allocation
+        self.buffers: dict[int, int] = {}  # of `late_memory`, at the last save or restore: the sizes by address
         self._restored: dict[int, bytes] = {}  # the small ones, as a restore left them
         self._through_arrays, self._block = through_arrays, block
         self._claimed: set[int] = set()  # those that the job's code is known to have allocated
@@ -160,6 +162,18 @@ class Allocations:
             number = self._found_by[number].holder
         return self.roots[~number]
 
+    def roots_of_objects(self) -> set[Root]:
+        """Those that lead to memory with the address of a Python object."""
+        memory, holders = Heap(), dict[int, list[int]]()
+        for one in self.pointers:
+            holders.setdefault(one.target, []).append(one.holder)
+        found = [
+            at for at, first in enumerate(self.first) if any(memory.is_object(one) for _, one in candidates(first))
+        ]
+        for number in found:  # which grows meanwhile
+            found += holders.pop(number, ())
+        return {self.roots[~number] for number in found if number < 0}
+
     def is_unchanged(self) -> bool:
         return all(
             view(start, len(first)).tobytes() == first for start, first in zip(self.starts, self.first, strict=True)
@@ -171,7 +185,7 @@ class Allocations:
     def copy(self) -> "Copy":
         return Copy(self)
 
-    def save(self, value_of: Callable[[Root], int | None]) -> Saved | None:
+    def save(self, value_of: Callable[[Root], int | None], takes_buffers: bool) -> Saved | None:
         """None if nothing has changed. `value_of` gives what a root holds now, if that is known."""
         changed, olds, news, losses, files, end = [], [], [], {}, {}, libc.sbrk(0)
         for number, (start, first) in enumerate(zip(self.starts, self.first, strict=True)):
@@ -194,7 +208,7 @@ class Allocations:
                 changed.append(number), olds.append(first), news.append(now + first[size:])  # type: ignore[func-returns-value]
         now_words, bounds = words_of(b"".join(news)), np.cumsum([0, *map(len, olds)]) // 8
         patch = patches.between(old_words := words_of(b"".join(olds)), now_words)
-        places = patches.places_of(patch)
+        places, addresses = patches.places_of(patch), dict[int, list[int]]()
         for place in places[heap.addresses(patch[1], np.searchsorted(places, bounds))]:
             if old_words[place] == now_words[place] >> 32 << 32:
                 continue  # a small number at the end of an allocation, before what an earlier owner left
@@ -202,13 +216,18 @@ class Allocations:
             restored = words_of(self._restored.get(number, olds[at]))[place - bounds[at]]
             if restored != old_words[place] and restored >> 32 == now_words[place] >> 32 != 0:
                 continue  # the same, where that was left in the process that saved it
+            addresses.setdefault(at, []).append(int(place - bounds[at]))
+        holders = {changed[at]: (words_of(news[at]), its) for at, its in addresses.items()}
+        buffers, refused = self._find_buffers(holders if takes_buffers else {})
+        for number in refused if takes_buffers else holders:
             losses.setdefault(number, patches.holds_address(self._name(number)))
         files = {number: position for number, position in files.items() if position is not None}
         if not (len(patch[1]) or losses or files):
             return None
         # A word that was written with the zero that it happened to hold may hold something else in another build.
         zeros = (now_words == 0) & np.repeat(np.diff(bounds) <= _SMALL_BYTES // 8, np.diff(bounds))
-        count = len(self.starts) if self.order else max((*changed, *losses, *files)) + 1
+        linked = (one.target for one in buffers.links)
+        count = len(self.starts) if self.order else max((*changed, *losses, *files, *linked)) + 1
         pointers = np.array([one for one in self.pointers if one.holder < count and one.target < count], np.int64)
         return {
             "roots": {int(holder): self.roots[~holder] for holder in pointers[pointers[:, 0] < 0, 0]},
@@ -219,8 +238,32 @@ class Allocations:
             "zeros": np.packbits(zeros),
             "losses": losses,
             "files": files,
+            "buffers": (buffers.contents, list(map(tuple, buffers.links))),
             "claimed": np.packbits(np.array([number in self._claimed for number in range(count)], bool)),
         } | (self._saved_order(count) if self.order else {})
+
+    def _find_buffers(
+        self, holders: Mapping[int, tuple[heap.Words, list[int]]]
+    ) -> tuple[late_memory.Buffers, list[int]]:
+        """Takes each holder's words, and the places of its new addresses. Also returns those that cannot travel."""
+        targets = {number: set[int]() for number in holders}
+        for one in self.pointers if holders else ():
+            targets.get(one.holder, set()).add(one.target)
+        buffers = late_memory.Buffers({start: at for at, start in enumerate(self.starts if holders else ())})
+        refused = [number for number, its in holders.items() if not buffers.take(number, *its, targets[number])]
+        self.buffers = {start: len(data) for start, data in buffers.contents.items()}
+        return (late_memory.Buffers({}), refused + list(holders)) if refused else (buffers, [])
+
+    def _restore_buffers(self, saved: Saved, numbers: Mapping[int, int], inherits: str | None) -> None:
+        contents, links = saved.get("buffers", ({}, []))
+        self.buffers = late_memory.make(contents, partial(_allocate, is_aligned=True))
+        sizes = {~at: one for at, one in enumerate(self.buffers.items())}
+        sizes |= {number: (self.starts[here], len(self.first[here])) for number, here in numbers.items() if links}
+        for holder, word, target, offset in (one for one in links if one[0] in sizes):
+            if inherits or target not in sizes or offset > sizes[target][1]:
+                raise LostError(patches.holds_address(self._name(numbers[holder]) if holder >= 0 else "a buffer"))
+            heap.set_word(sizes[holder][0] + 8 * word, sizes[target][0] + offset)
+            self._restored.pop(numbers.get(holder, -1), None)  # the address that was saved there is no leftover
 
     def _saved_order(self, count: int) -> Saved:
         places = {start: place for place, start in enumerate(self.order)}
@@ -263,6 +306,7 @@ class Allocations:
                     length = min(len(memory), sizes[number]) // 8
                     words_of(memory)[:length][zeros[start // 8 :][:length]] = 0
                     restored[here] = memory.tobytes()
+        self._restore_buffers(saved, numbers, inherits)
         for number, position in saved["files"].items():
             if (here := numbers.get(number)) is not None:
                 c_streams.set_position(self.starts[here], position, describe(self._root_of(here)), inherits)

@@ -128,6 +128,10 @@ class AllocatorCalls:
         self.held.clear()
 
 
+def is_watching() -> bool:
+    return bool(_watching)
+
+
 def allocated() -> set[int]:
     """The addresses of what the running build, if there is one, has allocated so far."""
     with _logs_closed():

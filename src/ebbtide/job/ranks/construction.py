@@ -62,10 +62,14 @@ def record_of(job: Any) -> Record | None:
 
 
 def checksums_of(job: Any, values: dict[Any, Any]) -> dict[Any, bytes]:
-    from ebbtide.job.ranks.objects import Fingerprint
+    from ebbtide.job.ranks.heap import size_at
+    from ebbtide.job.ranks.inventory import pointers_in
+    from ebbtide.job.ranks.objects import Fingerprint, is_users_compiled_class
 
     def name_of(obj: Any) -> str | None:
         unchanging = type(obj).__name__ in ("SuperLU", "CPUDispatcher", "Logger")  # blocks need not construct these
+        if is_users_compiled_class(type(obj)) and any(map(size_at, pointers_in(obj).values())):
+            return str(id(obj))  # a copy would part from the views of its memory
         return "self" if obj is job else type(obj).__name__ if unchanging else None
 
     checksums = {name: Fingerprint([value], (), name_of) for name, value in values.items()}

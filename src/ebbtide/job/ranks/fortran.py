@@ -56,6 +56,8 @@ def add_library(path: str, base: int, imports: Imports) -> Callable[[], memoryvi
             )
     if not used.isdisjoint(("rand", "irand", "srand")):
         add_region("fortran.rand", library._gfortran_srand, _Rand, library)
+    if "st_write" in used and thunks.has_threads(imports):
+        add_region("fortran.printing", library._gfortran_st_write, fortran_printing.ThreadsUnits, library)
     if "st_open" in used:
         _opening_units.append(path)
         # Allows all that Fortran 2018 does, which is to open one file on the units of several blocks.
@@ -65,7 +67,7 @@ def add_library(path: str, base: int, imports: Imports) -> Callable[[], memoryvi
         function = _Statement(calls[name]) if name in calls else library[_PREFIX + name]
         if name in fortran_printing.CALLS:
             wrapped = fortran_printing.wrap(name, calls.get(name), library, _is_own_unit)
-            function = thunks.gate(function, _Statement(wrapped), imports)
+            function = thunks.gate(fortran_printing.for_threads(name, function), _Statement(wrapped), imports)
         heap.divert(base, imports[_PREFIX + name], function)
     return generator
 

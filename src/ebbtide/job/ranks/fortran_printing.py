@@ -3,6 +3,8 @@
 GNU Fortran locks the unit until the statement ends, and the worker's other blocks run meanwhile. One of them that
 prints too is given a unit of its own for that statement, which writes to the same descriptor. Any other
 statement on a locked unit would wait for ever, so it stops the job.
+
+A library's other threads cannot call Python. So a unit is lent to them all beforehand, as the block gives way.
 """
 
 import ctypes
@@ -10,9 +12,12 @@ import itertools
 import os
 from collections.abc import Callable
 from ctypes import byref, c_char_p, c_int, c_int64, c_size_t
+from functools import cache
+from typing import Any
 
 from ebbtide.job.api import JobError
-from ebbtide.job.ranks.context import process
+from ebbtide.job.ranks import heap, thunks
+from ebbtide.job.ranks.context import Region, process
 
 _TRANSFERS = ("st_write", "st_read")
 _FLUSHES = ("st_flush", "flush_i4")
@@ -69,11 +74,12 @@ def wrap(
         number = c_int.from_address(argument + _UNIT_AT).value
         function(argument)
         if number in _lent:
-            _lent.remove(number)
-            library._gfortran_st_close(byref(_Open(unit=number)))
-            ctypes.CDLL(None).uselocale(_GLOBAL_LOCALE)  # it has put back the one that the other statement had set
+            _take_back(library, number)
         elif _under_way.get(number) == (argument, process.current):
             del _under_way[number]
+            if number in _DESCRIPTORS and (lent := _threads_units()[number]) != number:
+                _threads_units()[number] = number
+                _take_back(library, lent)
 
     def flush(argument: int) -> None:
         """A lent unit has been closed, so the block has nothing to flush."""
@@ -83,6 +89,38 @@ def wrap(
             function(argument)
 
     return flush if name in _FLUSHES else end if name.endswith("_done") else begin
+
+
+def for_threads(name: str, function: Any) -> Any:
+    """What a library's other threads call in place of its function."""
+    return thunks.renumbering(function, _threads_units()) if name in ("st_write", "st_flush") else function
+
+
+@cache
+def _threads_units() -> "ctypes.Array[c_int]":
+    """The unit that they get for each number up to the last standard one."""
+    (units := (c_int * 7).from_address(heap.lasting_memory(28)))[:] = [*range(7)]
+    return units
+
+
+class ThreadsUnits(Region):
+    """It has no contents, and is a region only to be told when a block gives way."""
+
+    def __init__(self, name: str, library: ctypes.CDLL) -> None:
+        super().__init__(name, [memoryview(bytearray())], int)
+        self._library = library
+
+    def read(self) -> list[bytes]:
+        for number in _under_way.keys() & _DESCRIPTORS.keys():
+            if _threads_units()[number] == number:
+                _threads_units()[number] = _lend(self._library, _DESCRIPTORS[number])
+        return super().read()
+
+
+def _take_back(library: ctypes.CDLL, number: int) -> None:
+    _lent.remove(number)
+    library._gfortran_st_close(byref(_Open(unit=number)))
+    ctypes.CDLL(None).uselocale(_GLOBAL_LOCALE)  # it has put back the one that the other statement had set
 
 
 def _is_locked_by_another(unit: int) -> bool:

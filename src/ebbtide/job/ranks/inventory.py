@@ -77,7 +77,7 @@ class Item:
     kept: set[Any] = field(default_factory=set)  # labels of code and of local names, for which a new build's will do
     changed: dict[Any, Any] = field(default_factory=dict)  # by label: the first value if that was a scalar, or `...`
     members: list[Any] | None = None  # of a long collection, as they first were; None once they have changed
-    first_contents: bytes = b""  # a hash of `resources.contents_of` a handle
+    first_contents: bytes = b""  # a hash of `resources.contents_of` a handle, or of a compiled object's fields
     inner: list[Any] = field(default_factory=list)  # `inner_parts` of a long collection, as they first were
     probe: bytes | None = None  # `memos.probe_of` an object that cannot be saved, once that is known
     origin: bytes | None = None  # see `origins`
@@ -184,7 +184,7 @@ def _table_of(collection: Any) -> int | None:
     return hash(sets.order_of(collection)[1:]) if type(collection) is set else None
 
 
-def _pointers_in(obj: Any) -> dict[int, int]:
+def pointers_in(obj: Any) -> dict[int, int]:
     """Those in an instance of an extension type, by word, other than to the objects that it is known to hold."""
     words = memory_at(id(obj), type(obj).__basicsize__ & -8).cast("Q")
     held = {id(type(obj)), *map(id, gc.get_referents(obj))}
@@ -204,6 +204,7 @@ class Inventory:
         self.by_former_path: dict[str, Item] = {}  # up to format 2, the last of the objects at one path took it
         self._path_uses: Counter[str] = Counter()
         self.native_spans: Callable[[], dict[Any, tuple[int, int]]] = dict  # of the native memory that travels, by name
+        self.native_carries: Callable[[str], bool] = lambda _: False  # whether all of an object's C memory travels
         self.has_long_chains = False  # of objects that hooks have made, too long to pickle by recursion
         self.is_trusting = False
         self.has_drawn = False  # the constructor has drawn unseeded numbers
@@ -385,7 +386,8 @@ class Inventory:
             if type(obj).__name__ == "_CDataBase":  # a pointer or a number, from cffi
                 self.pointers[path] = int(sys.modules["_cffi_backend"].FFI().cast("uintptr_t", obj))
             elif (home := self.own.get(type(obj).__module__)) and objects.is_compiled(home):
-                self.pointers |= {f"{path}->{at}": one for at, one in _pointers_in(obj).items()}
+                self.pointers |= {f"{path}->{at}": one for at, one in pointers_in(obj).items()}
+                item.first_contents = b"" if native.is_scratch(str(home.__file__)) else self._fields_of(obj)
             return self._numbered(path, self.own_things_in(obj))
         elif item.kind is Kind.MUTABLE and is_long(obj):
             note_members(item)
@@ -400,6 +402,18 @@ class Inventory:
                 item.kind, item.first = Kind.HANDLE, None
             return held
         return ()
+
+    def _fields_of(self, obj: Any) -> bytes:
+        """A hash of what a compiled object holds, less the memory that it points to."""
+        fields = memory_at(id(obj), type(obj).__basicsize__)[object.__basicsize__ :].tobytes()
+        return Fingerprint([fields, gc.get_referents(obj), objects.attributes_of(obj)], self.own, self.name_of).digest
+
+    def travels_as_memory(self, item: Item) -> bool:
+        """If so, the next build's object is to be used. A pickled copy would part from its views and references."""
+        is_same = (
+            bool(item.first_contents and pointers_in(item.obj)) and self._fields_of(item.obj) == item.first_contents
+        )
+        return is_same and bool(objects.reduce(item.obj)) and self.native_carries(item.path)
 
     def _note_entries(self, item: Item, holder: str, entries: dict[Any, Any]) -> Iterator[tuple[str, Any]]:
         assert item.first is not None

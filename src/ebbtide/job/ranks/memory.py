@@ -10,9 +10,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.lib.array_utils import byte_bounds
 
-from ebbtide.job.ranks import objects
+from ebbtide.job.ranks import compiled_modules, late_memory, objects, own_memory
 from ebbtide.job.ranks.context import memory_at
-from ebbtide.job.ranks.inventory import Inventory
+from ebbtide.job.ranks.inventory import Inventory, pointers_in
 from ebbtide.job.ranks.objects import Array, Kind
 
 
@@ -50,6 +50,18 @@ class Memories:
     def native_span(self, root: Array) -> Span | None:
         """The static variables or the allocation, of the job's compiled code, in which the array lies."""
         return None if root.flags.owndata else _span_around(self._native, *byte_bounds(root))
+
+    def points_into_another(self, obj: Any) -> bool:
+        """Whether it is a compiled object that lies in memory which travels for another, as a copy would not."""
+        if not compiled_modules.has_compiled_modules() or not compiled_modules.is_compiled_class(type(obj)):
+            return False
+        spans = [span for one in pointers_in(obj).values() if (span := _span_around(self._native, one, one + 1))]
+        is_new = id(obj) not in self._built.items
+        return any(
+            one.holder[0] == late_memory.NAME
+            or (is_new and own_memory.size_of(one.start) and own_memory.owner_of(one.start))
+            for one in spans
+        )
 
     def root_of(self, array: Array) -> Array:
         """The array that covers all the memory of which this one is a view."""

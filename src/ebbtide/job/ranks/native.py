@@ -172,6 +172,12 @@ class Load:
     def follow(self, others: list[Span], calls: AllocatorCalls) -> None:
         roots = {root: value for one in self.images for root, value in one.other_roots.items()}
         self._first = Snapshot(self.images, {}, others)
+        for one in (one for one in self.images if one.starts_threads and self._first.leaves_out_memory_of(one, others)):
+            print(
+                f"ebbtide: blocks share the memory of the threads that {one.file_name} has started as it loaded, so no "
+                "result may depend on what earlier calls left there",
+                file=sys.stderr,
+            )
         roots |= zip(self._first.allocations.roots, self._first.allocations.values, strict=True)
         paths = [one.name for one in self.images] if len(self._first.places) == len(self.images) else []
         if paths and (
@@ -206,6 +212,13 @@ class Snapshot:
             root: int(words_of(images[one])[at // 8]) for one in self.places for root, at in self.places[one].items()
         }
         self.others, self.allocations = others, Allocations(roots | handles, others, deep)
+
+    def leaves_out_memory_of(self, library: Library, others: list[Span]) -> bool:
+        """Whether a static variable points to what a thread holds. `others` are those that it was made with."""
+        is_held, words = heap.overlap_test(self.others[len(others) :]), words_of(self.images[library])
+        if library not in self.places:
+            return True
+        return any(is_held(word := int(words[at // 8]), word + 1) for at in self.places[library].values())
 
     def copy(self) -> "SnapshotCopy":
         return SnapshotCopy(self)

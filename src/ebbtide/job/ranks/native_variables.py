@@ -8,6 +8,7 @@ import re
 import weakref
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -24,6 +25,7 @@ from ebbtide.job.ranks import (
     fortran,
     garbage,
     heap,
+    late_memory,
     native,
     openmp,
     patches,
@@ -84,6 +86,20 @@ class NativeVariables:
         self._descriptors = c_files.Descriptors(context)
         calls.release(set(self._built.starts))
 
+    def carries(self, path: str) -> bool:
+        return path in self._whole_objects
+
+    @cached_property
+    def _whole_objects(self) -> set[str]:
+        """The paths of the compiled objects that point only to memory which travels, and which holds no object."""
+        followed = {self._built.roots[~one.holder] for one in self._built.pointers if one.holder < 0}
+        followed |= {
+            root for root, at in zip(self._built.roots, self._built.values, strict=True) if heap.library_at(at)[1]
+        }
+        whole = followed - self._built.roots_of_objects()
+        paths = {root: root[1].rpartition("->")[0] for root in self._built.roots}
+        return {paths[root] for root in whole} - {paths[root] for root in paths.keys() - whole}
+
     def has_more_to_read(self) -> bool:
         """Whether the build has left a file open, short of its end."""
         streams = (one for memory in self._all_allocations() for one in memory.streams.values())
@@ -115,7 +131,8 @@ class NativeVariables:
             spans |= {(keys[library.name], at): heap.span_of(part) for at, part in enumerate(library.parts)}
         for memory in self._all_allocations():
             spans |= {(keys.get(path[0], ""), *path[1:]): span for path, span in memory.spans()}
-        return spans
+        # A new build has none of these, so a view of one counts as lost.
+        return spans | {(late_memory.NAME, start): (start, start + size) for start, size in self._built.buffers.items()}
 
     def memories(self) -> Iterator[tuple[str, memoryview]]:
         """All that travels, each piece with a name for the log."""
@@ -124,6 +141,7 @@ class NativeVariables:
         for memory in self._all_allocations():
             for start, first in zip(memory.starts, memory.first, strict=True):
                 yield "memory that compiled code has allocated", heap.view(start, len(first))
+        yield from ((late_memory.NAME, heap.view(*one)) for one in self._built.buffers.items())
 
     def save(self) -> Saved:
         compiled_modules.refuse_changed_modules()
@@ -150,6 +168,7 @@ class NativeVariables:
         if positions := self._descriptors.save():
             saved[_DESCRIPTORS] = positions
         by_path = {library.name: library for library in keys}
+        has_threads = any(one.starts_threads for one in keys)  # which may hold the addresses of buffers
 
         def value_of(root: Root) -> int | None:
             if not (library := by_path.get(root[0])):
@@ -162,7 +181,7 @@ class NativeVariables:
                 if root[0] in by_path and not by_path[root[0]].imports.isdisjoint(("mmap", "mmap64")):
                     name = allocations.describe(root)
                     saved[name] = f"{name} leads to memory from `mmap`, which cannot be saved"
-            if changes := memory.save(value_of):
+            if changes := memory.save(value_of, takes_buffers=memory is self._built and not has_threads):
                 roots = {at: root for at, root in changes["roots"].items() if not native.is_scratch(root[0])}
                 used = {by_path[path] for path, _, _ in roots.values() if path}
                 changes["libraries"] = {keys[one]: (one.signature, one.file_name) for one in used}

@@ -29,6 +29,7 @@ from types import (
     GeneratorType,
     GetSetDescriptorType,
     MemberDescriptorType,
+    MethodDescriptorType,
     MethodType,
     ModuleType,
     SimpleNamespace,
@@ -97,6 +98,7 @@ def is_plain(cls: Any) -> bool:
         or all(
             base.__flags__ & (_HEAP_TYPE | _IMMUTABLE_TYPE) == _HEAP_TYPE
             and type(vars(base).get("__new__")) is not BuiltinMethodType
+            and not any(type(one) is MethodDescriptorType and one.__objclass__ is base for one in vars(base).values())
             and base.__basicsize__ <= object.__basicsize__ + 8 * (2 + len(copyreg._slotnames(base)))  # type: ignore[attr-defined]
             for base in cls.__mro__[:-1]
             if base.__module__ != "typing"
@@ -257,6 +259,10 @@ def can_change(value: Any) -> bool:
 
 def is_compiled(module: ModuleType) -> bool:
     return str(getattr(module, "__dict__", {}).get("__file__")).endswith(".so")
+
+
+def is_users_compiled_class(cls: type) -> bool:
+    return is_users_class(cls) and is_compiled(sys.modules[cls.__module__])
 
 
 def global_name(obj: Any, own: Container[str]) -> tuple[str, str] | None:
@@ -738,11 +744,13 @@ class Fingerprint(pickle.Pickler):
         self.named: list[Any] = []
         self.has_factors = self.is_too_deep = False
         self.opaque = False  # whether it holds an object that may change without changing the hash
+        self.opaque_parts: list[Any] = []  # those objects, if all are known
         super().__init__(file := _HashingFile(), 4)
         try:
             self.dump(value)
         except Exception as error:
             self.savable, self.opaque, self.is_too_deep = False, True, type(error) is RecursionError
+            self.opaque_parts.clear()
         self.digest, self.size = file.hash.digest(), self.size + file.size
 
     def persistent_id(self, obj: Any) -> str | None:
@@ -782,5 +790,7 @@ class Fingerprint(pickle.Pickler):
             inside = None
         self.has_factors |= cls.__name__ == "SuperLU"
         is_seen_whole = cls is GeneratorType or hasattr(cls, "hexdigest") or cls.__module__ in self._own
-        self.opaque |= not (is_seen_whole or is_stateless(cls) or _holds_only_objects(obj))
+        if not (is_seen_whole or is_stateless(cls) or _holds_only_objects(obj)):
+            self.opaque = True
+            self.opaque_parts.append(obj)
         return slice, (cls.__name__, inside), gc.get_referents(obj)

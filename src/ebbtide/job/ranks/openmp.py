@@ -28,23 +28,25 @@ def add_library(path: str, base: int, imports: Mapping[str, list[int]], is_runti
 
 
 class _Settings(Region):
-    """The number of threads, whether that is dynamic, and the kind and the chunk size of the schedule."""
+    """The number of threads, whether that is dynamic, the schedule's kind and chunk size, and the most levels."""
 
     def __init__(self, name: str, library: ctypes.CDLL) -> None:
-        self._library, self._values = library, (c_int * 4)()
+        self._library, self._values = library, (c_int * 5)()
         super().__init__(name, [memoryview(self._values).cast("B")], lambda: self.write(first))
         first = self.read()
 
     def read(self) -> list[bytes]:
         self._values[:2] = [self._library.omp_get_max_threads(), self._library.omp_get_dynamic()]
         self._library.omp_get_schedule(byref(self._values, 8), byref(self._values, 12))
+        self._values[4] = self._library.omp_get_max_active_levels()
         return super().read()
 
     def write(self, image: list[bytes]) -> None:
         super().write(image)
         self._library.omp_set_num_threads(self._values[0])
         self._library.omp_set_dynamic(self._values[1])
-        self._library.omp_set_schedule(*self._values[2:])
+        self._library.omp_set_schedule(*self._values[2:4])
+        self._library.omp_set_max_active_levels(self._values[4])
 
 
 def team_of(path: str, own_parts: Callable[[], list[memoryview]]) -> "Team | None":

@@ -46,6 +46,7 @@ from ebbtide.job.ranks import (
     named_tuples,
     native,
     objects,
+    opaque_objects,
     pages,
     readers,
     recipes,
@@ -438,9 +439,11 @@ class Saver(pickle.Pickler):
             return "handle", path, position
         if item.kind is Kind.OTHER:
             now = Fingerprint(obj, self._built.own, self._built.name_of)
-            if now.digest != item.checksum or (now.opaque and not self._built.is_trusting):
+            is_trusted = self._built.is_trusting or not now.opaque or opaque_objects.are_unchanged(now.opaque_parts)
+            if now.digest != item.checksum or not is_trusted:
                 item.checksum = None
-            if item.checksum and (not now.savable or (now.size > SMALL_BYTES and item.can_be_rebuilt)):
+            is_as_built = item.checksum and (not now.savable or (now.size > SMALL_BYTES and item.can_be_rebuilt))
+            if is_as_built or (not now.opaque and self._built.travels_as_memory(item)):
                 self._queue.append(item)
                 item.probe = item.probe or (probe_of(obj) if now.has_factors else None)
                 return ("factors", path, item.probe) if item.probe else ("handle", path, None)
@@ -600,6 +603,8 @@ class Saver(pickle.Pickler):
         # Its own way may drop some attributes, so that is used only if it must be.
         by_entries = findable and is_doubted and self._goes_by_entries(obj)
         if findable and (reduced := objects.by_attributes(obj) if by_entries else objects.reduce(obj)):
+            if self._addresses.points_into_another(obj):
+                return self._lose(f"a {cls.__qualname__} whose memory another object uses")
             if (borrowed := memory.borrowed_by(obj)) is not None:
                 return memory.data_over, (cls, borrowed)
             reduced = hashed.mend(obj, reduced)

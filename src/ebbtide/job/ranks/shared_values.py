@@ -16,7 +16,7 @@ import sqlite3
 import sys
 import weakref
 from collections.abc import Callable
-from functools import WRAPPER_ASSIGNMENTS, partial
+from functools import WRAPPER_ASSIGNMENTS, cache, partial
 from itertools import pairwise
 from pathlib import PurePath
 from types import BuiltinMethodType, CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
@@ -324,6 +324,8 @@ class SharedValue:
         parts, self._parts = self._parts, None
         if not parts:
             return False
+        if parts.is_large:
+            _tell_of_large_value(type(self.first).__name__)
         if self._is_locked and not parts.has_sparse:
             self._makers = [partial(_itself, self.first)]
             return True
@@ -392,6 +394,14 @@ def _parts_of(value: Any, key: Key, has_opened: bool, is_large: bool = False) ->
         return find(shares_trees=False) if parts.trees and parts.can_change else parts
     except (_OneBlocksOwn, pickle.PicklingError, RecursionError, TypeError, AttributeError):
         return None
+
+
+@cache
+def _tell_of_large_value(kind: str) -> None:
+    print(
+        f"ebbtide: blocks share a large {kind} from `once` that cannot be copied, so none may change it",
+        file=sys.stderr,
+    )
 
 
 def _copier(root: Array) -> Callable[[], Array]:

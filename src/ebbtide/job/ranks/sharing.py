@@ -9,7 +9,7 @@ from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple, TypeVar
 
 from ebbtide.base import linux
-from ebbtide.job.ranks import allocator_calls, keys, objects, resources, rewriting
+from ebbtide.job.ranks import allocator_calls, keys, objects, opaque_objects, resources, rewriting
 from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.kernels import adapt_numba as adapt_numba
 from ebbtide.job.ranks.keys import Key, surroundings
@@ -122,6 +122,8 @@ def once(function: Callable[..., T], *args: Any) -> T:
         assert key
         keep(key, _Call(made, any(added), {} if has_opened else files))  # a file must not be opened twice
         allocator_calls.disown_all_but(allocated)
+    elif allocator_calls.is_watching() and context.index >= 0 and not (has_opened or has_drawn):
+        opaque_objects.watch(value)
     if key and (key.is_blocks_own or not is_kept):
         keys.release_with(context, made.shared)
     elif key and key.exact:

@@ -119,9 +119,19 @@ def forgetting(real: int) -> int:
     return _place("forget", real, own_memory.table())
 
 
+def renumbering(real: Any, units: "ctypes.Array[ctypes.c_int]") -> int:
+    """What calls `real` for a Fortran statement, and first looks its unit up in the table if that is from 0 to 6."""
+    _kept.append(real)
+    return _place("renumber", address_of(real), ctypes.addressof(units))
+
+
+def has_threads(imports: Iterable[str]) -> bool:
+    return any(c_threads.is_start(name) or name.startswith(("GOMP_", "__kmpc_")) for name in imports)
+
+
 def gate(real: Any, callback: Any, imports: Iterable[str]) -> Any:
     """What a library with these imports can call in place of `real`. Its own threads still reach that, not Python."""
-    if not any(c_threads.is_start(name) or name.startswith(("GOMP_", "__kmpc_")) for name in imports):
+    if not has_threads(imports):
         return callback
     _kept.append((real, callback))
     return _place("gate", address_of(real), address_of(callback), ctypes.addressof(_blocks_thread()))
