@@ -212,6 +212,13 @@ class BufferedLog(Writes):
         self.libc.fputs(b"end", ctypes.c_void_p(block.cache)) if self.how == "c" else block.cache.write("end")
 
 
+class CountsElsewhere(Writes):
+    def write(self, block, state):
+        with open(f"{self.until}-{block.index}", "a") as file:
+            assert file.tell() == block.iteration
+            file.write("x")
+
+
 class RewritesFields(Writes):
     def write(self, block, state):
         np.save(f"field-{block.index}", np.full(1 << 19, BLOCKS * block.iteration + block.index))

@@ -4,7 +4,7 @@ import pytest
 
 from tests.conftest import found_under
 from tests.data import test_shared_maps as maps
-from tests.data.common_files import ConsumesElsewhere, DrawnInConstructor, OneLogAndALibrary
+from tests.data.common_files import ConsumesElsewhere, CountsElsewhere, DrawnInConstructor, OneLogAndALibrary
 from tests.data.test_files_of_all_blocks import run
 from tests.ranks import moves
 from tests.ranks import test_files_elsewhere as elsewhere
@@ -53,3 +53,10 @@ def test_a_database_with_a_drawn_name_and_a_factory_moves(tmp_path):
     """
     moves.write_probe(tmp_path, body, "import sqlite3")
     assert moves.moved(tmp_path) == elsewhere.always(1)
+
+
+@pytest.mark.xfail(
+    reason="the blocks run on while their last checkpoint is stored", raises=AssertionError, strict=False
+)
+def test_a_suspension_repeats_no_step(shared_cluster, tmp_path):
+    run(shared_cluster, tmp_path, CountsElsewhere, "", (0,))

@@ -321,3 +321,28 @@ def test_an_open_netcdf_file_is_a_loss_once_hooks_have_written_it(tmp_path, monk
     moves.write_probe(folder, body, "import netCDF4")
     outcome = moves.moved(folder)
     assert "holds an open netCDF file" in outcome if writes else outcome == moves.plainly(folder)
+
+
+def test_block_0_finds_a_shipped_file_with_the_mode_that_a_discarded_build_has_changed(tmp_path):
+    (tmp_path / "deck").touch()
+    body = """
+        def build(self):
+            self.mode = MPI.COMM_WORLD.rank or os.stat("deck").st_mode & 0o100
+            os.chmod("deck", 0o700)
+        def start(self, block): self.first = [self.mode]
+        def see(self, block): return self.first
+    """
+    moves.write_probe(tmp_path, body, "from mpi4py import MPI")
+    assert moves.moved(tmp_path)[0] == ["[0]"] * moves.STEPS
+
+
+def test_a_flush_that_fails_as_the_position_of_a_c_stream_is_saved_is_not_forgotten():
+    script = """if True:
+        import ctypes
+        from ebbtide.job.ranks import c_streams, writers
+        file = c_streams.libc.fopen(b"/dev/full", b"w")
+        c_streams.libc.fputs(b"line", ctypes.c_void_p(file))
+        c_streams.position_of(file, 0)
+        writers.refuse_failed_flush()
+    """
+    assert "No space left" in subprocess.run([sys.executable, "-c", script], capture_output=True, text=True).stderr

@@ -6,7 +6,7 @@ import stat
 import weakref
 from contextlib import suppress
 
-from ebbtide.job.ranks import heap
+from ebbtide.job.ranks import heap, writers
 from ebbtide.job.ranks.heap import libc
 from ebbtide.job.ranks.losses import LostError
 
@@ -15,7 +15,7 @@ _BUFFER_BYTES = 4096
 
 libc.ftell.argtypes, libc.ftell.restype = [ctypes.c_size_t], ctypes.c_long
 libc.fseek.argtypes = ctypes.c_size_t, ctypes.c_long, ctypes.c_int
-libc.fflush.argtypes = libc.fileno.argtypes = [ctypes.c_size_t]
+libc.fileno.argtypes = [ctypes.c_size_t]
 libc.setvbuf.argtypes = ctypes.c_size_t, ctypes.c_size_t, ctypes.c_int, ctypes.c_size_t
 libc.fopen.restype = ctypes.c_size_t
 
@@ -75,7 +75,7 @@ def position_of(file: int, first: int) -> int | tuple[int, bytes] | None:
     if (position := libc.ftell(file)) < 0:
         return -1 if libc["__freadable"](ctypes.c_size_t(file)) and libc["__fbufsize"](ctypes.c_size_t(file)) else None
     if libc["__fwriting"](ctypes.c_size_t(file)):
-        libc.fflush(file)
+        writers.flush_c(file)
     if libc["__fwritable"](ctypes.c_size_t(file)) and (contents := nameless_contents(libc.fileno(file))) is not None:
         return position, contents
     return None if position == first else position
@@ -84,7 +84,7 @@ def position_of(file: int, first: int) -> int | tuple[int, bytes] | None:
 def set_position(file: int, position: int | tuple[int, bytes], holder: str, inherits: str | None) -> None:
     if isinstance(position, tuple):
         position, contents = position
-        libc.fflush(file)
+        writers.flush_c(file)
         with open(f"/proc/self/fd/{libc.fileno(file)}", "r+b") as target:
             target.truncate(target.write(contents))
     if position < 0:
@@ -92,7 +92,7 @@ def set_position(file: int, position: int | tuple[int, bytes], holder: str, inhe
     if not libc["__fwritable"](ctypes.c_size_t(file)):
         _seek(file, position)
     elif not inherits:
-        libc.fflush(file)
+        writers.flush_c(file)
         if os.fstat(libc.fileno(file)).st_size < position:
             raise LostError(f"{holder} leads to a file that was emptied when its block was built again")
         _seek(file, position)

@@ -800,6 +800,9 @@ class ProgramRanks(Ranks):
                 spare.removals.mark_remade()
             spare.close()
             self.leftovers = {path: removals.version_of(path) for path in found}
+            if index == 0 and not again and not sharing.results:  # a call of `once` would not be made again
+                with writers.own_work():
+                    rewriting.reset_shipped_modes()
         spare = None
         if not again:
             self.destroyed.clear()

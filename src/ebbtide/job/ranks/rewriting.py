@@ -38,6 +38,7 @@ _is_first_build = [False]  # which is discarded if its constructor asks for its 
 _written_by_builds: dict[str, tuple[tuple[int, ...], int]] = {}  # as the last left it, and how many have written it
 left_open_by_once: set[str] = set()  # on another worker, and not opened here yet
 _linked: set[str] = set()  # the shipped files that other processes share
+_shipped_modes: dict[str, int] = {}
 _shipped: dict[str, tuple[int, ...]] = {}
 
 
@@ -65,13 +66,21 @@ def note_shipped(folder: str) -> None:
     for parent, _, names in os.walk(folder):
         for path in (os.path.join(parent, name) for name in names):
             with suppress(OSError):  # a link to nothing
-                _shipped[path] = _version(path)
+                _shipped[path], _shipped_modes[path] = _version(path), os.stat(path).st_mode
                 if os.lstat(path).st_nlink > 1:
                     _linked.add(path)
 
 
 def note_first_build() -> None:
     _is_first_build[0] = True
+
+
+def reset_shipped_modes() -> None:
+    """Undoes what a discarded build has done to them. No block has run yet."""
+    for path in _shipped.keys() - _linked:
+        with suppress(OSError):  # that build has removed it
+            if os.stat(path).st_mode != _shipped_modes[path]:
+                os.chmod(path, _shipped_modes[path])
 
 
 def is_shared(path: str) -> bool:

@@ -135,7 +135,12 @@ def flush(descriptors: Collection[int], close: bool = False) -> None:
         ctypes.set_errno(0)
         flush_units(None)  # which returns nothing
         note_failure(ctypes.get_errno())
-    if _libc.fflush(None):
+    flush_c(None)
+
+
+def flush_c(file: int | None) -> None:
+    """One `FILE`, or all."""
+    if _libc.fflush(ctypes.c_void_p(file)):
         note_failure(ctypes.get_errno())
 
 
