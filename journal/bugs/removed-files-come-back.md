@@ -18,6 +18,8 @@ to block 0. The builder cannot simply remove what it has made, since it may be o
 of its time. The block's owner removes a marked file that it has seen go, if it has the size that the first build left (`remade.py`).
 
 While that build runs, the file has a mark in its time of access, and the owner hides it from Python's `open`, `stat` and listings (`hiding.py`).
+A first version also hid what a step's program or h5py then wrote into that file, and failed jobs that had been right. A path is now left alone once
+anything unseen has made it again.
 
 **Left.** Programs and compiled code still see it meanwhile. A file system that keeps times only to the microsecond or less loses the mark.
 

@@ -194,7 +194,32 @@ class ConsumesElsewhere(Writes):
         assert os.listdir(self.own) == [entry.name for entry in os.scandir(self.own)] == ["used"]
         assert not os.path.exists(f"{self.own}/deck")
         if self.how == "a program looks":
-            assert os.system(f"test -e {self.own}/deck")
+            assert os.system(f"cd {self.own}; test -e deck")
+
+
+class RemakesElsewhere(Writes):
+    """Each step makes and removes a file that the constructor has made too."""
+
+    def __init__(self, until, how=""):
+        from mpi4py import MPI
+
+        super().__init__(until, how)
+        self.path = f"{until}-{0 if how == 'another block' else MPI.COMM_WORLD.rank}"
+        open(self.path, "w").close()
+        time.sleep(0.1)
+
+    def write(self, block, state):
+        if self.how == "a program":
+            os.system(f": > {self.path}")
+        elif self.how == "h5py":
+            h5py.File(self.path, "w").close()
+        elif block.index == BLOCKS - 1:
+            open(self.path, "w").close()
+        block.Barrier()
+        assert os.path.exists(self.path)
+        block.Barrier()
+        if self.path.endswith(str(block.index)):
+            os.remove(self.path)
 
 
 class BufferedLog(Writes):

@@ -1,6 +1,8 @@
 """Workers that join build blocks while those run on, and `submit` has run the constructor before any of them."""
 
-from tests.data.common_files import BLOCKS, ConsumesElsewhere
+import pytest
+
+from tests.data.common_files import BLOCKS, ConsumesElsewhere, RemakesElsewhere
 from tests.data.test_files_of_all_blocks import run
 
 
@@ -14,3 +16,8 @@ def test_a_constructor_may_make_a_folder_with_a_file_that_a_hook_uses_up(shared_
 
 def test_a_hook_does_not_find_a_removed_file_while_its_block_is_built_again(shared_cluster, tmp_path):
     run(shared_cluster, tmp_path, ConsumesElsewhere, "slowly", (4, 2))
+
+
+@pytest.mark.parametrize("maker", ["a program", "h5py", "another block"])
+def test_a_file_that_the_steps_make_again_is_neither_hidden_nor_removed(shared_cluster, tmp_path, maker):
+    run(shared_cluster, tmp_path, RemakesElsewhere, maker, (4, 1, 3))

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from ebbtide.job.ranks import emptied_files, scripts
 from tests.ranks import moves
 
 
@@ -132,3 +133,14 @@ def test_a_file_that_another_thread_writes_while_a_hook_runs_is_not_the_blocks(t
     """
     folder = probe(tmp_path, body)
     assert moves.moved(folder, between=lambda: (tmp_path / "out/0").unlink(missing_ok=True)) == always(None)
+
+
+@pytest.mark.parametrize(
+    "line", ["rm -rf OUT/$(mktemp)", 'ls OUT; rm -rf "$WORK"/*', "mv lib.so OUT", "echo >> OUT/log"]
+)
+def test_a_script_that_only_names_a_folder_does_not_endanger_its_files(tmp_path, line):
+    (out := tmp_path / "out").mkdir()
+    (out / "log").touch()
+    (tmp_path / "begin.sh").write_text(line.replace("OUT", str(out)))
+    patterns = scripts.endangered(["sh", "begin.sh"], str(tmp_path), {})
+    assert not [path for pattern in patterns.items() for path in emptied_files._matches(*pattern)]

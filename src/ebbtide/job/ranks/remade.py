@@ -13,12 +13,13 @@ import time
 import weakref
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
+from typing import Any
 
 from ebbtide.job.ranks import unflushed
 
 _MARK_NS, _STEP_NS = 271_828, 1_000_000
 _AHEAD_NS = 86_400 * 10**9  # a time of access that lies in the future outlasts reads and writes
-_MARKING_S = 0.25  # in all, for which a block waits for a file that has just been made to get its mark
+_MARKING_S = 0.25  # for which a block waits for a file that has just been made to get its mark
 _POLL_S = 0.002
 gone_names: set[str] = set()  # the last parts of the paths that have ever been gone
 _running: "weakref.WeakSet[BuiltElsewhere]" = weakref.WeakSet()
@@ -48,7 +49,7 @@ def _set_times(path: str, needed: bool, marked: bool) -> None:
         status = posix.lstat(path)
         accessed_ns = _with_mark(time.time_ns() + _AHEAD_NS) if needed else status.st_ctime_ns
         modified_ns = _with_mark(status.st_mtime_ns) if marked else status.st_mtime_ns + is_marked(status)
-        os.utime(path, ns=(accessed_ns, modified_ns), follow_symlinks=False)
+        posix.utime(path, ns=(accessed_ns, modified_ns), follow_symlinks=False)
 
 
 def mark_needed(path: str) -> None:
@@ -77,82 +78,96 @@ def _remove(path: str) -> None:
 
 
 class BuiltElsewhere:
-    """What one block's build has left there."""
+    """What one block's build has left there. A path that anything unseen has made again is left alone from then on."""
 
     def __init__(self, paths: Iterable[str] = ()) -> None:
         self._sizes = {path: _size(status) for path in sorted(paths) if (status := status_of(path))}
         for path, size in self._sizes.items():
             if size is not None and os.path.isfile(path):
-                self._sizes[path] = size + len(unflushed.end_of(path))
+                with suppress(OSError):  # it has just been removed
+                    self._sizes[path] = size + len(unflushed.end_of(path))
         self._gone: dict[str, int] = {}  # each with the time that it had, since its removal may have failed
         self._back: set[str] = set()  # gone, and then there with no mark
-        self._recurring: set[str] = set()  # and then gone again, so something other than a build makes it
-        self._waited_s = 0.0
+        self._left_alone: set[str] = set()
 
-    def save(self) -> tuple[dict[str, int | None], list[str]]:
-        return dict(self._sizes), self.sweep()
+    def save(self) -> tuple[dict[str, int | None], list[str], list[str]]:
+        self.sweep()
+        return dict(self._sizes), sorted(self._gone), sorted(self._left_alone)
 
-    def follow(self, first_sizes: Mapping[str, int | None], gone: Iterable[str]) -> None:
+    def follow(self, sizes: Mapping[str, int | None], gone: Iterable[str] = (), left_alone: Iterable[str] = ()) -> None:
         """The block runs here from now on. Takes what it has saved."""
-        self._sizes.update(first_sizes)
-        self._gone = dict.fromkeys(self._sizes.keys() & gone, 0)
+        self._sizes.update(sizes)
+        for path in gone:
+            self._note_gone(path, 0)
+        for path in left_alone:
+            self._leave_alone(path)
         if self._sizes:
             _running.add(self)
-            for path in self._sizes.keys() - self.sweep():
-                take(path, for_good=True)
+        self.sweep()
+        for path in (self._sizes.keys() | self._left_alone) - self._gone.keys():
+            take(path, for_good=True)
 
     def close(self) -> None:
         _running.discard(self)
 
-    def sweep(self) -> list[str]:
-        """Returns the paths that should be absent."""
+    def _note_gone(self, path: str, time_ns: int) -> None:
+        self._gone.setdefault(path, time_ns)
+        gone_names.add(os.path.basename(path))
+
+    def _leave_alone(self, path: str) -> None:
+        self._left_alone.add(path)
+        self._gone.pop(path, None)
+        self._sizes.pop(path, None)
+
+    def sweep(self) -> None:
         for path, status in [(path, status_of(path)) for path in sorted(self._sizes, reverse=True)]:
             if status is None:
-                self._recurring |= self._back & {path}
-                if path in self._recurring and not self._gone.get(path):
-                    self._gone.pop(path, None)
-                else:
-                    self._gone.setdefault(path, 0)
-            elif path in self._gone:
-                if self._is_left_over(path, status):
-                    self._back.discard(path)
-                    _remove(path)
-                elif not is_needed(status):
-                    self._back.add(path)
-        gone_names.update(map(os.path.basename, self._gone))
-        return sorted(self._gone)
+                self._leave_alone(path) if path in self._back else self._note_gone(path, 0)
+            elif self._gone.get(path, status.st_mtime_ns) == status.st_mtime_ns or is_needed(status):
+                continue
+            elif self._is_left_over(path, status):
+                self._back.discard(path)
+                _remove(path)
+            else:
+                self._back.add(path)
 
     def _is_left_over(self, path: str, status: os.stat_result) -> bool:
-        return is_marked(status) and _size(status) == self._sizes[path] and status.st_mtime_ns != self._gone.get(path)
+        return is_marked(status) and _size(status) == self._sizes.get(path)
 
     def hides(self, path: str) -> bool:
-        """Whether it has gone, and only a rebuild may have made it since."""
+        """Whether it has gone, and only a rebuild has made it since."""
+        deadline = time.monotonic() + _MARKING_S
         while (former_ns := self._gone.get(path)) is not None:
             if not (status := status_of(path)):
                 return True
             if status.st_mtime_ns == former_ns:
                 return False
-            if is_needed(status) or self._is_left_over(path, status):
+            has_grown = (_size(status) or 0) > (self._sizes.get(path) or 0)
+            if self._is_left_over(path, status) or (is_needed(status) and not has_grown):
+                self._back.discard(path)
                 return True
-            if self._waited_s > _MARKING_S:
-                return False
-            self._waited_s += _POLL_S
-            time.sleep(_POLL_S)
+            self._leave_alone(path) if has_grown or time.monotonic() > deadline else time.sleep(_POLL_S)
         return False
 
     def note_removal(self, top: str, with_contents: bool) -> None:
-        inside = [path for path in self._sizes if path.startswith(f"{top}/")] if with_contents else []
+        inside = [path for path in [*self._sizes] if path.startswith(f"{top}/")] if with_contents else []
         for path in sorted((top, *inside), reverse=True):
             if self.hides(path):
                 _remove(path)
             elif path in self._sizes and (status := status_of(path)):
-                self._gone[path] = status.st_mtime_ns
-                gone_names.add(os.path.basename(path))
+                self._note_gone(path, status.st_mtime_ns)
 
     def note_creation(self, path: str) -> None:
-        if self.hides(path):
-            self.note_removal(path, with_contents=self._sizes[path] is None)
-        self._gone.pop(path, None)
+        if path in self._sizes:
+            if status_of(path) and self.hides(path):
+                self.note_removal(path, with_contents=self._sizes.get(path) is None)
+            take(path, for_good=True)
+            self._gone.pop(path, None)
+
+    def note_command(self, command: str) -> None:
+        """A program that is given the name of a file that has gone may make it again."""
+        for path in [path for path in [*self._gone] if path in command]:
+            self.note_creation(path)
 
 
 def followed() -> list[BuiltElsewhere]:
@@ -169,3 +184,9 @@ def note_removal(path: str) -> None:
 def note_creation(path: str) -> None:
     for one in followed():
         one.note_creation(path)
+
+
+def note_command(words: Iterable[Any]) -> None:
+    command = " ".join(map(os.fsdecode, words))
+    for one in followed():
+        one.note_command(command)

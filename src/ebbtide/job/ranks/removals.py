@@ -127,6 +127,7 @@ class Removals:
         self._taken: set[str] = set()  # what it was seen to remove or rename
         self._remade: set[str] = set()  # elsewhere: absent until this build made them, or marked by another
         self._first_names: list[str] | None = None
+        self._announced: set[str] = set()  # those that it has marked as needed
         self.making = ""  # the one of those that the current call is about to make
         self.elsewhere = remade.BuiltElsewhere()
         self.endangered: dict[str, bool] = {}  # elsewhere, by its scripts
@@ -170,11 +171,16 @@ class Removals:
             is_hidden = is_hidden or (must_be_new and is_first and exclusive.passes_over(path, self.again))
             if remade.take(path):
                 self._remade.add(path)
+                self._announced.add(path)
         return is_hidden
+
+    def sets_times(self, path: str) -> None:
+        self.making = path if path in self._announced else ""
 
     def note_made(self) -> None:
         if self.making:
             remade.mark_needed(self.making)
+            self._announced.add(self.making)
             self.making = ""
 
     def makes_folder(self, path: str) -> bool:
@@ -340,14 +346,15 @@ class Removals:
             with writers.own_work():
                 opened = writers.open_descriptors("").items()
                 writers.flush([one for one, path in opened if path in new and not path.endswith(COMPRESSED)])
-                remade.mark(new)
+                taken_over = {one for one in self._announced if (now := status_of(one)) and not remade.is_needed(now)}
+                remade.mark(new - taken_over)
         return paths
 
     def note_built(self) -> None:
         self.local_names()
         self.elsewhere = remade.BuiltElsewhere(self.mark_remade())
         if not self.again:
-            self.elsewhere.follow({}, ())
+            self.elsewhere.follow({})
         self._built = {path: version for path in sorted(self.written) if (version := version_of(path))}
 
     def removed_since(self) -> list[str]:
@@ -499,12 +506,22 @@ def watch() -> None:
     def note_removal(path: Any, dir_fd: int | None = None) -> None:
         remade.note_removal(name_of(path, dir_fd))
 
+    def note_link(src: Any, dst: Any, *_: Any, **options: Any) -> None:
+        remade.note_creation(name_of(dst, options.get("dst_dir_fd") or options.get("dir_fd")))
+
     def note_rename(src: Any, dst: Any, src_dir_fd: Any = None, dst_dir_fd: Any = None) -> None:
         remade.note_removal(name_of(src, src_dir_fd))
         remade.note_creation(name_of(dst, dst_dir_fd))
 
+    def listed(words: Any) -> Any:
+        return [words] if isinstance(words, str | bytes | os.PathLike) else words
+
+    def note_start(_: Any, words: Any, *how: Any) -> None:
+        if not isinstance(words, Iterator):
+            remade.note_command(listed(words))
+
     def start(removals: Removals, _: Any, words: Any, *how: Any) -> None:
-        removals.starts_program([words] if isinstance(words, str | bytes | os.PathLike) else words, how[4], how[5])
+        removals.starts_program(listed(words), how[4], how[5])
 
     def connect(removals: Removals, database: Any, *_: Any, **__: Any) -> None:
         if database not in ("", ":memory:"):
@@ -514,7 +531,13 @@ def watch() -> None:
     for name, allows in {"remove": remove(False), "unlink": remove(False), "rmdir": remove(True)}.items():
         guard(os, name, allows, note_removal)
     for name in ("link", "symlink"):
-        guard(os, name, link)
+        guard(os, name, link, note_link)
+    guard(
+        os,
+        "utime",
+        lambda removals, path, *_, **how: removals.sets_times(name_of(path, how.get("dir_fd"))),
+        lambda path, *_, **how: refuse_hidden(path, how.get("dir_fd")),
+    )
     guard(os, "rename", rename, note_rename)
     guard(os, "replace", rename, note_rename)
     guard(
@@ -523,6 +546,11 @@ def watch() -> None:
         lambda removals, path, mode=0, dir_fd=None: removals.makes_folder(name_of(path, dir_fd)),
         lambda path, mode=0, dir_fd=None: remade.note_creation(name_of(path, dir_fd)),
     )
-    guard(os, "system", lambda removals, command: removals.starts_program([command]))
-    guard(subprocess.Popen, "_execute_child", start)
+    guard(
+        os,
+        "system",
+        lambda removals, command: removals.starts_program([command]),
+        lambda command: remade.note_command([command]),
+    )
+    guard(subprocess.Popen, "_execute_child", start, note_start)
     guard(sqlite3, "connect", connect)

@@ -9,21 +9,21 @@ from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from io import FileIO
 
-_MOST_BYTES, _MOST_SCRIPTS = 64 << 10, 16
+_MOST_BYTES, _MOST_SCRIPTS, _MOST_FOLDERS = 64 << 10, 16, 8
 _SUFFIXES = (".sh", ".bash", ".py", ".mk", "Makefile", "makefile")
 _UNKNOWN = "\0"  # stands for a value that is not known
 _VARIABLE = re.compile(r"\$(?:(\w+)|[{(](\w+)(?::?-([^}]*))?[})])")
 _COMPUTED = re.compile(r"\$\([^)]*\)|`[^`]*`|\$?\{[^}]*\}")
 _ASSIGNMENT = re.compile(r"\s*(?:export |local |readonly )?(\w+) *[:?]?= *(\S+)\s*")
-_REMOVES = re.compile(r"\b(rm|mv|delete|remove|unlink|rmtree)\b")
-_EMPTIES = re.compile(r"""\b(truncate|tee|write_text|write_bytes)\b|, *['"]w[b+]*['"]""")
+_CLEARS_FOLDERS = re.compile(r"\brm\s(.*\s)?-\w*[rR]|\brmtree\b")
+_EMPTIES = re.compile(r"""\b(rm|mv|remove|unlink|truncate|tee|write_text|write_bytes)\b|, *['"]w[b+]*['"]""")
 _TARGET = re.compile(r"(?:(?<!>)>\|?\s*|\bcp\s.*\s)([^\s>]+)")
 _WORD = re.compile(r"""[^\s;&|<>()=,+]+""")
 _QUOTE = re.compile(r"""(?<=[ (=])f(?=['"])|['"]""")
 
 
 def endangered(words: list[str], folder: str, environment: Mapping[str, str]) -> dict[str, bool]:
-    """Patterns for `glob`, each with whether its files may be removed, and not only emptied."""
+    """Patterns for `glob`, each with whether all in a folder that matches may go too."""
     reader = _Reader(folder)
     for command in (shlex.join(words), *words):  # any word may be a command for a shell
         reader.read(command, dict(environment), is_script=False)
@@ -39,6 +39,7 @@ def _split(command: str) -> list[str]:
 class _Reader:
     def __init__(self, folder: str) -> None:
         self.patterns: dict[str, bool] = {}
+        self._current = folder
         self._folders = {folder}  # in which a relative name may lie
         self._scripts: set[tuple[str, ...]] = set()
 
@@ -49,18 +50,25 @@ class _Reader:
             words = _WORD.findall(bare)
             if assignment := _ASSIGNMENT.fullmatch(bare):
                 variables[assignment[1]] = assignment[2]
-            self._folders.update(word for word in words if word[0] == "/" and word[1:] and os.path.isdir(word))
+            for word in words:
+                if len(self._folders) < _MOST_FOLDERS and word[0] == "/" and word[1:] and os.path.isdir(word):
+                    self._folders.add(word)
+            if words[:1] == ["cd"]:
+                self._current = os.path.join(self._current, words[-1])
             if is_script:
-                removes = bool(_REMOVES.search(command))
+                removes = bool(_CLEARS_FOLDERS.search(command))
                 for word in words if removes or _EMPTIES.search(command) else _TARGET.findall(bare):
                     for pattern in self._patterns_of(word):
                         self.patterns[pattern] = removes or self.patterns.get(pattern, False)
             self._read_scripts(_split(command), variables)
 
     def _patterns_of(self, word: str) -> Iterator[str]:
-        if (word := word.removeprefix(f"{_UNKNOWN}/")).strip(f"{_UNKNOWN}/."):
-            for folder in self._folders:
-                yield os.path.normpath(os.path.join(glob.escape(folder), word.replace(_UNKNOWN, "*")))
+        """A name that could be any is taken only from a folder that is known for sure."""
+        if os.path.basename(word.rstrip("/")).strip(f"{_UNKNOWN}*."):
+            folders, word = self._folders, word.removeprefix(f"{_UNKNOWN}/").replace(_UNKNOWN, "*")
+        else:
+            folders = {self._current} if word.strip("/") and _UNKNOWN not in self._current + word else set()
+        return (os.path.normpath(os.path.join(glob.escape(folder), word)) for folder in folders)
 
     def _read_scripts(self, words: list[str], variables: dict[str, str]) -> None:
         for at, word in enumerate(words):
