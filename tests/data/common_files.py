@@ -3,6 +3,8 @@
 import ctypes
 import os
 import sqlite3
+import subprocess
+import sys
 import time
 
 import h5py
@@ -220,6 +222,21 @@ class RemakesElsewhere(Writes):
         block.Barrier()
         if self.path.endswith(str(block.index)):
             os.remove(self.path)
+
+
+class LocksItsDatabase(Writes):
+    def cache(self, block):
+        database = sqlite3.connect(f"{block.index}.db", isolation_level=None)
+        database.executescript(f"{self.how}; pragma synchronous=off; create table if not exists steps(i)")
+        return database
+
+    def write(self, block, state):
+        block.cache.execute("insert into steps values(1)")
+        assert block.cache.execute("select count(*) from steps").fetchall() == [(block.iteration + 1,)]
+        if "exclusive" not in self.how and block.index == BLOCKS - 1:
+            count = "print(*one.execute('select count(*) from steps').fetchone())"
+            script = f"import sqlite3; one = sqlite3.connect('{block.index}.db'); {count}; one.close()"
+            assert int(subprocess.check_output([sys.executable, "-S", "-c", script])) == block.iteration + 1
 
 
 class BufferedLog(Writes):

@@ -9,6 +9,7 @@ from tests.data.common_files import (
     ClosesTheFolderOfAll,
     DrawnDatabase,
     DrawnSettings,
+    LocksItsDatabase,
     OnceInSteps,
     OneHdf5File,
     OneLog,
@@ -110,3 +111,10 @@ def test_what_a_program_writes_in_a_discarded_build_is_not_fetched(shared_cluste
 @pytest.mark.parametrize("block", [0, BLOCKS - 1])
 def test_a_folder_keeps_the_mode_that_one_of_its_blocks_has_set(shared_cluster, tmp_path, block):
     run(shared_cluster, tmp_path, ClosesTheFolderOfAll, str(block), (1, 2, 0))
+
+
+@pytest.mark.parametrize(
+    "how", [WAL := "pragma journal_mode=wal", ALONE := "pragma locking_mode=exclusive", f"{ALONE}; {WAL}"]
+)
+def test_a_database_keeps_its_locks(shared_cluster, tmp_path, how):
+    run(shared_cluster, tmp_path, LocksItsDatabase, how, (3, 0))

@@ -136,7 +136,7 @@ def test_a_file_that_another_thread_writes_while_a_hook_runs_is_not_the_blocks(t
 
 
 @pytest.mark.parametrize(
-    "line", ["rm -rf OUT/$(mktemp)", 'ls OUT; rm -rf "$WORK"/*', "mv lib.so OUT", "echo >> OUT/log"]
+    "line", ["rm -rf OUT/$(mktemp)", 'ls OUT; rm -rf "$WORK"/*', "mv lib.so OUT", "rm OUT/$name", "echo >> OUT/log"]
 )
 def test_a_script_that_only_names_a_folder_does_not_endanger_its_files(tmp_path, line):
     (out := tmp_path / "out").mkdir()

@@ -62,6 +62,7 @@ from ebbtide.job.ranks import (
     saving,
     sharing,
     sources,
+    sqlite_locks,
     temporary,
     temporary_objects,
     writers,
@@ -318,6 +319,7 @@ class MovableRank(Rank):
             self._inodes |= {descriptor: writers.inode_of(descriptor) for descriptor in opened}
 
         self._stages += 1
+        sqlite_locks.take_again()
         if native.has_libraries():
             heap.Heap().clear_free_memory()
         self.context.set_while_current(while_current)
@@ -368,6 +370,7 @@ class MovableRank(Rank):
                     emptied_files.add(path if descriptor in built.descriptors else "")
             self._note_surroundings()
             self._lifetimes.let_go()
+        sqlite_locks.take_again()
         draws.conclude(context, self._start, self._first_generators)
         self.overhead_s += time.perf_counter() - began
         return cache
@@ -514,6 +517,7 @@ class MovableRank(Rank):
                 self._lifetimes.retire_all_but(restorer.paths_used)
             if type(restorer) is OlderRestorer and native.has_libraries():
                 self._hidden_memory = self._native.changed_hidden_memory()
+        sqlite_locks.take_again()
         self.saved_bytes = len(data)
         return restorer.state, restorer.cache
 

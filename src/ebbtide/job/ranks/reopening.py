@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from typing import Any, BinaryIO
 
-from ebbtide.job.ranks import hdf5_flags, writers
+from ebbtide.job.ranks import hdf5_flags, sqlite_locks, writers
 
 _SQLITE = b"SQLite format 3"
 lacking_objects: set[str] = set()  # the HDF5 files whose new contents lack an object that the job holds
@@ -91,7 +91,7 @@ def _put_in_database(path: str, write: Callable[[str], None]) -> bool:
             with suppress(sqlite3.Error):  # it is closed, or is another thread's
                 if connection.in_transaction and connection.execute("pragma database_list").fetchone()[2] == path:
                     connection.commit()
-        with closing(sqlite3.connect(copy)) as source, closing(sqlite3.connect(path, timeout=0)) as target:
+        with closing(sqlite3.connect(copy)) as source, sqlite_locks.connection_to(path) as target:
             source.backup(target, progress=_refuse_to_wait)
     return True
 

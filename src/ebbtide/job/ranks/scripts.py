@@ -58,17 +58,20 @@ class _Reader:
             if is_script:
                 removes = bool(_CLEARS_FOLDERS.search(command))
                 for word in words if removes or _EMPTIES.search(command) else _TARGET.findall(bare):
-                    for pattern in self._patterns_of(word):
+                    for pattern in self._patterns_of(word, removes):
                         self.patterns[pattern] = removes or self.patterns.get(pattern, False)
             self._read_scripts(_split(command), variables)
 
-    def _patterns_of(self, word: str) -> Iterator[str]:
-        """A name that could be any is taken only from a folder that is known for sure."""
-        if os.path.basename(word.rstrip("/")).strip(f"{_UNKNOWN}*."):
-            folders, word = self._folders, word.removeprefix(f"{_UNKNOWN}/").replace(_UNKNOWN, "*")
+    def _patterns_of(self, word: str, with_contents: bool) -> Iterator[str]:
+        """What is not known of a name is taken for a number. Either the name or the folder must be known for sure."""
+        folder, name = os.path.split(word.rstrip("/"))
+        if _UNKNOWN not in name and "*" not in name and name.strip("."):
+            folders, folder = self._folders, re.sub(f"^{_UNKNOWN}/?", "", folder)
         else:
-            folders = {self._current} if word.strip("/") and _UNKNOWN not in self._current + word else set()
-        return (os.path.normpath(os.path.join(glob.escape(folder), word)) for folder in folders)
+            folders = {self._current} if name and not (with_contents and name == _UNKNOWN) else set()
+        for start in (os.path.join(glob.escape(one), folder) for one in folders):
+            if _UNKNOWN not in start.split("/"):
+                yield os.path.normpath(os.path.join(start, name).replace(_UNKNOWN, "[0-9]*"))
 
     def _read_scripts(self, words: list[str], variables: dict[str, str]) -> None:
         for at, word in enumerate(words):

@@ -7,7 +7,7 @@ from functools import cache, wraps
 from typing import Any
 from weakref import WeakSet
 
-from ebbtide.job.ranks import removals, writers
+from ebbtide.job.ranks import removals, sqlite_locks, writers
 
 _ATTRIBUTES = ("row_factory", "text_factory", "isolation_level", "autocommit")
 _PRAGMAS = (
@@ -66,7 +66,8 @@ def as_job_sees(path: str) -> sqlite3.Connection:
     """A new connection to the database, or to a copy that has the job's open transaction in it."""
     for connection in list(_connections):
         with suppress(sqlite3.Error):  # it is closed, or is another thread's
-            if connection.in_transaction and rows(connection, "pragma database_list")[0][2] == path:
+            is_locked = connection.in_transaction or sqlite_locks.is_exclusive(connection)
+            if is_locked and rows(connection, "pragma database_list")[0][2] == path:
                 data = image(connection, "main")
                 # A database in memory can have no write-ahead log, which these two bytes would ask for.
                 (copy := sqlite3.connect(":memory:")).deserialize(data[:18] + b"\1\1" + data[20:])

@@ -26,7 +26,7 @@ from ebbtide.base.other_writers import may_have_writer
 from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.process.position import tracker
-from ebbtide.job.ranks import absences, removals, sharing, unseen_access, writers
+from ebbtide.job.ranks import absences, removals, sharing, sqlite_locks, unseen_access, writers
 from ebbtide.job.ranks.background import is_building
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.emptied_files import STARTS
@@ -169,6 +169,7 @@ class FileUsers:
             yield
         finally:
             self._catch_up(discard=True)
+            sqlite_locks.take_again()
             self._is_handling = False
             process.before_switch = self._before_switch if self._events else None
 

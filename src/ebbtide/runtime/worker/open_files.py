@@ -6,10 +6,10 @@ import sqlite3
 import sys
 from collections import defaultdict
 from collections.abc import Container, Iterator, Mapping
-from contextlib import closing, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from ebbtide.job.ranks import hdf5_flags, writers
+from ebbtide.job.ranks import hdf5_flags, sqlite_locks, writers
 from ebbtide.job.ranks.writers import mapped as mapped
 
 Patches = list[tuple[int, bytes]]  # bytes, each to be written at an offset
@@ -47,9 +47,12 @@ def settle_databases(root: Path) -> set[str]:
     for path in set(writers.open_descriptors(root).values()):
         if _begins_with(path, _SQLITE):
             try:
-                with closing(sqlite3.connect(path, timeout=0, isolation_level=None)) as database:
+                with sqlite_locks.connection_to(path) as database:
+                    if database.in_transaction:
+                        busy.add(path)
+                        continue
                     database.executescript("begin immediate; rollback")
-                    if database.execute("pragma wal_checkpoint(truncate)").fetchone()[0]:
+                    if sqlite3.Cursor(database).execute("pragma wal_checkpoint(truncate)").fetchone()[0]:
                         busy.add(path)
             except sqlite3.Error:
                 busy.add(path)
