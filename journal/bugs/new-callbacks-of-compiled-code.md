@@ -1,6 +1,6 @@
 # Callbacks of compiled code belonged to the worker
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model).
 
@@ -23,5 +23,5 @@ stops the job by name, since two units on one file would write over each other.
 An independent tester (a model) found that a worker aborted when two blocks communicated in callbacks of a pybind11 module. pybind11 keeps each thread's calls in
 a list, and checks that they return in order. Each block now has its own head of it (`tests/ranks/test_pybind11_calls.py`; also run with pybind11 2.13 and 3.1).
 
-**Still open.** A library's other threads cannot be lent a unit, since they may wait for the GIL for ever. One that prints while another block has the
-unit locked stalls the worker (`tests/known_issues/test_compiled_code_and_processes.py`). To lend a unit for every `print` would break `advance='no'`.
+A library's other threads cannot call Python, so one that printed while another block had the unit locked stalled the worker. A block that gives way within a
+`print` now lends a unit beforehand, and a few instructions of machine code put its number in the threads' statements.

@@ -259,3 +259,29 @@ def test_or_that_of_an_earlier_one_or_of_the_loaders(tmp_path, other):
     top = "(malloc := ctypes.CDLL(None).calloc).restype = ctypes.c_long\nos.environ['EARLIER'] = str(malloc(1, 99))"
     moves.write_probe(tmp_path, CALLS, LOADS + top)
     assert moves.moved(tmp_path) == moves.plainly(tmp_path)
+
+
+def test_memory_that_a_set_of_pointers_also_leads_to_moves(tmp_path):
+    """The set is sorted by address, so each build links it differently."""
+    source = """
+        #include <set>
+        #include <vector>
+        struct Node { double u; std::set<Node *> near; };
+        struct Mesh { std::set<Node *> all; std::vector<std::vector<Node *>> rows{30}; } *mesh;
+        extern "C" void init() {
+            mesh = new Mesh();
+            for (auto &row : mesh->rows) {
+                for (int i = 0; i < 30; i++) row.push_back(new Node()), mesh->all.insert(row[i]);
+                for (int i = 0; i < 30; i++) row[i]->near = {row[(i + 1) % 30], row[(i + 7) % 30], row[(i + 29) % 30]};
+            }
+        }
+        extern "C" double go(int x) {
+            double sum = 0, count = 0;
+            for (auto &row : mesh->rows) for (auto node : row) sum += (node->u += x + ++count) * count;
+            for (auto &row : mesh->rows) for (auto node : row) sum += mesh->all.count(node);
+            return sum;
+        }
+    """
+    build(tmp_path, source, language="c++")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert moves.moved(tmp_path) == moves.plainly(tmp_path)

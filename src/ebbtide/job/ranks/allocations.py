@@ -75,10 +75,13 @@ class Allocations:
         self.buffers: dict[int, int] = {}  # of `late_memory`, at the last save or restore: the sizes by address
         self._restored: dict[int, bytes] = {}  # the small ones, as a restore left them
         self._through_arrays, self._block = through_arrays, block
-        self._claimed: set[int] = set()  # those that the job's code is known to have allocated
+        self._claimed: list[int] = []  # those that the job's code is known to have allocated
         self._found_by: list[Pointer] = []
         if roots:
             self._follow(heap.overlap_test(others), deep, may_point_within)
+        self._places = np.full(len(self.starts), -1, np.int32)  # see `own_memory.places_in_order`
+        if self._claimed:
+            self._places[self._claimed] = own_memory.places_in_order([self.starts[at] for at in self._claimed])
         self._from_mmap = {at for at, start in enumerate(self.starts) if heap.mapped.get(start)}
         self.streams = {at: c_streams.Stream(self.starts[at]) for at, first in enumerate(self.first) if not first}
 
@@ -119,7 +122,7 @@ class Allocations:
                 if self._block and (claimant := own_memory.claim(start, size, self._block)):
                     if claimant != self._block:
                         continue
-                    self._claimed.add(len(self.starts))
+                    self._claimed.append(len(self.starts))
                 number = numbers[start] = len(self.starts)
                 self.starts.append(start)
                 self.first.append(contents := b"" if is_file else view(start, size).tobytes())
@@ -239,7 +242,7 @@ class Allocations:
             "losses": losses,
             "files": files,
             "buffers": (buffers.contents, list(map(tuple, buffers.links))),
-            "claimed": np.packbits(np.array([number in self._claimed for number in range(count)], bool)),
+            "places": self._places[:count],
         } | (self._saved_order(count) if self.order else {})
 
     def _find_buffers(
@@ -295,6 +298,9 @@ class Allocations:
                 raise LostError(loss)
         changes, zeros, at = patches.Changes(saved["patch"]), np.unpackbits(saved["zeros"]).astype(bool), 0
         self._restored = restored = {}
+        # An unchanged node of a container may be linked otherwise here, so its null pointers must not be written.
+        nodes = {one for one in saved["pointers"][:, 0].tolist() if one in numbers and self._places[numbers[one]] >= 0}
+        nodes -= _written(saved)
         for number in saved["changed"].tolist():
             start, at = at, at + sizes[number]
             if (here := numbers.get(number)) is not None:
@@ -302,7 +308,7 @@ class Allocations:
                 if len(memory) < sizes[number] and changes.fill(start + len(memory), at):
                     raise LostError(f"{self._name(here)} has grown since the block was built. {patches.ADVICE}")
                 changes.write(start, at, memory, self._name(here) if inherits and inherits != "saved" else "")
-                if not inherits and sizes[number] <= _SMALL_BYTES:
+                if not inherits and sizes[number] <= _SMALL_BYTES and number not in nodes:
                     length = min(len(memory), sizes[number]) // 8
                     words_of(memory)[:length][zeros[start // 8 :][:length]] = 0
                     restored[here] = memory.tobytes()
@@ -318,12 +324,16 @@ class Allocations:
         numbers = {holder: holders.get(root) for holder, root in roots.items()}
         numbers |= (ordered := self._match_by_order(saved) if "order" in saved and not inherits else {})
         sizes, taken, troubles = saved["sizes"].tolist(), set(ordered.values()), []
-        claimed = set(np.flatnonzero(np.unpackbits(saved["claimed"])).tolist() if "claimed" in saved else ())
+        places, places_here = (
+            saved["places"].tolist() if "places" in saved else [-1] * len(sizes),
+            self._places.tolist(),
+        )
+        matched_by, contested = dict[int, int](), set[int]()
         by_holder: dict[int, list[Pointer]] = {}
         for pointer in map(Pointer._make, saved["pointers"].tolist()):
             by_holder.setdefault(pointer.holder, []).append(pointer)
         # A false pointer may have found an allocation first, so the likeliest pointers are tried first.
-        queues: list[deque[Pointer]] = [deque(), deque(), deque()]
+        queues: list[deque[Pointer]] = [deque(), deque(), deque(), deque()]
 
         def enqueue(holder: int) -> None:
             for pointer in by_holder.get(holder, ()):
@@ -331,26 +341,33 @@ class Allocations:
 
         for holder in numbers:
             enqueue(holder)
-        while queue := queues[0] or queues[1] or queues[2]:
+        while queue := queues[0] or queues[1] or queues[2] or queues[3]:
             holder, word, target, offset, is_doubtful = pointer = queue.popleft()
             is_doubted = "order" in saved and target not in ordered  # a hidden pointer may have led to it by chance
             here = pointers.get((numbers[holder], word))  # type: ignore[arg-type]
             if target in numbers and offset == 0 and not is_doubted:
-                is_contested = here and here.target != numbers[target] and target in claimed and target not in ordered
-                if is_contested and self._difference(pointer, here, sizes, None) is None:
-                    troubles.append((holder, target, "was linked differently"))  # and either pointer may be false
+                if here and here.target != numbers[target] and self._difference(pointer, here, sizes, None) is None:
+                    contested |= {holder, target}
+                continue
+            if here and queue is not queues[3] and 0 <= places[target] != places_here[here.target] >= 0:
+                queues[3].append(pointer)  # it may lie in a container that is sorted by address
                 continue
             if (trouble := self._difference(pointer, here, sizes, numbers.get(target))) is None and here:
                 if target not in numbers and here.target not in taken:
-                    numbers[target] = here.target
+                    numbers[target], matched_by[target] = here.target, holder
                     taken.add(here.target)
                     enqueue(target)
                 elif is_doubted and not (is_doubtful or offset) and numbers.get(target) != here.target:
                     trouble = "was linked differently"
-            if not trouble and target in claimed and target not in numbers:
-                trouble = "was not found"
             troubles += [(holder, target, trouble)] if trouble else []
-        needed = _needed(saved)
+        needed, written, unsure = _needed(saved), _written(saved), set[int]()
+        for target, holder in matched_by.items():
+            is_out_of_order = 0 <= places[target] != places_here[numbers[target] or 0]
+            if is_out_of_order and (target in contested or holder in unsure):
+                unsure.add(target)
+                troubles += [(holder, target, "was linked differently")] * (target in written)
+        for holder, target in _left_behind(by_holder, numbers):
+            troubles += [(holder, target, "was not found")] * (target in written and places[target] >= 0)
         for holder, target, trouble in troubles:
             if target in needed and (target not in numbers or "differently" in trouble):
                 name = describe(roots[holder] if holder < 0 else self._root_of(numbers[holder] or 0))
@@ -455,11 +472,26 @@ def _are_alike(size: int, other: int) -> bool:
     return abs(size - other) <= _SPARE_BYTES + mmap.PAGESIZE * (min(size, other) >= 128 << 10)
 
 
-def _needed(saved: Saved) -> set[int]:
-    """The allocations that have changed, and those through which they were found."""
+def _left_behind(by_holder: Mapping[int, list[Pointer]], matched: Iterable[int]) -> list[tuple[int, int]]:
+    """Each allocation that is not matched, after the matched one or the root that leads to it."""
+    found = [(one, one) for one in matched]
+    seen, count = {one for _, one in found}, len(found)
+    for first, holder in found:  # which grows meanwhile
+        new = {one.target for one in by_holder.get(holder, ())} - seen
+        seen |= new
+        found += [(first, one) for one in new]
+    return found[count:]
+
+
+def _written(saved: Saved) -> set[int]:
     sizes, places = saved["sizes"][saved["changed"]], patches.places_of(saved["patch"])
     written = saved["changed"][np.unique(np.searchsorted(np.cumsum(sizes) // 8, places, "right"))]
-    needed = {*written.tolist(), *saved["losses"], *saved["files"]}
+    return {*written.tolist(), *saved["losses"], *saved["files"]}
+
+
+def _needed(saved: Saved) -> set[int]:
+    """The allocations that have changed, and those through which they were found."""
+    needed = _written(saved)
     targets, firsts = np.unique(saved["pointers"][:, 2], return_index=True)
     for target, holder in zip(targets[::-1].tolist(), saved["pointers"][firsts[::-1], 0].tolist(), strict=True):
         if target in needed:

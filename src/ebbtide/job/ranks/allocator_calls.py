@@ -175,7 +175,7 @@ def _logs_closed() -> Iterator[None]:
     try:
         yield
     finally:
-        thunks.clears().value = bool(_watching)
+        own_memory.run_clock(bool(_watching))
         if _names and _watching:
             calls = _watching[-1]
             calls.thread = thunks.this_thread()

@@ -5,6 +5,10 @@
 
 import mmap
 from functools import cache
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
 
 from ebbtide.job.ranks import heap
 
@@ -17,10 +21,31 @@ PER_OWNER = 1 << 44  # an owner's number is kept above the size
 
 @cache
 def table() -> int:
-    return heap.lasting_memory(16 * SLOTS)
+    """Before it lies the clock. After it, each slot has four bytes for the time of its allocation."""
+    return heap.lasting_memory(16 + 20 * SLOTS) + 16
 
 
-def _slot_of(start: int) -> int:
+def clock() -> int:
+    """The address of a word that counts allocations during builds, and is 0 at other times."""
+    return table() - 8
+
+
+def run_clock(runs: bool) -> None:
+    last = clock() - 8
+    heap.set_word(last, heap.word_at(clock()) or heap.word_at(last) or 1)
+    heap.set_word(clock(), heap.word_at(last) * runs)
+
+
+def places_in_order(starts: list[int]) -> NDArray[np.int64]:
+    """For allocations of one build: how many of them have the same size, and were made before each."""
+    slots, words = (_slot_of(np.array(starts, np.int64)) - table()) // 16, heap.words_of(heap.view(table(), 20 * SLOTS))
+    sizes, times = words[2 * slots + 1] % np.uint64(PER_OWNER), words[2 * SLOTS :].view(np.uint32)[slots]
+    order, places = np.lexsort((times, sizes)), np.empty(len(starts), np.int64)
+    places[order] = np.arange(len(starts)) - np.searchsorted(sizes[order], sizes[order])
+    return places
+
+
+def _slot_of(start: Any) -> Any:
     """Neighbours get neighbouring slots, and the heaps of threads, which are aligned alike, get different ones."""
     return table() + ((start >> 5) + (start >> 26) * 40503) % SLOTS * 16
 

@@ -104,14 +104,9 @@ def recording(real: int, recipe: Recipe, log: Log, owner: int) -> int:
 
 
 @cache
-def clears() -> ctypes.c_size_t:
-    return new_word()
-
-
-@cache
 def clearing_malloc() -> int:
-    """What calls `calloc` while the word `clears` is set, and otherwise `malloc`."""
-    return _place("clear", address_of(heap.libc.malloc), address_of(heap.libc.calloc), ctypes.addressof(clears()))
+    """What calls `calloc` while the clock of `own_memory` runs, and otherwise `malloc`."""
+    return _place("clear", address_of(heap.libc.malloc), address_of(heap.libc.calloc), own_memory.clock())
 
 
 def forgetting(real: int) -> int:
