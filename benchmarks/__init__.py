@@ -3,6 +3,7 @@
 fleet             the bill and the lateness of twelve real solvers on real machines
 solvers           real solvers beside `mpiexec`, at fixed size
 resize            what resizes, iterations and checkpoints cost, on one host or across slow links
+once              the memory and time that the values of `ebbtide.once` take
 policies          the policies' bills and lateness, simulated
 recovery          how long recovery takes after each kind of fault
 controller_scale  the controller under hundreds of jobs and a thousand machines

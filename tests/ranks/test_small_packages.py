@@ -1,5 +1,7 @@
 """Each block has its own state in a small installed package, and that moves."""
 
+import pickle
+
 import pytest
 
 from ebbtide.job.loading.small_packages import MOST_SOURCE_BYTES, is_blocks_file
@@ -97,3 +99,18 @@ def test_a_job_takes_from_another_the_variables_of_a_module_that_a_step_has_impo
     (tmp_path / "office.py").write_text(STATES["list"])
     moves.write_probe(tmp_path, "def see(self, block):\n    import office\n    return office.take(block.index)")
     assert moves.moved(tmp_path, inherits="changed") == moves.plainly(tmp_path)
+
+
+def test_a_checkpoint_from_when_blocks_shared_the_package_finds_what_they_took_from_it(installed, tmp_path):
+    source = f"import numpy\nTABLE, UNITS = numpy.ones(9000), [1]\n{COUNTER}"
+    body = """
+        def build(self): self.table, self.units = office.TABLE, office.UNITS
+        def see(self, block): return self.table is office.TABLE, self.units is office.UNITS
+    """
+    moves.write_probe(folder := installed.with_name("job"), body, "import office")
+    (installed / "office.py").write_text(f"import atexit\n{source}")
+    moves._call(folder, "moved", file := tmp_path / "saved", 0, "")
+    in_format_2 = {index: (seen, b"\2" + data[1:]) for index, (seen, data) in pickle.loads(file.read_bytes()).items()}
+    file.write_bytes(pickle.dumps(in_format_2))
+    (installed / "office.py").write_text(source)
+    assert moves._call(folder, "moved", file, 1, "") == [["(True, True)"] * 2 * moves.STEPS_IN_A_PROCESS] * moves.BLOCKS

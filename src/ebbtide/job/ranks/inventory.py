@@ -262,6 +262,7 @@ class Inventory:
         if not queue:
             return []
         self._can_get_descriptors = sources.can_get_descriptors(self.own.values())
+        has_packages = any("-packages/" in str(vars(one).get("__file__")) for one in self.own.values())
         while queue:
             path, obj = queue.popleft()
             met = obj
@@ -278,6 +279,8 @@ class Inventory:
                     self.items[id(obj)] = self.by_path[item.path] = self.by_former_path[path] = item
                     queue += self._look_into(item, path)
                     new.append(item)
+            if has_packages and id(obj) in self.items:  # up to format 2, no path led through a small package
+                self.by_former_path.setdefault(path, self.items[id(obj)])
             if issubclass(type(met), np.ndarray):
                 self._note_view(met)
         is_evidence, inside = not sources.seeds_from_clock(self.own.values()), {}
