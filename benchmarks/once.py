@@ -1,8 +1,8 @@
 """What a value of `ebbtide.once` costs 16 blocks in one process: `python -m benchmarks.once KIND`.
 
-    tree    an object with a million points and their k-d tree
-    arrays  an object with 400 arrays of 0.5 MB
-    step    an object with a dict of 200,000 entries, which every step asks for
+tree    an object with a million points and their k-d tree
+arrays  an object with 400 arrays of 0.5 MB
+step    an object with a dict of 200,000 entries, which every step asks for
 """
 
 import argparse

@@ -38,6 +38,7 @@ from ebbtide.job.ranks import (
     global_generator,
     hashed,
     heap,
+    holders,
     inventory,
     memory,
     memos,
@@ -60,7 +61,6 @@ from ebbtide.job.ranks.settings import copy_of_context
 
 _print = print
 _LRU_CACHE = type(functools.cache(id))
-_WRAPPERS = {staticmethod: ("__func__",), classmethod: ("__func__",), property: ("fget", "fset", "fdel")}
 
 
 def _is_bare(cls: Any) -> bool:
@@ -164,6 +164,8 @@ class _Copier(pickle.Pickler):
         self._originals: list[Any] = []
         self._has_long_chains = has_long_chains  # too long to pickle by recursion
         self._unfilled: list[Any] = []  # objects whose attributes follow in a pickle of their own
+        self._weakly_held: list[Any] = []  # what keeps these alive may not be copied, so each block keeps them
+        self._weak_dicts: list[Any] = []  # that are still to be filled
         self._names: set[str] = set()
         self._sets: dict[int, Any] = {}
         self._frames: dict[int, Any] = {}
@@ -178,15 +180,24 @@ class _Copier(pickle.Pickler):
         self.reimport = Reimport(self.own)
         self._dump_whole((job, extras))
         copied: set[tuple[ModuleType, str]] = set()
-        while wanted := [key for key in self._named_globals() if key not in copied]:
+        while (wanted := [key for key in self._named_globals() if key not in copied]) or self._weak_dicts:
             copied.update(wanted)
             self._dump_whole([(module, name, vars(module)[name]) for module, name in wanted])
+            if not wanted:
+                self._fill_weak_dicts()
         modules = {name: module for name, module in self.own.items() if module.__name__ in self.modules}
         orders = [(one, *sets.order_of(one)) for one in self._sets.values()]
-        self.dump((modules, orders, frames.links_of(list(self._frames.values()))))
+        self.dump((modules, orders, frames.links_of(list(self._frames.values())), self._weakly_held))
         met = [one for _, one in self.memo.copy().values()]
         self._owners, self._hosts = memory.owners_of(self._dicts, met, self.own), self._memories.overlaps(met)
         self.needs_second_pass = bool(self._owners or self._hosts)
+
+    def _fill_weak_dicts(self) -> None:
+        """They come last, when it is known which of their members the copy holds in another way."""
+        tables, self._weak_dicts, met = self._weak_dicts, [], self.memo.copy()
+        for table in tables:
+            self._weakly_held += [one for one in holders.weakly_held_by(table) if id(one) not in met]
+            self._dump_whole(_Entries(table, dict(table.items())))
 
     def _named_globals(self) -> list[tuple[ModuleType, str]]:
         for name, module in self.own.items():  # a function may import it
@@ -224,7 +235,7 @@ class _Copier(pickle.Pickler):
         return [one for one in (*met, *self._originals) if type(one) is np.ndarray and not one.flags.owndata]
 
     def copy(self, context: Context, addresses: Mapping[int, int]) -> tuple[Job, Any, dict[int, Any]]:
-        """The job, the extras, and the memo. The context is given its modules and builtins."""
+        """The job, the extras followed by what is weakly held, and the memo. The context gets modules and builtins."""
         originals = self._originals
 
         class Loader(pickle.Unpickler):
@@ -237,7 +248,7 @@ class _Copier(pickle.Pickler):
         job, extras = loader.load()
         while type(loaded := loader.load()) is not tuple:
             if type(loaded) is _Entries:
-                hashed.refill(*loaded)
+                (resources.set_contents if type(loaded.obj) in holders.WEAK_DICTS else hashed.refill)(*loaded)
                 continue
             for module, name, value in loaded:
                 if value is not vars(module).get(name):
@@ -246,7 +257,7 @@ class _Copier(pickle.Pickler):
             sets.reorder(*order)
         frames.link(loaded[2])
         context.modules = loaded[0]
-        return job, extras, loader.memo.copy()
+        return job, (*extras, loaded[3]), loader.memo.copy()
 
     def persistent_id(self, obj: Any) -> Any:
         """A place among the originals, an address with a minus sign, or a tuple of the owner of a `__dict__`."""
@@ -267,7 +278,7 @@ class _Copier(pickle.Pickler):
         if c_copies.is_pointer(obj) or resources.typed_address(obj) or c_callbacks.function_of(obj) is not None:
             return None
         is_data = (cls in inventory.SCALARS and obj is not np.nan) or cls in (tuple, list, dict)
-        if is_data or cls in _WRAPPERS or cls in (MethodType, _PlainCopy):
+        if is_data or cls in (MethodType, _PlainCopy):
             return None
         if cls is not _Original and not self._is_shared(obj):
             return None
@@ -287,7 +298,7 @@ class _Copier(pickle.Pickler):
             return (package := getattr(obj, "name", "").partition(".")[0]) in sys.modules and package not in self.own
         if issubclass(cls, enum.Enum):
             return self._is_shared(cls)
-        if cls is _LRU_CACHE:
+        if cls is _LRU_CACHE or holders.reduce(obj):
             return kind is Kind.GLOBAL
         if kind is Kind.HANDLE and cls.__name__ == "CPUDispatcher":
             # A kernel that is not compiled yet is copied, so that Numba reads the block's own globals.
@@ -325,8 +336,12 @@ class _Copier(pickle.Pickler):
             return _new_array, (_Original(obj.obj),)
         if cls is MethodType:
             return _new, (MethodType, obj.__func__, obj.__self__)
-        if cls in _WRAPPERS:
-            return _new, (cls, *(getattr(obj, name) for name in _WRAPPERS[cls]))
+        if reduced := holders.reduce(obj):
+            if cls in holders.WEAK_DICTS:
+                self._weak_dicts.append(obj)
+            else:
+                self._weakly_held += holders.weakly_held_by(obj)
+            return reduced
         if cls is _LRU_CACHE:
             calls = memos.calls_in(obj) if memos.is_pure(Key(obj.__wrapped__, self.own)) else []
             calls = [one for one in calls if objects.Fingerprint(one, self.own).savable]
@@ -451,7 +466,7 @@ class ClonedRanks(Ranks):
         addresses, images_for = self._c_memory.copy(
             context, self._record.effects.c_memory if self._record and undoes_c else None
         )
-        job, (fields, arguments, patches, callbacks), memo = self.copier.copy(context, addresses)
+        job, (fields, arguments, patches, callbacks, weakly_held), memo = self.copier.copy(context, addresses)
         if self.copier.reimport.code or self._per_rank is not None:  # which fill the memos again, for this block
             for one in (one for one in memo.values() if type(one) is FunctionType and hasattr(one, "memoized")):
                 vars(one)["cache_clear"]()
@@ -460,6 +475,7 @@ class ClonedRanks(Ranks):
         rank = Rank(job, index, self.blocks, context)
         rank.contextvars = copy_of_context(self._contextvars)
         vars(rank)["callbacks"] = callbacks  # which only C may point to
+        vars(rank)["weakly_held"] = weakly_held
         swapped = list(map(id, effects.SWAPPED))
         patches = [
             one for one in patches if self._per_rank is not None and (one[0] is not one[1] or id(one[0]) in swapped)

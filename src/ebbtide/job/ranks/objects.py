@@ -106,13 +106,13 @@ def is_plain(cls: Any) -> bool:
     )
 
 
-def _built_in_base(cls: Any) -> Any:
+def built_in_base(cls: Any) -> Any:
     return next(base for base in cls.__mro__ if base.__flags__ & (_HEAP_TYPE | _IMMUTABLE_TYPE) != _HEAP_TYPE)
 
 
 def saves_itself(cls: Any) -> bool:
     """Whether a class that is written in Python tells `pickle` what to do."""
-    return any(getattr(cls, name) is not getattr(_built_in_base(cls), name) for name in _SAVING_METHODS)
+    return any(getattr(cls, name) is not getattr(built_in_base(cls), name) for name in _SAVING_METHODS)
 
 
 def has_only_entries(cls: Any) -> bool:
@@ -206,13 +206,9 @@ def is_wrapper(obj: Any) -> bool:
     cls: Any = type(obj)
     if not is_plain(cls) or type(home := attributes_of(obj).get("__module__")) is not str or not _is_users(home):
         return False
-    if _kind_of_instances(cls, False) is Kind.HANDLE:  # such as a kernel of Numba's
-        return False
-    if "__wrapped__" in attributes_of(obj) and cls.__hash__ is object.__hash__:
-        return bool(cls.__reduce__ is not object.__reduce__ or cls.__reduce_ex__ is not object.__reduce_ex__)
-    with suppress(Exception):
-        return type(obj.__reduce_ex__(4)) is str
-    return False
+    if not callable(obj) or cls.__module__.startswith("typing") or _kind_of_instances(cls, False) is Kind.HANDLE:
+        return False  # a marker, a `NewType` or a kernel
+    return bool(cls.__reduce__ is not object.__reduce__ or cls.__reduce_ex__ is not object.__reduce_ex__)
 
 
 def is_loose(module: ModuleType) -> bool:
@@ -420,11 +416,11 @@ def entries(obj: Any) -> dict[Any, Any]:
         return {name: value for name, value in vars(obj).items() if not _is_bookkeeping(name, value)}
     found: dict[Any, Any] = {}
     if isinstance(obj, dict):
-        found = {(key,): value for key, value in _built_in_base(cls).items(obj)}
+        found = {(key,): value for key, value in built_in_base(cls).items(obj)}
         if isinstance(obj, defaultdict):
             found["default_factory"] = obj.default_factory
     elif isinstance(obj, _COLLECTIONS):
-        found = {(index,): value for index, value in enumerate(_built_in_base(cls).__iter__(obj))}
+        found = {(index,): value for index, value in enumerate(built_in_base(cls).__iter__(obj))}
     elif isinstance(obj, _GENERATORS):
         found = {(): pickle.dumps(obj.__getstate__())}
         if isinstance(obj, np.random.BitGenerator):
@@ -511,7 +507,7 @@ def fill(obj: Any, new: dict[Any, Any]) -> None:
 
 def refill(collection: Any, items: Any) -> None:
     """It passes over a subclass's methods, which may count, convert or refuse."""
-    (base := _built_in_base(type(collection))).clear(collection)
+    (base := built_in_base(type(collection))).clear(collection)
     if isinstance(collection, dict):
         for key, value in items.items():
             base.__setitem__(collection, key, value)
@@ -563,7 +559,7 @@ def _share_attributes(obj: Any, other: Any) -> None:
 
 def _new_collection(cls: Any, most: int | None) -> Any:
     """Pickles name this function."""
-    collection = _built_in_base(cls).__new__(cls)
+    collection = built_in_base(cls).__new__(cls)
     if most is not None:
         deque.__init__(collection, (), most)
     return collection
@@ -578,7 +574,7 @@ def _new_bunch(cls: Any) -> Any:
 def _takes_other_arguments(cls: Any) -> bool:
     """Whether a subclass of tuple has a `__new__` that `pickle` would call wrongly."""
     maker = next(base for base in cls.__mro__ if "__new__" in vars(base))
-    return maker is not _built_in_base(cls) is tuple and "_fields" not in vars(maker) and not saves_itself(cls)
+    return maker is not built_in_base(cls) is tuple and "_fields" not in vars(maker) and not saves_itself(cls)
 
 
 def _inherited(cls: Any, name: str) -> Any:
@@ -771,7 +767,7 @@ class Fingerprint(pickle.Pickler):
             mask = obj.mask if isinstance(obj, np.ma.MaskedArray) else None
             layout = obj.shape if obj.flags.c_contiguous and mask is None else (obj.shape, obj.strides, mask)
             return slice, (str(obj.dtype), layout, contents)
-        if cls is not Lost and (kind is Kind.GLOBAL or isinstance(obj, type | FunctionType | ModuleType | CodeType)):
+        if cls is not Lost and (kind is Kind.GLOBAL or issubclass(cls, type | FunctionType | ModuleType | CodeType)):
             return slice, (str(getattr(obj, "__qualname__", None) or getattr(obj, "__name__", cls.__name__)),)
         if kind is not Kind.HANDLE and cls is not np.ufunc and (reduced := reduce(obj)):  # no module has this ufunc
             return reduced

@@ -1,7 +1,7 @@
 """Finds the statements of a module that come out differently on each rank, so that `ebbtide.run` can repeat them.
 
-They are those that use `MPI.COMM_WORLD`, make an unseeded generator, or make something that changes as it is used and
-cannot be copied, such as an open file; and then all that mention a name which one of those sets or changes.
+They are those that use `MPI.COMM_WORLD`, make an unseeded generator, or make something that can be neither copied
+nor shared, such as an open file; and then all that mention a name which one of those sets or changes.
 """
 
 import ast
@@ -12,12 +12,15 @@ import sys
 import threading
 import traceback
 from collections.abc import Iterator, Mapping
-from types import CodeType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
+
+import numpy as np
 
 from ebbtide.job.api import Job
 from ebbtide.job.loading.parsing import parse
-from ebbtide.job.ranks.objects import Fingerprint, global_name
+from ebbtide.job.ranks import holders
+from ebbtide.job.ranks.objects import Fingerprint, Kind, global_name, kind_of, reduce
 
 _GENERATORS = frozenset({"default_rng", "Random", "RandomState", "SeedSequence"})
 _ATTRIBUTES = frozenset({"COMM_WORLD", "random"})  # these count as names, whichever module they are taken from
@@ -128,7 +131,7 @@ class Reimport:
         statements, variables = self._statements(module), vars(module)
         imports = [one for one in statements if self._imports_varying(module, one, varying)]
         used = {name for one in statements if isinstance(one, _DEFINITIONS) for name in _mentioned(one)}
-        varying |= {name for name in used & variables.keys() if _is_used_up(variables[name])}
+        varying |= {name for name in used & variables.keys() if self._cannot_be_shared(variables[name])}
         varying |= {name for one in imports for name in _changed(one)} | {"COMM_WORLD", _UNSEEDED}
         chosen = {*imports, *_reached(statements, varying)}
         repeated = [one for one in statements if one in chosen and not isinstance(one, _DEFINITIONS)]
@@ -137,6 +140,14 @@ class Reimport:
             self.code[module.__name__] = compile(tree, str(module.__file__), "exec")
         varying -= {"COMM_WORLD", _UNSEEDED}
         return varying
+
+    def _cannot_be_shared(self, value: Any) -> bool:
+        """One that cannot be copied and holds the user's function would call that with the caller's globals."""
+        if kind_of(value, self._own) is not Kind.OTHER or hasattr(value, "cache_info") or holders.reduce(value):
+            return _is_used_up(value)
+        is_copied = type(value) is not np.ufunc and reduce(value)
+        held = () if is_copied else (one for _, one in Fingerprint([value], self._own).memo.copy().values())
+        return _is_used_up(value) or any(type(one) is FunctionType and one.__module__ in self._own for one in held)
 
     def _imports_varying(self, module: ModuleType, statement: ast.stmt, varying: set[str]) -> bool:
         if isinstance(statement, ast.Import):
