@@ -35,3 +35,23 @@ HOLDERS = {
 def test_a_holder_leads_to_the_blocks_own(tmp_path, each_way, kind):
     made, emitted = HOLDERS[kind]
     assert differences_with_library(tmp_path, emitted, top=TOP + made) == []
+
+
+CLASSES = {
+    "array": ("class Field(np.ndarray): draw = draw\nones = np.ones(2).view(Field)", "ones.draw()"),
+    "float": ("class Time(float):\n __slots__ = ()\n draw = draw\nnow = Time(1)", "[now.draw(), type(now) is Time]"),
+    "set": ("class Group(set): seen = []", "Cell.count(Group)"),
+    "metaclass": ("class Drawn(type): __call__ = draw\nclass Die(metaclass=Drawn): pass", "Die()"),
+    "registered": ("import numbers\nnumbers.Number.register(Cell)", "isinstance(Cell(), numbers.Number)"),
+    "subclasses": ("class A(Cell): pass\nclass B(Cell): pass", "[c.__name__ for c in (B, *Cell.__subclasses__())]"),
+    "memoryview": ("data = bytearray(1)\nview = memoryview(data)", "view.__setitem__(0, view[0] + 1) or data[0]"),
+    "memo of draws": ("(noise := functools.cache(draw))(0)", "noise(block.iteration % 3)"),
+    "memo of a partial": ("noise = functools.cache(functools.partial(draw))", "noise(block.iteration % 3)"),
+}
+
+
+@pytest.mark.parametrize("kind", CLASSES)
+def test_a_run_gives_each_block_its_own_classes_and_memos(tmp_path, monkeypatch, kind):
+    monkeypatch.setenv("LOCAL", "1")
+    made, emitted = CLASSES[kind]
+    assert differences_with_library(tmp_path, emitted, top=TOP + made) == []

@@ -5,7 +5,8 @@ modules, and its share of the process. To *build* a block is to run the import, 
 it. A block that moves is built again on its new worker, and its saved variables are written over that build.
 
     rank        builds blocks from the job's files; `cloning` builds them from a job object, for `ebbtide.run`
-    reimport    the statements of a module that `cloning` repeats for each block; `holders` copies proxies and the like
+    reimport    the statements of a module that `cloning` repeats for each block
+    class_copies, holders      how `cloning` copies classes, and proxies and the like
     construction, effects      how a job object was constructed and what that changed, so that `cloning` can repeat it
     context     what the blocks of a process take turns with: modules, global generators, environment, loggers
     settings    the streams, loggers and warning filters that a hook has changed

@@ -30,6 +30,7 @@ from ebbtide.job.ranks import (
     c_callbacks,
     c_copies,
     callable_globals,
+    class_copies,
     compiled_modules,
     construction,
     effects,
@@ -63,34 +64,8 @@ _print = print
 _LRU_CACHE = type(functools.cache(id))
 
 
-def _is_bare(cls: Any) -> bool:
-    """Whether it is a named tuple or an enum with nothing added. Blocks share it, and so kernels that take it."""
-    members = vars(cls).get("_member_map_", {})
-    listed = {*members, *vars(cls).get("_fields", ())}
-    public = {name for one in (cls, *members.values()) for name in vars(one) if name[0] != "_"}
-    return bool(listed) and public <= listed
-
-
 def _new(kind: Any, *args: Any) -> Any:
     return kind(*args)
-
-
-def _new_class(original: type, bases: tuple[type, ...]) -> type:
-    fixed = {name: value for name, value in vars(original).items() if name[:2] == "__" == name[-2:]}
-    fixed = {
-        name: value for name, value in fixed.items() if name not in ("__dict__", "__weakref__", "__init_subclass__")
-    }
-    cls: type = type.__new__(type(original), original.__name__, bases, fixed | {"__qualname__": original.__qualname__})
-    if "_abc_impl" in vars(original):
-        type.__setattr__(cls, "_abc_impl", vars(original)["_abc_impl"])
-    return cls
-
-
-def _new_member(cls: type, original: Any) -> Any:
-    base = type(original)._member_type_
-    member = base.__new__(cls, *(base.__getnewargs__(original) if hasattr(base, "__getnewargs__") else ()))
-    vars(member).update(vars(original))  # it is hashed by its name
-    return member
 
 
 def _new_function(original: FunctionType, home: Any, cells: Any) -> FunctionType:
@@ -109,6 +84,8 @@ def _new_module(original: ModuleType) -> ModuleType:
 
 
 def _new_memo(function: Any, parameters: dict[str, Any]) -> Any:
+    if not hasattr(function, "__code__"):
+        return functools.lru_cache(**parameters)(function)
     return functools.update_wrapper(memos.memoize(function, **parameters), function)
 
 
@@ -178,7 +155,9 @@ class _Copier(pickle.Pickler):
         self._texts: set[str] = set()  # that could be names
         self.addresses: set[int] = set()  # that the job holds, as ints or in ctypes pointers
         self.reimport = Reimport(self.own)
-        self._dump_whole((job, extras))
+        self._registrations = class_copies.registrations(self.own)
+        self._lists_subclasses = False  # the code may find classes that it does not name, and see their order
+        self._dump_whole((self._named_classes() if first and first._lists_subclasses else [], job, extras))
         copied: set[tuple[ModuleType, str]] = set()
         while (wanted := [key for key in self._named_globals() if key not in copied]) or self._weak_dicts:
             copied.update(wanted)
@@ -190,7 +169,12 @@ class _Copier(pickle.Pickler):
         self.dump((modules, orders, frames.links_of(list(self._frames.values())), self._weakly_held))
         met = [one for _, one in self.memo.copy().values()]
         self._owners, self._hosts = memory.owners_of(self._dicts, met, self.own), self._memories.overlaps(met)
-        self.needs_second_pass = bool(self._owners or self._hosts)
+        self.needs_second_pass = bool(self._owners or self._hosts or self._lists_subclasses)
+
+    def _named_classes(self) -> list[type]:
+        """Those that the user's modules define, less the copies that an earlier run has left."""
+        own = (cls for cls in class_copies.all_classes() if str(vars(cls).get("__module__")) in self.own)
+        return [cls for cls in own if vars(self.own[cls.__module__]).get(cls.__qualname__) is cls]
 
     def _fill_weak_dicts(self) -> None:
         """They come last, when it is known which of their members the copy holds in another way."""
@@ -245,7 +229,7 @@ class _Copier(pickle.Pickler):
                 return originals[place] if place >= 0 else addresses.get(-place, -place)
 
         loader = Loader(io.BytesIO(self._file.getvalue()))
-        job, extras = loader.load()
+        classes, job, extras = loader.load()
         while type(loaded := loader.load()) is not tuple:
             if type(loaded) is _Entries:
                 (resources.set_contents if type(loaded.obj) in holders.WEAK_DICTS else hashed.refill)(*loaded)
@@ -257,7 +241,7 @@ class _Copier(pickle.Pickler):
             sets.reorder(*order)
         frames.link(loaded[2])
         context.modules = loaded[0]
-        return job, (*extras, loaded[3]), loader.memo.copy()
+        return job, (*extras, classes + loaded[3]), loader.memo.copy()
 
     def persistent_id(self, obj: Any) -> Any:
         """A place among the originals, an address with a minus sign, or a tuple of the owner of a `__dict__`."""
@@ -266,7 +250,7 @@ class _Copier(pickle.Pickler):
             return (_Original(owner) if owner is builtins else owner,)
         if cls is dict:
             self._dicts.add(id(obj))
-        if cls in (set, frozenset):
+        if issubclass(cls, set | frozenset):
             self._sets[id(obj)] = obj
         elif frames.is_frame(cls):
             self._frames[id(obj)] = obj
@@ -304,17 +288,18 @@ class _Copier(pickle.Pickler):
             # A kernel that is not compiled yet is copied, so that Numba reads the block's own globals.
             return bool(obj.overloads) or not Key(obj, self.own).exact
         if kind is Kind.MUTABLE and issubclass(cls, type):
-            self.bare |= {obj} if _is_bare(obj) else set()
-            copiable = objects.is_plain(obj) or issubclass(obj, dict | list | tuple | BaseException | enum.Enum)
-            return obj in self.bare or not copiable
+            self.bare |= {obj} if class_copies.is_bare(obj) else set()
+            return obj in self.bare or not class_copies.can_be_copied(obj)
         if kind is Kind.MUTABLE and cls in (FunctionType, CellType, ModuleType):
             return False
+        if kind is Kind.ATOM and cls.__module__ in self.own and class_copies.can_be_copied(cls):
+            kind = Kind.OTHER
         return kind in (Kind.ATOM, Kind.GLOBAL, Kind.HANDLE) or not isinstance(self._reduce(obj), tuple)
 
     def _reduce(self, obj: Any) -> Any:
         cls: Any = type(obj)
         if issubclass(cls, enum.Enum):
-            return _new_member, (cls, _Original(obj)), vars(obj), None, None, objects.fill
+            return class_copies.new_member, (cls, _Original(obj)), vars(obj), None, None, objects.fill
         is_own = cls is logging.Logger or cls.__module__ in self.own
         return objects.reduce_own(obj) if is_own else objects.reduce_library(obj)
 
@@ -343,9 +328,10 @@ class _Copier(pickle.Pickler):
                 self._weakly_held += holders.weakly_held_by(obj)
             return reduced
         if cls is _LRU_CACHE:
-            calls = memos.calls_in(obj) if memos.is_pure(Key(obj.__wrapped__, self.own)) else []
+            is_kept = hasattr(obj.__wrapped__, "__code__") and memos.is_repeatable(obj.__wrapped__, self.own)
+            calls = memos.calls_in(obj) if is_kept else []
             calls = [one for one in calls if objects.Fingerprint(one, self.own).savable]
-            return _new_memo, (obj.__wrapped__, obj.cache_parameters()), calls, None, None, memos.fill
+            return _new_memo, (obj.__wrapped__, obj.cache_parameters()), calls or None, None, None, memos.fill
         if cls.__name__ == "CPUDispatcher" or resources.typed_address(obj):
             return resources.recipe(obj)
         if c_copies.is_pointer(obj):
@@ -365,11 +351,13 @@ class _Copier(pickle.Pickler):
             module = self.own.get(obj.__globals__.get("__name__", ""))
             module = module if module and vars(module) is obj.__globals__ else None
             self._names |= _names_in(obj.__code__) if module else set()
+            self._lists_subclasses |= bool(module) and "__subclasses__" in sharing.names_in(obj.__code__)
             module_attributes.watch_named(obj.__code__, vars(module) if module else {})
             home = obj.__globals__ if objects.has_loose_globals(obj) else module
             made: Any = _new_function, (_Original(obj), home, obj.__closure__)
         elif issubclass(cls, type):
-            made = _new_class, (_Original(obj), obj.__bases__)
+            abstracts = _Original(self._registrations.get(id(obj), []))
+            made = class_copies.new_class, (_Original(obj), cls, obj.__bases__, abstracts)
         elif cls is CellType:
             made = _new, (CellType,)
         else:
@@ -557,7 +545,7 @@ def cloned_ranks(job: Job) -> Iterator[ClonedRanks]:
     try:
         yield (ranks := ClonedRanks(job, caller, folders))
         compiled_modules.refuse_changed_modules()
-        for name in [cls.__name__ for cls in ranks.copier.bare if not _is_bare(cls)]:
+        for name in [cls.__name__ for cls in ranks.copier.bare if not class_copies.is_bare(cls)]:
             raise JobError(f"a block has set an attribute on {name} or its members: give it a first value in the class")
     finally:
         caller.enter()

@@ -11,7 +11,8 @@ import gc
 import inspect
 import re
 import time
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Mapping
+from types import ModuleType
 from typing import Any
 
 import numpy as np
@@ -201,6 +202,16 @@ def key_if_pure(function: Any, arguments: Any) -> Key | None:
 def is_pure(key: Key) -> bool:
     pure = all(str(name).partition(".")[0] in _PURE_PACKAGES and "random" not in name for name in key.packages)
     return bool(pure and key.exact) and not any(map(_IMPURE_NAMES.fullmatch, key.names))
+
+
+def is_repeatable(function: Any, own: Mapping[str, ModuleType]) -> bool:
+    """Whether every build would fill the memo alike: it is pure, but for draws from a generator that the job holds."""
+    key = Key(function, own)
+    if not any(objects.is_generator(one) and not objects.global_name(one, own) for one in key.described().values()):
+        return is_pure(key)
+    packages = {str(name).partition(".")[0] for name in key.packages} - {"random", *own}
+    names = (name for name in key.names if not name.startswith("rand"))
+    return bool(key.exact) and packages <= _PURE_PACKAGES and not any(map(_IMPURE_NAMES.fullmatch, names))
 
 
 def replace_lru_cache() -> None:

@@ -108,7 +108,8 @@ def _is_used_up(value: Any) -> bool:
     """A file that is being written stays shared, so that no block writes over another's lines."""
     if isinstance(value, io.IOBase):
         return not value.closed and not value.writable() and not global_name(value, ())
-    stateful = hasattr(type(value), "__next__") or hasattr(type(value), "hexdigest") or type(value) is threading.local
+    stateful = hasattr(type(value), "__next__") or hasattr(type(value), "hexdigest")
+    stateful |= type(value) in (threading.local, memoryview)
     return stateful and not Fingerprint([value], ()).savable
 
 
