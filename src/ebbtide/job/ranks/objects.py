@@ -206,7 +206,8 @@ def is_wrapper(obj: Any) -> bool:
     cls: Any = type(obj)
     if not is_plain(cls) or type(home := attributes_of(obj).get("__module__")) is not str or not _is_users(home):
         return False
-    if not callable(obj) or cls.__module__.startswith("typing") or _kind_of_instances(cls, False) is Kind.HANDLE:
+    is_called = callable(obj) or hasattr(cls, "__get__")
+    if not is_called or cls.__module__.startswith("typing") or _kind_of_instances(cls, False) is Kind.HANDLE:
         return False  # a marker, a `NewType` or a kernel
     return bool(cls.__reduce__ is not object.__reduce__ or cls.__reduce_ex__ is not object.__reduce_ex__)
 
