@@ -40,6 +40,7 @@ took 2 GB. The trial did show two faults in saving, which stay mended: an object
 only if its source shows state (`job/loading/package_state.py`), and if it has none of the traits that broke (`small_packages.py`). A memo does not count as state. Of the
 packages of the test environment, and 18 more that the tester had used, none qualifies; `sobol_seq` does, and was run on a cluster. Two trials still failed at first: an import in a thread, after which a package now stays
 shared, and [`--from`](from-resets-late-modules.md). A job that 0.4.0 had saved started again, since an array that it had from the package got another path; an older checkpoint may now name it by any.
+A new tester (a model) had four more packages that were right before. One that makes classes in a call, patches a shared module, or only grows a table now stays shared, and a code object is saved.
 A process that meets such a package reads all installed projects' metadata once, in about 0.2 s. The tests are in
 `tests/ranks/test_small_packages.py`. The expected failure's own package is now among them, so the one that remains imports `ctypes`.
 

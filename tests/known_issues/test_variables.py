@@ -41,3 +41,17 @@ def test_a_change_to_a_large_unsavable_object_from_once_is_the_blocks_own(tmp_pa
 @pytest.mark.xfail(reason="nothing shows that a library's cache may be emptied", strict=True)
 def test_a_librarys_cache_may_hold_what_cannot_be_saved(tmp_path):
     assert differences_with_library(tmp_path, "field.seen.setdefault(0, (x for x in ())).gi_running") == []
+
+
+@pytest.mark.xfail(reason="it cannot be copied, and the import's threads may rely on it", strict=True)
+def test_each_block_of_a_run_has_its_own_queue_from_the_import(tmp_path, monkeypatch):
+    monkeypatch.setenv("LOCAL", "1")
+    top = "import queue\nseen = queue.SimpleQueue()"
+    assert differences_with_library(tmp_path, "seen.put(0) or seen.qsize()", top=top) == []
+
+
+@pytest.mark.xfail(reason="the object's own way of saving makes its parts anew", strict=True)
+def test_a_variable_stays_a_part_of_a_librarys_object(tmp_path):
+    init = "self.sorted = sortedcontainers.SortedDict(); self.find = self.sorted.bisect"
+    emitted = "self.sorted.setdefault(block.iteration) or self.find(9)"
+    assert differences_with_library(tmp_path, emitted, init, "import sortedcontainers") == []

@@ -2,6 +2,8 @@
 
 import pytest
 
+from tests.ranks import moves
+from tests.ranks.test_compiled import build
 from tests.ranks.test_library_objects import differences_with_library
 from tests.ranks.test_library_objects import each_way as each_way
 
@@ -55,3 +57,17 @@ def test_a_run_gives_each_block_its_own_classes_and_memos(tmp_path, monkeypatch,
     monkeypatch.setenv("LOCAL", "1")
     made, emitted = CLASSES[kind]
     assert differences_with_library(tmp_path, emitted, top=TOP + made) == []
+
+
+@pytest.mark.parametrize("held", ["frame", "functools.partial(print, frame)"])
+def test_compiled_code_may_keep_a_pointer_to_a_column_of_a_frame(tmp_path, held):
+    build(tmp_path, "static double *kept; void keep(double *at) { kept = at; } int go(void) { return kept[3] += 1; }")
+    body = f"""
+        def build(self):
+            frame = pandas.DataFrame({{"x": np.arange(200.0), "n": 0}})
+            library.keep(ctypes.c_void_p(frame["x"].to_numpy().ctypes.data))
+            self.held = {held}
+        def see(self, block): return library.go()
+    """
+    moves.write_probe(tmp_path, body, "import functools, pandas\nlibrary = ctypes.CDLL('./libk.so')")
+    assert moves.moved(tmp_path) == moves.plainly(tmp_path)

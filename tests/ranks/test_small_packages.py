@@ -24,6 +24,7 @@ STATES = {
     "function": "def take(x):\n    take.n += 1\n    return take.n\ntake.n = 0",
     "closure": "def desk(n=0):\n    def take(x):\n        nonlocal n\n        return (n := n + 1)\n    return take\n"
     "take = desk()",
+    "callers": "import sys\nseen = []\ndef take(x): return seen.append(sys._getframe(1).f_code) or seen.count(seen[0])",
     "object": "class Desk:\n    n = 0\n    def visit(self): self.n += 1\n_desk = Desk()\n"
     "def take(x): return _desk.visit() or _desk.n",
 }
@@ -68,8 +69,11 @@ def test_blocks_share_a_small_package_that_a_large_one_uses(installed, is_declar
         "class Sum:\n    def add(self, x): self.total += x",
         f"import atexit\n{COUNTER}",
         f"class Key:\n    def __reduce__(self): return Key, ()\n{COUNTER}",
+        "_known = [1]\ndef power(n):\n    while len(_known) <= n: _known.append(2 * _known[-1])\n    return _known[n]",
+        f"def field():\n    class Number: pass\n{COUNTER}",
+        f"import logging\nlogging.Logger.trace = print\n{COUNTER}",
     ],
-    ids=["memo", "table", "objects only", "reaches outside", "saves itself"],
+    ids=["memo", "table", "objects only", "reaches outside", "saves itself", "grows", "makes classes", "patches"],
 )
 def test_blocks_share_a_package_that_has_no_state_or_cannot_be_imported_twice(installed, source):
     (file := installed / "office.py").write_text(source)

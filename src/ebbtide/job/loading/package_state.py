@@ -5,6 +5,7 @@ A memo, a table that is filled at first use and a start-up flag do not count, si
 
 import ast
 import re
+import sys
 from collections.abc import Iterator
 
 OPTIONS = re.compile(r"config|option|setting|param|pref|default", re.IGNORECASE)  # these move in a shared package too
@@ -45,9 +46,15 @@ def _kept_defaults(function: ast.FunctionDef) -> list[str]:
     return [parameter.arg for parameter, default in pairs if isinstance(default, ast.List | ast.Dict)]
 
 
+def _grows_table(node: ast.AST) -> bool:
+    """Whether it is a loop that makes a table as long as a call needs it."""
+    return isinstance(node, ast.While) and bool(re.match(r"len\(\w+\) <|\w+ >=? len\(", ast.unparse(node.test)))
+
+
 def _changed_by(function: ast.FunctionDef, methods: set[str]) -> Iterator[str]:
     """The variables outside it that it advances, adds to, or sets from its arguments."""
-    nodes = list(ast.walk(function))
+    growing = {node for loop in ast.walk(function) if _grows_table(loop) for node in ast.walk(loop)}
+    nodes = [node for node in ast.walk(function) if node not in growing or isinstance(node, ast.Name)]
     declared = _declared(function)
     given = {node.arg for node in nodes if isinstance(node, ast.arg)} - {"self", "cls", *_kept_defaults(function)}
     stored = {node.id for node in nodes if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store)}
@@ -65,6 +72,21 @@ def _changed_by(function: ast.FunctionDef, methods: set[str]) -> Iterator[str]:
         changed += [call.func] * (isinstance(call.func, ast.Attribute) and call.func.attr in methods)
         changed += call.args[:1] * (_name(call.func) in _CHANGING_FUNCTIONS)
     return (name for name in map(_root, changed) if name not in local)
+
+
+def changes_shared_modules(tree: ast.Module) -> bool:
+    """Whether it sets an attribute or an item of something from the standard library, NumPy or SciPy."""
+    nodes, shared = list(ast.walk(tree)), sys.stdlib_module_names | {"numpy", "scipy"}
+    imported = {
+        (alias.asname or alias.name).partition(".")[0]
+        for one in nodes
+        if isinstance(one, ast.Import | ast.ImportFrom) and not getattr(one, "level", 0)
+        for alias in one.names
+        if getattr(one, "module", alias.name).partition(".")[0] in shared
+    }
+    changed = [target for target, _ in _assignments(nodes) if not isinstance(target, ast.Name)]
+    changed += [one.args[0] for one in nodes if isinstance(one, ast.Call) and _name(one.func) == "setattr" and one.args]
+    return not imported.isdisjoint(map(_root, changed))
 
 
 def keeps_state(trees: list[ast.Module]) -> bool:

@@ -16,7 +16,7 @@ from importlib.machinery import PathFinder
 from pathlib import Path
 from typing import NamedTuple
 
-from ebbtide.job.loading.package_state import keeps_state
+from ebbtide.job.loading.package_state import changes_shared_modules, keeps_state
 from ebbtide.job.loading.parsing import parse
 from ebbtide.job.loading.user_code import is_users_file
 
@@ -71,6 +71,8 @@ def _is_unsafe(node: ast.AST) -> bool:
         return node.attr != "id" and node.attr in _UNSAFE
     if isinstance(node, ast.Call):
         return getattr(node.func, "id", "") in _UNSAFE
+    if isinstance(node, ast.FunctionDef) and ast.ClassDef in map(type, ast.walk(node)):
+        return True  # a class that a call makes cannot be saved
     return isinstance(node, ast.FunctionDef | ast.alias) and node.name in _UNSAFE
 
 
@@ -89,7 +91,9 @@ def _read(folder: str, package: str) -> _Package | None:
                     return None
     except (OSError, SyntaxError, ValueError):
         return None
-    return _Package(frozenset(filter(PathFinder.find_spec, needs)), keeps_state(trees)) if trees else None
+    if not trees or any(map(changes_shared_modules, trees)):
+        return None
+    return _Package(frozenset(filter(PathFinder.find_spec, needs)), keeps_state(trees))
 
 
 def _with_needs(folder: str, package: str) -> dict[str, _Package]:

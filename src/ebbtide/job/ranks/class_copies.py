@@ -12,12 +12,12 @@ import numpy as np
 from ebbtide.job.ranks import objects
 
 _COLLECTIONS = (dict, list, tuple, set, frozenset, deque, np.ndarray)
-_BASES = (*_COLLECTIONS, int, float, complex, str, BaseException, enum.Enum, random.Random, type)
+_BASES = (*_COLLECTIONS, int, float, complex, str, BaseException, enum.Enum, random.Random)
 
 
 def can_be_copied(cls: Any) -> bool:
     """Whether its instances can be, so that none would be left with the original class."""
-    return objects.is_plain(cls) or issubclass(cls, _BASES)
+    return objects.is_plain(cls) or issubclass(cls, _BASES) or (issubclass(cls, type) and objects.is_users_class(cls))
 
 
 def is_bare(cls: Any) -> bool:

@@ -3,6 +3,8 @@
 from collections.abc import Iterable
 from typing import Any
 
+import numpy as np
+
 Links = list[tuple[Any, list[int]]]  # each frame, series or index, with a number for the record of each of its parts
 
 
@@ -15,6 +17,12 @@ def _parts(frame: Any) -> list[tuple[Any, str]]:
     if hasattr(frame, "_mgr"):
         return [(block, "refs") for block in frame._mgr.blocks]
     return [] if frame._typ in ("rangeindex", "multiindex") else [(frame, "_references")]
+
+
+def columns_of(frame: Any) -> list[Any]:
+    """The plain arrays that hold its values."""
+    held = (getattr(part, "values", None) for part, name in _parts(frame) if name == "refs")
+    return [one for one in held if type(one) is np.ndarray]
 
 
 def links_of(frames: Iterable[Any]) -> Links:

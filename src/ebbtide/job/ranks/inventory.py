@@ -26,6 +26,7 @@ from xxhash import xxh3_128_digest
 
 from ebbtide.job.ranks import (
     absences,
+    frames,
     native,
     objects,
     pages,
@@ -438,8 +439,10 @@ class Inventory:
 
     def own_things_in(self, obj: Any) -> list[Any]:
         """The user's functions, objects, arrays and files that a library's object holds, up to four references away."""
-        found, level = [], [obj]
-        for _ in range(4):
+        found, level, tables = [], [obj], []
+        # Python makes an object's `__dict__` only once that is asked for, so it must not count as a step.
+        for _ in range(4 + bool(objects.has_only_attributes(obj) and objects.attributes_of(obj))):
+            tables += [one for one in level[:LONG] if frames.is_frame(type(one))]
             inner = [one for holder in level[:LONG] for one in gc.get_referents(holder)[:LONG]]
             level = []
             for one in inner:
@@ -448,7 +451,9 @@ class Inventory:
                     found.append(one)
                 elif not named and not issubclass(type(one), ModuleType) and one is not obj:
                     level += [] if type(one) is dict and "__builtins__" in one else [one]
-        return found + objects.arrays_viewed_by(obj)
+        known = set(map(id, found))
+        columns = [one for table in tables for one in frames.columns_of(table) if id(one) not in known]
+        return found + objects.arrays_viewed_by(obj) + columns
 
     @staticmethod
     def _numbered(path: str, held: list[Any]) -> list[tuple[str, Any]]:

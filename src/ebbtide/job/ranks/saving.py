@@ -29,7 +29,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import PurePath
-from types import BuiltinMethodType, CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from types import BuiltinMethodType, CellType, CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -551,6 +551,8 @@ class Saver(pickle.Pickler):
             return self._lose("a file descriptor")
         if cls is Recomputable and obj.is_unchanged(self._built.own):
             return bytes, (obj.probe,)
+        if cls is CodeType:
+            return marshal.loads, (marshal.dumps(obj),)
         if cls is MethodType:
             return _method, (obj.__func__, obj.__self__)
         if issubclass(cls, BuiltinMethodType) and not isinstance(obj.__self__, ModuleType | type | None):
