@@ -41,6 +41,7 @@ only if its source shows state (`job/loading/package_state.py`), and if it has n
 packages of the test environment, and 18 more that the tester had used, none qualifies; `sobol_seq` does, and was run on a cluster. Two trials still failed at first: an import in a thread, after which a package now stays
 shared, and [`--from`](from-resets-late-modules.md). A job that 0.4.0 had saved started again, since an array that it had from the package got another path; an older checkpoint may now name it by any.
 A new tester (a model) had four more packages that were right before. One that makes classes in a call, patches a shared module, or only grows a table now stays shared, and a code object is saved.
+So does one that the job's compiled module may import: a Cython module kept the first block's `psychrolib`, and gave wrong answers. A call of `once` that advances a package's state is made by each block.
 A process that meets such a package reads all installed projects' metadata once, in about 0.2 s. The tests are in
 `tests/ranks/test_small_packages.py`. The expected failure's own package is now among them, so the one that remains imports `ctypes`.
 

@@ -52,6 +52,5 @@ def test_each_block_of_a_run_has_its_own_queue_from_the_import(tmp_path, monkeyp
 
 @pytest.mark.xfail(reason="the object's own way of saving makes its parts anew", strict=True)
 def test_a_variable_stays_a_part_of_a_librarys_object(tmp_path):
-    init = "self.sorted = sortedcontainers.SortedDict(); self.find = self.sorted.bisect"
-    emitted = "self.sorted.setdefault(block.iteration) or self.find(9)"
-    assert differences_with_library(tmp_path, emitted, init, "import sortedcontainers") == []
+    init = "self.bag = small.Bag(); self.items = self.bag.items"
+    assert differences_with_library(tmp_path, "self.bag.items.append(0) or len(self.items)", init) == []

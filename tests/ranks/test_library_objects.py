@@ -24,6 +24,9 @@ class bound(cached):
         super().__init__(method.__wrapped__.__get__(obj))
         self.method, self.obj = method, obj
     def __reduce__(self): return self.method.__get__, (self.obj, None)
+class Bag:
+    def __init__(self, *items): self.items = list(items)
+    def __reduce__(self): return Bag, tuple(self.items)
 class Link:
     __slots__ = ('keys', 'next')
     def __init__(self, keys): self.keys = keys

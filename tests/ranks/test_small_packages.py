@@ -1,11 +1,13 @@
 """Each block has its own state in a small installed package, and that moves."""
 
 import pickle
+import sysconfig
 
 import pytest
 
 from ebbtide.job.loading.small_packages import MOST_SOURCE_BYTES, is_blocks_file
 from tests.ranks import moves
+from tests.ranks.test_compiled import build
 from tests.ranks.test_process_settings import installed as installed
 
 COUNTER = "last = 0\ndef take(x):\n    global last\n    return (last := last + 1)"
@@ -118,3 +120,20 @@ def test_a_checkpoint_from_when_blocks_shared_the_package_finds_what_they_took_f
     file.write_bytes(pickle.dumps(in_format_2))
     (installed / "office.py").write_text(source)
     assert moves._call(folder, "moved", file, 1, "") == [["(True, True)"] * 2 * moves.STEPS_IN_A_PROCESS] * moves.BLOCKS
+
+
+IMPORTER = """
+#include <Python.h>
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kernel", NULL, -1};
+PyMODINIT_FUNC PyInit_kernel(void) {
+    PyObject *module = PyModule_Create(&definition);
+    PyModule_AddObject(module, "used", PyImport_ImportModule("office"));
+    return module;
+}
+"""
+
+
+def test_blocks_share_a_small_package_that_the_jobs_compiled_module_imports(installed):
+    (installed / "office.py").write_text(COUNTER)
+    build(installed.with_name("job"), IMPORTER, "kernel.so", f"-I{sysconfig.get_path('include')}")
+    assert_right(installed, "import office, kernel", "kernel.used is office")

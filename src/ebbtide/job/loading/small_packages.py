@@ -14,6 +14,7 @@ from functools import cache, lru_cache
 from importlib import metadata
 from importlib.machinery import PathFinder
 from pathlib import Path
+from types import ModuleType
 from typing import NamedTuple
 
 from ebbtide.job.loading.package_state import changes_shared_modules, keeps_state
@@ -38,6 +39,7 @@ _UNSAFE = frozenset(
 
 # A switch between blocks would take such a module away in mid-import.
 imported_by_threads: set[str] = set()
+shipped_libraries: list[Path] = []  # the compiled files of the job, which it may not have loaded yet
 
 
 class _Package(NamedTuple):
@@ -152,10 +154,21 @@ def _unlisted(folder: str) -> dict[str, set[str]]:
     return found
 
 
+def _may_be_imported_by_compiled_code(package: str) -> bool:
+    """The job's compiled module is loaded once, and would keep the first block's import."""
+    modules = (one for one in sys.modules.copy().values() if type(one) is ModuleType)
+    loaded = (file for one in modules if (file := str(vars(one).get("__file__"))).endswith(".so"))
+    for path in {*shipped_libraries, *map(Path, filter(is_users_file, loaded))}:
+        with suppress(OSError):
+            if b"PyInit_" in (code := path.read_bytes()) and (package.encode() in code or b"decompress" in code):
+                return True  # Cython may have compressed the names that it uses
+    return False
+
+
 @cache
 def _is_blocks_package(folder: str, package: str) -> bool:
     for place in (places := [(folder, package)]):  # which grows meanwhile
-        if not place[1] or not _could_be_own(*place):
+        if not place[1] or not _could_be_own(*place) or _may_be_imported_by_compiled_code(place[1]):
             return False
         places += set(_users_of(*place)).difference(places)
     return True

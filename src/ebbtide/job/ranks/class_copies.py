@@ -32,8 +32,9 @@ def all_classes() -> list[type]:
     """The subclasses of a class come after it, in the order in which they were made."""
     seen: set[int] = set()
     for cls in (found := list[type]([object])):  # which grows meanwhile
-        found += (new := [one for one in type.__subclasses__(cls) if id(one) not in seen])
-        seen.update(map(id, new))
+        subclasses: list[type] = type.__subclasses__(cls)
+        found += [one for one in subclasses if id(one) not in seen]
+        seen.update(map(id, subclasses))
     return found
 
 

@@ -26,7 +26,7 @@ from ebbtide.job.api import Job, JobError, count_blocks
 from ebbtide.job.engine.fiber import IsolatedBlock, LiveBlock
 from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.program import Program, lies_in
-from ebbtide.job.loading.small_packages import is_blocks_file
+from ebbtide.job.loading.small_packages import is_blocks_file, shipped_libraries
 from ebbtide.job.loading.user_code import is_own_installation, is_users_file
 from ebbtide.job.params import same
 from ebbtide.job.ranks import (
@@ -737,6 +737,7 @@ class ProgramRanks(Ranks):
         self.failed: removals.Removals | None = None  # of the last build that has failed
         self._vanished = 0
         self._warned: set[str] = set()
+        shipped_libraries.extend(program.folder.rglob("*.so"))
         self.first_context = process.start(swap_all=False)
         adapt_libraries()
         resources.wrap_open()
