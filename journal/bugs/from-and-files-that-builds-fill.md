@@ -17,13 +17,19 @@ status file. While fixing it we found that edited code, with the same parameters
 hashes for SQLite, HDF5, JSON and short text. The record travels with the file. `rebuilt_files.py` then makes a three-way merge. Readings of the clock are
 left out of the hashes. A file that the steps only ever replaced, and never read, is taken as it is.
 
+**What the fix broke.** An independent tester (a model) found these within half an hour. A reader kept its offset behind a longer heading. Rows were renumbered,
+and a row with a UUID for its key was replaced under its children. A replaced HDF5 dataset lost its hard links and its order. An edit to `step` stopped over a
+time in a pickle. Rows are now changed in place, such a dataset is not replaced, and the record has a hash of the build's code and of the files that it read.
+The same tester showed that open gzip and zip files, and a value that is now zero, still lost to the saved file.
+
 **What was rejected.** Stopping whenever the saved database lacks a row of the new build's: steps update such rows. A second build with the old
 parameters: it does not show old code. Flushing a heading to record it: the next block's build may empty the file, so `job/ranks/unflushed.py` reads the buffer.
 
 **Cost.** Each build reads the files that it has written. Under new code or parameters, a saved file that the build writes too is copied on the worker's disk.
 Edited code can now be asked to choose.
 
-**Left.** A pickle or an archive that both jobs change stops the job. A heading in the buffer of C or Fortran is in no record, and is replaced only if
+**Left.** A pickle that both jobs change stops the job. So does a larger HDF5 dataset in a file with references, and a heading of another length
+if the job asks for positions or sizes. A heading in the buffer of C or Fortran is in no record, and is replaced only if
 it differs in nothing but numbers. A large file that many builds change in place has no record, and is compared as before.
 
 **Test.** `tests/data/test_extended_files.py`, and `tests/known_issues/test_files_from_another_job.py`.

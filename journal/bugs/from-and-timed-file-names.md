@@ -11,6 +11,8 @@ arrives under its old one, where nothing reads it.
 differs only there gets the new one, and a link stays for the variables that hold the old. Process ids, UUIDs and `mkdtemp` are matched likewise.
 
 **What failed.** We first asked for exactly one saved folder of that pattern. A job that has moved has one from each rebuild.
+An independent tester (a model) then found that the links made a listing count files twice, and that `Re10000` passed for a UUID. A job that may list
+the old path now gets no link, and the patterns are strict.
 
 **What was rejected.** A stop would refuse jobs that begin a log for each run. Going on under the old names would need every copy of the new one
 replaced, and SQLite refuses to be renamed.

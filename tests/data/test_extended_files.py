@@ -3,7 +3,7 @@
 import pytest
 
 JOBS = """
-import ctypes, glob, json, logging, os, sqlite3, time, uuid
+import ctypes, glob, gzip, json, logging, os, pickle, sqlite3, time, uuid, zipfile
 from datetime import datetime
 from pathlib import Path
 import h5py, numpy as np, ebbtide
@@ -186,6 +186,67 @@ class TimeInVariable(Base):
         with open(f"log-{self.stamp}.txt", "a") as file: file.write("1")
     def result(self, block, state): return self.x, len(Path(f"log-{self.stamp}.txt").read_text())
 
+class ListedFolders(TimedFolder):
+    blocks = 1
+    def result(self, block, state): return self.x, len(LISTING)
+
+class FollowedLog(Heading):
+    def setup(self, block):
+        block.cache.flush()
+        self.reader = open("log.txt")
+        self.reader.readline()
+        return {}
+    def write(self, block):
+        super().write(block)
+        assert self.reader.readline() == f"{block.iteration}\\n"
+
+class Compressed(Heading):
+    def cache(self, block):
+        print(self.x, file=(log := gzip.open("log.gz", "wt")))
+        return log
+    def result(self, block, state):
+        block.cache.close()
+        return np.loadtxt("log.gz")[0], len(np.loadtxt("log.gz")) - 1
+
+class Archive(Base):
+    def cache(self, block):
+        (archive := zipfile.ZipFile("run.zip", "w")).writestr("x", str(self.x))
+        return archive
+    def write(self, block): block.cache.writestr(str(block.iteration), "")
+    def result(self, block, state): return int(block.cache.read("x")), len(block.cache.namelist()) - 1
+
+class DrawnKey(Base):
+    def cache(self, block):
+        database = sqlite3.connect("run.db", isolation_level=None)
+        database.executescript("create table runs (id text primary key, x); create table done (run, row)")
+        database.execute("insert into runs (rowid, id, x) values (7, ?, ?)", [uuid.uuid4().hex, self.x])
+        return database
+    def write(self, block): block.cache.execute("insert into done select id, rowid from runs")
+    def result(self, block, state):
+        return block.cache.execute("select x, count(*) from runs join done on run = id and row = runs.rowid").fetchone()
+
+class SecondName(Base):
+    def cache(self, block):
+        file = h5py.File("run.h5", "w")
+        file["b"] = file.create_dataset("a", (self.x,), int)
+        return file
+    def write(self, block): block.cache["a"][block.iteration] = 1
+    def result(self, block, state): return len(block.cache["b"]), int(block.cache["b"][:].sum())
+
+class TimedPickle(Base):
+    def cache(self, block): Path("run.pickle").write_bytes(pickle.dumps([time.time()]))
+    def write(self, block): Path("run.pickle").write_bytes(pickle.dumps([*self.result(block, {}), 1]))
+    def result(self, block, state): return pickle.loads(Path("run.pickle").read_bytes())
+
+class NamedByParameter(TimedName):
+    def cache(self, block): return uuid.uuid4() and open(f"Re{self.x}0000.txt", "w")
+    def result(self, block, state): return Path(block.cache.name).read_text().split()
+
+class NowZero(Coefficients):
+    def cache(self, block): return h5py.File("run.h5", "w").create_dataset("u", data=[self.x % 100, 0])
+    def write(self, block): block.cache[1] += 1
+    def result(self, block, state): pass
+
 class SameCell(Database):
     def write(self, block): block.cache.execute("update settings set x = x + 1")
 
@@ -197,7 +258,7 @@ class SameLine(Lines):
 """
 MERGED = """Coefficients Attributes MoreRoom Metadata Lines Status Progress Input Database Uncommitted SharedDatabase
     Heading ReadableHeading AppendedHeading HeadingOfOneBlock HeadingInC Logger SharedLog TimedName TimedFolder
-    TimeInVariable DrawnName ProcessName"""
+    TimeInVariable DrawnName ProcessName FollowedLog Compressed Archive DrawnKey SecondName"""
 
 
 @pytest.fixture
@@ -229,8 +290,26 @@ def test_so_does_one_whose_code_has_been_edited(client, tmp_path, name):
     assert list(client.result(job.id)) == [100, 4]
 
 
-@pytest.mark.parametrize("name", ["SameCell", "SameAttribute", "SameLine"])
+@pytest.mark.parametrize("name", ["SameCell", "SameAttribute", "SameLine", "NowZero"])
 def test_a_part_that_both_the_steps_and_the_new_build_have_changed_is_a_conflict(client, tmp_path, name):
     first = run(client, tmp_path, name, {})
     assert "had written run." in str(run(client, tmp_path, name, {"x": 100}, from_job=first.id).error)
     assert run(client, tmp_path, name, {"steps": 4}, from_job=first.id).state == "completed"
+
+
+def test_an_edit_to_the_steps_is_no_conflict_with_a_file_that_each_build_writes_differently(client, tmp_path):
+    first, edited = run(client, tmp_path, "TimedPickle", {}), JOBS.replace(">= self.steps", ">= 4")
+    job = run(client, tmp_path, "TimedPickle", {}, edited, from_job=first.id, keep_iterating=True)
+    assert client.result(job.id)[1:] == [1] * 4
+
+
+def test_a_listing_of_all_timed_folders_has_each_file_once(client, tmp_path):
+    source = JOBS.replace("LISTING", "glob.glob('run_*/*')")
+    first = run(client, tmp_path, "ListedFolders", {}, source)
+    assert client.result(run(client, tmp_path, "ListedFolders", {"steps": 4}, source, from_job=first.id).id)[1] == 4
+
+
+def test_a_name_from_a_parameter_is_not_taken_for_a_drawn_one(client, tmp_path):
+    first = run(client, tmp_path, "NamedByParameter", {})
+    job = run(client, tmp_path, "NamedByParameter", {"steps": 4, "x": 8}, from_job=first.id)
+    assert client.result(job.id) == ["2", "3"]

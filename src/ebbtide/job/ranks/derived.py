@@ -40,7 +40,7 @@ def _flows(trees: list[ast.Module]) -> list[tuple[ast.AST, ast.AST, str]]:
 
 def _is_record(value: ast.AST) -> bool:
     maker = sources.last_name(value.func) if isinstance(value, ast.Call) else ""
-    return isinstance(value, ast.Dict) or maker == "dict" or maker[:1].isupper()
+    return isinstance(value, ast.Dict) or maker == "dict" or (maker[:1].isupper() and maker != "Path")
 
 
 def _used_in(node: ast.AST) -> set[str]:

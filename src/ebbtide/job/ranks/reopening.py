@@ -21,6 +21,15 @@ from ebbtide.job.ranks import hdf5_flags, sqlite_locks, writers
 _SQLITE = b"SQLite format 3"
 lacking_objects: set[str] = set()  # the HDF5 files whose new contents lack an object that the job holds
 hdf5_descriptors: dict[int, int] = {}  # by inode, of the files that have been opened again
+growths: dict[
+    str, list[tuple[int, int]]
+] = {}  # of the files that a restore has merged: the bytes gained before offsets
+
+
+def position_now(file: Any, saved: int) -> int:
+    """Of a stream that had this position in the saved file."""
+    gains = growths.get(os.readlink(f"/proc/self/fd/{file.fileno()}"), ())
+    return saved + sum(gain for offset, gain in gains if offset <= saved and saved)
 
 
 def put(path: str, write: Callable[[str], None]) -> None:

@@ -46,6 +46,7 @@ from ebbtide.job.ranks import (
     log_handlers,
     objects,
     removals,
+    reopening,
     rewriting,
     sources,
     sqlite_settings,
@@ -333,6 +334,8 @@ def set_position(resource: Any, position: int | None, contents: bytes | None) ->
     elif compressor := _compressor_in(_file_in(resource)):
         writers.underlying(compressor).seek(0, os.SEEK_END)
     elif (file := _file_in(resource)) is not None:
+        if reopening.growths and position and type(file) in _FILES:
+            position = reopening.position_now(file, position)
         if contents is not None:
             file.flush()
             np.frombuffer(contents, np.uint8).tofile(f"/proc/self/fd/{file.fileno()}")

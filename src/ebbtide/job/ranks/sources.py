@@ -2,6 +2,7 @@
 
 import ast
 import builtins
+import hashlib
 import re
 import sys
 from collections.abc import Iterable
@@ -76,6 +77,25 @@ def reached_from(hook: str, trees: list[ast.Module]) -> set[ast.AST]:
             reached.update(ast.walk(function))
             names += names_in(function) - {"__init__", *names}
     return reached
+
+
+@lru_cache(maxsize=8)
+def digest_of_build(trees: tuple[ast.Module, ...]) -> bytes:
+    """A hash of the code that the import, the constructor, `constant` and `cache` may run."""
+    nodes, functions = list[ast.AST](trees), dict[str, list[ast.AST]]()
+    reached, digest = {"constant", "cache"}, hashlib.blake2b(digest_size=8)
+    for node in nodes:  # which grows meanwhile
+        digest.update(
+            ascii(
+                [type(node), *(one for _, one in ast.iter_fields(node) if not isinstance(one, ast.AST | list))]
+            ).encode()
+        )
+        reached.add(name := last_name(node) or getattr(node, "name", ""))
+        nodes += functions.pop(name, ())
+        for child in ast.iter_child_nodes(node):
+            is_unused = isinstance(child, ast.FunctionDef) and child.name not in reached and child.name[-2:] != "__"
+            (functions.setdefault(vars(child)["name"], []) if is_unused else nodes).append(child)
+    return digest.digest()
 
 
 def can_get_descriptors(modules: Iterable[ModuleType]) -> bool:

@@ -15,7 +15,8 @@ from typing import BinaryIO, NamedTuple
 from msgspec import Struct, msgpack
 from xxhash import xxh3_64
 
-from ebbtide.job.ranks import unflushed, writers
+from ebbtide.job.ranks import sources, unflushed, writers
+from ebbtide.job.ranks.context import process
 from ebbtide.runtime.worker import file_parts
 from ebbtide.runtime.worker.carried_files import PIECE_BYTES
 from ebbtide.runtime.worker.file_parts import HDF5, SQLITE, Outline
@@ -55,6 +56,7 @@ class Built(Struct, array_like=True):
     outline: Outline | None = None
     is_replaced: bool = False  # a hook has begun the file anew
     may_be_read: bool = False
+    inputs: bytes = b""  # a hash of the build's code, and of the shipped files that it has read
 
     @staticmethod
     def of(entry: StoredFile) -> "Built | None":
@@ -87,6 +89,16 @@ def _version(status: os.stat_result) -> tuple[int, int]:
     return status.st_size, status.st_mtime_ns
 
 
+def _inputs_of(shipped: list[str]) -> bytes:
+    """Of the current build. A large file counts by its size and its beginning."""
+    digest = xxh3_64(sources.digest_of_build(tuple(sources.trees(process.current.modules.values()))))
+    for path in sorted(shipped):
+        if os.path.isfile(path) and not path.endswith(".py"):
+            with open(path, "rb") as file:
+                digest.update(b"%d %b" % (os.path.getsize(path), file.read(PIECE_BYTES)))
+    return digest.digest()
+
+
 def is_librarys(path: str) -> bool:
     """Whether its bytes mean something only as a whole."""
     return file_parts.head_of(path).startswith((HDF5, SQLITE))
@@ -110,6 +122,7 @@ class BuiltFiles:
         self._openings: defaultdict[int, dict[str, _Opening]] = defaultdict(dict)
         self._finished: set[int] = set()  # the users whose builds have ended
         self._versions: dict[str, tuple[int, int]] = {}  # of each file when it was last recorded
+        self._inputs: dict[int, bytes] = {}  # by block
         self._parsed, self._hashed = Counter[str](), Counter[str]()
 
     def note_writing(self, path: str, user: int, flags: int) -> None:
@@ -129,14 +142,18 @@ class BuiltFiles:
         end = (size or 0) if flags & os.O_APPEND and not flags & os.O_TRUNC else None
         self._openings[user][path] = _Opening(first.is_as_built, is_new, end, outline)
 
-    def note_built(self, user: int, block: int, again: bool, used: Mapping[str, os.stat_result]) -> None:
-        """The build may have written the files that it has `used` by means that are not seen."""
+    def note_built(
+        self, user: int, block: int, again: bool, used: Mapping[str, os.stat_result], shipped: list[str]
+    ) -> None:
+        """The build may have written the files that it has `used` by means that are not seen. It has read `shipped`."""
         self._finished.add(user)
         openings = self._openings.pop(user, {})
         changed = (path for path, status in used.items() if self._versions.get(path) != _version(status))
         for path, opening in ({path: _Opening() for path in changed if self._is_as_built(path)} | openings).items():
             if opening.is_as_built or not again:  # or the file has got back what the hooks had written
                 self._record(path, block, opening)
+                if record := self.records.get(path):
+                    record.inputs = self._inputs.get(block) or self._inputs.setdefault(block, _inputs_of(shipped))
 
     def _record(self, path: str, block: int, opening: _Opening) -> None:
         old = self.records.pop(path, None)
@@ -174,11 +191,13 @@ class BuiltFiles:
 
     def adopt(self, path: str, entry: StoredFile) -> None:
         """The file has got the contents that came with this entry."""
-        self.records.pop(path, None)
+        old = self.records.pop(path, None)
         if record := Built.of(entry):
             self.records[path] = record
         elif entry.writing == "built":
             self._record(path, START, _Opening())
+            if old and path in self.records:
+                self.records[path].inputs = old.inputs
 
     def encode(self, path: str, may_be_read: bool) -> bytes:
         if not (record := self.records.get(path)):

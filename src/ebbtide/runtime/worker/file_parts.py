@@ -6,7 +6,7 @@ import sqlite3
 import sys
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
-from functools import cached_property
+from functools import cached_property, lru_cache
 from pathlib import Path
 from typing import Any
 
@@ -28,6 +28,10 @@ _CONTENTS, _ATTRIBUTE = "/", "/@"  # no member of an HDF5 group has such a name
 
 class ConflictError(ValueError):
     """Both sets of changes touch one part."""
+
+
+class ZeroedError(ConflictError):
+    """And the new build's zeros in it are values, not room for the steps."""
 
 
 class Outline(Struct, frozen=True, array_like=True):
@@ -56,6 +60,9 @@ class Part:
 
     @cached_property
     def digest(self) -> bytes:
+        return self._hash()
+
+    def _hash(self) -> bytes:
         digest = xxh3_64(type(self).__name__.encode())
         for one in self._contents():
             digest.update(one if type(one) is bytes else ascii(one).encode())
@@ -89,12 +96,18 @@ class Part:
         for key, part in new.parts.items():
             if part.digest == (old := base.parts.get(key, _NOTHING)).digest:
                 continue
-            if self.parts.get(key, _NOTHING).digest == old.digest:
+            if self.parts.get(key, _NOTHING).digest == old.digest and not part._has_form_of(self.parts.get(key), old):
                 self._put(key, part)
             elif key not in self.parts:
                 raise ConflictError
             elif self.parts[key].digest != part.digest:
                 self.parts[key].merge(old, part)
+
+    def _has_form_of(self, other: "Part | None", outline: Outline) -> bool:
+        """If so, only its values are taken, and the times and UUIDs stay that the steps may have referred to."""
+        if type(other) is not type(self) or not outline.parts or outline.parts.keys() != self.parts.keys():
+            return False
+        return outline.parts.get(_CONTENTS, _NOTHING).digest == self.parts.get(_CONTENTS, _NOTHING).digest
 
     def _put(self, key: str, part: Any) -> None:
         self.value[key] = part.value
@@ -161,6 +174,12 @@ class _Database(Part):
         names = self.value.execute("select distinct tbl_name from sqlite_master").fetchall()
         return {name: _Table(self.value, name) for (name,) in names}
 
+    def merge(self, base: Outline, new: Part) -> None:
+        orphans = self.value.execute("pragma foreign_key_check").fetchall()
+        super().merge(base, new)
+        if len(self.value.execute("pragma foreign_key_check").fetchall()) > len(orphans):
+            raise ConflictError
+
     def _put(self, key: str, part: "_Table") -> None:
         if _Table(self.value, key).schema != part.schema:
             self._remove(key)
@@ -191,18 +210,33 @@ class _Table(Part):
     def rows(self) -> Iterable[Any]:
         return self._database.execute(f"select {', '.join(self._columns)} from {self._name}") if self._columns else ()
 
-    def fill(self, rows: Iterable[Any]) -> None:
+    @contextmanager
+    def _without_triggers(self) -> Iterator[None]:
         """The rows already show what triggers have done."""
-        if not self._columns:
-            return
         triggers = {name: statement for kind, name, statement in self.schema if kind == "trigger"}
         for name in triggers:
             self._database.execute(f"drop trigger {quoted(name)}")
-        self._database.execute(f"delete from {self._name}")
-        marks = ", ".join("?" * len(self._columns))
-        self._database.executemany(f"insert into {self._name}({', '.join(self._columns)}) values({marks})", rows)
+        yield
         for statement in triggers.values():
             self._database.execute(statement)
+
+    def _insert(self, rows: Iterable[Any]) -> None:
+        marks = ", ".join("?" * len(self._columns))
+        self._database.executemany(f"insert into {self._name}({', '.join(self._columns)}) values({marks})", rows)
+
+    def fill(self, rows: Iterable[Any]) -> None:
+        if self._columns:
+            with self._without_triggers():
+                self._database.execute(f"delete from {self._name}")
+                self._insert(rows)
+
+    def _key_of(self, row: Any) -> list[Any]:
+        return [row[place] for place in self._key]
+
+    def _by_key(self) -> dict[str, list[Any]]:
+        """A row whose key each build draws anew is known by its place."""
+        keyed = ((place, self._key_of(row), row) for place, row in enumerate(self.rows()))
+        return {ascii(key if key == [*map(without_times, key)] else place): list(row) for place, key, row in keyed}
 
     def count(self) -> int:
         return 1 + int(self._database.execute(f"select count(*) from {self._name}").fetchone()[0] if self._key else 0)
@@ -213,14 +247,22 @@ class _Table(Part):
 
     @cached_property
     def parts(self) -> dict[str, Part]:
-        self.value = {ascii([row[place] for place in self._key]): list(row) for row in self.rows()}
+        self.value = self._by_key()
         return {_CONTENTS: Part(self.schema)} | {key: _List(row) for key, row in self.value.items()}
 
     def merge(self, base: Outline, new: Part) -> None:
         super().merge(base, new)
         if _CONTENTS in self.value:  # the rows do not fit another schema
             raise ConflictError
-        self.fill(self.value.values())
+        old, where = self._by_key(), " and ".join(f"{self._columns[place]} is ?" for place in self._key)
+        update = f"update {self._name} set {', '.join(f'{one} = ?' for one in self._columns)} where {where}"
+        with self._without_triggers():
+            for key, row in old.items():
+                if key not in self.value:
+                    self._database.execute(f"delete from {self._name} where {where}", self._key_of(row))
+                elif self.value[key] != row:
+                    self._database.execute(update, self.value[key] + self._key_of(row))
+            self._insert(row for key, row in self.value.items() if key not in old)
 
 
 def keeps(built: bytes, saved: bytes) -> bool:
@@ -251,34 +293,56 @@ def keeps_dataset(built: Any, saved: Any) -> bool:
 
 
 class _Cells(Part):
-    """Of an HDF5 dataset."""
+    """Of an HDF5 dataset. Their digest ends with the number of bytes that are not zero."""
+
+    _filled = 0
+
+    def _hash(self) -> bytes:
+        return super()._hash() + self._filled.to_bytes(8)
+
+    def _regions(self) -> list[Any]:
+        """Those that have been written. They may be few of many."""
+        dataset, chunks = self.value, list[Any]()
+        if not dataset.size or dataset.external or dataset.is_virtual or not dataset.id.get_storage_size():
+            return []
+        if dataset.chunks:
+            dataset.id.chunk_iter(chunks.append)
+            starts = sorted(one.chunk_offset for one in chunks)
+            return [tuple(map(slice, start, np.add(start, dataset.chunks))) for start in starts]
+        if not dataset.ndim:
+            return [()]
+        rows = 1 + PIECE_BYTES * len(dataset) // dataset.nbytes
+        return [slice(at, at + rows) for at in range(0, len(dataset), rows)]
 
     def _contents(self) -> Iterator[Any]:
         dataset = self.value
-        yield dataset.shape, dataset.maxshape, dataset.dtype.descr
-        if not dataset.size or dataset.external or dataset.is_virtual:
-            return
-        if dataset.dtype.hasobject or not dataset.ndim:
-            yield Part(dataset[()]).digest
-        elif dataset.chunks:  # which may be few of many
-            chunks: list[Any] = []
-            dataset.id.chunk_iter(chunks.append)
-            yield dataset.fillvalue, (starts := sorted(one.chunk_offset for one in chunks))
-            yield from (dataset.id.read_direct_chunk(start)[1] for start in starts)
-        elif dataset.id.get_storage_size():
-            rows = 1 + PIECE_BYTES * len(dataset) // dataset.nbytes
-            yield from (dataset[at : at + rows].tobytes() for at in range(0, len(dataset), rows))
-        else:
-            yield dataset.fillvalue
+        yield dataset.shape, dataset.maxshape, dataset.dtype.descr, dataset.dtype.hasobject or dataset.fillvalue
+        for region in self._regions():
+            if dataset.dtype.hasobject or not dataset.ndim:
+                yield Part(dataset[region]).digest
+            else:
+                self._filled += int(np.count_nonzero(np.frombuffer(data := dataset[region].tobytes(), np.uint8)))
+                yield from (region, data)
 
     def merge(self, base: Outline, new: Part) -> None:
-        old = self.value
-        has_room = old.ndim == new.value.ndim and all(np.greater_equal(old.shape, new.value.shape))
-        is_kept = has_room and not old.dtype.hasobject and keeps_dataset(new.value, old)
-        if not (is_kept or fill_arrays([(self.replace(new.value), old)])):
+        old, built = self.value, new.value
+        if not built.ndim or (new.digest[8:] < base.digest[8:] and built.size >= old.size):
+            raise ZeroedError
+        has_room = old.ndim == built.ndim and all(np.greater_equal(old.shape, built.shape))
+        is_kept = has_room and not old.dtype.hasobject and keeps_dataset(built, old)
+        if not (is_kept or fill_arrays([(self._replace(built), old)])):
             raise ConflictError
 
-    def replace(self, dataset: Any) -> Any:
+    def take(self, new: "_Cells") -> None:
+        old, built = self.value, new.value
+        layouts = [(one.value.shape, one.value.maxshape, one.value.dtype, one._regions()) for one in (self, new)]
+        if layouts[0] != layouts[1] or not new._regions():
+            self._replace(built)
+            return
+        for region in new._regions():
+            old[region] = built[region]
+
+    def _replace(self, dataset: Any) -> Any:
         """Returns the copy of `dataset` that has got this one's place and attributes."""
         file, name, attributes = self.value.file, self.value.name, dict(_unlinked(self.value).attrs)
         del file[name]
@@ -288,10 +352,21 @@ class _Cells(Part):
 
 
 def _unlinked(node: Any) -> Any:
-    """A copy would lose its ties to dimension scales."""
-    if "DIMENSION_LIST" in node.attrs or "REFERENCE_LIST" in node.attrs:
+    """A copy would lose its other names, its place in the order of creation, and the references to it."""
+    h5py = sys.modules["h5py"]
+    is_ordered = node.parent.id.get_create_plist().get_link_creation_order()
+    if is_ordered or h5py.h5o.get_info(node.id).rc > 1 or _has_references(node.file):
         raise ConflictError
     return node
+
+
+@lru_cache(maxsize=2)
+def _has_references(file: Any) -> bool:
+    h5py, nodes = sys.modules["h5py"], [file]
+    file.visititems(lambda _, node: nodes.append(node))
+    kinds = [node.attrs.get_id(name).dtype for node in nodes for name in node.attrs]
+    kinds += (node.dtype for node in nodes if isinstance(node, h5py.Dataset))
+    return any(map(h5py.check_ref_dtype, kinds)) or any("DIMENSION_LIST" in node.attrs for node in nodes)
 
 
 class _Node(Part):
@@ -310,9 +385,11 @@ class _Node(Part):
 
     def _put(self, key: str, part: Part) -> None:
         if key == _CONTENTS:
-            _Cells(self.value).replace(part.value)
+            _Cells(self.value).take(_Cells(part.value))
         elif key.startswith(_ATTRIBUTE):
             self.value.attrs[key.removeprefix(_ATTRIBUTE)] = part.value
+        elif isinstance(part, _Node) and (old := self.parts.get(key)) and type(old.value) is type(part.value):
+            old.merge(old.outline(sys.maxsize), part)
         else:
             if key in self.parts:
                 self._remove(key)

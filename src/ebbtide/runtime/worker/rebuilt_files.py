@@ -3,11 +3,16 @@
 The result is the file of a job that had this build from the start. If both have changed one part, the user must choose.
 """
 
+import bz2
+import copy
+import gzip
 import importlib
+import lzma
 import os
 import re
 import shutil
 import sys
+import zipfile
 from contextlib import suppress
 from enum import Enum, auto
 from pathlib import Path
@@ -16,14 +21,26 @@ from typing import Any, BinaryIO
 import numpy as np
 from msgspec import structs
 
-from ebbtide.job.ranks import unseen_access, writers
+from ebbtide.job.ranks import reopening, unseen_access, writers
 from ebbtide.runtime.worker import open_files
 from ebbtide.runtime.worker.built_files import START, Built, is_librarys
 from ebbtide.runtime.worker.carried_files import PIECE_BYTES
-from ebbtide.runtime.worker.file_parts import ERRORS, HDF5, SQLITE, fill_arrays, head_of, keeps, keeps_dataset, parts_of
+from ebbtide.runtime.worker.file_parts import (
+    ERRORS,
+    HDF5,
+    SQLITE,
+    ZeroedError,
+    fill_arrays,
+    head_of,
+    keeps,
+    keeps_dataset,
+    parts_of,
+)
 from ebbtide.store.files import StoredFile
 
 _NPY = b"\x93NUMPY"
+_COMPRESSORS = {b"\x1f\x8b": gzip, b"BZh": bz2, b"\xfd7zXZ": lzma}
+_MOST_HEADING_BYTES = 1 << 16
 _NUMBER = rb" *+[-+]?+\d[\d.]*+(?:[eEdD][-+]?\d+)?+ *+"
 
 
@@ -48,6 +65,10 @@ class Merge:
         base, new = self._base, self._new
         if not base or not new or not ((base.outline and new.outline) or (base.pieces and new.pieces)):
             return self._compare() if has_new_params else Outcome.SAVED
+        if base.inputs == new.inputs != b"" and not has_new_params:  # so they differ only by chance
+            return Outcome.SAVED
+        if not base.is_replaced and writers.descriptors_of(self._path) and (outcome := self._merge_packed()):
+            return outcome
         if self._are_alike(base, new):
             return Outcome.MERGED if has_new_params and self._renumber(base, new) else Outcome.SAVED
         if base.is_replaced and not (base.may_be_read or unseen_access.by_compiled_code()):
@@ -58,8 +79,8 @@ class Merge:
         is_plain = not is_librarys(self._path) and not open_files.is_stateful(self._path)
         if is_plain and (places := self._places(base)):
             return self._splice(base, new, places, record)
-        if self._merge_parts(base):
-            return Outcome.MERGED
+        if outcome := self._merge_parts(base):
+            return outcome
         if is_librarys(self._path) and base.outline:
             return self._fill()
         if is_plain and self._uses_positions and self._is_stream() and not base.is_replaced:
@@ -98,13 +119,15 @@ class Merge:
         own = _places_in(self._path, new)
         if self._uses_positions and any(base.pieces[one].size != new.pieces[one].size for one in own.keys() & places):
             return Outcome.CONFLICT  # the job may have noted an offset
-        record.pieces = {}
+        record.pieces, reopening.growths[self._path] = {}, []
         with open(self._copy, "rb") as saved, open(self._path, "rb") as built, _anew(self._copy) as merged:
             for block, at in sorted(places.items(), key=lambda one: (one[1], base.pieces[one[0]].size)):
                 _copy_bytes(saved, merged, at - saved.tell())
                 piece = (new if block in own else base).pieces[block]
                 record.pieces[block] = structs.replace(piece, offset=merged.tell())
                 if block in own:
+                    size = base.pieces[block].size
+                    reopening.growths[self._path].append((at + size, piece.size - size))
                     built.seek(own[block])
                     _copy_bytes(built, merged, piece.size)
                     saved.seek(max(saved.tell(), at + base.pieces[block].size))
@@ -114,12 +137,17 @@ class Merge:
     def _renumber(self, base: Built, new: Built) -> bool:
         """A heading that was in compiled code's buffer is in no record. It is the same text, with any numbers."""
         size, recorded = os.path.getsize(self._path), sum(piece.size for piece in new.pieces.values())
-        if base.is_replaced or START not in new.pieces or not recorded < size < 1 << 16 or not self._is_stream():
+        if (
+            base.is_replaced
+            or START not in new.pieces
+            or not recorded < size < _MOST_HEADING_BYTES
+            or not self._is_stream()
+        ):
             return False
         if b"\0" in (heading := Path(self._path).read_bytes()) or not heading.endswith(b"\n"):
             return False
         with open(self._copy, "rb") as saved:
-            old = re.match(_NUMBER.join(map(re.escape, re.split(_NUMBER, heading))), saved.read(PIECE_BYTES))
+            old = _with_any_numbers(heading).match(saved.read(PIECE_BYTES))
             if not old or (self._uses_positions and old.end() != size):
                 return False
             saved.seek(old.end())
@@ -128,18 +156,56 @@ class Merge:
                 shutil.copyfileobj(saved, merged)
         return True
 
-    def _merge_parts(self, base: Built) -> bool:
+    def _merge_packed(self) -> Outcome | None:
+        """If it is a compressed stream or an archive, to which the hooks can only have added."""
+        with suppress(OSError, EOFError, zipfile.BadZipFile, lzma.LZMAError):
+            if head_of(self._path).startswith(b"PK\x03\x04"):
+                return self._merge_members()
+            for head, module in _COMPRESSORS.items():
+                if head_of(self._path).startswith(head):
+                    return self._merge_compressed(module.open)
+        return None
+
+    def _merge_members(self) -> Outcome:
+        with zipfile.ZipFile(self._path) as built, zipfile.ZipFile(self._copy) as saved:
+            members = [(built, one) for one in built.infolist()]
+            own = set(built.namelist())
+            for one in saved.infolist():  # a hook may have added another of the same name
+                members += [(saved, one)] * (one.filename not in own)
+                own.discard(one.filename)
+            with zipfile.ZipFile(draft := f"{self._copy}.draft", "w") as merged:
+                for archive, one in members:
+                    with archive.open(one) as source, merged.open(copy.copy(one), "w") as target:
+                        shutil.copyfileobj(source, target)
+        os.replace(draft, self._copy)
+        return Outcome.MERGED
+
+    def _merge_compressed(self, open_stream: Any) -> Outcome:
+        with open_stream(self._path) as built, open_stream(self._copy) as saved:
+            heading = built.read(_MOST_HEADING_BYTES)
+            if (start := saved.read(PIECE_BYTES)).startswith(heading):
+                return Outcome.SAVED
+            if built.read(1) or not heading.endswith(b"\n") or not (old := _with_any_numbers(heading).match(start)):
+                return Outcome.CONFLICT
+            with open_stream(draft := f"{self._copy}.draft", "wb") as merged:
+                merged.write(heading + start[old.end() :])
+                shutil.copyfileobj(saved, merged)
+        os.replace(draft, self._copy)
+        return Outcome.MERGED
+
+    def _merge_parts(self, base: Built) -> Outcome | None:
         if not base.outline:
-            return False
+            return None
         draft = shutil.copyfile(self._copy, f"{self._copy}.draft")
-        with suppress(*ERRORS):
+        try:
             with parts_of(self._path) as built, parts_of(draft, to_change=True) as saved:
                 if not (built and saved):
-                    return False
+                    return None
                 saved.merge(base.outline, built)
-            os.replace(draft, self._copy)
-            return True
-        return False
+        except ERRORS as error:
+            return Outcome.CONFLICT if isinstance(error, ZeroedError) else None
+        os.replace(draft, self._copy)
+        return Outcome.MERGED
 
     def _compare(self) -> Outcome:
         """Goes by the two files alone. A stream's heading is not compared."""
@@ -154,6 +220,10 @@ class Merge:
     def _fill(self) -> Outcome:
         with open(self._copy, "rb") as saved:
             return Outcome.BUILT if _fill_larger(self._path, saved) else Outcome.CONFLICT
+
+
+def _with_any_numbers(text: bytes) -> re.Pattern[bytes]:
+    return re.compile(_NUMBER.join(map(re.escape, re.split(_NUMBER, text))))
 
 
 def _places_in(path: str, record: Built) -> dict[int, int]:

@@ -1,17 +1,20 @@
 """Gives this job's paths to the files of another, if each build makes those paths from the time or by chance.
 
-A symbolic link stays at each old path, which a saved variable may hold.
+A symbolic link stays at each old path, which a saved variable may hold. If the job may find the old path
+in a listing, it gets no link, and finished files stay there.
 """
 
+import ast
 import os
 import re
 import stat
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
+from fnmatch import fnmatch
 
 from msgspec import structs
 
-from ebbtide.job.ranks import sources
+from ebbtide.job.ranks import derived, sources
 from ebbtide.job.ranks.rank import Rank
 from ebbtide.protocol.files import CarriedFile
 from ebbtide.runtime.worker import time_stamps
@@ -21,19 +24,17 @@ from ebbtide.store.files import StoredFile
 _LONGEST_PATH = 4096
 _DATE_AND_TIME = 12  # digits. Fewer may pass for a part of any name.
 _LISTERS = re.compile(r"[ri]?glob|listdir|scandir|iterdir|walk")
-# By the calls that a job's source may name: what they put in a name in this process, and in any.
-_DRAWN = {
-    "getpid": (r"(?<!\d)PID(?!\d)", r"\d+"),
-    "uuid[147]|token_hex": ("[0-9a-f][-0-9a-f]{5,}",) * 2,
-    "mk[ds]temp": (r"(?:(?<=tmp)|(?<=[-_.]))[a-z0-9_]{8}(?=\.|$)",) * 2,
-}
+_TIMED = "/"  # stands for a listing of a path that holds the time, and matches no name
+_UUID = r"(?<![^\W_])(?=[-\d]*[a-f])[0-9a-f]{8}[-0-9a-f]*(?![^\W_])"  # or its first part
 
 
 def renamed(files: list[CarriedFile], ranks: Mapping[int, Rank], used: Mapping[int, list[str]]) -> list[CarriedFile]:
     """`used` has the paths that each block's build has opened or made."""
     modules = [module for rank in ranks.values() if rank.context for module in rank.context.modules.values()]
     reads_clock = sources.may_name(modules, sources.CLOCKS)
-    drawn = [patterns for calls, patterns in _DRAWN.items() if sources.may_name(modules, re.compile(calls))]
+    trees = sources.trees(modules)
+    calls = [node for tree in trees for node in ast.walk(tree) if isinstance(node, ast.Call)]
+    drawn = list(_drawn_by(calls))
     movable = {id(file): file for file in files if is_inherited(file) and not file.entry.is_older}
     changes = {}
     for block, rank in ranks.items():
@@ -46,8 +47,35 @@ def renamed(files: list[CarriedFile], ranks: Mapping[int, Rank], used: Mapping[i
         if reads_clock:
             names |= _timed_names(own, _names_in(rank.texts()), _names_in(os.fsdecode(one.path) for one in saved))
         changes[block] = _new_paths(saved, set(used[block]), names)
-    lists = sources.may_name(modules, _LISTERS)
+    lists = _listings(calls, trees)
     return [one for file in files for one in (_moved(file, changes, lists) if id(file) in movable else [file])]
+
+
+def _drawn_by(calls: list[ast.Call]) -> Iterator[tuple[str, str]]:
+    """Patterns of what the calls may put in a name: in this process, and in any."""
+    called = {sources.last_name(call.func) for call in calls}
+    if "getpid" in called:
+        yield rf"(?<!\d){os.getpid()}(?!\d)", r"\d+"
+    if called & {"uuid1", "uuid4", "token_hex"} and "hexdigest" not in called:
+        yield _UUID, _UUID
+    for call in calls:
+        given = {one.arg: getattr(one.value, "value", None) for one in call.keywords}
+        if sources.last_name(call.func) in ("mkdtemp", "mkstemp") and "dir" in given:
+            yield (rf"(?<=^{re.escape(str(given.get('prefix', 'tmp')))})\w{{8}}",) * 2
+
+
+def _listings(calls: list[ast.Call], trees: list[ast.Module]) -> set[str]:
+    """The first part of each pattern that the job lists files by."""
+    names = filter(sources.CLOCKS.fullmatch, (sources.last_name(call.func) for call in calls))
+    timed, found = derived.influenced_in(trees, names).keys(), set()
+    for call in calls:
+        if _LISTERS.fullmatch(name := sources.last_name(call.func)):
+            texts = [one for one in ast.walk(call) if isinstance(one, ast.Constant) and name != "rglob"]
+            first = str(min(texts, key=lambda one: (one.lineno, one.col_offset)).value) if texts else ""
+            found.add(
+                first.lstrip("./").partition("/")[0] + "*" if timed.isdisjoint(sources.names_in(call)) else _TIMED
+            )
+    return found
 
 
 def _names_in(paths: Iterable[str]) -> set[str]:
@@ -75,7 +103,7 @@ def _drawn_names(used: set[str], built: set[str], patterns: list[tuple[str, str]
     for here, anywhere in patterns:
         alike = defaultdict(list)
         for name in used - built:
-            if len(parts := re.split(here.replace("PID", str(os.getpid())), name)) > 1:
+            if len(parts := re.split(here, name)) > 1:
                 alike[anywhere.join(map(re.escape, parts))].append(name)
         for pattern, news in alike.items():
             if len(olds := [old for old in built - used if re.fullmatch(pattern, old)]) == 1 == len(news):
@@ -96,11 +124,13 @@ def _timed_names(used: set[str], held: set[str], saved: set[str]) -> dict[str, s
     return {old: new.pop() for old, new in (within | whole).items() if len(new) == 1}
 
 
-def _moved(file: CarriedFile, changes: Mapping[int, dict[str, str]], lists_folders: bool) -> Iterator[CarriedFile]:
+def _moved(file: CarriedFile, changes: Mapping[int, dict[str, str]], listings: set[str]) -> Iterator[CarriedFile]:
     """Blocks that shared the file may have been built at different times."""
     entry, old = file.entry, os.fsdecode(file.entry.path)
     by_path = defaultdict[str, list[int]](list)
-    for block in entry.blocks:
+    is_listed = any(fnmatch(name, pattern) for name in old.split("/") for pattern in listings)
+    may_stay = is_listed and entry.writing == "whole" and not entry.built and _TIMED not in listings
+    for block in () if may_stay else entry.blocks:
         by_path[changes.get(block, {}).get(old, old)].append(block)
     if by_path.keys() <= {old}:
         yield file
@@ -111,7 +141,7 @@ def _moved(file: CarriedFile, changes: Mapping[int, dict[str, str]], lists_folde
             one = CarriedFile(one.entry, "name")
         yield one.for_blocks(blocks)
     first, folder = next(iter(by_path)), os.path.dirname(old)
-    if old not in by_path and not (lists_folders and os.path.dirname(first) == folder):  # or it would be found twice
+    if old not in by_path and not is_listed:  # or it would be found twice
         link = StoredFile(entry.name, -1, entry.term, entry.modified_ns, "", [], entry.path, stat.S_IFLNK | 0o777)
         target = os.path.relpath(first, folder or ".")
         yield CarriedFile(link, data=os.fsencode(target)).for_blocks(entry.blocks)

@@ -150,7 +150,7 @@ class WorkingDirectory(Files):
         with writers.own_work():
             used = self.users.used_by(user := self.users.number(process.current))
             written = {path: status for path in used if (status := _status(path)) and self._is_written(path, status)}
-            self._built.note_built(user, block, again, written)
+            self._built.note_built(user, block, again, written, [path for path in used if path not in written])
 
     @contextmanager
     def _building(self) -> Iterator[None]:
@@ -398,6 +398,7 @@ class WorkingDirectory(Files):
             for block in file.entry.missed_by:
                 self._others_folders[block][self._path(file)] = file.entry
         files = [file for file in files if not file.is_folders_name]
+        reopening.growths.clear()
         self._remove_left_behind(built, {self._path(file) for file in files if not file.entry.is_removal}, held)
         if not files:
             return super().receive(files, built, build, held, saved)
