@@ -1,6 +1,6 @@
 # Callbacks of compiled code belonged to the worker
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model).
 
@@ -25,3 +25,5 @@ a list, and checks that they return in order. Each block now has its own head of
 
 A library's other threads cannot call Python, so one that printed while another block had the unit locked stalled the worker. A block that gives way within a
 `print` now lends a unit beforehand, and a few instructions of machine code put its number in the threads' statements.
+
+A second reader (a model) put back the expected failure for a unit that was never opened. That job now stops by name, but still does not run.

@@ -1,6 +1,6 @@
 # An unseeded small integer could be taken for a file descriptor
 
-Status: fixed
+Status: partly fixed
 
 **Admitted** in the manual. A drawn number that equalled an open descriptor in two builds was replaced by the second.
 
@@ -13,3 +13,6 @@ Status: fixed
 **Later.** That left code that both asks for descriptors and draws. Before such a number is replaced, the source is now followed from the calls that
 give descriptors and from those that draw. A number that only a draw leads to is kept. If both or neither lead to it, the block counts as lost. The
 two tests after the one above show this. The expected failure before them drew nothing: it read a real descriptor's number from `/dev/fd`.
+
+**Still open.** A second reader (a model) ran that expected failure again, and it still differs from a plain process, with no warning: the variable gets
+the new build's number, and its copy in `state` does not. It is back in `tests/known_issues/test_variables.py`. No fix was tried.

@@ -8,6 +8,7 @@ import pytest
 
 from tests.ranks import moves
 from tests.ranks import test_compiled_modules as modules
+from tests.ranks import test_fortran_output as printing
 from tests.ranks.test_allocator_calls import REUSES
 from tests.ranks.test_compiled import CALLS, LOADS, assert_hidden_layouts_move, build
 from tests.ranks.test_hidden_c_memory import HEADS, whose_memory_travels
@@ -116,3 +117,13 @@ def test_a_compiled_object_may_fill_a_map_as_work_space(tmp_path):
     build(tmp_path, source, language="c++")
     moves.write_probe(tmp_path, CALLS, LOADS)
     assert moves.moved(tmp_path) == moves.plainly(tmp_path)
+
+
+@pytest.mark.xfail(
+    reason="libgfortran locks a unit until the statement ends", raises=subprocess.CalledProcessError, strict=True
+)
+def test_a_block_may_communicate_while_it_writes_to_a_fortran_unit_that_was_never_opened(tmp_path):
+    build(tmp_path, printing.SOURCE.format(unit=10), language="f95")
+    (tmp_path / "job.py").write_text(printing.JOB)
+    command = [sys.executable, "-c", "import ebbtide, job; ebbtide.run(job.Prints())"]
+    subprocess.run(command, cwd=tmp_path, timeout=100, check=True)

@@ -3,7 +3,7 @@
 import pytest
 
 from ebbtide.job.check import check
-from tests.ranks.test_generated import differences
+from tests.ranks.test_generated import DRAWS, differences
 from tests.ranks.test_leaving import come_and_go
 from tests.ranks.test_library_objects import differences_with_library
 
@@ -54,3 +54,9 @@ def test_each_block_of_a_run_has_its_own_queue_from_the_import(tmp_path, monkeyp
 def test_a_variable_stays_a_part_of_a_librarys_object(tmp_path):
     init = "self.bag = small.Bag(); self.items = self.bag.items"
     assert differences_with_library(tmp_path, "self.bag.items.append(0) or len(self.items)", init) == []
+
+
+@pytest.mark.xfail(reason="only variables get the new build's descriptors", raises=AssertionError, strict=True)
+def test_a_descriptor_in_the_state_stays_equal_to_the_builds(tmp_path):
+    (tmp_path / "draws.py").write_text(f"{DRAWS}\ndef descriptor_of(file): return file.fileno()")
+    assert differences(tmp_path, f"{tmp_path}/draws.py:Draws", {}) == []
