@@ -14,6 +14,9 @@ files of one name. Maps that a hook opened had no stamps, nor had large ones tha
 it no longer starts the job again at a move. Until a map is copied, only its first contents are stored, which are mostly zeros.
 
 The rule had a flaw of its own: if only one worker had filled the map with -1, the zero bytes of another worker's numbers lost to that. It is now a clash.
+A tester then showed its twin, which this fix had brought to maps of hooks: each worker fills the map, and its blocks set their cells back to zero
+before the next stamp. So versions with no common ancestor clash too, if they wrote many bytes alike at a time when only one wrote others. If no
+filled byte is left in common, and only zeros were written, nothing shows it.
 
 **Cost.** A map of up to 16 MiB that is open when `setup` ends has stamps, of twice its size, in each checkpoint and move.
 

@@ -53,3 +53,14 @@ class Columns(ebbtide.Job):
         if "dropped" in self.how:
             self.map = None
         return block.gather(state["column"].tolist())
+
+
+class ClearsItsCell(Columns):
+    def setup(self, block):
+        self.keep_open(block)
+        self.map[0, block.index] = 0
+        return {"column": np.zeros(1)}
+
+    def step(self, block, state):
+        time.sleep(0.01)
+        return block.allreduce(os.path.exists(self.until), "max")

@@ -3,15 +3,15 @@
 import numpy as np
 import pytest
 
-from tests.data.shared_maps import ROWS, Columns
+from tests.data.shared_maps import ROWS, ClearsItsCell, Columns
 from tests.data.test_drawn_files import SUSPEND, disturb
 
 MOVES = (3, 2, SUSPEND, 4, 1, 3)
 
 
-def run(cluster, folder, how, workers, events):
+def run(cluster, folder, how, workers, events, job_class=Columns):
     with cluster.client() as client:
-        job = client.submit(Columns, {"until": str(folder / "until"), "how": how}, workers=workers, policy="fixed").id
+        job = client.submit(job_class, {"until": str(folder / "until"), "how": how}, workers=workers, policy="fixed").id
         try:
             disturb(client, job, events)
         finally:
@@ -43,3 +43,8 @@ def test_a_map_is_fetched_whole(shared_cluster, tmp_path, how, workers, events):
 def test_versions_that_clash_are_all_fetched(shared_cluster, tmp_path, how):
     files, _, _ = run(shared_cluster, tmp_path, how, 2, ())
     assert len({path.read_bytes() for path in files}) == 2
+
+
+def test_zeros_that_follow_each_workers_filling_are_not_lost(shared_cluster, tmp_path):
+    files, _, _ = run(shared_cluster, tmp_path, "filled", 2, (), ClearsItsCell)
+    assert np.any([np.load(path)[0] == 0 for path in files], axis=0).all()

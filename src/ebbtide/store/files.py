@@ -56,6 +56,7 @@ class StoredFile(Struct, frozen=True):
     stamps: str = ""  # of a memory map: the name of the stamps by which its versions are merged
     is_map_as_built: bool = False  # those stamps show that no hook has written to it
     is_stamps: bool = False  # it is no file of the job's, but those stamps
+    origins: list[str] = []  # of those stamps: see `stamps.Piece`
     has_base: bool = False  # the map's base is stored in their place
     is_redrawn: bool = False  # a rebuild's double, under another name, of a file that the first build wrote
     mode_ns: int = 0  # of a folder: when its mode was found changed

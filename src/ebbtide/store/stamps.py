@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 BYTE, STAMP = np.dtype("u1"), np.dtype("<u2")
 FIRST_TIME, LAST_TIME = 1, np.iinfo(STAMP).max // 2
 PIECE_BYTES = 4 << 20
+_HEADER_BYTES = 64  # so few, which workers have written alike, do not show that they have filled the map
 
 Read = Callable[[int, int], bytes]  # takes an offset and a length, and returns less at the end
 
@@ -29,6 +30,7 @@ class Piece(NamedTuple):
 
     contents: NDArray[Any]
     stamps: NDArray[Any]
+    origins: frozenset[str] = frozenset()  # the names of the first versions from which it descends
 
     @property
     def time(self) -> int:
@@ -61,14 +63,24 @@ def merged(versions: Iterable[Piece]) -> Piece:
 
     The zeros which that one wrote beside it would not show.
     """
-    contents, stamps = next(others := iter(versions))
+    contents, stamps, origins = next(others := iter(versions))
     is_tied = np.zeros(len(contents), bool)
     for one in others:
         differs, is_newer = one.contents != contents, one.stamps > stamps
         if (differs & (np.minimum(one.stamps, stamps) != 0) & (one.stamps & 1 != stamps & 1)).any():
             raise ClashError
+        if origins.isdisjoint(one.origins) and _are_filled_apart(stamps, one.stamps):
+            raise ClashError
+        origins |= one.origins
         is_tied = is_tied & ~is_newer | differs & (one.stamps == stamps)
         contents, stamps = np.where(is_newer, one.contents, contents), np.maximum(one.stamps, stamps)
     if is_tied.any():
         raise ClashError
-    return Piece(contents, stamps)
+    return Piece(contents, stamps, origins)
+
+
+def _are_filled_apart(one: NDArray[Any], other: NDArray[Any]) -> bool:
+    """Whether both have filled the map, and a byte that only one changed then may have been set back by the other."""
+    earlier, later = np.minimum(one, other) // 2, np.maximum(one, other) // 2
+    times = earlier[earlier != 0]
+    return len(times) > _HEADER_BYTES and bool(np.isin(later[earlier == 0], np.flatnonzero(np.bincount(times))).any())

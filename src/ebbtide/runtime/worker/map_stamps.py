@@ -21,6 +21,7 @@ from numpy.typing import NDArray
 
 from ebbtide.base.other_writers import may_have_writer
 from ebbtide.runtime.worker.file_copies import CLOCK_TICK_NS, Version, version_of
+from ebbtide.store.files import StoredFile
 from ebbtide.store.stamps import FIRST_TIME, LAST_TIME, ClashError, Piece, Read, merged, pieces, read_array, read_piece
 
 MOST_BASE_BYTES = 16 << 20  # less the zeros at its end. A larger one is not stored
@@ -33,6 +34,7 @@ class Stamped:
     name: str  # unlike any other worker's
     seen: Path  # the map as it was when its stamps were last set, or its base
     stamps: Path
+    origins: frozenset[str]
     has_stamps: bool = False  # or else only a base
     clock: int = FIRST_TIME
     has_stamped: bool = False  # since the clock last advanced
@@ -60,7 +62,9 @@ class MapStamps:
     def _new(self, path: str) -> Stamped:
         self.forget(path)
         name = next(self._names)
-        one = self._maps[path] = Stamped(name, self._folder / f"seen-{name}", self._folder / f"stamps-{name}")
+        one = self._maps[path] = Stamped(
+            name, self._folder / f"seen-{name}", self._folder / f"stamps-{name}", frozenset([name])
+        )
         return one
 
     def note_built(self, paths: Iterable[str]) -> None:
@@ -138,10 +142,11 @@ class MapStamps:
         if one := self._maps.get(path):
             one.clock, one.has_stamped = one.clock + one.has_stamped, False
 
-    def adopt(self, path: str, stamps: BinaryIO, is_base: bool, has_copies: bool) -> None:
-        """The file has got another worker's contents, which have these stamps."""
+    def adopt(self, path: str, stamps: BinaryIO, entry: StoredFile, has_copies: bool) -> None:
+        """The file has got another worker's contents, which have these stamps. `entry` is that of the stamps."""
         one = self._new(path)
-        if is_base:
+        one.origins = frozenset(entry.origins)
+        if entry.has_base:
             one.seen.write_bytes(stamps.read())
             if has_copies and self.refresh(path, is_exchanged=True):
                 self.note_sent(path)
@@ -154,7 +159,7 @@ class MapStamps:
                 _write(own, at, piece.stamps)
                 _pass(one, piece)
 
-    def merge(self, path: str, contents: BinaryIO, stamps: BinaryIO, is_base: bool) -> bool:
+    def merge(self, path: str, contents: BinaryIO, stamps: BinaryIO, entry: StoredFile) -> bool:
         """Takes the newer bytes of another worker's version. Changes nothing, and returns False, if it cannot tell."""
         one = self.refresh(path, is_exchanged=True)
         if not one or (length := contents.seek(0, os.SEEK_END)) != os.path.getsize(path):
@@ -163,7 +168,8 @@ class MapStamps:
 
             def both(at: int, size: int) -> list[Piece]:
                 mine = read_piece(_reader(file), _reader(own), False, at, size)
-                return [mine, read_piece(_reader(contents), _reader(stamps), is_base, at, size)]
+                theirs = read_piece(_reader(contents), _reader(stamps), entry.has_base, at, size)
+                return [mine._replace(origins=one.origins), theirs._replace(origins=frozenset(entry.origins))]
 
             try:
                 for at, size in pieces(length):
@@ -177,6 +183,7 @@ class MapStamps:
                     _write(seen, at, new.contents)
                 _write(own, at, new.stamps)
                 _pass(one, versions[1])
+        one.origins |= frozenset(entry.origins)
         return True
 
 

@@ -228,7 +228,9 @@ class WorkingDirectory(Files):
         entry = structs.replace(
             entry, stamps=stamped.name, has_base=not stamped.has_stamps, is_map_as_built=self._maps.is_as_built(path)
         )
-        return entry, [(stamped.stored, structs.replace(entry, is_stamps=True, supersedes=[]))]
+        return entry, [
+            (stamped.stored, structs.replace(entry, is_stamps=True, origins=sorted(stamped.origins), supersedes=[]))
+        ]
 
     def _torn(self) -> set[str]:
         """The open files that no other process could go on with."""
@@ -534,7 +536,7 @@ class WorkingDirectory(Files):
         """Returns whether it is a map, and the version that is here now has all that its blocks wrote."""
         if stamps := self._stamps.get(file.entry.stamps):
             with self._unpacker.open(file) as contents, self._unpacker.open(stamps) as opened:
-                if self._maps.merge(self._path(file), contents, opened, file.entry.has_base):
+                if self._maps.merge(self._path(file), contents, opened, stamps.entry):
                     return True
         if file.entry.is_vital:
             self._maps.forget(self._path(file))
@@ -679,7 +681,7 @@ class WorkingDirectory(Files):
         self._unpacker.write(path := self._path(file), file, is_last_use)
         if stamps := self._stamps.get(file.entry.stamps):
             with self._unpacker.open(stamps) as opened:
-                self._maps.adopt(path, opened, file.entry.has_base, has_copies=bool(file.entry.supersedes))
+                self._maps.adopt(path, opened, stamps.entry, has_copies=bool(file.entry.supersedes))
         elif file.entry.is_vital or path in self._maps:
             self._maps.forget(path)
         self._left.discard(path)
