@@ -2,13 +2,14 @@
 
 import pytest
 
+from tests.conftest import eventually
 from tests.data.common_files import BLOCKS, ConsumesElsewhere, RemakesElsewhere
 from tests.data.test_files_of_all_blocks import run
 
 
 def test_a_constructor_may_make_a_folder_with_a_file_that_a_hook_uses_up(shared_cluster, tmp_path):
     def look():
-        assert [path.name for path in tmp_path.glob("until-*/*")] == ["used"] * BLOCKS
+        eventually(lambda: [path.name for path in tmp_path.glob("until-*/*")] == ["used"] * BLOCKS)
 
     run(shared_cluster, tmp_path, ConsumesElsewhere, "", (4, look, 1, look, 3, 0))
     look()

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.conftest import found_under
+from tests.data import test_drawn_databases as databases
 from tests.data import test_shared_maps as maps
 from tests.data.common_files import ConsumesElsewhere, CountsElsewhere, DrawnInConstructor, OneLogAndALibrary
 from tests.data.test_files_of_all_blocks import run
@@ -44,15 +45,9 @@ def test_a_file_whose_name_a_discarded_build_has_drawn_is_not_fetched(shared_clu
 
 
 @pytest.mark.xfail(reason="how such a connection was set up is not known", raises=AssertionError, strict=True)
-def test_a_database_with_a_drawn_name_and_a_factory_moves(tmp_path):
-    body = """
-        def build(self):
-            self.database = sqlite3.connect(f"{time.time_ns()}.db", isolation_level=None, factory=sqlite3.Connection)
-            self.database.execute("create table steps(i)")
-        def see(self, block): return self.database.execute("insert into steps values(1)").rowcount
-    """
-    moves.write_probe(tmp_path, body, "import sqlite3")
-    assert moves.moved(tmp_path) == elsewhere.always(1)
+def test_a_database_with_a_drawn_name_and_a_factory_moves(shared_cluster, tmp_path):
+    option = "factory=sqlite3.Connection"
+    databases.test_a_move_starts_the_job_again_only_if_it_has_a_factory(shared_cluster, tmp_path, option, rollbacks=0)
 
 
 @pytest.mark.xfail(

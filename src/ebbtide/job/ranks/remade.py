@@ -134,6 +134,15 @@ class BuiltElsewhere:
     def _is_left_over(self, path: str, status: os.stat_result) -> bool:
         return is_marked(status) and _size(status) == self._sizes.get(path)
 
+    def _has_grown(self, path: str, status: os.stat_result) -> bool:
+        """Whether it holds more than a build puts in it."""
+        if (size := _size(status)) is not None:
+            return size > (self._sizes.get(path) or 0)
+        with suppress(OSError):  # it has just gone
+            inside = {f"{path}/{name}" for name in posix.listdir(path)} - self._gone.keys()
+            return any(not is_needed(one) for one in map(status_of, inside) if one)
+        return False
+
     def hides(self, path: str) -> bool:
         """Whether it has gone, and only a rebuild has made it since."""
         deadline = time.monotonic() + _MARKING_S
@@ -142,8 +151,8 @@ class BuiltElsewhere:
                 return True
             if status.st_mtime_ns == former_ns:
                 return False
-            has_grown = (_size(status) or 0) > (self._sizes.get(path) or 0)
-            if self._is_left_over(path, status) or (is_needed(status) and not has_grown):
+            has_grown = self._has_grown(path, status)
+            if not has_grown and (self._is_left_over(path, status) or is_needed(status)):
                 self._back.discard(path)
                 return True
             self._leave_alone(path) if has_grown or time.monotonic() > deadline else time.sleep(_POLL_S)
