@@ -121,3 +121,19 @@ def test_a_preemption_does_not_squeeze_the_state_into_too_few_workers():
 def test_a_state_that_has_outgrown_the_fixed_size_is_restored_on_more_workers():
     demand = demand_of("job", Limits(4, 1, 16), Stage.RECOVERING, 0, None, {}, {}, None, memory_floor=6)
     assert (demand.size, demand.limits.min_workers) == (6, 6)
+
+
+@pytest.mark.parametrize("quota", [2, 100])
+@pytest.mark.parametrize("neighbours", [0, 1])
+@pytest.mark.parametrize("immovable", [False, True])
+def test_fixed_jobs_on_a_barred_machine_have_no_replacement_bought_that_they_do_not_use(immovable, neighbours, quota):
+    pool = Pool(quota, slots=4, boot_s=(80, 80))
+    job = pool.start("job", 2, anchored=True)
+    (bad,) = job.members
+    for number in range(neighbours):
+        pool.start(f"neighbour-{number}", 2, anchored=True)
+        pool.start(f"elsewhere-{number}", 2, anchored=True)
+    job.extra |= {"suspects": [bad], "barred": bad, "immovable": immovable}
+    pool.run(600)
+    assert (bad in job.members) == immovable
+    assert len(pool.inventory.machines) == (1 if immovable and not neighbours else 2)

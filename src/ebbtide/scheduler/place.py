@@ -16,7 +16,7 @@ from ebbtide.scheduler.occupancy import OVERBOOKING, ROUNDING, Occupancy, Tenant
 from ebbtide.scheduler.place_gaps import GapJoiner
 from ebbtide.scheduler.place_picker import Picker
 from ebbtide.scheduler.plan import Stage, Wait
-from ebbtide.scheduler.supply import Supply
+from ebbtide.scheduler.supply import BARRED_REASON, Supply
 
 START_LEAD_S = 8.0  # a new job counts on machines launched up to this long after its submission
 LEAST_STEP = 0.15  # part of a growth is worth a move of its own if it adds this much to the job's size
@@ -46,7 +46,7 @@ class Placement:
             t
             for t in ready
             if t.demand.stage is Stage.RUNNING
-            and (t.demand.size != t.size or t.demand.coordinator in closed or not closed.keys().isdisjoint(t.workers))
+            and (t.demand.size != t.size or t.demand.coordinator in closed or self._unfit(t))
         ]
         running.sort(key=least_slack_first)
         for tenant in running:
@@ -67,11 +67,15 @@ class Placement:
             yield
         # The largest workers go first, as they did in the trial that found that these machines can be emptied.
         for tenant in sorted(running, key=lambda tenant: -tenant.wants):
-            if not tenant.demand.anchored:
-                self._leave(tenant, sorted(closed.keys() & tenant.workers.keys() - supply.draining.keys()))
+            unwanted = self._unfit(tenant) - supply.draining.keys()
+            self._leave(tenant, sorted(filter(tenant.demand.leaves, unwanted)))
             if tenant.reasons and tenant.whole and not (self.queued or tenant.demand.exact or tenant.demand.anchored):
                 self._picker.gather(tenant)
             yield
+
+    def _unfit(self, tenant: Tenant) -> set[str]:
+        """Those of a tenant's machines that are closed, or that it has barred."""
+        return {machine for machine in tenant.workers if machine in self._closed or machine == tenant.demand.barred}
 
     def _irreplaceable(self) -> list[Machine]:
         """The drained machines that a job may recover on, since it would otherwise wait for others to end."""
@@ -219,11 +223,13 @@ class Placement:
         for machine in machines:
             count = tenant.workers[machine]
             rooms = picker.rooms(tenant, count)
+            rooms.pop(machine, None)  # a barred machine may still be open
             if sum(rooms.values()) < count and machine in supply.draining:
                 rooms = self._rooms_to_run(tenant, count, wanted=False)
             lacking = count - sum(rooms.values())
             if lacking <= 0:
-                tenant.reasons.append(f"it moves {count} of its workers off {machine}: {self._closed[machine]}")
+                why = self._closed.get(machine, BARRED_REASON)
+                tenant.reasons.append(f"it moves {count} of its workers off {machine}: {why}")
             elif supply.notice_left_s(machine) <= GIVE_UP_S and tenant.size - lacking >= _least(tenant):
                 tenant.reasons.append(
                     f"it gives up {lacking} of its workers: {machine} is preempted, and no slot is free"

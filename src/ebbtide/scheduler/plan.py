@@ -43,7 +43,7 @@ class Demand(Struct):
     claim: float | None = None  # the cores that it has been granted; None if each worker has a whole one
     memory_share: float = 1.0  # of a slot, that each worker takes while it waits for a whole core; all if unknown
     exact: bool = False  # a person asked for `size`: it is granted whole or not at all
-    anchored: bool = False  # its policy moves nothing, so it leaves a machine only if that is draining
+    anchored: bool = False  # its policy moves nothing, so it leaves a machine only if that is draining or barred
     slack_s: float = 0.0
     reason: str = ""  # why it wants `size`
     avoid: Sequence[str] = ()  # machines that it has found slow
@@ -85,6 +85,10 @@ class Demand(Struct):
             return self.kept_quota
         pinned = min(self.cores, max(self.last_granted, self.granted_pin)) if self.exact else 0
         return max(self.limits.workers, math.ceil(self.cores) if self.stage is Stage.NEW else pinned)
+
+    def leaves(self, machine: str) -> bool:
+        """Whether it moves off a machine that is closed, though not draining."""
+        return not self.immovable and (not self.anchored or machine == self.barred)
 
     def backing_off(self) -> "Demand":
         """What a recovering job states while it pauses: it wants no machine, and keeps its part of the quota."""

@@ -46,6 +46,8 @@ class Need:
         self.shared = sum(cores for d, cores in zip(match.jobs, allowed, strict=True) if d.sharing)
         immovable = (d for d in match.jobs if d.immovable and not d.awaits_store)
         staying = sum(d.held.get(machine, 0) for d in immovable for machine in supply.drained)
+        replaced = [machine for machine, replace in supply.slow.items() if replace]
+        staying += sum(d.held.get(m, 0) for m in replaced for d in match.jobs if not d.leaves(m))
         self.wanted = sum(allowed) + stuck - max(match.unobtainable, staying)
         self.spare = min(supply.ledger.settings.min_spare_slots, max(supply.quota * supply.slots - self.wanted, 0))
         # A slow machine that is not yet to be replaced counts only for the work that is on it.

@@ -13,6 +13,7 @@ SOON_PART = 0.15  # of the machines old enough to be up, about this part comes w
 SLOW_MEMORY_S = 120.0  # a machine is avoided for this long after the last complaint
 SLOW_PATIENCE_S = 30.0  # and replaced once complaints have lasted this long
 MOST_AVOIDED_PART = 0.1  # when more machines than this look slow, the fault is not theirs
+BARRED_REASON = "a job keeps failing there"
 
 
 class SlowMachineReports:
@@ -64,7 +65,7 @@ class Supply:
         self.slow = slow | dict.fromkeys(self.barred, True)  # true if it is to be replaced
         self.last_resort = set(self.slow).union(self.drained, *(d.suspects for d in jobs))
         self.is_full = self.obstacle is not None or ledger.held >= self.quota  # no machine can be added
-        if self.is_full:
+        if self.is_full and not (self.slow and self._has_replacement(jobs)):
             self.slow = {}  # a slow machine is better than none
         self.cores = sum(machine.slots for machine in self.up.values() if not self.slow.get(machine.id))
         # In a shortage, new jobs come before growth only while every job could have its fixed size.
@@ -72,6 +73,12 @@ class Supply:
         self.short = self.obstacle is not None and wanted > self.cores + self.coming
         self.starts_first = not self.short or promised <= self.cores + self.coming
         self._lent = {d.job: lent for d in jobs if d.size and (lent := d.granted - d.reserved) > ROUNDING}
+
+    def _has_replacement(self, jobs: Sequence[Demand]) -> bool:
+        """Whether a sound machine is booting or empty, with which all jobs could do without the slow ones."""
+        sound = [*self.booting, *(machine for machine in self.up.values() if machine.id not in self.slow)]
+        unused = {machine.id for machine in sound}.difference(*(d.held for d in jobs))
+        return bool(unused) and sum(d.cores for d in jobs) <= sum(machine.slots or self.slots for machine in sound)
 
     def usable(self) -> list[Machine]:
         """The machines that are up and in touch, those with the most paid time left first."""
@@ -81,7 +88,7 @@ class Supply:
 
     def avoided(self) -> dict[str, str]:
         """The machines that jobs should leave whatever it saves, each with the reason."""
-        slow = {m: "a job keeps failing there" if m in self.barred else "that machine is slow" for m in self.slow}
+        slow = {m: BARRED_REASON if m in self.barred else "that machine is slow" for m in self.slow}
         return slow | {name: machine.reason for name, machine in self.draining.items()}
 
     def notice_left_s(self, machine: str) -> float:
