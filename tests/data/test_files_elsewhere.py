@@ -12,7 +12,7 @@ def test_a_constructor_may_make_a_folder_with_a_file_that_a_hook_uses_up(shared_
         eventually(lambda: [path.name for path in tmp_path.glob("until-*/*")] == ["used"] * BLOCKS)
 
     run(shared_cluster, tmp_path, ConsumesElsewhere, "", (4, look, 1, look, 3, 0))
-    look()
+    assert [path.name for path in tmp_path.glob("until-*/*")] == ["used"] * BLOCKS
 
 
 def test_a_hook_does_not_find_a_removed_file_while_its_block_is_built_again(shared_cluster, tmp_path):
