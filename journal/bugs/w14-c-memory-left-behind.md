@@ -46,7 +46,8 @@ as it loads stays in place, and is swapped like a static variable. `tests/ranks/
 
 **Memory from a step.** A pybind11 object that sized its vector at first use started the job again, where 0.4.0 had ignored it. Work space cannot be told from state,
 so both now travel, if the table shows that the job's own code allocated them (`tests/ranks/test_late_memory.py`). The first version crashed at a block's second move: the
-saved address passed for a leftover of the process before.
+saved address passed for a leftover of the process before. An independent tester (a model) then showed three silent faults: pointers sorted by address, a buffer that is
+rounded up to a boundary at each use, and a pointer in a packed structure. The second now keeps its place within 64 bytes, and the others count as lost again.
 
 **Still open.** `tests/known_issues/test_compiled_code_and_processes.py` shows these.
 

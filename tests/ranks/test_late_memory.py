@@ -29,8 +29,17 @@ extern "C" double *data() { return solver->u.data(); }
         "rows.resize(3), rows[x - 1].resize(4); return rows[x - 1][3] += x",
         "if (!p) p = q = (double *)aligned_alloc(64, 64), std::fill(p, p + 8, 0); *p += x; return *q + (long)p % 64",
         "u.resize(2), u[0] = built[0] + x, u.swap(built); return u[0] * built[0]",
+        "p = p ? p : (double *)calloc(1, 800 + 16 * x); return *(double *)((long)p + 63 & -64) += x",
     ],
-    ids=["work space", "grows", "swapped", "nested", "aligned, with two pointers", "swapped with the build's"],
+    ids=[
+        "work space",
+        "grows",
+        "swapped",
+        "nested",
+        "aligned, with two pointers",
+        "swapped with the build's",
+        "rounded up",
+    ],
 )
 def test_it_moves(tmp_path, step):
     build(tmp_path, HEADS + SOLVER % step, language="c++")
@@ -44,9 +53,11 @@ def test_it_moves(tmp_path, step):
         ("p = p ? p : given; return *p += x", "self.given[0]"),
         ("p = p ? p : new double[9]() - 1; return p[1] += x", "0"),
         ("p = p ? p : (double *)new double *{given}; return **(double **)p += x", "self.given[0]"),
+        ("p = p ? p : (double *)new double *[2]{new double(), new double()}; return x", "0"),
+        ("if (!p) *(double **)((char *)(p = new double[2]()) + 1) = given; return x", "0"),
         ("u.resize(9); return u[0] += x", "vars(self).setdefault('view', view(self.library))[0]"),
     ],
-    ids=["NumPy's", "offset", "leads to NumPy's", "viewed by Python"],
+    ids=["NumPy's", "offset", "leads to NumPy's", "may be sorted", "packed", "viewed by Python"],
 )
 def test_one_that_is_in_doubt_counts_as_lost(tmp_path, step, seen):
     build(tmp_path, HEADS + SOLVER % step, language="c++")

@@ -9,7 +9,6 @@ import mmap
 import os
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -241,7 +240,7 @@ class Allocations:
             "zeros": np.packbits(zeros),
             "losses": losses,
             "files": files,
-            "buffers": (buffers.contents, list(map(tuple, buffers.links))),
+            "buffers": (buffers.contents, list(map(tuple, buffers.links)), buffers.plain),
             "places": self._places[:count],
         } | (self._saved_order(count) if self.order else {})
 
@@ -258,8 +257,8 @@ class Allocations:
         return (late_memory.Buffers({}), refused + list(holders)) if refused else (buffers, [])
 
     def _restore_buffers(self, saved: Saved, numbers: Mapping[int, int], inherits: str | None) -> None:
-        contents, links = saved.get("buffers", ({}, []))
-        self.buffers = late_memory.make(contents, partial(_allocate, is_aligned=True))
+        contents, links, plain = saved.get("buffers", ({}, [], ()))
+        self.buffers = late_memory.make(contents, plain)
         sizes = {~at: one for at, one in enumerate(self.buffers.items())}
         sizes |= {number: (self.starts[here], len(self.first[here])) for number, here in numbers.items() if links}
         for holder, word, target, offset in (one for one in links if one[0] in sizes):
