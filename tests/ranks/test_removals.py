@@ -4,6 +4,7 @@ import subprocess
 
 import pytest
 
+from ebbtide.job.ranks import absences, removals
 from tests.ranks import moves
 
 CLEARING = {
@@ -135,3 +136,16 @@ def test_a_first_build_is_tried_again_if_another_workers_has_taken_its_file_else
     """
     moves.write_probe(folder, body, "import posix\nfrom mpi4py import MPI")
     assert moves.moved(folder) == [["0"] * moves.STEPS] * moves.BLOCKS
+
+
+def test_a_shipped_folder_that_a_rebuild_clears_away_does_not_count_as_removed_by_a_hook(tmp_path, monkeypatch):
+    for name, value in {"originals": {}, "expected": set(), "excused": set(), "once_absent": set()}.items():
+        monkeypatch.setattr(absences, name, value)
+    for copy in ("shipped", "work"):
+        (folder := tmp_path / copy / "left behind").mkdir(parents=True)
+    absences.note_shipped(f"{tmp_path}/shipped", f"{tmp_path}/work")
+    build = removals.Removals(f"{tmp_path}/work/", lambda _: False, again=True)
+    build.clear_away({str(folder): removals.version_of(str(folder))})
+    build.lend_shipped()
+    build.close()
+    assert not absences.removed()

@@ -395,6 +395,7 @@ class Removals:
         for path in sorted(unwanted and unwanted - writers.in_use(), reverse=True):
             _libc.remove(os.fsencode(path))
         absences.once_absent.update(found - present)
+        absences.excused.update(unwanted & self._leftovers)
         absences.excused.update((found - present) & self._taken if self.has_given_way else found - present)
 
     def _bring_all_back(self, held: dict[str, str]) -> None:
