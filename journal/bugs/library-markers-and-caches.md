@@ -26,10 +26,12 @@ has been replaced is now saved by its first name.
 | A `cachedmethod` failed under `ebbtide.run`, and lost its counts at a move. | It pickles as a look-up in its class. | Any wrapper of the user's function with its own `__reduce__` is followed too. |
 | An `LFUCache` failed under `ebbtide.run`, or from `once`. | Its links were copied in their own way, and the `__setstate__` that joins them was skipped. | A copy calls it, if the object holds such a link. |
 | Unlike in 0.4.0, multigrid levels with slots started the job again. | A link was saved by its slots, though its own way drops a factorization. | Its own way is used if a slot cannot be saved, and that way keeps its neighbours. A first version took a trial that ran out of stack for such a slot. |
+| `from mpmath import sin` failed under `ebbtide.run`, and a hook's `self.f = autograd.numpy.tanh` at a move. | These are closures, whose own module does not hold them, so they were copied with the library's insides. | They are looked for in all modules of their package. |
 | A cached sparse factorization started the job again. | It cannot be saved. | A restore computes it again, if the function is pure and the value comes out equal. |
 
 **Cost.** A call of `once` that fills such a cache is made by each block. A move waits for the factorizations that it computes again.
 
 **Still open.** A cache that holds anything else that cannot be saved makes the job start again, where 0.4.0 emptied it. That stays, since emptying it can change the answer.
+`ebbtide.run` fails after `from mpmath import mp`, as in 0.4.0. To share such objects instead of copying them would let blocks change each other's, so that was not tried.
 
 **Tests.** `tests/ranks/test_library_objects.py`; the open case is in `tests/known_issues/test_variables.py`.

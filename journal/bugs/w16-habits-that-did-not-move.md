@@ -41,8 +41,9 @@ only if its source shows state (`job/loading/package_state.py`), and if it has n
 packages of the test environment, and 18 more that the tester had used, none qualifies; `sobol_seq` does, and was run on a cluster. Two trials still failed at first: an import in a thread, after which a package now stays
 shared, and [`--from`](from-resets-late-modules.md). A job that 0.4.0 had saved started again, since an array that it had from the package got another path; an older checkpoint may now name it by any.
 A new tester (a model) had four more packages that were right before. One that makes classes in a call, patches a shared module, or only grows a table now stays shared, and a code object is saved.
-So does one that the job's compiled module may import: a Cython module kept the first block's `psychrolib`, and gave wrong answers. A call of `once` that advances a package's state is made by each block.
-A process that meets such a package reads all installed projects' metadata once, in about 0.2 s. The tests are in
+So does one that the job's compiled module may import: a Cython module kept the first block's `psychrolib`, and gave wrong answers. An undeclared import by a shared package did the same, so
+the first 2 MiB of each package beside it are searched too, as are the globals of loaded modules. If an import statement still escapes that, the job stops and says what to import first. A call of `once` that advances a package's state is made by each block.
+A process that meets such a package makes that search once, in about 1 s with 123 projects on a busy machine. The tests are in
 `tests/ranks/test_small_packages.py`. The expected failure's own package is now among them, so the one that remains imports `ctypes`.
 
 For other packages no fix was found short of a process for each block. Compiled code cannot be loaded twice. A shared package would hold only the first block's classes of a package

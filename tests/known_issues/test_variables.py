@@ -60,3 +60,9 @@ def test_a_variable_stays_a_part_of_a_librarys_object(tmp_path):
 def test_a_descriptor_in_the_state_stays_equal_to_the_builds(tmp_path):
     (tmp_path / "draws.py").write_text(f"{DRAWS}\ndef descriptor_of(file): return file.fileno()")
     assert differences(tmp_path, f"{tmp_path}/draws.py:Draws", {}) == []
+
+
+@pytest.mark.xfail(reason="it is copied, since the module of its class does not hold it", strict=True)
+def test_a_run_may_take_an_object_from_a_package_that_cannot_unpickle_it(tmp_path, monkeypatch):
+    monkeypatch.setenv("LOCAL", "1")
+    assert differences_with_library(tmp_path, "mp.dps", top="from mpmath import mp") == []

@@ -24,6 +24,9 @@ class bound(cached):
         super().__init__(method.__wrapped__.__get__(obj))
         self.method, self.obj = method, obj
     def __reduce__(self): return self.method.__get__, (self.obj, None)
+class overloaded(dict):
+    def __new__(cls, function): return functools.update_wrapper(dict.__new__(cls), function)
+    def __init__(self, function): self[int] = function
 class Bag:
     def __init__(self, *items): self.items = list(items)
     def __reduce__(self): return Bag, tuple(self.items)
@@ -182,3 +185,16 @@ def chain():
 def test_no_link_of_a_long_chain_loses_its_neighbour(tmp_path):
     emitted = "all(link.next for link in vars(self).setdefault('links', chain()))"
     assert differences_with_library(tmp_path, emitted, top=CHAIN) == []
+
+
+@pytest.mark.parametrize(("top", "function"), [("from mpmath import sin", "sin"), ("import mpmath", "mpmath.sin")])
+def test_a_closure_that_a_library_offers_is_still_itself(tmp_path, each_way, top, function):
+    emitted = f"[str(vars(self).setdefault('f', {function})(1)), self.f is sys.modules['mpmath'].sin]"
+    assert differences_with_library(tmp_path, emitted, top=top) == []
+
+
+def test_a_wrapper_may_be_a_dict(tmp_path, each_way):
+    assert (
+        differences_with_library(tmp_path, "draw[int]()", top="@small.overloaded\ndef draw(): return rng.normal()")
+        == []
+    )

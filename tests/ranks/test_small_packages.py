@@ -51,14 +51,14 @@ def test_so_it_has_through_another_small_package(installed):
     assert_right(installed, "import office")
 
 
-@pytest.mark.parametrize("is_declared", [True, False])
-def test_blocks_share_a_small_package_that_a_large_one_uses(installed, is_declared):
+@pytest.mark.parametrize("about", [b"Requires-Dist: zones>=1; extra == 'all'", b"Author: Ren\xe9", b"", None])
+def test_blocks_share_a_small_package_that_a_large_one_uses(installed, about):
     (installed / "zones.py").write_text(f"class Zone: pass\n{COUNTER}")
     large = f"from zones import Zone\ndef knows(zone): return isinstance(zone, Zone)\n#{'.' * MOST_SOURCE_BYTES}"
     (installed / "tables.py").write_text(large)
-    if is_declared:
+    if about is not None:
         (described := installed / "tables-1.dist-info").mkdir()
-        (described / "METADATA").write_text("Name: Tables\nRequires-Dist: zones>=1; extra == 'all'")
+        (described / "METADATA").write_bytes(b"Name: Tables\n" + about)
         (described / "RECORD").write_text("tables.py,,")
     assert_right(installed, "import zones, tables", "tables.knows(zones.Zone())")
 
@@ -137,3 +137,12 @@ def test_blocks_share_a_small_package_that_the_jobs_compiled_module_imports(inst
     (installed / "office.py").write_text(COUNTER)
     build(installed.with_name("job"), IMPORTER, "kernel.so", f"-I{sysconfig.get_path('include')}")
     assert_right(installed, "import office, kernel", "kernel.used is office")
+
+
+def test_an_import_that_no_search_finds_is_never_left_with_one_blocks_package(installed):
+    (installed / "office.py").write_text(COUNTER)
+    (installed / "tables.py").write_text("used = __import__('OFFICE'.lower())")
+    assert_right(installed, "import tables, office", see := "tables.used is office")
+    moves.write_probe(folder := installed.with_name("job"), f"def see(self, _): return {see}", "import office, tables")
+    assert moves.by_run(folder) == [moves.plainly(folder)] * 2
+    assert "Import tables first" in moves.moved(folder)

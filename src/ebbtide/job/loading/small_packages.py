@@ -14,7 +14,7 @@ from functools import cache, lru_cache
 from importlib import metadata
 from importlib.machinery import PathFinder
 from pathlib import Path
-from types import ModuleType
+from types import FunctionType, ModuleType
 from typing import NamedTuple
 
 from ebbtide.job.loading.package_state import changes_shared_modules, keeps_state
@@ -22,6 +22,7 @@ from ebbtide.job.loading.parsing import parse
 from ebbtide.job.loading.user_code import is_users_file
 
 MOST_SOURCE_BYTES = 64 << 10
+_MOST_SEARCHED_BYTES = 2 << 20
 _INSTALLED = re.compile(r"(.*/(?:site|dist)-packages)/(\w+)(?:/|\.py$)")
 # Whatever a package sets in these follows its block.
 _HARMLESS = frozenset(
@@ -37,8 +38,8 @@ _UNSAFE = frozenset(
     "splu".split()
 )
 
-# A switch between blocks would take such a module away in mid-import.
-imported_by_threads: set[str] = set()
+# Those first imported by a shared package, or by a thread, from which a switch would take the module in mid-import.
+must_be_shared: set[str] = set()
 shipped_libraries: list[Path] = []  # the compiled files of the job, which it may not have loaded yet
 
 
@@ -81,7 +82,7 @@ def _is_unsafe(node: ast.AST) -> bool:
 @cache
 def _read(folder: str, package: str) -> _Package | None:
     """None if it must be shared in any case."""
-    if package in imported_by_threads:
+    if package in must_be_shared:
         return None
     trees, needs = [], set[str]()
     try:
@@ -122,15 +123,13 @@ def _project_name(requirement: str) -> str:
 @cache
 def _projects() -> list[tuple[str, str, set[str], set[str]]]:
     """Each installed project's name, its folder, its packages, and the projects that it can use."""
-    return [
-        (
-            _project_name(one.name or ""),
-            str(one.locate_file("")),
-            set(re.findall(r"^(\w+)(?:/.*)?\.py,", one.read_text("RECORD") or "", re.M)),
-            set(map(_project_name, one.requires or ())),
-        )
-        for one in metadata.distributions()
-    ]
+    found = []
+    for one in metadata.distributions():
+        with suppress(OSError, ValueError):  # as when it is not in UTF-8
+            packages = set(re.findall(r"^(\w+)(?:/.*)?\.py,", one.read_text("RECORD") or "", re.M))
+            used = set(map(_project_name, one.requires or ()))
+            found.append((_project_name(one.name or ""), str(one.locate_file("")), packages, used))
+    return found
 
 
 def _users_of(folder: str, package: str) -> Iterator[tuple[str, str]]:
@@ -139,19 +138,30 @@ def _users_of(folder: str, package: str) -> Iterator[tuple[str, str]]:
     for name, its_folder, packages, used in _projects():
         if name in homes or homes & used:
             yield from ((its_folder, one) for one in packages or [package if name in homes else ""])
-    yield from ((folder, name) for name, words in _unlisted(folder).items() if package in words)
+    entries = (one for one in Path(folder).iterdir() if one.stem.isidentifier())
+    yield from ((folder, one.stem) for one in entries if _has_import(one, package))
+    for module in (one for one in sys.modules.copy().values() if type(one) is ModuleType):
+        if (place := _INSTALLED.match(str(vars(module).get("__file__")))) and package in _packages_held_by(module):
+            yield place[1], place[2]
 
 
-@cache
-def _unlisted(folder: str) -> dict[str, set[str]]:
-    """The packages there that belong to no project, each with the words in its imports."""
-    listed, found = {name for _, _, packages, _ in _projects() for name in packages}, dict[str, set[str]]()
-    for entry in (one for one in Path(folder).iterdir() if one.stem.isidentifier() and one.stem not in listed):
-        for file in [entry] if entry.suffix == ".py" else entry.rglob("*.py"):
-            with suppress(OSError):
-                lines = [line for line in file.read_text(errors="replace").splitlines() if "import" in line]
-                found.setdefault(entry.stem, set()).update(re.findall(r"\w+", " ".join(lines)))
-    return found
+def _packages_held_by(module: ModuleType) -> set[str]:
+    code = (one for one in vars(module).copy().values() if issubclass(type(one), type | FunctionType))
+    names = [one.__name__ for one in vars(module).copy().values() if type(one) is ModuleType]
+    return {str(name).partition(".")[0] for name in (*names, *(getattr(one, "__module__", "") for one in code))}
+
+
+def _has_import(entry: Path, package: str) -> bool:
+    """A project need not declare an optional import. Only the beginning of a large one is searched."""
+    statement = re.compile(rf"""(?m)((^|:)[ \t]*(from|import(.*,)?) +|import\w+\(["']){package}\b""".encode())
+    left = _MOST_SEARCHED_BYTES
+    for file in [entry] if entry.suffix == ".py" else entry.rglob("*.py"):
+        with suppress(OSError):
+            if package.encode() in (source := file.read_bytes()) and statement.search(source):
+                return True
+            if (left := left - len(source)) < 0:
+                break
+    return False
 
 
 def _may_be_imported_by_compiled_code(package: str) -> bool:

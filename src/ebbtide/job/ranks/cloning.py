@@ -291,7 +291,11 @@ class _Copier(pickle.Pickler):
             self.bare |= {obj} if class_copies.is_bare(obj) else set()
             return obj in self.bare or not class_copies.can_be_copied(obj)
         if kind is Kind.MUTABLE and cls in (FunctionType, CellType, ModuleType):
-            return False
+            return (
+                cls is FunctionType
+                and obj.__globals__.get("__name__") not in self.own
+                and bool(objects.exported_name(obj))
+            )
         if kind is Kind.ATOM and cls.__module__ in self.own and class_copies.can_be_copied(cls):
             kind = Kind.OTHER
         return kind in (Kind.ATOM, Kind.GLOBAL, Kind.HANDLE) or not isinstance(self._reduce(obj), tuple)

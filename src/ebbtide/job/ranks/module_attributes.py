@@ -13,11 +13,13 @@ import threading
 from collections.abc import Iterator, Mapping
 from contextlib import nullcontext
 from functools import cache, lru_cache, wraps
-from types import CodeType, ModuleType
+from types import CodeType, FrameType, ModuleType
 from typing import Any
 
+from ebbtide.job.api import JobError
 from ebbtide.job.loading.import_hooks import after_import
-from ebbtide.job.loading.small_packages import imported_by_threads, is_blocks_file
+from ebbtide.job.loading.small_packages import is_blocks_file, must_be_shared
+from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.ranks import global_generator, packages
 from ebbtide.job.ranks.context import process
 
@@ -134,6 +136,24 @@ def _adapt_cffi(backend: ModuleType) -> None:
     replace_members(vars(backend)["FFI"], {"def_extern": def_extern})
 
 
+def _note_importer(package: str, frame: FrameType | None) -> None:
+    """A small package cannot be each block's own once a shared module holds it."""
+    importer = str(frame.f_globals.get("__name__")).partition(".")[0] if frame else package
+    file = frame.f_code.co_filename if frame and frame.f_code.co_name == "<module>" and importer != package else ""
+    if package not in sys.modules and threading.get_ident() != process.thread:
+        must_be_shared.add(package)
+    if "-packages/" not in file or package in sys.stdlib_module_names or is_blocks_file(file):
+        return
+    must_be_shared.add(package)
+    imported = sys.modules.get(package)
+    its_file = str(vars(imported).get("__file__", "<none>")) if type(imported) is ModuleType else "<none>"
+    if process.current.index >= 0 and is_blocks_file(its_file) and not is_users_file(its_file):
+        raise JobError(
+            f"each block has its own import of {package}, but the blocks share {importer}, which imports it too. "
+            f"Import {importer} first, at the top of the job's file"
+        )
+
+
 @cache
 def install() -> None:
     after_import("_cffi_backend", _adapt_cffi)
@@ -143,8 +163,8 @@ def install() -> None:
     @wraps(real)
     def watching(name: str, globals: Any = None, locals: Any = None, fromlist: Any = (), level: int = 0) -> Any:
         known = len(sys.modules)
-        if not level and name not in sys.modules and threading.get_ident() != process.thread:
-            imported_by_threads.add(name.partition(".")[0])
+        if not level:
+            _note_importer(name.partition(".")[0], sys._getframe().f_back)
         with nullcontext() if level or name in sys.modules else packages.importing(name):
             module = real(name, globals, locals, fromlist, level)
         frame = sys._getframe().f_back if process.current.index >= 0 else None

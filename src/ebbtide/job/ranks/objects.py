@@ -293,6 +293,29 @@ def _marker_holders(module_count: int) -> dict[int, list[str]]:
     return holders
 
 
+def exported_name(function: FunctionType) -> tuple[str, str] | None:
+    """As `global_name`, for a closure that one module of a library has made and another offers, as `mpmath.sin`."""
+    if not function.__closure__ or _is_users(home := str(function.__globals__.get("__name__"))):
+        return None
+    module, name = _exported_closures(home.partition(".")[0], len(sys.modules)).get(id(function), ("", ""))
+    variables = attributes_of(sys.modules.get(module))
+    if variables.get(name) is not function or f"{module}:{name}" in process.current.builtins:
+        return None
+    setters = (one for one in variables.values() if type(one) is FunctionType and name in one.__code__.co_names)
+    return None if any(name in operands(one.__code__, "STORE_GLOBAL") for one in setters) else (module, name)
+
+
+@lru_cache(maxsize=64)
+def _exported_closures(package: str, module_count: int) -> dict[int, tuple[str, str]]:
+    modules = [name for name in sys.modules.copy() if name.partition(".")[0] == package and not _is_users(name)]
+    return {
+        id(one): (module, name)
+        for module in sorted(modules, reverse=True)
+        for name, one in attributes_of(sys.modules.get(module)).copy().items()
+        if type(one) is FunctionType and one.__closure__ and name[0] != "_"
+    }
+
+
 def first_builtin(name: str) -> Any:
     """The builtin of this name as it was before any block ran. Pickles name this function."""
     return process.builtins.get(name)
@@ -637,6 +660,8 @@ def reduce_library(obj: Any) -> Any:
         held = (one for one in entries(obj).values() if has_only_attributes(one) and saves_itself(type(one)))
         if any(is_link(one) or is_link_of_slots(one) for one in held):
             return object.__new__, (cls,), copy.copy(obj.__getstate__())
+    if issubclass(cls, dict) and "__wrapped__" in attributes_of(obj) and not saves_itself(cls):
+        return by_attributes(obj)  # a decorator, whose `__new__` wants the function
     return reduce(obj)
 
 

@@ -580,6 +580,8 @@ class Saver(pickle.Pickler):
                 with suppress(pickle.PicklingError, AttributeError):  # a library's method is saved by its name
                     pickle.dumps(obj)
                     return NotImplemented
+            if name := objects.exported_name(obj):
+                return getattr, (sys.modules[name[0]], name[1])
             if (home := self._home_of(obj)) is None:
                 return self._lose("a function of a module that has been replaced")
             made = marshal.dumps(obj.__code__), home, obj.__closure__
