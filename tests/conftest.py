@@ -1,12 +1,14 @@
 """Fixtures that start real clusters, with boots shortened to a fraction of a second."""
 
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
 import time
 from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
+from types import ModuleType
 from typing import TYPE_CHECKING, Any, TypeVar
 
 import pytest
@@ -82,6 +84,12 @@ def found_under(folder: Path, pattern: str) -> list[Path]:
     """The paths whose last parts match. Unlike `rglob`, this does not fail on a folder that is deleted meanwhile."""
     paths = (Path(parent, name) for parent, folders, files in os.walk(folder) for name in [*folders, *files])
     return [path for path in paths if path.match(pattern)]
+
+
+def copy_of(module: ModuleType, folder: Path) -> str:
+    """For a job whose constructor writes files. `submit` builds it where it lies, and other tests ship that folder."""
+    (home := folder / "project").mkdir(exist_ok=True)
+    return shutil.copy(module.__file__, home)
 
 
 def run_command(*words: object, cwd: Path, status: int | None = 0) -> subprocess.CompletedProcess[str]:

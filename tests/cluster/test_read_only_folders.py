@@ -13,7 +13,7 @@ REMOVALS = {
     "remove_in_background('work'); [thread.join() for thread in threading.enumerate() if thread.daemon]",
     "erase": "from ebbtide.cluster.deployment import Path, _remove; _remove(Path('work'))",
     "supervisor": "from ebbtide.job.process.supervisor import fork_supervised, socket\n"
-    "ends = socket.socketpair(); fork_supervised(ends[0], ['work'])",
+    "ends = socket.socketpair(); fork_supervised(ends[0], 'work')",
 }
 
 

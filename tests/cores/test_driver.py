@@ -37,7 +37,9 @@ async def test_after_a_wait_no_block_runs_without_the_leave_of_the_core_schedule
             return saw_it_ready
 
         worker, turns = mock.Mock(engine=engine, progress=progress), mock.Mock(goes_on=lambda _: keeps_core)
-        driver = Driver(worker, mock.Mock(needs_loop=False), turns, mock.Mock(), mock.Mock(), mock.Mock())
+        driver = Driver(
+            worker, mock.Mock(needs_loop=False), turns, mock.Mock(), mock.Mock(), mock.Mock(), lambda: False
+        )
         with mock.patch.object(driver, "_turn_until", float("inf")):
             engine.run()
         assert heard == ["late"] * runs_on

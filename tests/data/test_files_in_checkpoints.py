@@ -10,7 +10,7 @@ import pytest
 from ebbtide.runtime.worker import file_copies
 from ebbtide.runtime.worker.file_copies import FileCopier, Source, version_of
 from ebbtide.store.files import StoredFile
-from tests.conftest import eventually
+from tests.conftest import copy_of, eventually
 from tests.data import file_habits, writers
 
 
@@ -131,7 +131,8 @@ def test_a_block_finds_its_files_again_or_else_the_job_starts_again(client, tmp_
         reached = eventually(lambda: (status := client.job(job)).state == "running" and status, 100).iteration
         eventually(lambda: client.job(job).iteration > reached + 2, 100)
 
-    job = client.submit(getattr(file_habits, habit), {"until": str(tmp_path / "until")}, workers=2, policy="fixed").id
+    target = f"{copy_of(file_habits, tmp_path)}:{habit}"
+    job = client.submit(target, {"until": str(tmp_path / "until")}, workers=2, policy="fixed").id
     try:
         run_on()
         client.suspend(job)

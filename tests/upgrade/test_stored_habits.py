@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.conftest import run_command
+from tests.conftest import copy_of, run_command
 from tests.upgrade import habits
 from tests.upgrade.test_stored_cluster import Stored, resume, unpack
 
@@ -50,7 +50,7 @@ def test_an_open_log_goes_on_in_a_second_piece(client, tmp_path, name):
 
 def test_a_job_that_starts_from_one_has_its_files_and_stops_if_it_would_read_less_of_them(tmp_path):
     def run_from(name, params, **options):
-        job = client.submit(f"{habits.__file__}:{name}", params, workers=1, from_job=name, **options)
+        job = client.submit(f"{copy_of(habits, tmp_path)}:{name}", params, workers=1, from_job=name, **options)
         return client.wait(job.id, 120)
 
     with start(tmp_path) as cluster, cluster.client() as client:
