@@ -21,7 +21,8 @@ through 320 requests, with no trend in the second half, and held about 38 descri
 
 **Left.** A library that holds one of a block's classes or functions keeps that block's module globals, though not its job object or its state.
 Numba does for `vectorize` and for a named tuple as an argument, in registries that have no way to remove one. A block that leaves is now taken out of those of
-`POINTER` and `atexit`. That did not help for `CFUNCTYPE`, whose argument types the collector cannot see. Emptying the modules of a block that
+`POINTER` and `atexit`. The collector cannot see the argument types of a `CFUNCTYPE`, so a block that has no finalizers now takes the methods off its structures as it leaves.
+Taking the function off a `vectorize` was tried. It works only until the first call, since the compiled code's environment holds the globals in a field that is read-only. Emptying the modules of a block that
 leaves would end this, but a kernel or a library's object from `once` may still run that block's code. `tests/known_issues/test_variables.py` shows it.
 
 An independent tester (a model) found two more, now mended. The caches of `typing` held a block's classes, and are emptied with the others. A call of `once` whose inputs

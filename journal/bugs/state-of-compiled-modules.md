@@ -26,6 +26,8 @@ Status: partly fixed
 **Still open.** A callable global that `pickle` refuses, or to which a second name, a bound method or a view leads, is still refused if it changes: a copy
 would part from those (`tests/known_issues/test_compiled_code_and_processes.py`).
 
+A changed view of memory that is not NumPy's starts the job again, unless all of its object's memory travels as C memory and its other fields are unchanged, since nothing tells what else leads to that memory.
+
 **Cost.** Each block holds a copy of each callable global, less its large arrays, and its switches take the slower path, as with any static variable.
 
 **Tests.** `tests/ranks/test_compiled_modules.py`, `tests/ranks/test_cython.py` and `tests/ranks/test_compiled.py`.

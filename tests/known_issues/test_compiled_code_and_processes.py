@@ -8,7 +8,10 @@ import pytest
 
 from tests.ranks import moves
 from tests.ranks import test_compiled_modules as modules
+from tests.ranks import test_cython as cython
+from tests.ranks import test_files as files
 from tests.ranks import test_fortran_output as printing
+from tests.ranks import test_opaque_objects as opaque
 from tests.ranks.test_allocator_calls import REUSES
 from tests.ranks.test_compiled import CALLS, LOADS, assert_hidden_layouts_move, build
 from tests.ranks.test_hidden_c_memory import HEADS, whose_memory_travels
@@ -127,3 +130,33 @@ def test_a_block_may_communicate_while_it_writes_to_a_fortran_unit_that_was_neve
     (tmp_path / "job.py").write_text(printing.JOB)
     command = [sys.executable, "-c", "import ebbtide, job; ebbtide.run(job.Prints())"]
     subprocess.run(command, cwd=tmp_path, timeout=100, check=True)
+
+
+@pytest.mark.xfail(reason="the library is not given the file's saved contents", strict=True)
+def test_a_job_that_holds_a_netcdf_file_open_moves(tmp_path, monkeypatch):
+    folder = files.write_netcdf_probe(tmp_path, monkeypatch, writes=True)
+    assert moves.moved(folder) == moves.plainly(folder)
+
+
+@pytest.mark.xfail(reason="the C library keeps one position", strict=True)
+def test_each_block_has_its_own_position_of_strtok(tmp_path):
+    init = 'char line[999]; void init(void) { for (int i = 0; i < 99; i++) sprintf(line + 3 * i, "%2d ", i);'
+    go = 'strtok(line, " "); } double go(int x) { return atoi(strtok(0, " ")); }'
+    build(tmp_path, f"{HEADS}#include <string.h>\n{init} {go}")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert_right_or_stopped(tmp_path)
+
+
+cython_module = cython.module
+
+
+@pytest.mark.xfail(reason="nothing tells what else leads to that memory", strict=True)
+def test_a_changed_cython_view_of_other_memory_moves(tmp_path, cython_module):
+    cython.write(tmp_path, cython_module, "k.Field(__import__('array').array('d', [1, 2]))", "block.cache(1)")
+    assert moves.moved(tmp_path) == moves.plainly(tmp_path)
+
+
+@pytest.mark.xfail(reason="an installed library's work space cannot be told from its state", strict=True)
+def test_a_small_object_from_once_may_change_its_c_memory(tmp_path, monkeypatch):
+    folder = opaque.write(tmp_path, monkeypatch, added=1)
+    assert moves.moved(folder) == moves.plainly(folder)

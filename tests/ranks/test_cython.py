@@ -74,6 +74,7 @@ def write(folder, module, made, seen, top="import k"):
     [
         ("np.ones(5)", 0),
         ("k.of_table()", 0),
+        ("k.Field(self.u).u.copy()", 1),
         ("np.ones(5)", 1),
         ("self.u[::-2]", 1),
         ("__import__('array').array('d', [1, 2])", 0),

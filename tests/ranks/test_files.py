@@ -300,8 +300,7 @@ def test_rows_in_a_database_whose_name_each_build_draws_are_a_loss_if_it_has_a_f
     assert "opens a database of another name" in moves.moved(tmp_path)
 
 
-@pytest.mark.parametrize("writes", [True, False])
-def test_an_open_netcdf_file_is_a_loss_once_hooks_have_written_it(tmp_path, monkeypatch, writes):
+def write_netcdf_probe(tmp_path, monkeypatch, writes):
     (installed := tmp_path / "site-packages").mkdir()
     (installed / "netCDF4.py").write_text(
         "class Dataset:\n"
@@ -319,6 +318,12 @@ def test_an_open_netcdf_file_is_a_loss_once_hooks_have_written_it(tmp_path, monk
         def see(self, block): return block.cache.file.write("x" * {writes})
     """
     moves.write_probe(folder, body, "import netCDF4")
+    return folder
+
+
+@pytest.mark.parametrize("writes", [True, False])
+def test_an_open_netcdf_file_is_a_loss_once_hooks_have_written_it(tmp_path, monkeypatch, writes):
+    folder = write_netcdf_probe(tmp_path, monkeypatch, writes)
     outcome = moves.moved(folder)
     assert "holds an open netCDF file" in outcome if writes else outcome == moves.plainly(folder)
 

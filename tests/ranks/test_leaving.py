@@ -60,3 +60,7 @@ def test_a_block_that_has_left_frees_its_globals_and_its_descriptors(tmp_path, t
 
 def test_it_does_so_though_atexit_and_ctypes_have_its_functions_and_classes(tmp_path):
     come_and_go(tmp_path, REGISTERS, "0")
+
+
+def test_or_a_callback_takes_its_structure(tmp_path):
+    come_and_go(tmp_path, f"{REGISTERS}callback = ctypes.CFUNCTYPE(None, Rows)(lambda _: None)", "0")

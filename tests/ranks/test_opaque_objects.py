@@ -23,12 +23,17 @@ PyMODINIT_FUNC PyInit_plans(void) {
 """
 
 
-@pytest.mark.parametrize("added", [0, 1])
-def test_it_is_lost_only_if_its_memory_has_changed(tmp_path, monkeypatch, added):
+def write(tmp_path, monkeypatch, added):
     build(tmp_path, PLAN, "site-packages/plans.so", "-I", sysconfig.get_path("include"))
     monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site-packages"), prepend=":")
     (folder := tmp_path / "job").mkdir()
     body = f"def build(self): self.plan = ebbtide.once(plans.Plan)\ndef see(self, _): return self.plan.add({added})"
     moves.write_probe(folder, body, "import plans")
+    return folder
+
+
+@pytest.mark.parametrize("added", [0, 1])
+def test_it_is_lost_only_if_its_memory_has_changed(tmp_path, monkeypatch, added):
+    folder = write(tmp_path, monkeypatch, added)
     outcome = moves.moved(folder)
     assert outcome.startswith("lost: ") if added else outcome == moves.plainly(folder)

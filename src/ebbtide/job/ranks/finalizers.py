@@ -21,7 +21,7 @@ _collecting = [False]
 gc.callbacks.insert(0, lambda phase, _: _collecting.__setitem__(0, phase == "start"))
 
 
-def _may_have_any(context: Context) -> bool:
+def may_have_any(context: Context) -> bool:
     values = [value for module in context.modules.values() for value in vars(module).values()]
     return compiled_modules.has_compiled_modules() or any(
         value is weakref or value is weakref.finalize or (issubclass(type(value), type) and hasattr(value, "__del__"))
@@ -39,7 +39,7 @@ def never_finalize(copies: list[Any]) -> None:
 
 def drop(context: Context, holder: dict[str, Any]) -> None:
     """`holder` has the last references to the block's objects. It is emptied now, or at the next `free_dropped`."""
-    if not sys.is_finalizing() and native.libraries() and (garbage.has_met_any(context) or _may_have_any(context)):
+    if not sys.is_finalizing() and native.libraries() and (garbage.has_met_any(context) or may_have_any(context)):
         _dropped.append((context, dict(holder)))
         holder.clear()
         free_dropped()

@@ -4,6 +4,7 @@ The words that have changed since the block was built travel with it: those of s
 that the build allocated. A word that has come to hold an address cannot.
 """
 
+import ctypes
 import re
 import weakref
 from collections.abc import Iterator, Mapping
@@ -92,9 +93,12 @@ class NativeVariables:
     @cached_property
     def _whole_objects(self) -> set[str]:
         """The paths of the compiled objects that point only to memory which travels, and which holds no object."""
+        memory = heap.Heap()
         followed = {self._built.roots[~one.holder] for one in self._built.pointers if one.holder < 0}
         followed |= {
-            root for root, at in zip(self._built.roots, self._built.values, strict=True) if heap.library_at(at)[1]
+            root
+            for root, at in zip(self._built.roots, self._built.values, strict=True)
+            if _needs_no_following(at, memory)
         }
         whole = followed - self._built.roots_of_objects()
         paths = {root: root[1].rpartition("->")[0] for root in self._built.roots}
@@ -289,6 +293,13 @@ class NativeVariables:
                 target[:] = _patched(name, patch, target.tobytes())
                 return True
         return ".so" not in name or bool(found["library"]) or native.is_scratch(name)
+
+
+def _needs_no_following(address: int, memory: heap.Heap) -> bool:
+    """Whether it lies in a library, or is a memory view of Cython's, beside which its holder points to the data."""
+    if memory.is_object(address):
+        return hasattr(ctypes.py_object.from_address(address + 8).value, "is_c_contig")
+    return bool(heap.library_at(address)[1])
 
 
 def _patched(name: str, patch: patches.Patch, image: bytes) -> bytes:

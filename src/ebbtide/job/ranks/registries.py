@@ -6,10 +6,14 @@ import sys
 import weakref
 from collections.abc import Callable
 from functools import cache
+from types import FunctionType
 from typing import Any
 
 from ebbtide.job.loading.user_code import is_users_file
+from ebbtide.job.ranks import finalizers, objects
 from ebbtide.job.ranks.context import Context, process
+
+_CODE = (FunctionType, property, classmethod, staticmethod)
 
 _handlers: weakref.WeakKeyDictionary[Context, list[Callable[..., Any]]] = weakref.WeakKeyDictionary()
 
@@ -29,7 +33,7 @@ def watch() -> None:
 def forget(context: Context) -> None:
     for function in _handlers.pop(context, ()):
         atexit.unregister(function)
-    values = (value for module in context.modules.values() for value in vars(module).values())
+    values = [value for module in context.modules.values() for value in vars(module).values()]
     own = {id(one) for one in values if issubclass(type(one), type) and one.__module__ in context.modules}
 
     def is_own(key: Any) -> bool:
@@ -38,3 +42,11 @@ def forget(context: Context) -> None:
     if sys.version_info < (3, 14):  # since then a class holds its own pointer type
         for key in list(filter(is_own, pointers := vars(ctypes)["_pointer_type_cache"])):
             del pointers[key]
+    if finalizers.may_have_any(context):  # which may still call the block's code
+        return
+    # The collector cannot see the arguments of a callback's type. So their classes are made to lead nowhere.
+    signatures = list(vars(ctypes)["_c_functype_cache"])
+    if any(is_own(one) for returned, arguments, _ in signatures for one in (returned, *arguments)):
+        for cls in (one for one in values if id(one) in own and issubclass(one, objects.CTYPES)):
+            for name in [name for name, one in vars(cls).items() if type(one) in _CODE]:
+                setattr(cls, name, None)
