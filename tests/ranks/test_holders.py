@@ -6,6 +6,7 @@ from tests.ranks import moves
 from tests.ranks.test_compiled import build
 from tests.ranks.test_library_objects import differences_with_library
 from tests.ranks.test_library_objects import each_way as each_way
+from tests.ranks.test_process_settings import installed as installed
 
 TOP = """
 import functools, types, weakref
@@ -71,3 +72,15 @@ def test_compiled_code_may_keep_a_pointer_to_a_column_of_a_frame(tmp_path, held)
     """
     moves.write_probe(tmp_path, body, "import functools, pandas\nlibrary = ctypes.CDLL('./libk.so')")
     assert moves.moved(tmp_path) == moves.plainly(tmp_path)
+
+
+def test_a_job_that_starts_from_another_does_not_part_a_librarys_object_from_itself(installed):
+    (installed / "errors.py").write_text("class Source:\n    def __reduce__(self): return Source, ()")
+    body = """
+        def build(self): self.source, self.weights = errors.Source(), {}
+        def see(self, block):
+            self.weights[self.source] = self.weights.get(self.source, 0) + 1
+            return list(self.weights.values()), vars(self).setdefault("pair", [(self.source,)])[0][0] is self.source
+    """
+    moves.write_probe(folder := installed.with_name("job"), body, "import errors")
+    assert moves.moved(folder, inherits="changed") == moves.plainly(folder)

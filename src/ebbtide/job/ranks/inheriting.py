@@ -12,7 +12,18 @@ import numpy as np
 
 from ebbtide.job import values
 from ebbtide.job.api import JobError
-from ebbtide.job.ranks import draws, inventory, objects, origins, recipes, resources, reworking, sources, structures
+from ebbtide.job.ranks import (
+    draws,
+    inventory,
+    objects,
+    origins,
+    recipes,
+    rejoining,
+    resources,
+    reworking,
+    sources,
+    structures,
+)
 from ebbtide.job.ranks.derived import derived_once, influenced_by, name_in
 from ebbtide.job.ranks.inventory import CACHE, SCALARS, Inventory, Item
 from ebbtide.job.ranks.objects import Array, Kind, Lost
@@ -85,6 +96,9 @@ class InheritingRestorer(TrustingRestorer):
             self.set_origins({})
         self._place_globals()
         self._place_strays()
+        pairs = [(old, (item.first or {}).get(label)) for item, label, _, old in self._unchanged]
+        written = (item.obj for key, item in self._built.items.items() if key in self._written)
+        rejoining.rejoin(pairs, (one for one in written if not issubclass(type(one), np.ndarray)), self._built)
         if self.state is not saved:
             for old, new in zip(state_parts(saved), state_parts(self.state), strict=False):
                 if type(old) is type(new) is np.ndarray and old.shape == new.shape and new.flags.writeable:

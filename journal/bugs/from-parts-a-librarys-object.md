@@ -1,0 +1,14 @@
+# `--from` parted a library's object from itself
+
+Status: fixed
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A job added a `ufloat` of `uncertainties` from its constructor to a sum in each step. Submitted `--from`, the sum's error was 20.3 and not 23.1, with no warning.
+Release 0.4.0 does the same.
+
+**Cause.** The sum had changed, and was taken with a saved copy of the `ufloat`. The variable that held the `ufloat` had not, and was left as built. The library took the two for independent.
+
+**Fix.** `job/ranks/rejoining.py` puts the build's object in place of an equal copy, if its class tells objects apart by identity. It follows collections, plain tuples and attributes.
+
+**Test.** `test_a_job_that_starts_from_another_does_not_part_a_librarys_object_from_itself` in `tests/ranks/test_holders.py`.
