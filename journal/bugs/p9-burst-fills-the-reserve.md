@@ -18,6 +18,9 @@ yet to write, it goes back to the queue until they do. A queued job of unknown s
 | Let the job compute, and only hold its saves back. | It would be billed for work that it may never be able to keep. |
 | Put any job back when the store runs short. | Jobs are promised to iterate on while the store is full. |
 
+**A fault of the first fix,** found by an independent tester (a model): a new leader judged running jobs anew if a full store had kept them from
+saving, and threw their work away. It now leaves alone any attempt that was iterating before it took over.
+
 **Cost.** A job that is put back runs its setup and first iteration again. A large job that would have got by with fewer checkpoints now
 waits while any other job runs.
 

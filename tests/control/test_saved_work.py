@@ -369,3 +369,16 @@ def test_a_resume_finds_what_a_stop_in_a_store_outage_could_not(world: World, mo
     reach(world, job, "completed" if final else "running")
     assert world.status(job).saved == 40
     assert final or world.coordinator(job).directive.restore == unrecorded
+
+
+def test_a_resumed_job_that_must_keep_one_size_waits_out_a_brief_shortage_for_its_new_pin(world: World) -> None:
+    job = world.start(2)
+    world.cloud.capacity, world.core.jobs[job].record.lost_variable = 1, "a generator cannot move"
+    world.commands.suspend(world.now, world.key(), job)
+    reach(world, job, "suspended")
+    world.scale(job, 8)
+    world.commands.resume(world.now, world.key(), job)
+    world.run(3)
+    world.cloud.capacity = 2
+    reach(world, job, "running")
+    assert world.status(job).workers == 8

@@ -3,6 +3,8 @@
 import time
 
 import ebbtide
+from ebbtide.base.history import History
+from tests.campaign.injector import Injector
 from tests.conftest import eventually
 
 
@@ -20,11 +22,11 @@ class Plodder(ebbtide.Job):
 
 
 def test_a_worker_with_long_steps_leaves_a_drained_machine_within_a_few_of_them(start_cluster):
-    client = start_cluster(speed=10, cloud={"boot_s": [1, 3]}).client()
+    cluster = start_cluster(speed=10, cloud={"boot_s": [1, 3]})
+    client = cluster.client()
     job = client.submit(Plodder, {}, workers=1, policy="fixed").id
     eventually(lambda: client.job(job).state == "running", 90)
     client.drain(client.seats(job)[0].machine)
-    eventually(lambda: len(tasks := client.seats(job)) == 4 and all(task.pid for task in tasks), 90)
-    began = client.job(job).iteration
-    (move,) = eventually(lambda: client.resizes(job), 120)
-    assert move.iteration - began <= 5
+    recorded = Injector(cluster, History("injector", cluster.history)).recorded
+    move = eventually(lambda: recorded("coordinator", "change"), 120)[0]
+    assert move["iteration"] - move["began"] <= 5  # counted from when the new worker listens

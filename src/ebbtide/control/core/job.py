@@ -105,6 +105,7 @@ class Job:
         self._run_s_before_attempt = tasks.run_s
         self.room_wait: str | None = None  # why the checkpoint store's room keeps it queued
         self._ignores_room = False  # its owner has ended that wait
+        self._inherited_attempt = record.term if record.term_began_at is not None else None  # from an earlier leader
         self._expected_bytes = 0  # of its first checkpoint
         # The rest describes the current attempt, and is cleared when the attempt ends.
         self.phase: Phase | None = None
@@ -387,7 +388,8 @@ class Job:
         self.sizing.set_wait(wait)
         if wait is not None:
             self.log.decision(now, f"wait: {wait.cause.value}", wait.reason)
-        if wait and wait.refused and not self.has_tasks and self._asks_to_grow and not self.record.pin_waits:
+        cannot_start = wait and wait.refused and not self.has_tasks and not self._awaits_full_size(now)
+        if cannot_start and self._asks_to_grow and not self.record.pin_waits:
             self.record.pin_waits = True  # so it starts at its own size
             self.save()
 
@@ -400,7 +402,7 @@ class Job:
     def may_wait_for_room(self, now: float) -> bool:
         """Whether the job is queued, or could go back to the queue at little cost."""
         record = self.record
-        if self._ignores_room or record.saved is not None:
+        if self._ignores_room or record.saved is not None or record.term == self._inherited_attempt:
             return False
         is_young = self.attempt_s(now) < self.context.tuning.suspend_s and self.phase != "finishing"
         has_just_begun = record.state == "running" and is_young and self.search.is_current(now)
