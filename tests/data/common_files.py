@@ -239,6 +239,21 @@ class LocksItsDatabase(Writes):
             assert int(subprocess.check_output([sys.executable, "-S", "-c", script])) == block.iteration + 1
 
 
+class MapUnderItsOtherName(Writes):
+    def cache(self, block):
+        marks = np.memmap(f"first-{block.index}", np.uint8, "w+", shape=1)
+        os.link(f"first-{block.index}", f"other-{block.index}")
+        return marks
+
+    def setup(self, block):
+        os.remove(f"first-{block.index}")
+        return {}
+
+    def write(self, block, state):
+        block.cache[0] = block.iteration % 256
+        assert np.fromfile(f"other-{block.index}", np.uint8) == block.iteration % 256
+
+
 class BufferedLog(Writes):
     def cache(self, block):
         if self.how != "c":

@@ -10,6 +10,7 @@ from tests.data.common_files import (
     DrawnDatabase,
     DrawnSettings,
     LocksItsDatabase,
+    MapUnderItsOtherName,
     OnceInSteps,
     OneHdf5File,
     OneLog,
@@ -118,3 +119,7 @@ def test_a_folder_keeps_the_mode_that_one_of_its_blocks_has_set(shared_cluster, 
 )
 def test_a_database_keeps_its_locks(shared_cluster, tmp_path, how):
     run(shared_cluster, tmp_path, LocksItsDatabase, how, (3, 0))
+
+
+def test_a_map_stays_the_file_that_its_last_hard_link_names(shared_cluster, tmp_path):
+    run(shared_cluster, tmp_path, MapUnderItsOtherName, "", (3, 0))

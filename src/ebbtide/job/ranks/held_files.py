@@ -284,6 +284,8 @@ class _Mover:
             os.unlink(path)
             return
         self._clear_way(place)
+        if os.path.exists(place) and os.path.samefile(path, place):  # so `rename` would do nothing
+            os.unlink(place)
         if os.path.exists(place) and is_temporary(place):  # where only what differs from the build is restored
             reopening.put_copy(path, place)
         os.rename(path, place)
