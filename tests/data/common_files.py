@@ -1,6 +1,7 @@
 """Jobs whose blocks all open one file."""
 
 import ctypes
+import logging
 import os
 import sqlite3
 import subprocess
@@ -267,6 +268,20 @@ class BufferedLog(Writes):
 
     def result(self, block, state):
         self.libc.fputs(b"end", ctypes.c_void_p(block.cache)) if self.how == "c" else block.cache.write("end")
+
+
+class FillsItsDisk(BufferedLog):
+    def setup(self, block):
+        if block.index == 0:
+            logging.raiseExceptions = False
+            logging.basicConfig(filename="debug.log", force=True)
+            for size in (20, 20, 20, 20, 0):
+                logging.error("x" * (size << 20))
+        return {}
+
+    def result(self, block, state):
+        if self.how == "buffers too":
+            super().result(block, state)
 
 
 class CountsElsewhere(Writes):

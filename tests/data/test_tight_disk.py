@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from tests.conftest import eventually
-from tests.data.common_files import BLOCKS, BufferedLog, RewritesFields
+from tests.conftest import eventually, found_under
+from tests.data.common_files import BLOCKS, BufferedLog, FillsItsDisk, RewritesFields
 from tests.data.test_drawn_files import disturb
 from tests.data.test_files_in_checkpoints import save_again
 from tests.small_disk import SmallDisk, may_mount
@@ -47,3 +47,28 @@ def test_files_that_each_step_rewrites_are_saved_with_no_room_for_a_copy(start_c
         fields = [np.load(path) for path in client.save_files(job, tmp_path / "fetched")]
     assert not status.rollbacks
     assert np.unique(fields).tolist() == [BLOCKS * (status.saved - 1) + block for block in range(BLOCKS)]
+
+
+@may_mount
+def test_a_job_that_fills_its_own_disk_does_not_try_other_machines(cluster, client, tmp_path):
+    disk = machines_disk(cluster)
+    for how, state in (("only a log", "completed"), ("buffers too", "failed")):
+        job = client.submit(FillsItsDisk, {"until": str(tmp_path), "how": how}, workers=1, policy="fixed").id
+        status = client.wait(job, 100)
+        assert (status.state, status.rollbacks) == (state, 0), status.error
+        eventually(lambda: not found_under(disk.folder, "debug.log"))
+    assert "No space left" in status.error
+
+
+@may_mount
+def test_a_job_that_must_wait_for_the_store_says_why(start_cluster, tmp_path):
+    machines_disk(cluster := start_cluster(tuning={"save_every_s": 600}))
+    with cluster.client() as client:
+        job = client.submit(RewritesFields, {"until": str(tmp_path / "until")}, workers=1, policy="fixed").id
+        disturb(client, job, ())
+        away = (store := cluster.directory / "checkpoints").rename(cluster.directory / "away")
+        try:
+            client.suspend(job)
+            eventually(lambda: client.job(job).save_trouble)
+        finally:
+            away.rename(store)

@@ -144,6 +144,8 @@ class BackgroundStore:
         self._context, self._on_delayed, self._on_damaged, self._act = context, on_delayed, on_damaged, act
         self._loop = asyncio.get_running_loop()
         self.upload_rate = UploadRate()
+        self._is_waiting = False
+        self.awaited_trouble = ""  # what delays `wait_for`, during which the event loop cannot report it
 
     def start(self, call: Callable[[CheckpointStore], None], blocks_wait: bool = False) -> None:
         (thread := threading.Thread(target=self._run, args=(call,), name="store", daemon=True)).start()
@@ -152,7 +154,9 @@ class BackgroundStore:
 
     def wait_for(self, call: Callable[[CheckpointStore], None]) -> None:
         """As `start`, but nothing else runs meanwhile."""
+        self._is_waiting = True
         store_waits.block_on(lambda: self.retrying_store().retry(lambda: call(self._checkpoints)))
+        self._is_waiting, self.awaited_trouble = False, ""
 
     def upload(self, call: Callable[[CheckpointStore], None], size: int) -> None:
         """As `start`, but at `upload_rate` if the store is across a network."""
@@ -178,6 +182,7 @@ class BackgroundStore:
 
     def delayed(self, cause: str) -> None:
         """From any thread: reports that the store is not answering."""
+        self.awaited_trouble = cause if self._is_waiting else ""
         self.answer(self._on_delayed, cause)
 
     def retrying_store(self) -> RetryingStore:

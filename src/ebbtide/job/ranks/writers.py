@@ -6,6 +6,7 @@ import errno
 import gc
 import gzip
 import io
+import logging
 import lzma
 import os
 import re
@@ -123,8 +124,10 @@ def flush(descriptors: Collection[int], close: bool = False) -> None:
             if _descriptor_of(archive.fileobj) in descriptors:
                 with _flushing():
                     archive.close()
-    for stream in sorted(streams_over(descriptors), key=layer_of):
-        with _flushing():  # it may be closed, or of a class of the job's own
+    # A handler flushes each record, so the job has already had any error of its stream.
+    logs = {_descriptor_of(getattr(handler(), "stream", None)) for handler in vars(logging)["_handlerList"][:]}
+    for stream in sorted(streams_over(descriptors), key=layer_of):  # it may be closed, or of a class of the job's own
+        with suppress(Exception) if _descriptor_of(stream) in logs - {None} else _flushing():
             stream.close() if close else flush_stream(stream)
     if h5py := sys.modules.get("h5py"):
         for file in [*h5py.h5f.get_obj_ids(types=h5py.h5f.OBJ_FILE), *hdf5_files(descriptors)]:

@@ -101,6 +101,8 @@ class WorkerShell(Shell):
         """May be called within the job's code, where the event loop does not run."""
         if self._core.epoch:
             self.mesh.send_now(self._core.epoch.coordinator, msgspec.msgpack.encode(peer.AwaitsStore()))
+            if cause := self._store_io.awaited_trouble:
+                self.mesh.send_now(self._core.epoch.coordinator, msgspec.msgpack.encode(peer.SaveDelayed(cause)))
 
     def _on_lost(self, task: int, cause: str) -> None:
         self._bulk.forget(task)

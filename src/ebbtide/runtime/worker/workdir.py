@@ -41,6 +41,7 @@ from ebbtide.store.files import ABOVE, StoredFile, Writing
 # Within a worker's own folder. The shipped files lie some levels down, so that `../results` is stored too.
 WALKED_FOLDER = "work"
 CODE_FOLDER = f"{WALKED_FOLDER}/_/_/_/code"
+_FILLING_SHARE = 0.25  # a job that has this much of a full disk may fill any other too
 _LOOKING_SHARE = 0.01  # of a worker's time, at most, goes to the files that builds have written elsewhere
 
 Held = Mapping[int, HeldBlock]
@@ -80,7 +81,7 @@ class Files:
         return self.loss()
 
     def blame_disk(self) -> None:
-        """Raises OSError, which counts against the machine, if its disk had no room for the buffers of a save."""
+        """Raises OSError, which counts against the machine, if others have filled its disk, and a flush has failed."""
 
     def note_set_up(self) -> None:
         """The blocks have all run `setup`."""
@@ -162,7 +163,9 @@ class WorkingDirectory(Files):
 
     def blame_disk(self) -> None:
         if writers.failures and lacks_room(self._scratch):
-            raise writers.failures[0]
+            statuses = map(_status, removals.under(str(self._scratch.parent)))  # of all the job's tasks here
+            if sum(one.st_size for one in statuses if one) < _FILLING_SHARE * shutil.disk_usage(self._scratch).used:
+                raise writers.failures[0]
 
     def note_set_up(self) -> None:
         with writers.own_work():
