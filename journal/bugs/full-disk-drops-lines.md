@@ -10,4 +10,7 @@ Status: fixed
 machine, and the job rolls back. Otherwise the job fails, and keeps its work. So does one whose temporary files find no room at a restore: they may
 never fit, and the job would buy machines for ever.
 
+A tester then showed just that for a job whose own log filled the disk: 50 attempts. So the machine is blamed only if the job has under a quarter of what
+is on it, and the errors of a `logging.FileHandler`, which the job has already had, do not count.
+
 **Test.** `tests/data/test_tight_disk.py`.

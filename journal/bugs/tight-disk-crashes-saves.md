@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** Up to 16 MiB are kept in memory. For more, the blocks wait at the boundary until the files are stored.
 
-**Cost.** That wait, which also lasts through an outage of the store.
+**Cost.** That wait, which also lasts through an outage of the store. At first `status` did not name the outage then, as a tester showed.
 
 **Test.** `tests/data/test_tight_disk.py`.

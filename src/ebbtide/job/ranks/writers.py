@@ -125,7 +125,8 @@ def flush(descriptors: Collection[int], close: bool = False) -> None:
                 with _flushing():
                     archive.close()
     # A handler flushes each record, so the job has already had any error of its stream.
-    logs = {_descriptor_of(getattr(handler(), "stream", None)) for handler in vars(logging)["_handlerList"][:]}
+    handlers = (reference() for reference in vars(logging)["_handlerList"][:])
+    logs = {_descriptor_of(getattr(one, "stream", None)) for one in handlers if isinstance(one, logging.FileHandler)}
     for stream in sorted(streams_over(descriptors), key=layer_of):  # it may be closed, or of a class of the job's own
         with suppress(Exception) if _descriptor_of(stream) in logs - {None} else _flushing():
             stream.close() if close else flush_stream(stream)
