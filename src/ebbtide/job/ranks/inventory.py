@@ -451,6 +451,8 @@ class Inventory:
                     found.append(one)
                 elif not named and not issubclass(type(one), ModuleType) and one is not obj:
                     level += [] if type(one) is dict and "__builtins__" in one else [one]
+        # Only the first block's value of `once` has the arrays that a library caches and leaves out of its copies.
+        found.sort(key=lambda one: type(one) is not np.ndarray or not shared_values.is_made_once(objects.root_of(one)))
         known = set(map(id, found))
         columns = [one for table in tables for one in frames.columns_of(table) if id(one) not in known]
         return found + objects.arrays_viewed_by(obj) + columns
