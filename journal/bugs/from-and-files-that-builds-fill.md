@@ -20,6 +20,7 @@ left out of the hashes. A file that the steps only ever replaced, and never read
 **What the fix broke.** An independent tester (a model) found these within half an hour. A reader kept its offset behind a longer heading. Rows were renumbered,
 and a row with a UUID for its key was replaced under its children. A replaced HDF5 dataset lost its hard links and its order. An edit to `step` stopped over a
 time in a pickle. Rows are now changed in place, such a dataset is not replaced, and the record has a hash of the build's code and of the files that it read.
+Records that are known only by their places got the values of others when the build made more of them; that is now a conflict.
 The same tester showed that open gzip and zip files, and a value that is now zero, still lost to the saved file.
 
 **What was rejected.** Stopping whenever the saved database lacks a row of the new build's: steps update such rows. A second build with the old

@@ -1,6 +1,6 @@
 # Under `--from`, a file whose path holds the time begins anew
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model). An extended job read back its log from a timestamped folder, and its sum silently lacked the earlier steps.
 
@@ -8,11 +8,13 @@ Status: fixed
 arrives under its old one, where nothing reads it.
 
 **Fix.** `runtime/worker/timed_names.py` finds the present time in the paths that the new build has used or left in variables. A saved path that
-differs only there gets the new one, and a link stays for the variables that hold the old. Process ids, UUIDs and `mkdtemp` are matched likewise.
+differs only there gets the new one, unless a hook has kept the old one. Process ids, UUIDs and `mkdtemp` are matched likewise.
 
 **What failed.** We first asked for exactly one saved folder of that pattern. A job that has moved has one from each rebuild.
-An independent tester (a model) then found that the links made a listing count files twice, and that `Re10000` passed for a UUID. A job that may list
-the old path now gets no link, and the patterns are strict.
+We also left a link at each old path. An independent tester (a model) found that a listing then counted files twice, that a removal took only the link,
+and that `Re10000` passed for a UUID. There are no links now, and the patterns are strict.
+
+**Left.** A file whose path a hook has kept stays in the old folder (`tests/known_issues/test_files_from_another_job.py`).
 
 **What was rejected.** A stop would refuse jobs that begin a log for each run. Going on under the old names would need every copy of the new one
 replaced, and SQLite refuses to be renamed.

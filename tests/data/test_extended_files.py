@@ -171,14 +171,25 @@ class ProcessName(TimedName):
 class TimedFolder(Base):
     blocks = 2
     def cache(self, block):
-        self.folder, self.written = Path(f"run_{datetime.now():%Y-%m-%d_%H%M%S_%f}"), []
+        self.folder = Path(f"run_{datetime.now():%Y-%m-%d_%H%M%S_%f}")
         self.folder.mkdir()
-    def write(self, block):
-        self.written.append(self.folder / str(block.iteration))
-        self.written[-1].write_text("1")
-    def result(self, block, state):
-        assert len(os.listdir(self.folder)) == len(self.written)
-        return self.x, sum(int(path.read_text()) for path in self.written)
+    def write(self, block): (self.folder / f"part-{block.iteration}").write_text("1")
+    def result(self, block, state): return self.x, len(os.listdir(self.folder))
+
+class KeptPaths(TimedFolder):
+    def setup(self, block): return {"path": str(self.folder / "kept.txt")}
+    def step(self, block, state):
+        with open(state["path"], "a") as file: file.write("1")
+        return super().step(block, state)
+    def result(self, block, state): return self.x, len(Path(state["path"]).read_text())
+
+class OpenedInSetup(Base):
+    def cache(self, block): self.path = f"{time.time_ns()}.txt"
+    def setup(self, block):
+        self.log = open(self.path, "w", buffering=1)
+        return {}
+    def write(self, block): print(1, file=self.log)
+    def result(self, block, state): return self.x, len(Path(self.path).read_text().split())
 
 class TimeInVariable(Base):
     def cache(self, block): self.stamp = datetime.now().isoformat()
@@ -188,7 +199,7 @@ class TimeInVariable(Base):
 
 class ListedFolders(TimedFolder):
     blocks = 1
-    def result(self, block, state): return self.x, len(LISTING)
+    def result(self, block, state): return self.x, len(glob.glob("run_*/*"))
 
 class FollowedLog(Heading):
     def setup(self, block):
@@ -247,6 +258,13 @@ class NowZero(Coefficients):
     def write(self, block): block.cache[1] += 1
     def result(self, block, state): pass
 
+class ShiftedRows(Base):
+    def cache(self, block):
+        (database := sqlite3.connect("run.db", isolation_level=None)).execute("create table r (probe, step, v)")
+        database.executemany("insert into r values (?, ?, 0)", [(one, i) for one in "ab" for i in range(self.x)])
+        return database
+    def write(self, block): block.cache.execute("update r set v = 1 where step = ?", [block.iteration])
+
 class SameCell(Database):
     def write(self, block): block.cache.execute("update settings set x = x + 1")
 
@@ -258,7 +276,8 @@ class SameLine(Lines):
 """
 MERGED = """Coefficients Attributes MoreRoom Metadata Lines Status Progress Input Database Uncommitted SharedDatabase
     Heading ReadableHeading AppendedHeading HeadingOfOneBlock HeadingInC Logger SharedLog TimedName TimedFolder
-    TimeInVariable DrawnName ProcessName FollowedLog Compressed Archive DrawnKey SecondName"""
+    TimeInVariable DrawnName ProcessName KeptPaths OpenedInSetup ListedFolders
+    FollowedLog Compressed Archive DrawnKey SecondName"""
 
 
 @pytest.fixture
@@ -290,7 +309,7 @@ def test_so_does_one_whose_code_has_been_edited(client, tmp_path, name):
     assert list(client.result(job.id)) == [100, 4]
 
 
-@pytest.mark.parametrize("name", ["SameCell", "SameAttribute", "SameLine", "NowZero"])
+@pytest.mark.parametrize("name", ["SameCell", "SameAttribute", "SameLine", "NowZero", "ShiftedRows"])
 def test_a_part_that_both_the_steps_and_the_new_build_have_changed_is_a_conflict(client, tmp_path, name):
     first = run(client, tmp_path, name, {})
     assert "had written run." in str(run(client, tmp_path, name, {"x": 100}, from_job=first.id).error)
@@ -301,12 +320,6 @@ def test_an_edit_to_the_steps_is_no_conflict_with_a_file_that_each_build_writes_
     first, edited = run(client, tmp_path, "TimedPickle", {}), JOBS.replace(">= self.steps", ">= 4")
     job = run(client, tmp_path, "TimedPickle", {}, edited, from_job=first.id, keep_iterating=True)
     assert client.result(job.id)[1:] == [1] * 4
-
-
-def test_a_listing_of_all_timed_folders_has_each_file_once(client, tmp_path):
-    source = JOBS.replace("LISTING", "glob.glob('run_*/*')")
-    first = run(client, tmp_path, "ListedFolders", {}, source)
-    assert client.result(run(client, tmp_path, "ListedFolders", {"steps": 4}, source, from_job=first.id).id)[1] == 4
 
 
 def test_a_name_from_a_parameter_is_not_taken_for_a_drawn_one(client, tmp_path):

@@ -21,3 +21,16 @@ def test_an_extended_job_finds_its_own_setting_and_the_earlier_steps_in_one_pick
     second = run(client, tmp_path, "Pickled", {"steps": 4, "x": 100}, JOBS + PICKLED, from_job=first.id)
     assert second.state == "completed", second.error
     assert client.result(second.id) == [100, 4]
+
+
+KEPT = """
+class KeptAndListed(KeptPaths):
+    def result(self, block, state): return os.listdir(self.folder)
+"""
+
+
+@pytest.mark.xfail(reason="a saved path is not rewritten, so its file stays in the old folder", strict=True)
+def test_a_file_whose_path_a_hook_has_kept_is_in_the_new_timed_folder(client, tmp_path):
+    first = run(client, tmp_path, "KeptAndListed", {}, JOBS + KEPT)
+    second = run(client, tmp_path, "KeptAndListed", {"steps": 4}, JOBS + KEPT, from_job=first.id)
+    assert "kept.txt" in client.result(second.id)

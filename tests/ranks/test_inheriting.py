@@ -369,6 +369,7 @@ class Job(Base):
         "work = self.work; work[1:-1] = state['u']; state['v'] += work[1:-1]",
         "self.work[:] = state['v'] + 1; self.work, state['v'] = state['v'], self.work",
         "self.flux = state['v'] * 2; state['v'] += self.flux",
+        "seed = int(block.iteration); np.random.seed(seed); state['v'] += np.random.rand()",
         "np.random.seed(block.iteration); state['v'] += np.random.rand()",
     ],
 )

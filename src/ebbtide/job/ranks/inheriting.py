@@ -4,7 +4,7 @@ import os
 import re
 from collections import Counter
 from collections.abc import Callable, Mapping
-from functools import cache, lru_cache
+from functools import cache, cached_property, lru_cache
 from types import ModuleType
 from typing import Any, NamedTuple
 
@@ -16,6 +16,7 @@ from ebbtide.job.ranks import (
     draws,
     inventory,
     objects,
+    older_releases,
     origins,
     recipes,
     rejoining,
@@ -94,6 +95,8 @@ class InheritingRestorer(TrustingRestorer):
         saved, settings = self.state, super().restore(import_and_list)
         if self.version < 3:
             self.set_origins({})
+            if self._choice != "saved":
+                older_releases.refuse_unsaved(self._built)
         self._place_globals()
         self._place_strays()
         pairs = [(old, (item.first or {}).get(label)) for item, label, _, old in self._unchanged]
@@ -278,7 +281,19 @@ class InheritingRestorer(TrustingRestorer):
     def private(self, path: str, position: Any, changed: bool) -> Any:
         return self.handle(path, position if changed else None)
 
+    def same(self, path: str, checksum: bytes) -> Any:
+        return super().handle(path, None)
+
+    @cached_property
+    def _passed(self) -> set[str]:
+        return set(older_releases.passed_variables(self._built))
+
     def handle(self, path: str, position: Any) -> Any:
+        if self.version < 3 and (item := self._by_path.get(path)) and item.kind in (Kind.MUTABLE, Kind.ARRAY):
+            is_left = id(item.obj) in objects.shared or path.startswith((CACHE, inventory.CONSTANT))
+            older_releases.refuse_changes_to_once(
+                self._built, path, () if is_left or self._choice == "saved" else self._passed
+            )
         if position and path not in self._found and (item := self._by_path.get(path)):
             is_taken = _fits(item.obj, position[0]) if position[1] is None else self._takes(item.path, item.path)
             return super().handle(path, position if is_taken else None)

@@ -12,6 +12,8 @@ from collections.abc import Container, Iterable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any
 
+import numpy as np
+
 from ebbtide.job.ranks import derived, objects, sources
 from ebbtide.job.ranks.inventory import CACHE, Inventory, is_scratch
 from ebbtide.job.ranks.losses import LostError
@@ -20,10 +22,10 @@ from ebbtide.job.ranks.saving import ids_in_state, state_parts
 from ebbtide.job.ranks.work_space import WorkSpace
 
 _HOOKS = ("constant", "setup", "step")
-_TAKES_NEXT = re.compile(r"next|__next__|send|islice|zip|read\w*|load\w*|fromfile|fromiter|genfromtxt|get_chunk")
+_TAKES_NEXT = re.compile(r"next|__next__|send|islice|read\w*|load\w*|fromfile|fromiter|genfromtxt|get_chunk")
 _SETTERS = ("set_option", "set_options", "set_config")
 # Release 0.4.0 saved the settings of these, or they only style pictures.
-_NEED_NO_OPTIONS = ("builtins", "decimal", "logging", "os", "sys", "matplotlib")
+_NEED_NO_OPTIONS = ("builtins", "decimal", "logging", "os", "sys", "tempfile", "matplotlib")
 _READERS = ("sum", "mean", "min", "max", "copy", "tolist")
 _MUTATORS = frozenset({"append", "clear", "extend", "fill", "insert", "pop", "remove", "seed", "setdefault", "update"})
 
@@ -46,16 +48,17 @@ def assigned_variables(built: Inventory, work: WorkSpace) -> Iterator[str]:
 
 def read_from_cache(built: Inventory) -> Iterator[str]:
     """The iterators and files in the cache that the steps may read on in. A step that seeks needs no position."""
-    nodes = sources.reached_from("step", sources.trees(built.own.values()))
-    hooks = [one for one in nodes if isinstance(one, ast.FunctionDef) and one.name in ("cache", "constant")]
-    nodes.difference_update(*map(ast.walk, hooks))  # `block.cache` is no call of the hook
-    if not any(isinstance(node, ast.Break) or _TAKES_NEXT.fullmatch(sources.last_name(node)) for node in nodes):
-        return
-    seeks = "seek" in map(sources.last_name, nodes)
+    nodes = sources.run_by("step", sources.trees(built.own.values()))
+    names = set(map(sources.last_name, nodes))
+    loops = (one for one in nodes if isinstance(one, ast.For) and not ast.unparse(one.iter).startswith("range("))
+    takes_next = any(map(_TAKES_NEXT.fullmatch, names)) or any(
+        isinstance(node, ast.Break) for loop in loops for node in ast.walk(loop)
+    )
+    reads_on = takes_next and "seek" not in names
     for item in (one for one in built.items.values() if one.path.startswith(CACHE)):
         if issubclass(cls := type(item.obj), io.IOBase):
-            yield from () if seeks or item.obj.closed or item.obj.writable() else [item.path]
-        elif issubclass(cls, Iterator) and cls is not sqlite3.Cursor:
+            yield from [item.path] if reads_on and not (item.obj.closed or item.obj.writable()) else ()
+        elif issubclass(cls, Iterator) and cls is not sqlite3.Cursor and (takes_next or "zip" in names):
             yield item.path
 
 
@@ -66,14 +69,13 @@ def options_from_setup(built: Inventory) -> Iterator[str]:
         for one in node.names if isinstance(node, ast.Import | ast.ImportFrom) else ():
             if getattr(node, "module", one.name).partition(".")[0] not in (*built.own, *_NEED_NO_OPTIONS):
                 libraries.add(one.asname or one.name.partition(".")[0])
-    for node in derived.once_in(tuple(trees)).nodes:
+    nodes = derived.once_in(tuple(trees)).nodes
+    libraries -= {derived.changed_by(one) if isinstance(one, ast.Name) else getattr(one, "arg", "") for one in nodes}
+    for node in nodes:
         is_set = isinstance(node, ast.Attribute | ast.Subscript) and isinstance(node.ctx, ast.Store)
-        if (
-            isinstance(node, ast.expr)
-            and (is_set or sources.last_name(node) in _SETTERS)
-            and _root_of(node) in libraries
-        ):
-            yield ast.unparse(node)
+        place = node.func if isinstance(node, ast.Call) and sources.last_name(node.func) in _SETTERS else node
+        if isinstance(place, ast.expr) and (is_set or place is not node) and _root_of(place) in libraries:
+            yield from () if "display." in ast.unparse(node) else [ast.unparse(node)]
 
 
 def views_from_kernels(built: Inventory) -> set[str]:
@@ -98,6 +100,10 @@ def _compiles(node: ast.AST) -> bool:
 def _returns_view(function: sources.Definition) -> bool:
     def is_view(node: ast.AST | None) -> bool:
         match node:
+            case ast.Subscript(_, index) if not all(
+                isinstance(one, ast.Slice | ast.Constant) for one in getattr(index, "elts", [index])
+            ):
+                return False  # a mask or a list of indexes makes a copy
             case ast.Tuple(parts):
                 return any(map(is_view, parts))
             case (
@@ -120,10 +126,12 @@ def scratch_with_data(built: Inventory) -> Iterator[str]:
     for node in once.repeated:
         parents |= dict.fromkeys(ast.iter_child_nodes(node), node)
 
+    nodes = sources.reached_from("__init__", trees) | sources.reached_from("cache", trees)
+
     def use_of(node: ast.AST) -> str:
         while isinstance(parent := parents[node], ast.Subscript) and parent.value is node:
             node = parent
-        if isinstance(parent, ast.AugAssign):
+        if isinstance(parent, ast.AugAssign) and getattr(parent.value, "value", None) != 0:
             return "added to" if parent.target is node else "read"
         is_read = isinstance(parent, ast.BinOp | ast.Compare) or sources.last_name(parent) in _READERS
         return "read" if is_read else "may be set"
@@ -131,8 +139,33 @@ def scratch_with_data(built: Inventory) -> Iterator[str]:
     for item in built.items.values():
         if is_scratch(item.obj) and "[" not in item.path and (name := derived.name_in(item.path)):
             uses = {use_of(node) for node in once.repeated if sources.last_name(node) == name}
+            loads = (one for one in nodes if isinstance(getattr(one, "ctx", None), ast.Load))
+            if any(sources.last_name(one) == name for one in loads):  # so the build may have given it another name
+                continue
             if uses and "may be set" not in uses and ("added to" in uses or name in once.values):
                 yield item.path
+
+
+def refuse_unsaved(built: Inventory) -> None:
+    """Call it once the variables of release 0.4.0 are restored. Raises LostError if the source shows that some lack."""
+    for path in scratch_with_data(built):
+        raise not_saved(f"the data in the scratch array {path}")
+    for option in options_from_setup(built):
+        raise not_saved(option)
+    views = views_from_kernels(built)
+    for item in built.items.values():
+        for name in views.intersection(item.changed):
+            if isinstance(objects.entries(item.obj).get(name), np.ndarray):
+                raise not_saved(f"that {item.path}.{name} is a view")
+
+
+def refuse_changes_to_once(built: Inventory, path: str, changed_paths: Iterable[str]) -> None:
+    """Of a value of `ebbtide.once`. An array that is only passed on is taken to be read, as 0.4.0's manual asks."""
+    for changed in (one for one in changed_paths if one.startswith(path) and one[len(path) :][:1] in ".[<"):
+        is_array = changed in built.by_path and isinstance(built.by_path[changed].obj, np.ndarray)
+        name = re.findall(r"\w+", changed)[-1]
+        if not is_array or any(name in re.findall(r"\w+", one) for one in assigned_in_source(built)):
+            raise not_saved(changed)
 
 
 def without_work_space(changed: Iterable[str], work: WorkSpace, job: Any, state: Any) -> list[str]:

@@ -3,7 +3,6 @@
 import gc
 import io
 import os
-import re
 import sqlite3
 import subprocess
 from collections import defaultdict
@@ -11,8 +10,6 @@ from collections.abc import Callable
 from functools import cached_property
 from types import FunctionType
 from typing import Any
-
-import numpy as np
 
 from ebbtide.job.ranks import inventory, memos, native, objects, older_releases, readers, resources, sets, sources
 from ebbtide.job.ranks.inventory import Item
@@ -45,15 +42,7 @@ class OlderRestorer(Restorer):
         for function in (one for item in self._built.items.values() for one in _keep_their_globals(item.obj)):
             for name in changed.intersection(Key(function, self._built.own).globals):
                 raise older_releases.not_saved(f"the value that {name} had when {function.__name__} first ran")
-        for path in older_releases.scratch_with_data(self._built):
-            raise older_releases.not_saved(f"the data in the scratch array {path}")
-        for option in older_releases.options_from_setup(self._built):
-            raise older_releases.not_saved(option)
-        views = older_releases.views_from_kernels(self._built)
-        for item in self._built.items.values():
-            for name in views.intersection(item.changed):
-                if isinstance(objects.entries(item.obj).get(name), np.ndarray):
-                    raise older_releases.not_saved(f"that {item.path}.{name} is a view")
+        older_releases.refuse_unsaved(self._built)
         self._put_sets_in_order()
         return settings
 
@@ -109,10 +98,7 @@ class OlderRestorer(Restorer):
         if id(obj) in objects.shared or path.startswith(inventory.CONSTANT):
             return obj
         if item.kind in (Kind.MUTABLE, Kind.ARRAY):  # it was a value of `ebbtide.once`
-            for changed in (one for one in self._changed if one.startswith(path)):
-                is_array = changed in built.by_path and isinstance(built.by_path[changed].obj, np.ndarray)
-                if (changed == path or changed[len(path)] in ".[<") and (not is_array or self._assigns(changed)):
-                    raise older_releases.not_saved(changed)
+            older_releases.refuse_changes_to_once(built, path, self._changed)
         elif item.kind is Kind.OTHER:
             now = Fingerprint(obj, built.own, built.name_of)
             is_from_constant = path.startswith(inventory.CACHE) and any(
@@ -128,11 +114,6 @@ class OlderRestorer(Restorer):
                 return lost
             vars(obj)["stdout"] = lost
         return obj
-
-    def _assigns(self, path: str) -> bool:
-        """An array that is only passed on is taken to be read, as the manual of 0.4.0 asks of such a value."""
-        name = re.findall(r"\w+", path)[-1]
-        return any(name in re.findall(r"\w+", one) for one in older_releases.assigned_in_source(self._built))
 
     def reorder(self, obj: Any, *order: Any) -> None:
         super().reorder(obj, *order)

@@ -664,7 +664,7 @@ class MovableRank(Rank):
         self._check_hidden_memory()
         if self._lacks_variables:
             self.context.capture()
-            for name in sorted(set(self._drawn()) - self._work_space().names):
+            for name in sorted(set(self._drawn()) - (work := self._work_space()).names - work.seeded_by_result):
                 raise older_releases.loss_of(name)
 
     def _check_hidden_memory(self) -> None:

@@ -21,6 +21,7 @@ from ebbtide.job.ranks import hdf5_flags, sqlite_locks, writers
 _SQLITE = b"SQLite format 3"
 lacking_objects: set[str] = set()  # the HDF5 files whose new contents lack an object that the job holds
 hdf5_descriptors: dict[int, int] = {}  # by inode, of the files that have been opened again
+new_paths: dict[str, str] = {}  # of the files that a restore has renamed, by their saved paths
 growths: dict[
     str, list[tuple[int, int]]
 ] = {}  # of the files that a restore has merged: the bytes gained before offsets

@@ -447,6 +447,8 @@ def _closed_file() -> Any:
 
 
 def _reopen(path: str, mode: str, buffering: int, text: dict[str, Any], position: Any, name: str = "") -> Any:
+    if path in reopening.new_paths:
+        path, name = reopening.new_paths[path], ""
     file = open(name or path, mode, buffering, opener=lambda _, flags: _open_without_emptying(path, flags), **text)  # noqa: SIM115
     if position:
         set_position(file, *position)

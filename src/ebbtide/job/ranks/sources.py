@@ -98,6 +98,13 @@ def digest_of_build(trees: tuple[ast.Module, ...]) -> bytes:
     return digest.digest()
 
 
+def run_by(hook: str, trees: list[ast.Module]) -> set[ast.AST]:
+    """As `reached_from`, but `block.cache` and `block.constant` are no calls of those hooks."""
+    nodes = reached_from(hook, trees)
+    hooks = [one for one in nodes if isinstance(one, ast.FunctionDef) and one.name in ("cache", "constant")]
+    return nodes.difference(*map(ast.walk, hooks))
+
+
 def can_get_descriptors(modules: Iterable[ModuleType]) -> bool:
     """Whether the code may come by the number of a file descriptor, other than through `os.open`."""
     return _may_name(_files(modules), OPENERS)

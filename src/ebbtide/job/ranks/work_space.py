@@ -8,7 +8,7 @@ import re
 from collections.abc import Iterable
 from functools import lru_cache
 
-from ebbtide.job.ranks import sources
+from ebbtide.job.ranks import derived, sources
 
 _GENERATORS = {"np.random": "numpy.random", "numpy.random": "numpy.random", "random": "random"}
 _OWN_GENERATORS = re.compile(r"default_rng|[A-Z]\w*")
@@ -33,7 +33,10 @@ class WorkSpace:
             self._carried.update(set(self._places.values()) - _GENERATORS.keys())
         self.nodes = {node for node, name in self._places.items() if name not in self._carried}
         self.names = {self._places[node] for node in self.nodes}
-        self.names -= set(_GENERATORS.values()) - _seeded_by_steps(trees)  # or a library may draw from it unseen
+        # A library may draw unseen from a generator that only an earlier hook has seeded.
+        self.seeded_by_result = self.names & _seeded_in(sources.run_by("result", trees))
+        each_step = sources.run_by("step", trees) - derived.once_in(tuple(trees)).nodes
+        self.names -= set(_GENERATORS.values()) - _seeded_in(each_step)
 
     def _follow(self, body: Iterable[ast.AST], written: set[tuple[str, str]], aliases: dict[str, str]) -> None:
         """`written` has each variable and index that is sure to have been set. `aliases` are local names."""
@@ -129,18 +132,9 @@ def work_space_of(trees: tuple[ast.Module, ...]) -> WorkSpace:
     return WorkSpace(list(trees))
 
 
-def _seeded_by_steps(trees: list[ast.Module]) -> set[str]:
-    """The global generators that `step` seeds before it calls anything but NumPy, the block and the clock."""
-    found = set()
-    nodes = (node for tree in trees for node in ast.walk(tree))
-    for step in (node for node in nodes if isinstance(node, ast.FunctionDef) and node.name == "step"):
-        for statement in step.body:
-            calls = [ast.unparse(one.func) for one in ast.walk(statement) if isinstance(one, ast.Call)]
-            if isinstance(statement, ast.Expr) and calls and (name := _GENERATORS.get(calls[0].removesuffix(".seed"))):
-                found.add(name)
-            elif not all(one.startswith(("np.", "numpy.", "block.", "time.", "print")) for one in calls):
-                break
-    return found
+def _seeded_in(nodes: Iterable[ast.AST]) -> set[str]:
+    owners = (ast.unparse(node.value) for node in nodes if isinstance(node, ast.Attribute) and node.attr == "seed")
+    return {_GENERATORS[owner] for owner in owners if owner in _GENERATORS}
 
 
 def _overwritten_by(call: ast.Call) -> ast.expr | None:

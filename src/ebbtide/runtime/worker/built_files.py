@@ -186,7 +186,7 @@ class BuiltFiles:
             self._parsed[path] += min(size, _MOST_PARSED_BYTES // 4) if has_arrays else size  # those are only hashed
             if self._parsed[path] <= _MOST_PARSED_BYTES:
                 with file_parts.parts_of(path) as whole:
-                    return whole.outline() if whole else None
+                    return whole.outline() if whole and whole.is_quick_to_hash() else None
         return None
 
     def adopt(self, path: str, entry: StoredFile) -> None:

@@ -268,6 +268,8 @@ class Worker:
             return engine.build(block, constant and values.loads_apart(constant), self._new_constants)
 
         saved = {} if self._new_constants else {block: pieces.get(("variables", block)) for block in blocks}
+        for block in blocks if self._new_constants and any(file.entry.blocks for file in files) else ():
+            self._host.files.note_inherited(block, pieces["state", block], pieces.get(("variables", block)))
         try:
             arrived = self._host.files.receive(files, dict.fromkeys(blocks), build, engine.held, saved)
             saved.clear()

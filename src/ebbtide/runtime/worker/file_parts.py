@@ -1,6 +1,8 @@
 """Sees a SQLite, HDF5, JSON or short text file as a tree of parts, so that two sets of changes to it can be merged."""
 
+import itertools
 import json
+import marshal
 import os
 import sqlite3
 import sys
@@ -76,6 +78,9 @@ class Part:
     def count(self) -> int:
         return len(self.parts)
 
+    def is_quick_to_hash(self) -> bool:
+        return True
+
     def outline(self, room: int = _MOST_PARTS) -> Outline:
         if type(self) is Part or (count := self.count()) > room:
             return Outline(self.digest)
@@ -127,6 +132,12 @@ def with_changes(outline: Outline, before: Outline, after: Outline) -> Outline:
     return Outline(_UNKNOWN, {key: one for key, one in parts.items() if one.digest})
 
 
+def _refuse_common_changes(base: dict[str, Outline], *changed: Part) -> None:
+    """Of several records that have no keys. The one in a place may be another record now."""
+    if any(all(one.parts.get(key, _NOTHING).digest != old.digest for one in changed) for key, old in base.items()):
+        raise ConflictError
+
+
 def _from_json(value: Any) -> Part:
     return _Object(value) if type(value) is dict else _List(value) if type(value) is list else Part(value)
 
@@ -143,27 +154,17 @@ class _List(Part):
         return {str(place): _from_json(value) for place, value in enumerate(self.value)}
 
     def merge(self, base: Outline, new: Part) -> None:
-        """An item is known only by its place, so a list that has changed its length must have kept its first items."""
+        """An item is known only by its place, so only the steps may have added any, and only at the end."""
         old = base.parts or {}
         is_kept = all(self.parts.get(key, _NOTHING).digest == one.digest for key, one in old.items())
-        if self.count() != len(old) and not (is_kept and new.count() == len(old)):
+        if new.count() != len(old) or (self.count() != len(old) and not is_kept):
             raise ConflictError
+        if len(old) > 1:
+            _refuse_common_changes(old, self, new)
         super().merge(base, new)
 
     def _put(self, key: str, part: Part) -> None:
-        self.value[int(key) : int(key) + 1] = [part.value]
-
-    def _remove(self, key: str) -> None:
-        if int(key) != len(self.value) - 1:
-            raise ConflictError
-        self.value.pop()
-
-
-class _Lines(_List):
-    def merge(self, base: Outline, new: Part) -> None:
-        if new.count() != len(base.parts or ()):
-            raise ConflictError
-        super().merge(base, new)
+        self.value[int(key)] = part.value
 
 
 class _Database(Part):
@@ -243,7 +244,10 @@ class _Table(Part):
 
     def _contents(self) -> Iterator[Any]:
         yield self.schema
-        yield from ([*map(without_times, row)] for row in self.rows())
+        rows = iter(self.rows())
+        yield from ([*map(without_times, row)] for row in itertools.islice(rows, _MOST_PARTS))
+        while more := list(itertools.islice(rows, _MOST_PARTS)):
+            yield marshal.dumps(more, 2)
 
     @cached_property
     def parts(self) -> dict[str, Part]:
@@ -251,6 +255,9 @@ class _Table(Part):
         return {_CONTENTS: Part(self.schema)} | {key: _List(row) for key, row in self.value.items()}
 
     def merge(self, base: Outline, new: Part) -> None:
+        has_keys = self._columns[-1:] != ["_rowid_"] and not any(map(str.isdigit, base.parts or ()))
+        if not has_keys and max(len(base.parts or ()), new.count()) > 2:  # a row, and the schema
+            _refuse_common_changes(base.parts or {}, self, new)
         super().merge(base, new)
         if _CONTENTS in self.value:  # the rows do not fit another schema
             raise ConflictError
@@ -383,6 +390,10 @@ class _Node(Part):
             found[name] = _Node(node[name]) if isinstance(link, h5py.HardLink) else Part(link)
         return found
 
+    def is_quick_to_hash(self) -> bool:
+        numbers = itertools.count()
+        return not self.value.visit(lambda _: next(numbers) > _MOST_PARTS or None)
+
     def _put(self, key: str, part: Part) -> None:
         if key == _CONTENTS:
             _Cells(self.value).take(_Cells(part.value))
@@ -422,7 +433,7 @@ def parts_of(path: str, to_change: bool = False) -> Iterator[Part | None]:
             Path(path).write_bytes(json.dumps(document.value, indent=indent).encode() + text[len(text.rstrip()) :])
     else:
         lines = [line.decode("latin-1") for line in text.splitlines(keepends=True)]
-        yield _Lines(lines) if len(lines) <= _MOST_LINES else None
+        yield _List(lines) if len(lines) <= _MOST_LINES else None
         if to_change:
             Path(path).write_bytes("".join(lines).encode("latin-1"))
 

@@ -1,34 +1,34 @@
 """Gives this job's paths to the files of another, if each build makes those paths from the time or by chance.
 
-A symbolic link stays at each old path, which a saved variable may hold. If the job may find the old path
-in a listing, it gets no link, and finished files stay there.
+A file stays where it is if a hook has kept its path in the state or a variable.
 """
 
 import ast
 import os
 import re
-import stat
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
-from fnmatch import fnmatch
 
 from msgspec import structs
 
-from ebbtide.job.ranks import derived, sources
+from ebbtide.job.ranks import saving, sources
 from ebbtide.job.ranks.rank import Rank
 from ebbtide.protocol.files import CarriedFile
 from ebbtide.runtime.worker import time_stamps
 from ebbtide.runtime.worker.inherited_files import is_inherited
 from ebbtide.store.files import StoredFile
 
+Saved = tuple[memoryview, memoryview | None]  # a block's state and variables
+
+_MOST_SEARCHED_BYTES = 4 << 20  # of each. Their arrays come last.
 _LONGEST_PATH = 4096
 _DATE_AND_TIME = 12  # digits. Fewer may pass for a part of any name.
-_LISTERS = re.compile(r"[ri]?glob|listdir|scandir|iterdir|walk")
-_TIMED = "/"  # stands for a listing of a path that holds the time, and matches no name
 _UUID = r"(?<![^\W_])(?=[-\d]*[a-f])[0-9a-f]{8}[-0-9a-f]*(?![^\W_])"  # or its first part
 
 
-def renamed(files: list[CarriedFile], ranks: Mapping[int, Rank], used: Mapping[int, list[str]]) -> list[CarriedFile]:
+def renamed(
+    files: list[CarriedFile], ranks: Mapping[int, Rank], used: Mapping[int, list[str]], values: Mapping[int, Saved]
+) -> list[CarriedFile]:
     """`used` has the paths that each block's build has opened or made."""
     modules = [module for rank in ranks.values() if rank.context for module in rank.context.modules.values()]
     reads_clock = sources.may_name(modules, sources.CLOCKS)
@@ -46,9 +46,16 @@ def renamed(files: list[CarriedFile], ranks: Mapping[int, Rank], used: Mapping[i
         names = _drawn_names(own, built, drawn)
         if reads_clock:
             names |= _timed_names(own, _names_in(rank.texts()), _names_in(os.fsdecode(one.path) for one in saved))
-        changes[block] = _new_paths(saved, set(used[block]), names)
-    lists = _listings(calls, trees)
-    return [one for file in files for one in (_moved(file, changes, lists) if id(file) in movable else [file])]
+        if not names:
+            continue
+        known, kept = own | _names_in(rank.texts()), _texts_in(*values[block])
+        paths = _new_paths(saved, set(used[block]), names).items()
+        changes[block] = {
+            old: new
+            for old, new in paths
+            if old != new and (os.path.basename(new) in known or os.fsencode(os.path.basename(old)) not in kept)
+        }
+    return [one for file in files for one in (_moved(file, changes) if id(file) in movable else [file])]
 
 
 def _drawn_by(calls: list[ast.Call]) -> Iterator[tuple[str, str]]:
@@ -64,18 +71,9 @@ def _drawn_by(calls: list[ast.Call]) -> Iterator[tuple[str, str]]:
             yield (rf"(?<=^{re.escape(str(given.get('prefix', 'tmp')))})\w{{8}}",) * 2
 
 
-def _listings(calls: list[ast.Call], trees: list[ast.Module]) -> set[str]:
-    """The first part of each pattern that the job lists files by."""
-    names = filter(sources.CLOCKS.fullmatch, (sources.last_name(call.func) for call in calls))
-    timed, found = derived.influenced_in(trees, names).keys(), set()
-    for call in calls:
-        if _LISTERS.fullmatch(name := sources.last_name(call.func)):
-            texts = [one for one in ast.walk(call) if isinstance(one, ast.Constant) and name != "rglob"]
-            first = str(min(texts, key=lambda one: (one.lineno, one.col_offset)).value) if texts else ""
-            found.add(
-                first.lstrip("./").partition("/")[0] + "*" if timed.isdisjoint(sources.names_in(call)) else _TIMED
-            )
-    return found
+def _texts_in(state: memoryview, variables: memoryview | None) -> bytes:
+    pickles = saving.unpack(variables)[0] if variables else b""
+    return bytes(state[:_MOST_SEARCHED_BYTES]) + bytes(pickles[:_MOST_SEARCHED_BYTES])
 
 
 def _names_in(paths: Iterable[str]) -> set[str]:
@@ -124,13 +122,11 @@ def _timed_names(used: set[str], held: set[str], saved: set[str]) -> dict[str, s
     return {old: new.pop() for old, new in (within | whole).items() if len(new) == 1}
 
 
-def _moved(file: CarriedFile, changes: Mapping[int, dict[str, str]], listings: set[str]) -> Iterator[CarriedFile]:
+def _moved(file: CarriedFile, changes: Mapping[int, dict[str, str]]) -> Iterator[CarriedFile]:
     """Blocks that shared the file may have been built at different times."""
     entry, old = file.entry, os.fsdecode(file.entry.path)
     by_path = defaultdict[str, list[int]](list)
-    is_listed = any(fnmatch(name, pattern) for name in old.split("/") for pattern in listings)
-    may_stay = is_listed and entry.writing == "whole" and not entry.built and _TIMED not in listings
-    for block in () if may_stay else entry.blocks:
+    for block in entry.blocks:
         by_path[changes.get(block, {}).get(old, old)].append(block)
     if by_path.keys() <= {old}:
         yield file
@@ -140,8 +136,3 @@ def _moved(file: CarriedFile, changes: Mapping[int, dict[str, str]], listings: s
         if place and (file.staged or entry.writing == "appended"):
             one = CarriedFile(one.entry, "name")
         yield one.for_blocks(blocks)
-    first, folder = next(iter(by_path)), os.path.dirname(old)
-    if old not in by_path and not is_listed:  # or it would be found twice
-        link = StoredFile(entry.name, -1, entry.term, entry.modified_ns, "", [], entry.path, stat.S_IFLNK | 0o777)
-        target = os.path.relpath(first, folder or ".")
-        yield CarriedFile(link, data=os.fsencode(target)).for_blocks(entry.blocks)

@@ -74,6 +74,9 @@ class Files:
         """Puts the files of arriving blocks in place, and builds each block that is not built. Raises JobError."""
         return {block: one or build(block) for block, one in built.items()}
 
+    def note_inherited(self, block: int, state: memoryview, variables: memoryview | None) -> None:
+        """The block is about to arrive from another job, which has saved these."""
+
     def loss_behind(self, error: JobError) -> str | None:
         """As `loss`, once a hook has failed. h5py calls an object that its file lacks an invalid identifier."""
         if reopening.lacking_objects and "identifier" in str(error):
@@ -112,6 +115,7 @@ class WorkingDirectory(Files):
         self.users.before_writing = self._before_writing
         self._others_folders = defaultdict[int, dict[str, StoredFile]](dict)  # by each block that has not used them
         self._inherited = InheritedFiles(self._scratch, self._built, choice, has_new_params)
+        self._inherited_values: dict[int, timed_names.Saved] = {}
         self._left: set[str] = set()  # written by blocks that have left
         self._given: dict[str, Identity] = {}  # gone with a block but still open, and stored if they change
         self._aside: dict[str, StoredFile] = {}  # by where each version that is set aside is
@@ -404,6 +408,7 @@ class WorkingDirectory(Files):
                 self._others_folders[block][self._path(file)] = file.entry
         files = [file for file in files if not file.is_folders_name]
         reopening.growths.clear()
+        reopening.new_paths.clear()
         self._remove_left_behind(built, {self._path(file) for file in files if not file.entry.is_removal}, held)
         if not files:
             return super().receive(files, built, build, held, saved)
@@ -521,12 +526,20 @@ class WorkingDirectory(Files):
                 raise _lost(self._path(file))
         return arrived
 
+    def note_inherited(self, block: int, state: memoryview, variables: memoryview | None) -> None:
+        self._inherited_values[block] = state, variables
+
     def _under_new_names(self, files: list[CarriedFile], blocks: Held) -> list[CarriedFile]:
-        if not any(map(is_inherited, files)):
+        saved, self._inherited_values = self._inherited_values, {}
+        if not saved:
             return files
         used = {block: self.users.used_by(user) for user, block in self._blocks_by_user(blocks).items()}
         names = {block: [os.fsdecode(self._relative(path)) for path in paths] for block, paths in used.items()}
-        return timed_names.renamed(files, {block: one.rank for block, one in blocks.items()}, names)
+        files = timed_names.renamed(files, {block: one.rank for block, one in blocks.items()}, names, saved)
+        for file in files:
+            if file.entry.name != os.fsdecode(file.entry.path):
+                reopening.new_paths[str(self._start / file.entry.name)] = self._path(file)
+        return files
 
     def _joined_with_build(self, file: CarriedFile, blocks: Mapping[int, HeldBlock | None]) -> CarriedFile | None:
         """None if the build's version stays. Raises JobError if the user must choose."""
