@@ -84,3 +84,18 @@ def test_a_job_that_starts_from_another_does_not_part_a_librarys_object_from_its
     """
     moves.write_probe(folder := installed.with_name("job"), body, "import errors")
     assert moves.moved(folder, inherits="changed") == moves.plainly(folder)
+
+
+NOISE = """
+class Noise:
+    def __init__(self): self.rng, self.bound = np.random.default_rng(1), functools.cache(self.draw)
+    def draw(self, key): return self.rng.random()
+    method = functools.cache(draw)
+"""
+
+
+@pytest.mark.parametrize("memo", ["method", "bound"])
+def test_a_run_keeps_the_draws_that_the_constructor_has_memoised(tmp_path, monkeypatch, memo):
+    monkeypatch.setenv("LOCAL", "1")
+    init = f"self.noise = Noise(); self.noise.{memo}(0)"
+    assert differences_with_library(tmp_path, f"self.noise.{memo}(block.iteration % 3)", init, TOP + NOISE) == []

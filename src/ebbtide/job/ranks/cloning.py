@@ -138,6 +138,7 @@ class _Copier(pickle.Pickler):
         self.bare: set[type] = set()  # the user's classes that are shared
         self.modules: dict[str, ModuleType] = {}  # those that are copied
         self.libraries: set[str] = set()  # the paths of those that the job has loaded itself
+        self.has_dropped_draws = False  # from a memo, which only the constructor can fill as it was
         self._originals: list[Any] = []
         self._has_long_chains = has_long_chains  # too long to pickle by recursion
         self._unfilled: list[Any] = []  # objects whose attributes follow in a pickle of their own
@@ -334,6 +335,10 @@ class _Copier(pickle.Pickler):
         if cls is _LRU_CACHE:
             is_kept = hasattr(obj.__wrapped__, "__code__") and memos.is_repeatable(obj.__wrapped__, self.own)
             calls = memos.calls_in(obj) if is_kept else []
+            if not is_kept and obj.cache_info().currsize:
+                key = Key(getattr(obj.__wrapped__, "__func__", obj.__wrapped__), self.own)
+                names = key.names | key.packages | Key(obj.__wrapped__, self.own).packages
+                self.has_dropped_draws |= any("rand" in str(name) for name in names)
             calls = [one for one in calls if objects.Fingerprint(one, self.own).savable]
             return _new_memo, (obj.__wrapped__, obj.cache_parameters()), calls or None, None, None, memos.fill
         if cls.__name__ == "CPUDispatcher" or resources.typed_address(obj):
@@ -524,7 +529,7 @@ class ClonedRanks(Ranks):
             samples = [self._copy(index, quiet=True) for index in (0, 1)]
         except JobError:  # it can run only once, as when it uses up an iterator that it is given
             return None
-        if any(rank.context and rank.context.asked_rank for rank, _ in samples):
+        if self.copier.has_dropped_draws or any(rank.context and rank.context.asked_rank for rank, _ in samples):
             return self._per_rank
         if self._later_in_c is not None and self._c_memory.misses_memory_of(self._record.effects.c_memory):
             return self._per_rank
