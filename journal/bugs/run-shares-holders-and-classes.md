@@ -11,10 +11,11 @@ reference and a memory view showed the caller's data. `__subclasses__` missed cl
 **Cause.** What could not be copied was shared, together with all that it leads to.
 
 **Fix.** `job/ranks/holders.py` and `class_copies.py` copy these. A global that still cannot be copied, and holds a function of the job's, is made again by its statement.
-A `wrapt` wrapper also made a job start again at a move, since it passed for a function in `isinstance`.
+A memo of draws is copied, or else the constructor is repeated to fill it. A `wrapt` wrapper also made a job start again at a move, since it passed for a function in `isinstance`.
 
 **Still open.** An event or a `SimpleQueue` from the import stays shared, since a thread of the import may wait on it. So do the functions inside a pydantic model's compiled validator, and
 the changeable values of enums and context variables. The same trials showed that a variable which holds a part of a library's object is parted from it, on a cluster too, if the
 library's `__reduce__` makes that part anew. Saving all such objects by their attributes had been [tried](w16-habits-that-did-not-move.md), and kept stale hashes.
+For the same reason a constructor's change to such an object is not undone before the constructor is repeated. No fix of that was tried.
 
 **Tests.** `tests/ranks/test_holders.py`; the open cases are in `tests/known_issues/test_variables.py`.
