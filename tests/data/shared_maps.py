@@ -58,7 +58,7 @@ class Columns(ebbtide.Job):
 class ClearsItsCell(Columns):
     def setup(self, block):
         self.keep_open(block)
-        self.map[0, block.index] = 0
+        self.map[: ROWS if "all cleared" in self.how else 1, block.index] = 0
         return {"column": np.zeros(1)}
 
     def step(self, block, state):
