@@ -30,6 +30,9 @@ In 150 random pools of each size, whose fixed sizes filled the quota, the last j
 | --- | --- | --- | --- | --- | --- |
 | pools | 33 | 23 | 8 | 1 | 0 |
 
+For the 14 such pools among the tests, an integer program tried every placement that keeps each job's size and claim. Six have none, and six
+have one only with machines overbooked by up to 5%. Two have one that the allocator misses; no search for those was built.
+
 **Cost.** Machines that come free are kept idle for a pin that waits for lent cores, as they are for a new job.
 
 **A test was wrong.** `test_slots_gather_for_the_job_with_least_slack` had a pin keep another job below its fixed size, which is the bug.

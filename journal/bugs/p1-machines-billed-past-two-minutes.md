@@ -31,7 +31,8 @@ without a steady leader it waits for no boot. A reaper that has never reached a 
 **`down` with no controller** knew no ids, and trusted a listing that had been empty for 15 s. It now reads the ledger from the record store.
 
 **A launch that got no answer** was looked for by `down` for 15 s. It now is for 75 s or more, or until its machines are listed. Repeating the
-call would name them at once, but would buy them if the first call had done nothing.
+call would name them at once, but would buy them if the first call had done nothing. `down` looks as long if it cannot read the
+ledger, which on EC2 adds a minute to a `down` with the record store stopped.
 
 **A frozen EC2 machine** was given 100 s after EC2's status check had noticed it, which itself takes a minute. It now gets 30 s.
 

@@ -15,3 +15,5 @@ cannot reach the controllers. A late tag then looks like a failed boot, which mu
 the error is a rollback, and never an answer.
 
 **Tests.** `tests/cloud/test_reaper.py`, and for the open part `tests/known_issues/test_machines.py`.
+
+**Also tried.** A wait of 45 s for the mark spared the healthy machine, but one that never came up was then ended only after 135 to 137 s.

@@ -6,7 +6,13 @@ Status: open
 
 **Cause.** The host was overloaded, and the simulator has no model of a host's CPU. On quiet hosts the two differed by 2.3%.
 
-**Why it is open.** A workload file says nothing of what else its hosts run. No fix was tried. A caller who has measured the overheads can pass
-them as `charges`.
+**Why it is open.** A workload file says nothing of what else its hosts run. We tried to stand for a busy host with higher `charges`:
+
+| seconds a worker's iteration | 0.003 (the default) | 0.1 | 0.2 | 0.5 |
+| --- | --- | --- | --- | --- |
+| seconds a change | 0.008 | 1 | 2 | 10 |
+| bill | 264 | 380 | 453 | 511 |
+
+Some setting would give 352, but it would be fitted to that one run. The same workload billed 265 on quiet hosts, and no figure is within 3% of both.
 
 **Test.** `tests/known_issues/test_pool.py`, against that replay's bill.

@@ -21,6 +21,9 @@ only with `lend=0`: under a steady lull, seven runs of ten lowered the claim and
 **Checked by** an independent tester (a model), who found the new test steady, but less strict: its job has 270 s to resize, where the demo's
 has about 45. That is why the old test stays too.
 
+**Other plans for the demo** were tried, three runs each on four cores: the present one, a third swell, and `lend=0`. All nine grew and shrank, so
+nothing showed another plan to be better. In one run of the present plan, the only growth came in the last tenth.
+
 **Open.** A demo on four cores may still show no growth. The old test is kept unchanged, as an expected failure that may pass.
 
 **Tests.** `tests/cli/test_demo.py`, and `tests/known_issues/test_demo.py`.

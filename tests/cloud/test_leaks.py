@@ -241,3 +241,16 @@ def test_a_repeated_down_does_not_count_a_machine_that_had_already_ended(ec2):  
     ids = asyncio.run(launch())
     cluster = SimpleNamespace(name="ours", provider=ec2.spec(), config=SimpleNamespace(speed=100))
     assert [shutdown.sweep_machines(cluster, ids) for _ in range(2)] == [(ids, []), ([], [])]
+
+
+def test_down_looks_as_long_for_machines_if_it_cannot_read_the_records(ec2, monkeypatch, tmp_path):  # noqa: F811
+    async def launch():
+        async with opened(ec2.spec()) as provider:
+            return [instance.id for instance in await provider.launch("t", 1, BOOTSTRAP)]
+
+    ids = asyncio.run(launch())
+    cluster = SimpleNamespace(name="ours", provider=ec2.spec(), config=SimpleNamespace(speed=5))
+    cluster.services = lambda _: [SimpleNamespace(folder=tmp_path / "missing")]
+    ec2.errors["DescribeInstances"] += ["lagging"] * 2
+    monkeypatch.setattr(shutdown, "LISTING_LAG_S", 0.1)
+    assert shutdown.sweep_machines(cluster, shutdown._new_machines_on_record(cluster)) == (ids, [])

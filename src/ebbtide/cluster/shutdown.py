@@ -143,7 +143,7 @@ def _await_terminations(client: Client) -> None:
 def _new_machines_on_record(cluster: "Cluster") -> list[str]:
     """The ledger's launches and machines that the cloud may not list yet.
 
-    There are none if the record store is down, or is an earlier release's, since reading that would convert it.
+    If the record store is down, or is an earlier release's, which reading would convert, any launch may be under way.
     """
     import asyncio
 
@@ -152,23 +152,26 @@ def _new_machines_on_record(cluster: "Cluster") -> list[str]:
     from ebbtide.scheduler.ledger_records import LAUNCHES, MACHINES, PREFIX, Launch, Machine, State, decode
     from ebbtide.store.records import DeposedError, RecordsError, open_records
 
-    async def load() -> dict[str, bytes]:
+    async def load() -> dict[str, bytes] | None:
         settings = (cluster.services("controller")[0].folder / SETTINGS).read_bytes()
         records = open_records(msgspec.json.decode(settings, type=StoredSettings).records)
         async with contextlib.AsyncExitStack() as stack, asyncio.timeout(LEADER_S):
             stack.push_async_callback(records.close)
             if not await records.has_current_format():
-                return {}
+                return None
             leadership = await records.lead("down")
             stack.push_async_callback(leadership.resign)
             return await leadership.load(PREFIX)
 
+    unknown = [unanswered_launch("unknown")]
     try:
-        records = asyncio.run(load()).items()
+        if (loaded := asyncio.run(load())) is None:
+            return unknown
+        records = loaded.items()
         machines = [decode(key, value, Machine) for key, value in records if key.startswith(MACHINES)]
         launches = [decode(key, value, Launch) for key, value in records if key.startswith(LAUNCHES)]
     except (OSError, ValueError, msgspec.DecodeError, RecordsError, DeposedError):
-        return []
+        return unknown
     since = (time.time() - PURGED_AFTER_S) * cluster.config.speed
     ids = [machine.id for machine in machines if machine.state is not State.GONE and machine.launched_at > since]
     return ids + [unanswered_launch(launch.token) for launch in launches if launch.asked_at > since]
