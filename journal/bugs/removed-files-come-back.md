@@ -19,7 +19,7 @@ of its time. The block's owner removes a marked file that it has seen go, if it 
 
 While that build runs, the file has a mark in its time of access, and the owner hides it from Python's `open`, `stat` and listings (`hiding.py`).
 A first version also hid what a step's program or h5py then wrote into that file, and failed jobs that had been right. A path is now left alone once
-anything unseen has made it again.
+anything unseen has made it again. A second version forgot a removal when a command so much as named the path, so tasks ran twice.
 
 **Left.** Programs and compiled code still see it meanwhile. A file system that keeps times only to the microsecond or less loses the mark.
 

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from ebbtide.job.ranks import emptied_files, scripts
+from ebbtide.job.ranks import emptied_files, remade, scripts
 from tests.ranks import moves
 
 
@@ -144,3 +144,16 @@ def test_a_script_that_only_names_a_folder_does_not_endanger_its_files(tmp_path,
     (tmp_path / "begin.sh").write_text(line.replace("OUT", str(out)))
     patterns = scripts.endangered(["sh", "begin.sh"], str(tmp_path), {})
     assert not [path for pattern in patterns.items() for path in emptied_files._matches(*pattern)]
+
+
+def test_a_command_that_only_names_a_removed_file_does_not_let_a_rebuild_bring_it_back(tmp_path, monkeypatch):
+    monkeypatch.setattr(remade, "gone_names", set())
+    (task := tmp_path / "1").touch()
+    built = remade.BuiltElsewhere([str(task)])
+    task.unlink()
+    built.sweep()
+    built.note_command(f"test -e {task} || cat {task}0")
+    task.touch()
+    remade.mark([str(task)])
+    built.sweep()
+    assert not task.exists()

@@ -8,6 +8,7 @@ mark, and the owner only hides it from its hooks.
 
 import os
 import posix
+import re
 import stat
 import time
 import weakref
@@ -174,9 +175,10 @@ class BuiltElsewhere:
             self._gone.pop(path, None)
 
     def note_command(self, command: str) -> None:
-        """A program that is given the name of a file that has gone may make it again."""
+        """A program that is given the name of a file that has gone must not find, or write into, a rebuild's."""
         for path in [path for path in [*self._gone] if path in command]:
-            self.note_creation(path)
+            if re.search(rf"{re.escape(path)}(?![\w.-])", command) and status_of(path) and self.hides(path):
+                self.note_removal(path, with_contents=self._sizes.get(path) is None)
 
 
 def followed() -> list[BuiltElsewhere]:
