@@ -22,9 +22,10 @@ Installing Numba was also said to strand a suspended job that never imports it. 
 `test_installing_a_library_strands_only_the_jobs_that_have_tried_to_import_it`.
 
 **A package that finds the world for itself.** Telling it the true size would refuse jobs that are right: a package that divides its work by rank does all of it when alone, and
-a sweep may want one rank in each block. `job/ranks/mpi_packages.py` stops the one case that can only be wrong. The job imports mpi4py, so it is a port; the function that asks for
+a sweep may want one rank in each block. `job/ranks/mpi_packages.py` stops only one narrow case. The job imports mpi4py, so it is a port; the function that asks for
 the size would reduce or gather; and the package only ever compares its rank with a constant. The tests are in `tests/job/test_mpi_guard.py`. One of them had pinned such a sum, 4 where `mpiexec` gives 16,
 and its job now does without the import. A job with no mpi4py of its own stays open, since the same text can mean either answer. `ebbtide.run` misses a size that was asked for at import.
+A new tester (a model) had two right jobs refused. So a job that names `COMM_SELF` is never stopped, nor is a function whose reduction hangs on any other condition, such as a flag.
 
 **The hash seed, once more.** Making a set yield the cluster's order under another seed cannot be exact. That order depends on the order of insertion, which a set does
 not keep: of 1,000 sets of eight strings, 359 were walked differently when filled in another order. The import and the constructor have also walked their sets

@@ -129,6 +129,19 @@ def test_so_it_does_if_the_package_has_asked_for_the_size_as_it_was_imported(tmp
     assert done.returncode and "JobError" in done.stderr and "sums combines values over MPI_COMM_WORLD" in done.stderr
 
 
+OPTIONAL = """
+from mpi4py import MPI
+def mean(x, parallel=True): return MPI.COMM_WORLD.allreduce(x) if MPI.COMM_WORLD.size > 1 and parallel else x
+def total(x, comm): return f"{MPI.COMM_WORLD.size}" and comm.allreduce(x)
+"""
+
+
+@pytest.mark.parametrize("call", ["mean(3, parallel=False)", "total(3, MPI.COMM_SELF)"])
+def test_a_port_may_tell_a_package_to_work_alone(tmp_path, monkeypatch, call):
+    done = with_package(tmp_path, monkeypatch, f"return sums.{call}", "run", package=OPTIONAL)
+    assert done.stdout == "3\n", done.stderr
+
+
 def test_a_package_that_divides_its_work_by_rank_does_all_of_it(tmp_path, monkeypatch):
     package = KEEPS_SIZE.format(share="[me::size]")
     done = with_package(tmp_path, monkeypatch, "assert sums.total([1, 2]) == 3", "check", package=package)

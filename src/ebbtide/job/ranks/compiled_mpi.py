@@ -105,8 +105,8 @@ class _Installed:
     def _call(self, symbol: str, library: ctypes.CDLL, *arguments: int) -> int:
         if (context := process.current).index >= 0 and context.count > 1 and callers_frame(sys._getframe()):
             context.capture()
-            is_given = sources.hands_out(modules := context.modules.values(), "COMM_WORLD")
-            if not is_given and not (self._only_combines and sources.imports(modules, "mpi4py")):
+            is_given = sources.hands_out(context.modules.values(), "COMM_WORLD")
+            if not is_given and not (self._only_combines and mpi_packages.job_means_world()):
                 if context.while_current is nullcontext:
                     self._end()
             elif _is_on_world(symbol, library, arguments):

@@ -33,11 +33,17 @@ def only_combines(calls: set[str]) -> bool:
     return bool(calls := calls - {"mpi_comm_size"}) and all(map(_COMBINING.fullmatch, calls))
 
 
+def job_means_world() -> bool:
+    """Whether the job was written for MPI, and has no way to ask a package to work alone."""
+    modules = process.current.modules.values()
+    return sources.imports(modules, "mpi4py") and not sources.names_own_communicator(modules)
+
+
 def would_skip_reduction(asking: FrameType) -> bool:
     """`asking` is a library's frame, which is about to hear that there is one rank."""
-    modules, frames = process.current.modules.values(), [asking]
-    if not sources.imports(modules, "mpi4py"):
+    if not job_means_world():
         return False
+    frames = [asking]
     while frames[-1].f_code.co_name != "<module>" and (caller := frames[-1].f_back):
         if is_users_file(caller.f_code.co_filename):
             break
@@ -63,7 +69,7 @@ def _readers_of_kept_size(importing: FrameType) -> list[ast.FunctionDef]:
 
 
 def _taken_by_job(package: str) -> set[str]:
-    """The names that the job's code takes from the package. Empty if it may give the package `COMM_SELF`."""
+    """The names that the job's code takes from the package."""
     nodes = [node for tree in sources.trees(process.current.modules.values()) for node in ast.walk(tree)]
     imported = [
         alias
@@ -74,12 +80,27 @@ def _taken_by_job(package: str) -> set[str]:
     ]
     holders = {alias.asname or alias.name.rpartition(".")[2] for alias in imported}
     used = {node.attr for node in nodes if isinstance(node, ast.Attribute) and sources.last_name(node.value) in holders}
-    return set() if "COMM_SELF" in map(sources.last_name, nodes) else used | {alias.name for alias in imported}
+    return used | {alias.name for alias in imported}
+
+
+def _has_other_conditions(function: ast.FunctionDef) -> bool:
+    """Whether anything but the rank and the size may keep it from communicating, such as a flag of the caller's."""
+    nodes = list(ast.walk(function))
+    given = {node.arg for node in nodes if isinstance(node, ast.arg)}
+    for test in (node.test for node in nodes if isinstance(node, ast.If | ast.IfExp | ast.While)):
+        if not isinstance(test, ast.Compare) or type(getattr(test.comparators[0], "value", None)) is not int:
+            return True
+        name = sources.last_name(test.left)
+        if name in given or (isinstance(test.left, ast.Attribute) and name not in ("rank", "size")):
+            return True
+    return False
 
 
 @cache
 def _combines(function: ast.FunctionDef) -> bool:
     """A plain `reduce`, `gather` or `scan` may be another library's, so it counts only on what is named like MPI's."""
+    if _has_other_conditions(function):
+        return False
     return any(
         _COMBINING.fullmatch(node.attr)
         for node in ast.walk(function)

@@ -123,6 +123,10 @@ def uses_weak_references(modules: Iterable[ModuleType]) -> bool:
     return _may_name(_python_files(modules), _WEAK)
 
 
+def names_own_communicator(modules: Iterable[ModuleType]) -> bool:
+    return _may_name(_python_files(modules), re.compile("COMM_SELF"))
+
+
 def extends_numba(modules: Iterable[ModuleType]) -> bool:
     """Whether a kernel may run code of the user's that it does not name."""
     return _may_name(_python_files(modules), _EXTENSIONS)
