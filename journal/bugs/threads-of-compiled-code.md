@@ -10,6 +10,7 @@ Status: partly fixed
 | An allocated pool hung after a move. | The restore overwrote the condition variable on which the new threads waited. | Those are left as they are. |
 | A static pool from the library's load hung. | One set of threads met each block's counters in turn. | The second block stops the job by name. |
 | `omp_set_num_threads` reached other blocks, and was lost at a move. So were `threadprivate` variables in all threads but the first. | Nothing swapped them. | The settings are swapped with the block, and the variables as a parallel region begins. |
+| `omp_set_max_active_levels` reached other blocks, and was lost at a move. | It was not among the swapped settings. | It is. |
 | Thread-local variables were shared, if their library was called from the parallel regions of another. | Only a library's own regions swapped them. | Every region swaps those of all the job's libraries. |
 | `random_number` in a parallel region of Fortran drew from other blocks' streams. | Each thread has a generator, seeded from a master, and `random_seed` reaches only the caller's. | Both are found as the memory that a seeding changes, and are swapped and saved. This needs GCC 10. At first a bound on the size of that memory missed it in one process in three. |
 

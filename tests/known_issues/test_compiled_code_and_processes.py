@@ -12,7 +12,7 @@ from tests.ranks import test_cython as cython
 from tests.ranks import test_files as files
 from tests.ranks import test_fortran_output as printing
 from tests.ranks import test_opaque_objects as opaque
-from tests.ranks.test_allocator_calls import REUSES
+from tests.ranks.test_allocator_calls import REUSES, write_shuffled
 from tests.ranks.test_compiled import CALLS, LOADS, assert_hidden_layouts_move, build
 from tests.ranks.test_hidden_c_memory import HEADS, whose_memory_travels
 
@@ -160,3 +160,9 @@ def test_a_changed_cython_view_of_other_memory_moves(tmp_path, cython_module):
 def test_a_small_object_from_once_may_change_its_c_memory(tmp_path, monkeypatch):
     folder = opaque.write(tmp_path, monkeypatch, added=1)
     assert moves.moved(folder) == moves.plainly(folder)
+
+
+@pytest.mark.xfail(reason="threads allocate in no order, so another order shows nothing", strict=True)
+def test_a_table_that_is_sorted_by_address_is_noticed_in_a_library_with_threads(tmp_path):
+    write_shuffled(tmp_path, "void other(void) { pthread_create(0, 0, 0, 0); }")
+    assert_right_or_stopped(tmp_path)

@@ -285,3 +285,29 @@ def test_memory_that_a_set_of_pointers_also_leads_to_moves(tmp_path):
     build(tmp_path, source, language="c++")
     moves.write_probe(tmp_path, CALLS, LOADS)
     assert moves.moved(tmp_path) == moves.plainly(tmp_path)
+
+
+SHUFFLED = """
+double **u;
+void init(int odd) {
+    u = calloc(9, 8);
+    for (int i = 0; i < 2; i++) (u[i ^ odd] = calloc(2, 8))[1] = i;
+}
+double go(int x) { return *u[!u[0][1]] += x; }
+"""
+
+
+def write_shuffled(folder, more=""):
+    """Each build lists its allocations in another order, as sorting them by address would."""
+    build(folder, HEADS + SHUFFLED + more)
+    top = "library, builds = load('./libk.so'), lambda: os.__dict__.setdefault('_builds', [])"
+    body = """
+        def build(self): builds().append(0), library.init(len(builds()) % 2)
+        def see(self, _): return library.go(1)
+    """
+    moves.write_probe(folder, body, LOADS + top)
+
+
+def test_memory_that_only_a_table_in_another_order_leads_to_counts_as_lost(tmp_path):
+    write_shuffled(tmp_path)
+    assert "linked differently" in moves.moved(tmp_path)

@@ -55,9 +55,10 @@ def test_it_moves(tmp_path, step):
         ("p = p ? p : (double *)new double *{given}; return **(double **)p += x", "self.given[0]"),
         ("p = p ? p : (double *)new double *[2]{new double(), new double()}; return x", "0"),
         ("if (!p) *(double **)((char *)(p = new double[2]()) + 1) = given; return x", "0"),
+        ("rows.resize(300, built); return x", "0"),
         ("u.resize(9); return u[0] += x", "vars(self).setdefault('view', view(self.library))[0]"),
     ],
-    ids=["NumPy's", "offset", "leads to NumPy's", "may be sorted", "packed", "viewed by Python"],
+    ids=["NumPy's", "offset", "leads to NumPy's", "may be sorted", "packed", "too many", "viewed by Python"],
 )
 def test_one_that_is_in_doubt_counts_as_lost(tmp_path, step, seen):
     build(tmp_path, HEADS + SOLVER % step, language="c++")

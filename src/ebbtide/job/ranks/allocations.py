@@ -9,6 +9,7 @@ import mmap
 import os
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -365,6 +366,11 @@ class Allocations:
             if is_out_of_order and (target in contested or holder in unsure):
                 unsure.add(target)
                 troubles += [(holder, target, "was linked differently")] * (target in written)
+        pairs = ((one, places_here[numbers[one] or 0]) for one in written & matched_by.keys() if places[one] >= 0)
+        kinds = [(own_memory.size_of(self.starts[numbers[one] or 0]) or 0, places[one], at, one) for one, at in pairs]
+        for first, second in pairwise(sorted(one for one in kinds if one[2] >= 0 and not own_memory.threaded)):
+            if first[0] == second[0] and first[1] < second[1] and first[2] > second[2]:  # sorted by address, it seems
+                troubles.append((matched_by[second[3]], second[3], "was linked differently"))
         for holder, target in _left_behind(by_holder, numbers):
             troubles += [(holder, target, "was not found")] * (target in written and places[target] >= 0)
         for holder, target, trouble in troubles:

@@ -251,6 +251,8 @@ def add_library(path: str, base: int, imports: Mapping[str, list[int]]) -> None:
     library = fortran.open_loaded(path)  # and so it stays loaded
     if any(map(_ALLOCATES.match, imports.keys() - _RECIPES.keys())):
         _unwatched.append(path)
+    if thunks.has_threads(imports):
+        own_memory.threaded.append(path)
     for name in imports.keys() & {"PyMem_Free", "PyMem_Realloc"}:
         heap.divert(base, imports[name], thunks.forgetting(thunks.address_of(libc[name])))
     for name in imports.keys() & _RECIPES.keys():

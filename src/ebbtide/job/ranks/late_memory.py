@@ -14,6 +14,7 @@ from ebbtide.job.ranks.heap import Words, libc
 from ebbtide.job.ranks.losses import LostError
 
 NAME = "memory that compiled code allocated after the build"
+_MOST_BUFFERS = 256  # of a block. More would take longer at every save than starting again does once
 _MOST_PLAIN = 16  # in one allocation
 _PACKED_BYTES = 64 << 10  # of each buffer are searched for unaligned pointers
 _ALIGNMENT, _TRIED_BYTES = 64, 1 << 30  # of which hardly a page is touched
@@ -55,6 +56,8 @@ class Buffers:
                     offsets = [0]
                     self.plain.add(start)
                 if start not in self._numbers:
+                    if len(self.contents) >= _MOST_BUFFERS:
+                        return False
                     self._numbers[start] = ~len(self.contents)
                     self.contents[start] = heap.view(start, size).tobytes()
                     if _has_packed_address(self.contents[start][: min(used, _PACKED_BYTES)]):

@@ -18,6 +18,8 @@ ANYONE = MOST_OWNERS + 1  # for a call as a library loads, or by one that came w
 _SPARE_BYTES, _LEAST_MAPPED = 96, 100_000  # what a mark and `malloc` may add to a size, unless it gets a mapping
 PER_OWNER = 1 << 44  # an owner's number is kept above the size
 
+threaded: list[str] = []  # the job's libraries that have threads, whose allocations have no order
+
 
 @cache
 def table() -> int:
