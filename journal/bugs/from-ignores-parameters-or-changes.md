@@ -23,8 +23,10 @@ A variable that differs between equal builds is now taken unless a new parameter
 a *recipe* for every variable that hooks set once (`recipes.py`): a hash of the statements that lead to it, and of the values that they read. It also has the
 environment's first values. Our first recipes followed the constructor's code too, which would have asked about any edit to a shared record of settings.
 
-A `cached_property`, a memo or a value of `setup` used to stop the job. `reworking.py` runs its assignments in two trial builds, and takes the new value
+A `cached_property`, a memo or a value of `setup` used to stop the job. `reworking.py` runs its assignment in two trial builds, and takes the new value
 if the old parameters give exactly the saved one. That costs two more builds of the block.
+At first it also ran the assignments that led up to one. An independent tester (a model) found a view cut off from its array, and a new value beside its old
+copy in the state. A value that the same hooks use, or that needs another of theirs, now stops the job again.
 
 **Left.** Recipes go by names, and a call is not taken to change its arguments: that would ask about every array that `setup` passes on.
 0.4.0 saved no recipes, so only numbers that can be worked out again are compared. `setup` cannot be run for the rest, since it communicates and writes.

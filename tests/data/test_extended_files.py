@@ -211,6 +211,16 @@ class FollowedLog(Heading):
         super().write(block)
         assert self.reader.readline() == f"{block.iteration}\\n"
 
+class FollowedByDescriptor(Heading):
+    def cache(self, block):
+        (log := super().cache(block)).flush()
+        self.reader = os.open("log.txt", os.O_RDONLY)
+        return log
+    def setup(self, block): return os.read(self.reader, 999) and {}
+    def write(self, block):
+        super().write(block)
+        assert os.read(self.reader, 999) == b"%d\\n" % block.iteration
+
 class Compressed(Heading):
     def cache(self, block):
         print(self.x, file=(log := gzip.open("log.gz", "wt")))
@@ -277,7 +287,7 @@ class SameLine(Lines):
 MERGED = """Coefficients Attributes MoreRoom Metadata Lines Status Progress Input Database Uncommitted SharedDatabase
     Heading ReadableHeading AppendedHeading HeadingOfOneBlock HeadingInC Logger SharedLog TimedName TimedFolder
     TimeInVariable DrawnName ProcessName KeptPaths OpenedInSetup ListedFolders
-    FollowedLog Compressed Archive DrawnKey SecondName"""
+    FollowedLog FollowedByDescriptor Compressed Archive DrawnKey SecondName"""
 
 
 @pytest.fixture

@@ -76,7 +76,7 @@ def test_a_new_parameter_and_a_change_beside_it_both_count(tmp_path, value, chan
         ("", "if self.dt is None: self.dt = half(self.cfl)", 5),
         ("", "self.dt = self.dt or half(self.cfl)", 5),
         ("", "if block.iteration == 0: self.dt = half(self.cfl)", 5),
-        ("n = self.cfl + block.index; self.dx = np.full(2, n); self.dt = half(self.dx[0])", "", 5),
+        ("self.dt = half(self.cfl); return dict(u=np.full(1, self.dt))", "", None),
         ("self.dt = block.allreduce(half(self.cfl))", "", None),
         ("", "if self.dt is None: self.dt = half(self.cfl) + state['u'][0]", None),
         ("", "self.dt = self.dt or half(self.cfl) + state['u'][0]", None),

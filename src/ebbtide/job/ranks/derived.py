@@ -95,9 +95,11 @@ def name_in(path: str) -> str:
 
 
 def is_remark(statement: ast.stmt) -> bool:
-    """Whether it is a docstring, or only prints or logs."""
+    """Whether it is a docstring, or only prints, logs or checks."""
+    if isinstance(statement, ast.If):
+        return not statement.orelse and isinstance(statement.body[0], ast.Raise)
     if not isinstance(statement, ast.Expr):
-        return False
+        return isinstance(statement, ast.Assert)
     value = statement.value
     return isinstance(value, ast.Constant) or sources.last_name(getattr(value, "func", value)) in _REMARKS
 

@@ -27,9 +27,9 @@ growths: dict[
 ] = {}  # of the files that a restore has merged: the bytes gained before offsets
 
 
-def position_now(file: Any, saved: int) -> int:
+def position_now(descriptor: int, saved: int) -> int:
     """Of a stream that had this position in the saved file."""
-    gains = growths.get(os.readlink(f"/proc/self/fd/{file.fileno()}"), ())
+    gains = growths.get(os.readlink(f"/proc/self/fd/{descriptor}"), ()) if growths else ()
     return saved + sum(gain for offset, gain in gains if offset <= saved and saved)
 
 

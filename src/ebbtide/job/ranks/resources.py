@@ -330,12 +330,12 @@ def set_position(resource: Any, position: int | None, contents: bytes | None) ->
     if isinstance(resource, sqlite3.Connection):
         resource.deserialize(contents or b"")
     elif type(resource) is Descriptor:
-        os.lseek(resource, position or 0, os.SEEK_SET)
+        os.lseek(resource, reopening.position_now(resource, position or 0), os.SEEK_SET)
     elif compressor := _compressor_in(_file_in(resource)):
         writers.underlying(compressor).seek(0, os.SEEK_END)
     elif (file := _file_in(resource)) is not None:
         if reopening.growths and position and type(file) in _FILES:
-            position = reopening.position_now(file, position)
+            position = reopening.position_now(file.fileno(), position)
         if contents is not None:
             file.flush()
             np.frombuffer(contents, np.uint8).tofile(f"/proc/self/fd/{file.fileno()}")

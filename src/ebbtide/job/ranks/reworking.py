@@ -1,7 +1,7 @@
 """Works out again, with new parameters, a value that the saved job's hooks had worked out once from the old ones.
 
-Only the assignments that lead to it are run, and only in trial builds. The new value counts if the same assignments,
-with the old parameters, give exactly the saved one: so it depends on no step, and no step has changed it.
+Only its assignment is run, and only in trial builds. The new value counts if the same assignment,
+with the old parameters, gives exactly the saved one: so it depends on no step, and no step has changed it.
 """
 
 import ast
@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from ebbtide.job.ranks import derived, inventory, sources
+from ebbtide.job.ranks import derived, inventory, objects, sources
 from ebbtide.job.ranks.inventory import Inventory
 from ebbtide.job.ranks.recipes import recipes_of
 
@@ -32,7 +32,14 @@ def may_repeat(name: str, modules: Collection[ModuleType], params: list[str]) ->
         return False
     if len(once.statements.get(name, ())) != 1:
         return False
-    behind = map(derived.name_in, recipes_of(modules).of(name).names)
+    (statement,) = once.statements[name]
+    remarks = (ast.walk(one) for one in once.nodes if isinstance(one, ast.stmt) and derived.is_remark(one))
+    if name in map(sources.last_name, once.nodes.difference(ast.walk(statement), *remarks)):
+        return False
+    behind = set(map(derived.name_in, recipes_of(modules).of(name).names))
+    setters = (one for other in behind - {name, ""} for one in once.statements.get(other, ()))
+    if len(getattr(statement, "targets", ())) > 1 or not all(isinstance(one, ast.FunctionDef) for one in setters):
+        return False
     return not any(_HAS_EFFECT.fullmatch(one) or sources.CLOCKS.fullmatch(one) for one in behind)
 
 
@@ -55,16 +62,18 @@ def work_out(built: Inventory, block: Any, holder: str, label: Any) -> Any:
     if isinstance(statement, ast.FunctionDef):
         return getattr(owner, name)
     module, function = _home_of(statement, built.own.values())
-    space, body = {**vars(module), "self": owner}, _leading_to(statement, function)
+    local = {derived.changed_by(one) for one in ast.walk(function) if isinstance(one, ast.Name)} - {name}
+    space = {one: value for one, value in vars(module).items() if one not in local} | {"self": owner}
     if function.name in ("setup", "step"):
         space[function.args.args[1].arg] = block
     if type(label) is tuple:
         (target,) = (one for one in vars(statement)["targets"] if isinstance(one, ast.Subscript))
         exec(f"{ast.unparse(target.slice)} = key", {"key": label[0]}, key := dict[str, Any]())
-        space, body = space | key, [one for one in body if key.keys().isdisjoint(_places(one, ast.Store))]
-    exec(compile(ast.Module(body, []), str(module.__file__), "exec"), space)
+        space |= key
+    exec(compile(ast.Module([statement], []), str(module.__file__), "exec"), space)
     value = space[name] if owner is module else getattr(owner, name)
-    return value[label[0]] if type(label) is tuple else value
+    value = value[label[0]] if type(label) is tuple else value
+    return ... if isinstance(value, np.ndarray) and id(objects.root_of(value)) in built.items else value
 
 
 def _home_of(statement: ast.stmt, modules: Collection[ModuleType]) -> tuple[ModuleType, ast.FunctionDef]:
@@ -72,20 +81,3 @@ def _home_of(statement: ast.stmt, modules: Collection[ModuleType]) -> tuple[Modu
     return next(
         (module, one) for module, one in nodes if isinstance(one, ast.FunctionDef) and statement in ast.walk(one)
     )
-
-
-def _leading_to(statement: ast.stmt, function: ast.FunctionDef) -> list[ast.stmt]:
-    """The statement, after those of the function's earlier assignments that it needs."""
-    body, needed = [statement], _places(statement, ast.Load)
-    assignments = (one for one in ast.walk(function) if isinstance(one, ast.Assign | ast.AnnAssign | ast.AugAssign))
-    ordered = sorted(assignments, key=lambda one: (one.lineno, one.col_offset), reverse=True)
-    for one in ordered:
-        is_earlier = (one.lineno, one.col_offset) < (statement.lineno, statement.col_offset)
-        if is_earlier and needed & _places(one, ast.Store):
-            body.insert(0, one)
-            needed |= _places(one, ast.Load)
-    return body
-
-
-def _places(node: ast.AST, use: type) -> set[str]:
-    return {ast.unparse(one) for one in ast.walk(node) if isinstance(getattr(one, "ctx", None), use)}

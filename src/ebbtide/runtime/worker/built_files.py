@@ -6,6 +6,7 @@ The record goes with the file. A job that starts from this one can so tell its b
 import errno
 import mmap
 import os
+import re
 import stat
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping
@@ -17,7 +18,7 @@ from xxhash import xxh3_64
 
 from ebbtide.job.ranks import sources, unflushed, writers
 from ebbtide.job.ranks.context import process
-from ebbtide.runtime.worker import file_parts
+from ebbtide.runtime.worker import file_parts, time_stamps
 from ebbtide.runtime.worker.carried_files import PIECE_BYTES
 from ebbtide.runtime.worker.file_parts import HDF5, SQLITE, Outline
 from ebbtide.store.files import StoredFile
@@ -147,6 +148,8 @@ class BuiltFiles:
     ) -> None:
         """The build may have written the files that it has `used` by means that are not seen. It has read `shipped`."""
         self._finished.add(user)
+        if used:
+            time_stamps.draws_uuids = sources.may_name(process.current.modules.values(), re.compile("uuid4"))
         openings = self._openings.pop(user, {})
         changed = (path for path, status in used.items() if self._versions.get(path) != _version(status))
         for path, opening in ({path: _Opening() for path in changed if self._is_as_built(path)} | openings).items():

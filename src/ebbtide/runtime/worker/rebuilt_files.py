@@ -41,7 +41,8 @@ from ebbtide.store.files import StoredFile
 _NPY = b"\x93NUMPY"
 _COMPRESSORS = {b"\x1f\x8b": gzip, b"BZh": bz2, b"\xfd7zXZ": lzma}
 _MOST_HEADING_BYTES = 1 << 16
-_NUMBER = rb" *+[-+]?+\d[\d.]*+(?:[eEdD][-+]?\d+)?+ *+"
+# A UUID and the worker's folder count as numbers.
+_NUMBER = rb" *+(?:[0-9a-f]{8}-[-0-9a-f]{27}|/\S+/code\b|[-+]?+\d[\d.]*+(?:[eEdD][-+]?\d+)?+) *+"
 
 
 class Outcome(Enum):
@@ -62,11 +63,14 @@ class Merge:
         self.record = self._base  # of the file that comes out
 
     def run(self, has_new_params: bool) -> Outcome:
+        outcome, base, new = self._run(has_new_params), self._base, self._new
+        is_by_chance = base and new and base.inputs == new.inputs != b"" and not has_new_params
+        return Outcome.SAVED if outcome is Outcome.CONFLICT and is_by_chance else outcome
+
+    def _run(self, has_new_params: bool) -> Outcome:
         base, new = self._base, self._new
         if not base or not new or not ((base.outline and new.outline) or (base.pieces and new.pieces)):
             return self._compare() if has_new_params else Outcome.SAVED
-        if base.inputs == new.inputs != b"" and not has_new_params:  # so they differ only by chance
-            return Outcome.SAVED
         if not base.is_replaced and writers.descriptors_of(self._path) and (outcome := self._merge_packed()):
             return outcome
         if self._are_alike(base, new):

@@ -12,6 +12,7 @@ _GAP = "[-_:./ Thm]?"
 _DATES = ("%Y|%m|%d", "%d|%m|%Y", "%m|%d|%Y", "%Y|%b|%d", "%d|%b|%Y")
 _SHORT_DATES = ("%y|%m|%d", "%d|%m|%y", "%m|%d|%y", "%m|%d", "%d|%m", "%b|%d", "%a %b %e")  # only before a time
 _SECONDS = r"|[0-5]\d(?:[-_.,]?\d{6}|[.,]\d+)?"
+draws_uuids = False  # by the job's source
 
 
 def _earliest() -> float:
@@ -40,7 +41,7 @@ def _within(first_minute: int, last_minute: int) -> re.Pattern[str]:
 def without_times(value: Any) -> Any:
     """Nor with a UUID, which differs between equal builds too."""
     if isinstance(value, str):
-        return recent().sub("", _UUID.sub("", value))
+        return recent().sub("", _UUID.sub("", value) if draws_uuids else value)
     return None if isinstance(value, int | float) and _BEGAN - 1 <= value <= time.time() + 1 else value
 
 
