@@ -9,6 +9,6 @@ Release 0.4.0 does the same.
 
 **Cause.** The sum had changed, and was taken with a saved copy of the `ufloat`. The variable that held the `ufloat` had not, and was left as built. The library took the two for independent.
 
-**Fix.** `job/ranks/rejoining.py` puts the build's object in place of an equal copy, if its class tells objects apart by identity. It follows collections, plain tuples and attributes.
+**Fix.** `job/ranks/rejoining.py` puts the build's object in place of an equal copy, if its class tells objects apart by identity. A new tester (a model) showed that it must also follow named tuples, arrays of objects, and the parts of a library's object.
 
 **Test.** `test_a_job_that_starts_from_another_does_not_part_a_librarys_object_from_itself` in `tests/ranks/test_holders.py`.

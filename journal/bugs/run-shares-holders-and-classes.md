@@ -8,6 +8,8 @@ Status: partly fixed
 `numpy.frompyfunc`, `wrapt`, a subclass of `property` or a metaclass, and a method of a subclass of `ndarray`, `float` or `set`. A dict's view, a mapping proxy, a weak
 reference and a memory view showed the caller's data. `__subclasses__` missed classes, `register` was forgotten, and a memo of seeded draws was emptied.
 
+An independent tester (a model) added a decorated function that the job had also put on the decorator's module.
+
 **Cause.** What could not be copied was shared, together with all that it leads to.
 
 **Fix.** `job/ranks/holders.py` and `class_copies.py` copy these. A global that still cannot be copied, and holds a function of the job's, is made again by its statement.

@@ -27,6 +27,7 @@ class bound(cached):
 class overloaded(dict):
     def __new__(cls, function): return functools.update_wrapper(dict.__new__(cls), function)
     def __init__(self, function): self[int] = function
+def checked(function): return lambda: function()
 class Bag:
     def __init__(self, *items): self.items = list(items)
     def __reduce__(self): return Bag, tuple(self.items)
@@ -198,3 +199,9 @@ def test_a_wrapper_may_be_a_dict(tmp_path, each_way):
         differences_with_library(tmp_path, "draw[int]()", top="@small.overloaded\ndef draw(): return rng.normal()")
         == []
     )
+
+
+def test_a_run_copies_a_wrapper_that_the_job_has_also_put_on_its_library(tmp_path, monkeypatch):
+    monkeypatch.setenv("LOCAL", "1")
+    top = "small.hook = draw = small.checked(lambda: rng.normal())"
+    assert differences_with_library(tmp_path, "draw()", top=top) == []

@@ -283,6 +283,10 @@ class _Copier(pickle.Pickler):
             return (package := getattr(obj, "name", "").partition(".")[0]) in sys.modules and package not in self.own
         if issubclass(cls, enum.Enum):
             return self._is_shared(cls)
+        cells = objects.parts(obj) if cls is FunctionType else []
+        held = (one for cell in cells for one in objects.entries(cell).values())
+        if any(type(one) is FunctionType and one.__module__ in self.own for one in held):
+            return False  # even if the job has also put it on a library's module
         if cls is _LRU_CACHE or holders.reduce(obj):
             return kind is Kind.GLOBAL
         if kind is Kind.HANDLE and cls.__name__ == "CPUDispatcher":

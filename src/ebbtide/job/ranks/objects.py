@@ -297,6 +297,8 @@ def exported_name(function: FunctionType) -> tuple[str, str] | None:
     """As `global_name`, for a closure that one module of a library has made and another offers, as `mpmath.sin`."""
     if not function.__closure__ or _is_users(home := str(function.__globals__.get("__name__"))):
         return None
+    if _is_users(str(function.__module__)):  # it wraps a function of the job's
+        return None
     module, name = _exported_closures(home.partition(".")[0], len(sys.modules)).get(id(function), ("", ""))
     variables = attributes_of(sys.modules.get(module))
     if variables.get(name) is not function or f"{module}:{name}" in process.current.builtins:
