@@ -22,6 +22,7 @@ and a row with a UUID for its key was replaced under its children. A replaced HD
 time in a pickle. Rows are now changed in place, such a dataset is not replaced, and the record has a hash of the build's code and of the files that it read.
 Records that are known only by their places got the values of others when the build made more of them; that is now a conflict.
 The same tester showed that open gzip and zip files, and a value that is now zero, still lost to the saved file.
+Another found that a job which took no step passed on the files of the job before it as its own. Each record now names its job.
 
 **What was rejected.** Stopping whenever the saved database lacks a row of the new build's: steps update such rows. A second build with the old
 parameters: it does not show old code. Flushing a heading to record it: the next block's build may empty the file, so `job/ranks/unflushed.py` reads the buffer.

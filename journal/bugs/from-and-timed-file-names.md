@@ -14,7 +14,7 @@ differs only there gets the new one, unless a hook has kept the old one. Process
 We also left a link at each old path. An independent tester (a model) found that a listing then counted files twice, that a removal took only the link,
 and that `Re10000` passed for a UUID. There are no links now, and the patterns are strict.
 
-**Left.** A file whose path a hook has kept stays in the old folder (`tests/known_issues/test_files_from_another_job.py`).
+**Left.** Short drawn names are not recognised, since parameters look alike. A file whose path a hook has kept stays in the old folder (`tests/known_issues/test_files_from_another_job.py`).
 
 **What was rejected.** A stop would refuse jobs that begin a log for each run. Going on under the old names would need every copy of the new one
 replaced, and SQLite refuses to be renamed.

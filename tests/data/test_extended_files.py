@@ -336,3 +336,10 @@ def test_a_name_from_a_parameter_is_not_taken_for_a_drawn_one(client, tmp_path):
     first = run(client, tmp_path, "NamedByParameter", {})
     job = run(client, tmp_path, "NamedByParameter", {"steps": 4, "x": 8}, from_job=first.id)
     assert client.result(job.id) == ["2", "3"]
+
+
+def test_a_job_that_took_no_step_passes_on_no_older_setting(client, tmp_path):
+    job = run(client, tmp_path, "Metadata", {})
+    for _ in range(2):
+        job = run(client, tmp_path, "Metadata", {}, JOBS.replace("x=9", "x=100"), from_job=job.id)
+        assert client.result(job.id) == [100, 2]

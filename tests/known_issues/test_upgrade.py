@@ -43,3 +43,16 @@ def test_a_job_that_starts_from_another_works_out_again_what_follows_from_a_new_
         def step(self, block, state): state["u"][0] = self.dt
     """
     assert go_on(tmp_path, source, 1, 10)[0] == 20
+
+
+@pytest.mark.xfail(reason="`setup` is not run, and had left the variable as it was built", strict=True)
+def test_a_new_parameter_counts_if_setup_would_now_set_a_variable_from_it(tmp_path):
+    source = """
+    class Job(Base):
+        def __init__(self, x): self.x, self.force = x, 0
+        def setup(self, block):
+            if self.x > 1: self.force = self.x
+            return super().setup(block)
+        def step(self, block, state): state["u"][0] = self.force
+    """
+    assert go_on(tmp_path, source, 1, 10)[0] != 0

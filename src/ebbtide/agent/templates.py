@@ -47,6 +47,7 @@ from ebbtide.protocol.control import HEARTBEAT_S
 from ebbtide.runtime import loading, store_settings
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.store_io import store_waits
+from ebbtide.runtime.worker.inherited_files import Descent
 from ebbtide.runtime.worker.workdir import CODE_FOLDER, WorkingDirectory
 from ebbtide.store.blobs import DirectorySpec
 from ebbtide.transport import identity, sockets
@@ -130,8 +131,7 @@ def _run_task(
     if builds_job:  # before the announcement, so that a full disk counts against the machine and not the job
         shipping.copy_for_one_process(shipped, scratch / CODE_FOLDER)
     launch = settings.launch
-    choice = "saved" if launch.has_same_code and not launch.from_spec else launch.spec.variables
-    workdir = WorkingDirectory(scratch, launch.spec.entry, choice, has_new_params=bool(launch.from_spec))
+    workdir = WorkingDirectory(scratch, launch.spec.entry, Descent.of(launch))
     tell(channel, Announce(os.getpid(), supervisor_pid, [request.folder, environment["TMPDIR"]]))
     began = time.monotonic()
     ranks: Ranks | str | None = failure or None

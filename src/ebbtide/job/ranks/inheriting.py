@@ -183,7 +183,8 @@ class InheritingRestorer(TrustingRestorer):
         edited = {name for name, now in differing.items() if now[recipes.CODE] != old[name][recipes.CODE]}
         causes = dict.fromkeys(differing.keys() - edited, "a value that differs in this one")
         causes |= {name: f"the parameter {cause}, which is new" for name, cause in by_params.items()}
-        may_repeat = cache(lambda name: reworking.may_repeat(name, modules, [*new_params, name]))
+        changed = set(map(name_in, self.taken))
+        may_repeat = cache(lambda name: reworking.may_repeat(name, modules, [*new_params, name], changed))
         holders = {item.path for item, _ in self._assigned.values() if type(item.obj) is not dict}
         holders |= recipes.compiled_names(self._built)
         for path in [*self.taken, *sorted(one for one in holders if name_in(one) in differing)]:

@@ -22,7 +22,7 @@ _HAS_EFFECT = re.compile(
 )
 
 
-def may_repeat(name: str, modules: Collection[ModuleType], params: list[str]) -> bool:
+def may_repeat(name: str, modules: Collection[ModuleType], params: list[str], changed: set[str]) -> bool:
     """Whether one assignment, with no file or clock, sets the variable, and the hooks have not passed its value on."""
     once, influenced = derived.once_in(tuple(sources.trees(modules))), derived.influenced_by(modules, params)
     statements = (node for node in once.nodes if isinstance(node, ast.stmt))
@@ -37,6 +37,8 @@ def may_repeat(name: str, modules: Collection[ModuleType], params: list[str]) ->
     if name in map(sources.last_name, once.nodes.difference(ast.walk(statement), *remarks)):
         return False
     behind = set(map(derived.name_in, recipes_of(modules).of(name).names))
+    if behind & changed - {name}:
+        return False
     setters = (one for other in behind - {name, ""} for one in once.statements.get(other, ()))
     if len(getattr(statement, "targets", ())) > 1 or not all(isinstance(one, ast.FunctionDef) for one in setters):
         return False

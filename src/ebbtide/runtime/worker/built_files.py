@@ -23,6 +23,8 @@ from ebbtide.runtime.worker.carried_files import PIECE_BYTES
 from ebbtide.runtime.worker.file_parts import HDF5, SQLITE, Outline
 from ebbtide.store.files import StoredFile
 
+JobStamp = tuple[str, str]  # hashes of a job's code and of its parameters
+
 START = -1  # stands for the block of a piece that was not appended
 _HEAD_BYTES = 16
 # How much of one file is read for parts, and for checksums after the first, since every block's build may write it.
@@ -58,6 +60,7 @@ class Built(Struct, array_like=True):
     is_replaced: bool = False  # a hook has begun the file anew
     may_be_read: bool = False
     inputs: bytes = b""  # a hash of the build's code, and of the shipped files that it has read
+    job: JobStamp = ("", "")
 
     @staticmethod
     def of(entry: StoredFile) -> "Built | None":
@@ -117,7 +120,8 @@ class _Opening(NamedTuple):
 class BuiltFiles:
     """A worker's records. `is_as_built` tells that no hook has written a file. A user is one build of a block."""
 
-    def __init__(self, is_as_built: Callable[[str], bool]) -> None:
+    def __init__(self, is_as_built: Callable[[str], bool], job: JobStamp) -> None:
+        self._job = job
         self.records: dict[str, Built] = {}
         self._is_as_built = is_as_built
         self._openings: defaultdict[int, dict[str, _Opening]] = defaultdict(dict)
@@ -205,5 +209,5 @@ class BuiltFiles:
     def encode(self, path: str, may_be_read: bool) -> bytes:
         if not (record := self.records.get(path)):
             return b""
-        record.may_be_read |= may_be_read
+        record.may_be_read, record.job = record.may_be_read or may_be_read, self._job
         return msgpack.encode(record)

@@ -27,14 +27,13 @@ from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.losses import LostError
 from ebbtide.job.ranks.sources import uses_positions
 from ebbtide.job.spec import ORIGIN_TERM
-from ebbtide.job.spec import Variables as Choice
 from ebbtide.protocol.files import CarriedFile, Share, folders_by_name
 from ebbtide.runtime.worker import missed_files, open_files, timed_names
 from ebbtide.runtime.worker.built_files import BuiltFiles
 from ebbtide.runtime.worker.carried_files import Packer, Unpacker, remove
 from ebbtide.runtime.worker.file_copies import FileCopier, FileCopy, Source, checksum_of, older_checksum_of, version_of
 from ebbtide.runtime.worker.file_users import FileUsers
-from ebbtide.runtime.worker.inherited_files import InheritedFiles, is_inherited
+from ebbtide.runtime.worker.inherited_files import Descent, InheritedFiles, is_inherited
 from ebbtide.runtime.worker.map_stamps import MapStamps
 from ebbtide.store.files import ABOVE, StoredFile, Writing
 
@@ -100,8 +99,7 @@ class Files:
 class WorkingDirectory(Files):
     """A worker's copy of the shipped files. Create it before the job's code runs, to tell later what that wrote."""
 
-    def __init__(self, scratch: Path, entry: str, choice: Choice = "saved", has_new_params: bool = False) -> None:
-        """`choice` settles a clash between a file of the job that this one starts from, and this job's build."""
+    def __init__(self, scratch: Path, entry: str, descent: Descent) -> None:
         self._scratch = scratch.resolve()
         self._root, self._start = self._scratch / WALKED_FOLDER, (self._scratch / CODE_FOLDER / entry).parent
         self._shipped = {path: _identity(status) for path, status in self._walk()}
@@ -111,10 +109,10 @@ class WorkingDirectory(Files):
         self._unpacker = Unpacker(self._scratch)
         self._as_built = open_files.AsBuilt(self._root)
         self.users.held_since_build = self._as_built
-        self._built = BuiltFiles(self._is_as_built)
+        self._built = BuiltFiles(self._is_as_built, descent.job)
         self.users.before_writing = self._before_writing
         self._others_folders = defaultdict[int, dict[str, StoredFile]](dict)  # by each block that has not used them
-        self._inherited = InheritedFiles(self._scratch, self._built, choice, has_new_params)
+        self._inherited = InheritedFiles(self._scratch, self._built, descent)
         self._inherited_values: dict[int, timed_names.Saved] = {}
         self._left: set[str] = set()  # written by blocks that have left
         self._given: dict[str, Identity] = {}  # gone with a block but still open, and stored if they change
