@@ -11,9 +11,8 @@ Status: fixed
 That let an old file replace one that new parameters build differently, as a third tester found. `runtime/worker/rebuilt_files.py` now compares the two,
 and copies the old arrays into an HDF5 or `.npy` file that only has more room. Otherwise the job stops and asks for `--variables`, since nothing records
 whether the steps or the parameters made the difference. `new` does what 0.4.0 did.
-Databases, the headings of logs, and builds that differ only by edited code are not compared.
+Databases, the headings of logs, and builds that differ only by edited code came [later](from-and-files-that-builds-fill.md).
 
 **Left.** A writable map of over 16 MiB that one block has to itself has no stamps, so it counts as changed, and replaces the new build's.
-A folder that one block has made reaches no other block's worker (`tests/known_issues/test_upgrade.py`).
 
 **Test.** `tests/data/test_files_from_another_job.py`.

@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** An attribute that differs is taken if the new build left it at zero, as an array's cells are. Otherwise the job stops and asks.
 
-**Cost.** It also asks about an attribute that only records a changed parameter, such as the number of steps.
+**Cost.** It also asked about an attribute that only records a changed parameter, until files were [merged](from-and-files-that-builds-fill.md).
 
-**Test.** `tests/data/test_files_from_another_job.py::test_an_attribute_that_the_steps_changed_in_a_larger_file_is_taken_or_asked_about`.
+**Test.** `tests/data/test_files_from_another_job.py::test_an_attribute_that_the_steps_changed_in_a_larger_file_is_taken`.

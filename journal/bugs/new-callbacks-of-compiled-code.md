@@ -26,4 +26,5 @@ a list, and checks that they return in order. Each block now has its own head of
 A library's other threads cannot call Python, so one that printed while another block had the unit locked stalled the worker. A block that gives way within a
 `print` now lends a unit beforehand, and a few instructions of machine code put its number in the threads' statements.
 
-A second reader (a model) put back the expected failure for a unit that was never opened. That job now stops by name, but still does not run.
+**Still open.** A second reader (a model) put back the expected failure for a unit that was never opened. That job now stops by name, but still does not run
+(`tests/known_issues/test_compiled_code_and_processes.py`).

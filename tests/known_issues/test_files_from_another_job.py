@@ -13,6 +13,12 @@ class Pickled(Base):
         Path("run.pickle").write_bytes(pickle.dumps([x, done + 1]))
     def result(self, block, state): return pickle.loads(Path("run.pickle").read_bytes())
 """
+POSITIONS = """
+class Positions(Heading):
+    def write(self, block):
+        self.last = block.cache.tell()
+        super().write(block)
+"""
 
 
 @pytest.mark.xfail(reason="a pickle is not merged, so the job asks for `--variables`", strict=True)
@@ -34,3 +40,10 @@ def test_a_file_whose_path_a_hook_has_kept_is_in_the_new_timed_folder(client, tm
     first = run(client, tmp_path, "KeptAndListed", {}, JOBS + KEPT)
     second = run(client, tmp_path, "KeptAndListed", {"steps": 4}, JOBS + KEPT, from_job=first.id)
     assert "kept.txt" in client.result(second.id)
+
+
+@pytest.mark.xfail(reason="a position that the job has kept would lead to other bytes", strict=True)
+def test_an_extended_job_that_asks_for_positions_may_write_a_longer_heading(client, tmp_path):
+    first = run(client, tmp_path, "Positions", {}, JOBS + POSITIONS)
+    second = run(client, tmp_path, "Positions", {"steps": 4, "x": 100}, JOBS + POSITIONS, from_job=first.id)
+    assert second.state == "completed", second.error

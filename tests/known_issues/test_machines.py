@@ -44,3 +44,8 @@ def test_a_job_whose_steps_grow_from_5_s_to_200_s_keeps_its_machines_with_no_con
 @pytest.mark.xfail(reason="an endless loop cannot be told from one more long step", strict=True)
 def test_a_job_with_long_steps_that_loops_for_ever_loses_its_machines_within_two_minutes():
     assert after_a_silent_step(100, computes_for_s=math.inf) < 120
+
+
+@pytest.mark.xfail(reason="a first long sleep cannot be told from a hang", strict=True)
+def test_a_job_that_first_sleeps_for_200_s_keeps_its_machines_with_no_controller():
+    assert after_a_silent_step(80, computes_for_s=80) > 200

@@ -4,7 +4,7 @@ import pytest
 
 from ebbtide.job.check import check
 from tests.ranks.test_generated import DRAWS, differences
-from tests.ranks.test_leaving import come_and_go
+from tests.ranks.test_leaving import REGISTERS, come_and_go
 from tests.ranks.test_library_objects import differences_with_library
 
 JOB = """
@@ -73,3 +73,8 @@ def test_a_run_undoes_what_the_constructor_did_to_a_librarys_object_before_it_re
     monkeypatch.setenv("LOCAL", "1")
     init = "self.lock = threading.Lock(); bag.items.append(0)"
     assert differences_with_library(tmp_path, "bag.items", init, "import threading\nbag = small.Bag()") == []
+
+
+@pytest.mark.xfail(reason="a finalizer may still call the methods of a callback's structure", strict=True)
+def test_a_block_with_a_finalizer_frees_its_globals_though_a_callback_takes_its_structure(tmp_path):
+    come_and_go(tmp_path, f"{REGISTERS}import weakref\ncallback = ctypes.CFUNCTYPE(None, Rows)(lambda _: None)", "0")

@@ -30,3 +30,4 @@ def test_a_worker_with_long_steps_leaves_a_drained_machine_within_a_few_of_them(
     recorded = Injector(cluster, History("injector", cluster.history)).recorded
     move = eventually(lambda: recorded("coordinator", "change"), 120)[0]
     assert move["iteration"] - move["began"] <= 4  # counted from when the new worker listens
+    assert not recorded("coordinator", "declined")  # which would have begun the count again
