@@ -1,6 +1,6 @@
 # A job completed with lines missing, after its worker's disk had been full
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model): 230 of 400 lines, or empty logs, with no warning.
 
@@ -12,5 +12,7 @@ never fit, and the job would buy machines for ever.
 
 A tester then showed just that for a job whose own log filled the disk: 50 attempts. So the machine is blamed only if the job has under a quarter of what
 is on it, and the errors of a `logging.FileHandler`, which the job has already had, do not count.
+
+**Still open.** That failure at a restore also comes if `TMPDIR` is full only for a moment (`tests/known_issues/test_files.py`).
 
 **Test.** `tests/data/test_tight_disk.py`.

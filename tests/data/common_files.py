@@ -6,6 +6,7 @@ import os
 import sqlite3
 import subprocess
 import sys
+import tempfile
 import time
 
 import h5py
@@ -282,6 +283,13 @@ class FillsItsDisk(BufferedLog):
     def result(self, block, state):
         if self.how == "buffers too":
             super().result(block, state)
+
+
+class TemporaryTable(Writes):
+    def write(self, block, state):
+        if block.index == block.iteration == 0:
+            with open(f"{tempfile.gettempdir()}/table", "wb") as file:
+                file.write(b"x" * 200_000)
 
 
 class CountsElsewhere(Writes):

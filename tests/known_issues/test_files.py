@@ -1,15 +1,25 @@
 """What still goes wrong with a job's files."""
 
+import os
+
 import numpy as np
 import pytest
 
-from tests.conftest import found_under
+from tests.conftest import eventually, found_under
 from tests.data import test_drawn_databases as databases
 from tests.data import test_shared_maps as maps
-from tests.data.common_files import ConsumesElsewhere, CountsElsewhere, DrawnInConstructor, OneLogAndALibrary
+from tests.data.common_files import (
+    ConsumesElsewhere,
+    CountsElsewhere,
+    DrawnInConstructor,
+    OneLogAndALibrary,
+    TemporaryTable,
+)
+from tests.data.test_drawn_files import disturb
 from tests.data.test_files_of_all_blocks import run
 from tests.ranks import moves
 from tests.ranks import test_files_elsewhere as elsewhere
+from tests.small_disk import _INSIDE, SmallDisk, may_mount
 
 
 @pytest.mark.xfail(reason="the kernel does not say who has read a file", strict=False)
@@ -62,3 +72,36 @@ def test_a_suspension_repeats_no_step(shared_cluster, tmp_path):
 def test_a_filled_map_that_the_blocks_clear_wholly_keeps_its_zeros(shared_cluster, tmp_path):
     files, _, _ = maps.run(shared_cluster, tmp_path, "filled, all cleared", 2, (), maps.ClearsItsCell)
     assert np.any([np.load(path) == 0 for path in files], axis=0).all()
+
+
+@pytest.mark.xfail(reason="a script's unknown folder may be any that it names", raises=AssertionError, strict=True)
+def test_a_job_may_remove_its_old_files_elsewhere_though_a_script_removes_others_of_that_pattern(tmp_path):
+    body = """
+        def cache(self, block): subprocess.run(["sh", "begin.sh", OUT])
+        def see(self, block):
+            Path(f"{self.own}-{block.iteration}.dat").write_text("abc")
+            Path(f"{self.own}-{block.iteration - 2}.dat").unlink(missing_ok=True)
+    """
+    folder = elsewhere.probe(tmp_path, body)
+    (folder / "begin.sh").write_text("mkdir -p $1\nt=$(mktemp -d)\necho 1 > $t/a.dat\nrm $t/*.dat\n")
+    assert moves.moved(folder) == elsewhere.always(None)
+
+
+@pytest.mark.xfail(_INSIDE not in os.environ, reason="they may never fit, so no other machine is tried", strict=True)
+@may_mount
+def test_a_job_waits_for_room_for_its_temporary_files_at_a_restore(start_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str((disk := SmallDisk(tmp_path / "tmp", 20)).folder))
+    with start_cluster().client() as client:
+        job = client.submit(TemporaryTable, {"until": str(tmp_path / "until")}, workers=1, policy="fixed").id
+        disturb(client, job, ())
+        client.suspend(job)
+        eventually(lambda: client.job(job).state == "suspended" and not found_under(disk.folder, "table"), 100)
+        (spare := disk.folder / "spare").write_bytes(bytes(64 << 10))
+        disk.fill()
+        spare.unlink()
+        client.resume(job)
+        eventually(lambda: (now := client.job(job)).rollbacks or now.state == "failed", 100)
+        disk.clear()
+        (tmp_path / "until").touch()
+        status = client.wait(job, 100)
+        assert status.state == "completed", status.error

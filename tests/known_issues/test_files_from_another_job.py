@@ -32,6 +32,18 @@ def test_an_extended_job_finds_its_own_setting_and_the_earlier_steps_in_one_pick
 KEPT = """
 class KeptAndListed(KeptPaths):
     def result(self, block, state): return os.listdir(self.folder)
+
+class AllKept(Base):
+    blocks = 2
+    def cache(self, block):
+        self.folder, self.written = Path(f"run_{datetime.now():%Y-%m-%d_%H%M%S_%f}"), []
+        self.folder.mkdir()
+    def write(self, block):
+        self.written.append(self.folder / str(block.iteration))
+        self.written[-1].write_text("1")
+    def result(self, block, state):
+        assert len(os.listdir(self.folder)) == len(self.written)
+        return self.x, sum(int(path.read_text()) for path in self.written)
 """
 
 
@@ -47,3 +59,12 @@ def test_an_extended_job_that_asks_for_positions_may_write_a_longer_heading(clie
     first = run(client, tmp_path, "Positions", {}, JOBS + POSITIONS)
     second = run(client, tmp_path, "Positions", {"steps": 4, "x": 100}, JOBS + POSITIONS, from_job=first.id)
     assert second.state == "completed", second.error
+
+
+@pytest.mark.xfail(reason="a file is under its saved path or its new one, and not both", strict=True)
+def test_a_job_finds_its_files_both_by_their_kept_paths_and_in_the_new_timed_folder(client, tmp_path):
+    job = None
+    for steps, x in (2, 9), (4, 100), (5, 120):
+        job = run(client, tmp_path, "AllKept", {"steps": steps, "x": x}, JOBS + KEPT, from_job=job and job.id)
+        assert job.state == "completed", job.error
+        assert list(client.result(job.id)) == [x, steps]

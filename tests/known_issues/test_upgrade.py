@@ -3,7 +3,7 @@
 import pytest
 
 from tests.ranks.test_inheriting import WORKING, go_on
-from tests.upgrade.test_stored_variables import JOBS, resume
+from tests.upgrade.test_stored_variables import JOBS, WORK_SPACE, resume
 
 
 @pytest.mark.xfail(reason="an array that is passed on may be set anew by the call", strict=True)
@@ -13,7 +13,12 @@ def test_data_that_a_function_keeps_in_a_scratch_array_is_not_dropped_by_an_upgr
 
 @pytest.mark.xfail(reason="the source does not show that no step needs what the old checkpoint lacks", strict=True)
 @pytest.mark.parametrize(
-    "step", ["self.work[:1] = 1; self.work[1:] = 2; self.work.sum()", "LIBC.strlen(self.work.ctypes)"]
+    "step",
+    [
+        "self.work[:1] = 1; self.work[1:] = 2; self.work.sum()",
+        "LIBC.strlen(self.work.ctypes)",
+        "list(map(np.random.seed, [block.iteration])); state['v'] += np.random.rand()",
+    ],
 )
 def test_a_job_that_keeps_all_in_its_state_goes_on_from_an_old_checkpoint(tmp_path, step):
     assert go_on(tmp_path, WORKING.replace("STEP", step), how="old")[0] == 6
@@ -43,6 +48,31 @@ def test_a_job_that_starts_from_another_works_out_again_what_follows_from_a_new_
         def step(self, block, state): state["u"][0] = self.dt
     """
     assert go_on(tmp_path, source, 1, 10)[0] == 20
+
+
+@pytest.mark.xfail(reason="edited code of `setup` is not run, so the job asks for `--variables`", strict=True)
+def test_a_job_that_starts_from_another_works_out_again_what_follows_from_edited_code(tmp_path):
+    source = """
+    class Job(Base):
+        def setup(self, block):
+            self.dt = block.allreduce(2 * X)
+            return super().setup(block)
+        def step(self, block, state): state["u"][0] = self.dt
+    """
+    assert go_on(tmp_path, source, 1, 10)[0] == 20
+
+
+@pytest.mark.xfail(reason="0.4.0 saved no record of the code that had set a variable", strict=True)
+def test_a_job_that_starts_from_one_of_0_4_0_does_not_ignore_an_edit_to_setup(tmp_path):
+    edited = JOBS.replace("return {}", "self.chance = np.random.default_rng(block.allreduce(7)); return {}")
+    resume(tmp_path, "Spawns", "'--variables' in seen", edited, steps=5)
+
+
+@pytest.mark.xfail(reason="it is taken to change only what is printed", strict=True)
+def test_a_display_option_that_setup_set_is_not_dropped_by_an_upgrade(tmp_path):
+    jobs = "import pandas" + WORK_SPACE.replace("return {}", "pandas.options.display.precision = 3; return {}")
+    jobs = jobs.replace("float(self.work.sum())", "pandas.Series([1 / 3]).to_string(index=False)")
+    resume(tmp_path, "Sums", "seen == '0.333' or 'did not save pandas.options' in seen", jobs)
 
 
 @pytest.mark.xfail(reason="`setup` is not run, and had left the variable as it was built", strict=True)

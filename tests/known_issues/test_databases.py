@@ -1,0 +1,68 @@
+"""What still goes wrong with a job's SQLite databases."""
+
+import pytest
+
+from tests.data.test_drawn_files import SUSPEND, disturb
+from tests.data.test_files_in_checkpoints import save_again
+
+JOB = """
+import os, sqlite3, subprocess, sys, tempfile, time, ebbtide
+class Job(ebbtide.Job):
+    blocks = 3
+    def __init__(self, until): self.until = until
+    def cache(self, block):
+        self.path = {path}
+        database = sqlite3.connect(self.path, isolation_level=None)
+        database.executescript("pragma journal_mode=wal; pragma synchronous=off; create table if not exists steps(i)")
+        return database
+    def setup(self, block): return {{}}
+    def step(self, block, state):
+        time.sleep(0.01)
+        assert block.cache.execute("insert into steps values(1)").lastrowid == block.iteration + 1
+        {step}
+        return block.allreduce(os.path.exists(self.until), "max")
+"""
+OWN = "f'{block.index}.db'"
+
+
+def run(cluster, folder, path, step, events, saves=0):
+    (folder / "job.py").write_text(JOB.format(path=path, step=step))
+    with cluster.client() as client:
+        job = client.submit(f"{folder}/job.py:Job", {"until": f"{folder}/until"}, workers=2, policy="fixed").id
+        try:
+            disturb(client, job, [*events, *[lambda: save_again(client, job)] * saves])
+        finally:
+            (folder / "until").touch()
+        status = client.wait(job, 100)
+        assert (status.state, status.rollbacks) == ("completed", 0), status.error
+
+
+@pytest.mark.xfail(reason="SQLite cannot open it after a restore", raises=AssertionError, strict=True)
+def test_a_database_with_a_drawn_name_in_the_temporary_folder_moves(shared_cluster, tmp_path):
+    run(shared_cluster, tmp_path, "tempfile.mktemp()", "pass", [SUSPEND])
+
+
+@pytest.mark.xfail(reason="the rebuild's connection has the first mode", raises=AssertionError, strict=True)
+def test_a_database_moves_after_a_step_has_changed_its_journal_mode(shared_cluster, tmp_path):
+    run(shared_cluster, tmp_path, OWN, "block.cache.execute('pragma journal_mode=delete').fetchall()", [SUSPEND])
+
+
+WATCH = """
+import fcntl, os, sys, time
+with open(sys.argv[1], "rb+") as file:
+    while not os.path.exists(sys.argv[2]):
+        time.sleep(0.001)
+        try:
+            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 510, 0x4000_0002)  # as SQLite does when it closes
+        except OSError:
+            continue
+        open(sys.argv[2] + "-unlocked", "w").close()
+        break
+"""
+
+
+@pytest.mark.xfail(reason="closing a copied file drops the process's locks on it for a moment", strict=False)
+def test_a_database_stays_locked_while_a_checkpoint_copies_it(shared_cluster, tmp_path):
+    step = f"block.iteration or subprocess.Popen([sys.executable, '-Sc', {WATCH!r}, self.path, self.until])"
+    run(shared_cluster, tmp_path, OWN, step, (), saves=2)
+    assert not (tmp_path / "until-unlocked").exists()
