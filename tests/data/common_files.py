@@ -292,6 +292,20 @@ class TemporaryTable(Writes):
                 file.write(b"x" * 200_000)
 
 
+class RotatesElsewhere(Writes):
+    def cache(self, block):
+        with open(script := f"begin{block.index}.sh", "w") as file:
+            file.write("mkdir -p $1\nt=$(mktemp -d)\necho 1 > $t/a.dat\nrm $t/*.dat\n")
+        subprocess.run(["sh", script, folder := f"{self.until}-out"], check=True)
+        return f"{folder}/{block.index}-%d.dat"
+
+    def write(self, block, state):
+        with open(block.cache % block.iteration, "w") as file:
+            file.write("abc")
+        if block.iteration > 1:
+            os.remove(block.cache % (block.iteration - 2))
+
+
 class CountsElsewhere(Writes):
     def write(self, block, state):
         with open(f"{self.until}-{block.index}", "a") as file:

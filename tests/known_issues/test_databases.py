@@ -43,8 +43,8 @@ def test_a_database_with_a_drawn_name_in_the_temporary_folder_moves(shared_clust
 
 
 @pytest.mark.xfail(reason="the rebuild's connection has the first mode", raises=AssertionError, strict=True)
-def test_a_database_moves_after_a_step_has_changed_its_journal_mode(shared_cluster, tmp_path):
-    run(shared_cluster, tmp_path, OWN, "block.cache.execute('pragma journal_mode=delete').fetchall()", [SUSPEND])
+def test_a_database_moves_after_a_step_has_changed_its_journal_mode(cluster, tmp_path):
+    run(cluster, tmp_path, OWN, "block.cache.execute('pragma journal_mode=delete').fetchall()", [SUSPEND])
 
 
 WATCH = """

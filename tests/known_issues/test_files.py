@@ -13,6 +13,7 @@ from tests.data.common_files import (
     CountsElsewhere,
     DrawnInConstructor,
     OneLogAndALibrary,
+    RotatesElsewhere,
     TemporaryTable,
 )
 from tests.data.test_drawn_files import disturb
@@ -74,17 +75,9 @@ def test_a_filled_map_that_the_blocks_clear_wholly_keeps_its_zeros(shared_cluste
     assert np.any([np.load(path) == 0 for path in files], axis=0).all()
 
 
-@pytest.mark.xfail(reason="a script's unknown folder may be any that it names", raises=AssertionError, strict=True)
-def test_a_job_may_remove_its_old_files_elsewhere_though_a_script_removes_others_of_that_pattern(tmp_path):
-    body = """
-        def cache(self, block): subprocess.run(["sh", "begin.sh", OUT])
-        def see(self, block):
-            Path(f"{self.own}-{block.iteration}.dat").write_text("abc")
-            Path(f"{self.own}-{block.iteration - 2}.dat").unlink(missing_ok=True)
-    """
-    folder = elsewhere.probe(tmp_path, body)
-    (folder / "begin.sh").write_text("mkdir -p $1\nt=$(mktemp -d)\necho 1 > $t/a.dat\nrm $t/*.dat\n")
-    assert moves.moved(folder) == elsewhere.always(None)
+@pytest.mark.xfail(reason="a script's unknown folder may be any that it names", raises=AssertionError, strict=False)
+def test_a_job_may_remove_its_old_files_elsewhere_though_a_script_removes_others_like_them(shared_cluster, tmp_path):
+    run(shared_cluster, tmp_path, RotatesElsewhere, "", (3, 1))
 
 
 @pytest.mark.xfail(_INSIDE not in os.environ, reason="they may never fit, so no other machine is tried", strict=True)

@@ -68,3 +68,19 @@ def test_a_job_finds_its_files_both_by_their_kept_paths_and_in_the_new_timed_fol
         job = run(client, tmp_path, "AllKept", {"steps": steps, "x": x}, JOBS + KEPT, from_job=job and job.id)
         assert job.state == "completed", job.error
         assert list(client.result(job.id)) == [x, steps]
+
+
+SHORT = """
+class ShortName(TimedFolder):
+    blocks = 1
+    def cache(self, block):
+        self.folder = Path(f"run_{uuid.uuid4().hex[:6]}")
+        self.folder.mkdir()
+"""
+
+
+@pytest.mark.xfail(reason="so short a name may come from a parameter", strict=False)
+def test_a_folder_that_is_named_by_six_digits_of_a_uuid_keeps_its_files(client, tmp_path):
+    first = run(client, tmp_path, "ShortName", {}, JOBS + SHORT)
+    second = run(client, tmp_path, "ShortName", {"steps": 4}, JOBS + SHORT, from_job=first.id)
+    assert client.result(second.id)[1] == 4

@@ -86,3 +86,24 @@ def test_a_new_parameter_counts_if_setup_would_now_set_a_variable_from_it(tmp_pa
         def step(self, block, state): state["u"][0] = self.force
     """
     assert go_on(tmp_path, source, 1, 10)[0] != 0
+
+
+@pytest.mark.xfail(reason="only one assignment is run again, so the job asks for `--variables`", strict=True)
+@pytest.mark.parametrize(
+    "setup",
+    [
+        "n = self.x + block.index; self.dx = np.full(2, n); self.dt = self.dx[0] / 2",
+        "self.dt = 5; self.prints_every = block.allreduce(self.x)",
+    ],
+    ids=["several assignments", "no effect on the answer"],
+)
+def test_a_job_that_starts_from_another_goes_on_if_its_new_values_are_plain(tmp_path, setup):
+    source = f"""
+    class Job(Base):
+        def __init__(self, x): self.x = x
+        def setup(self, block):
+            {setup}
+            return super().setup(block)
+        def step(self, block, state): state["u"][0] = self.dt
+    """
+    assert go_on(tmp_path, source, 1, 10)[0] == 5
