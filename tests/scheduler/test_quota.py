@@ -351,3 +351,12 @@ def test_a_job_does_not_recover_on_a_drained_machine_whose_replacement_is_bootin
     job.stage = Stage.RECOVERING
     pool.until(lambda: job.size == 2, within_s=100)
     assert only not in job.members
+
+
+def test_a_claim_that_is_held_back_uses_an_empty_machine_on_which_a_worker_has_died() -> None:
+    pool, (full, suspect) = pool_of(2, slots=4, quota=4)
+    place(pool, "neighbour", {full: 4}, claim=2.6)
+    job = place(pool, "job", {full: 5}, claim=1.4, suspects=[suspect])
+    job.extra["pause_s"] = 0.0
+    pin(job, 5)
+    pool.until(lambda: job.claim is None, within_s=200)

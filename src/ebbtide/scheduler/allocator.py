@@ -124,8 +124,10 @@ class Allocator:
         movable = [tenant for tenant in sharers if not tenant.demand.busy and may_move(tenant)]
         movable.sort(key=lambda tenant: handoffs.still_since[tenant.demand.job])
         shared = set().union(*(tenant.workers for tenant in sharers))
+        # A suspect machine is not replaced, so jobs that lack cores must use it.
+        shunned = supply.barred.union(supply.slow) if self._held_back else supply.last_resort
         for kind in sorted({tenant.demand.arithmetic for tenant in movable}):
-            machines = [machine for machine in occupancy.open[kind] if machine not in supply.last_resort]
+            machines = [machine for machine in occupancy.open[kind] if machine not in shunned]
             alike = [tenant for tenant in movable if tenant.demand.arithmetic == kind]
             balancer = Balancer(occupancy, machines, alike, shared)
             for tenant in tenants:
