@@ -1,5 +1,6 @@
 """Fixtures that start real clusters, with boots shortened to a fraction of a second."""
 
+import glob
 import os
 import shutil
 import subprocess
@@ -84,6 +85,11 @@ def found_under(folder: Path, pattern: str) -> list[Path]:
     """The paths whose last parts match. Unlike `rglob`, this does not fail on a folder that is deleted meanwhile."""
     paths = (Path(parent, name) for parent, folders, files in os.walk(folder) for name in [*folders, *files])
     return [path for path in paths if path.match(pattern)]
+
+
+def globbed(folder: Path, pattern: str) -> list[Path]:
+    """Like `folder.glob(pattern)`, which fails on a folder that is deleted meanwhile."""
+    return [folder / name for name in glob.glob(pattern, root_dir=folder, include_hidden=True)]
 
 
 def copy_of(module: ModuleType, folder: Path) -> str:

@@ -15,6 +15,7 @@ from ebbtide.client.access import CLUSTER_FILE_KEYS, find_cluster
 from ebbtide.client.submission import load_job_config
 from ebbtide.cluster import ConfigError, configure, load_config
 from ebbtide.cluster.config import ClusterConfig
+from tests.conftest import found_under
 
 SPREAD = """
 replicated = true
@@ -78,11 +79,11 @@ def test_each_folder_is_private_and_holds_only_what_its_service_needs(load):
     hosts = {service.name: service.manifest.host for service in cluster.services()}
     assert hosts["controller-1"] == hosts["etcd-1"] == hosts["garage-1"] == "b.invalid"
     assert cluster.service("controller-0").address == "https://a.invalid:7401"
-    for path in [cluster.directory, *cluster.directory.rglob("*")]:
+    for path in [cluster.directory, *found_under(cluster.directory, "*")]:
         assert not stat.S_IMODE(path.stat().st_mode) & 0o077, path
     token = re.search(r'"token": "(\w+)"', (cluster.directory / "client.json").read_text())[1]
     for service in cluster.services():
-        content = "".join(path.read_text() for path in service.folder.rglob("*") if path.is_file())
+        content = "".join(path.read_text() for path in found_under(service.folder, "*") if path.is_file())
         assert (token in content) == ('"master"' in content) == (service.kind == "controller")
         for path in re.findall(rf'"({cluster.directory}/[^"]+)"', content):
             assert Path(path).is_relative_to(service.folder)

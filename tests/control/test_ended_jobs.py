@@ -12,6 +12,7 @@ from ebbtide.control.core import archiver, garbage
 from ebbtide.protocol import api
 from ebbtide.store.blobs import BlobsError, Space
 from ebbtide.store.directory import DirectoryBlobs
+from tests.conftest import globbed
 from tests.control.served import SUBMISSION
 
 
@@ -87,7 +88,7 @@ async def test_damage_costs_only_a_job_whose_two_copies_are_both_lost(rig, tmp_p
     assert "damaged" in (await rig.ask("GET", f"/v1/jobs/{lost}"))[1]["error"]
     assert await rig.ok("POST", f"/v1/jobs/{lost}/delete?wait=30") == {"job": lost, "erased": True}
     assert not list(blobs.glob(f"jobs/{lost}*"))
-    for path in blobs.glob("archive/*/*"):
+    for path in globbed(blobs, "archive/*/*"):
         path.unlink()
     await restart(rig)
     async with asyncio.timeout(30):

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.conftest import quick_cluster
+from tests.conftest import found_under, quick_cluster
 from tests.data import drawn_operations
 from tests.data.test_drawn_files import KILL, SUSPEND, disturb
 
@@ -39,7 +39,8 @@ def play_plainly(folder, steps):
 
 
 def regular_files(folder):
-    paths = (path for path in folder.glob("local-*/**/*") if path.is_file() and path.resolve() == path)
+    found = (path for top in folder.glob("local-*") for path in found_under(top, "*"))
+    paths = (path for path in found if path.is_file() and path.resolve() == path)
     return {str(path.relative_to(folder)): path.read_bytes() for path in paths}
 
 

@@ -2,17 +2,17 @@
 
 import pytest
 
-from tests.conftest import eventually
+from tests.conftest import eventually, globbed
 from tests.data.common_files import BLOCKS, ConsumesElsewhere, RemakesElsewhere
 from tests.data.test_files_of_all_blocks import run
 
 
 def test_a_constructor_may_make_a_folder_with_a_file_that_a_hook_uses_up(shared_cluster, tmp_path):
     def look():
-        eventually(lambda: [path.name for path in tmp_path.glob("until-*/*")] == ["used"] * BLOCKS)
+        eventually(lambda: [path.name for path in globbed(tmp_path, "until-*/*")] == ["used"] * BLOCKS)
 
     run(shared_cluster, tmp_path, ConsumesElsewhere, "", (4, look, 1, look, 3, 0))
-    assert [path.name for path in tmp_path.glob("until-*/*")] == ["used"] * BLOCKS
+    assert [path.name for path in globbed(tmp_path, "until-*/*")] == ["used"] * BLOCKS
 
 
 def test_a_hook_does_not_find_a_removed_file_while_its_block_is_built_again(shared_cluster, tmp_path):

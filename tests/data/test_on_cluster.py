@@ -21,7 +21,7 @@ from ebbtide.client.access import read_access
 from ebbtide.client.errors import DamagedDataError
 from ebbtide.client.submission import JobConfig, as_target, prepare
 from ebbtide.job import values
-from tests.conftest import eventually, found_under, quick_cluster, run_command
+from tests.conftest import eventually, found_under, globbed, quick_cluster, run_command
 from tests.data import jobs
 from tests.docs.pages import listings, shell
 
@@ -186,12 +186,12 @@ def test_simultaneous_copies_of_a_submission_store_its_input_and_its_origin_once
         config = JobConfig(as_target(jobs.Smooth), params={"path": site.field, "iterations": 2}, workers=2, **options)
         with ThreadPoolExecutor(4) as threads:
             (job,) = {job.id for job in threads.map(site.client.send, [prepare(config)] * 4, [key] * 4)}
-        assert len(list(site.store.glob(f"jobs/{job}.*/code*.files"))) == 1
+        assert len(globbed(site.store, f"jobs/{job}.*/code*.files")) == 1
         assert site.client.wait(job, 120).state == "completed"
         return job
 
     heir = submit_four("copies-from", from_job=submit_four("copies"))
-    assert len(list(site.store.glob(f"jobs/{heir}.*/origin/*/*"))) == 1
+    assert len(globbed(site.store, f"jobs/{heir}.*/origin/*/*")) == 1
 
 
 def test_a_stalled_upload_shows_in_storage_is_overtaken_and_is_then_deleted(site, monkeypatch):
@@ -207,18 +207,18 @@ def test_a_stalled_upload_shows_in_storage_is_overtaken_and_is_then_deleted(site
 
     monkeypatch.setattr(upload, "_store", store_and_stall)
     job = site.complete(jobs.Smooth, params, submission_id="stalled")
-    eventually(lambda: len(list(site.store.glob(f"jobs/{job}.*/code*.files"))) == 1)
+    eventually(lambda: len(globbed(site.store, f"jobs/{job}.*/code*.files")) == 1)
     os.utime(draft, (0, 0))
     eventually(lambda: client.storage().unfinished_bytes == 0)
     assert not draft.exists()
 
 
 def test_an_upload_that_fails_leaves_nothing(site, monkeypatch):
-    versions, before = iter(range(9)), set(site.store.glob("jobs/*/code*/*"))
+    versions, before = iter(range(9)), set(globbed(site.store, "jobs/*/code*/*"))
     monkeypatch.setattr(upload.shipping, "version_of", lambda path: path == site.field and next(versions))
     with pytest.raises(ClientError, match="changed while it was being uploaded"):
         site.client.submit(jobs.Smooth, {"path": site.field})
-    eventually(lambda: set(site.store.glob("jobs/*/code*/*")) == before)
+    eventually(lambda: set(globbed(site.store, "jobs/*/code*/*")) == before)
 
 
 @pytest.mark.parametrize("fate", ["running", "suspended", "cancelled", "failed"])

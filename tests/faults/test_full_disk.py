@@ -8,7 +8,7 @@ import ebbtide
 from ebbtide.client import RefusedError
 from ebbtide.cluster import shutdown
 from ebbtide.lab.audit import audit
-from tests.conftest import eventually, quick_cluster, run_command
+from tests.conftest import eventually, globbed, quick_cluster, run_command
 from tests.live import chain
 from tests.small_disk import SmallDisk, may_mount
 from tests.upgrade.jobs import Chain
@@ -71,7 +71,7 @@ def test_a_stopped_cluster_starts_on_a_full_disk_with_new_settings_and_deletes_a
     with disk.kept_full(), quick_cluster(disk.folder, tuning=TUNING) as cluster, cluster.client() as client:
         assert_right(client, "kept", 12)
         run_command("delete", "kept", "-C", cluster.directory, cwd=tmp_path)
-        eventually(lambda: not client.jobs() and not list(cluster.directory.glob("checkpoints/jobs/*/*")))
+        eventually(lambda: not client.jobs() and not globbed(cluster.directory, "checkpoints/jobs/*/*"))
 
 
 @may_mount

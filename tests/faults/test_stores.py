@@ -12,7 +12,7 @@ from tests.campaign.clients import churn
 from tests.campaign.compare import differences
 from tests.campaign.injector import Injector
 from tests.campaign.run import campaign, crashes, start
-from tests.conftest import eventually, quick_cluster
+from tests.conftest import eventually, globbed, quick_cluster
 
 
 def delayed(scenario, cause):
@@ -59,7 +59,7 @@ def test_a_damaged_checkpoint_is_never_restored(damaged, start_scenario):
     eventually(lambda: scenario.status.state == "suspended")
     older, newer = (event["iteration"] for event in scenario.recorded("controller", "saved")[-2:])
     for iteration in [older, newer][-damaged:]:
-        objects = scenario.cluster.directory.glob(f"checkpoints/jobs/{scenario.job}*/state/{iteration:012d}-*")
+        objects = globbed(scenario.cluster.directory, f"checkpoints/jobs/{scenario.job}*/state/{iteration:012d}-*")
         path = max(objects, key=lambda path: path.stat().st_size)
         content = bytearray(path.read_bytes())
         content[len(content) // 2] ^= 1

@@ -16,6 +16,7 @@ from obstore.store import S3Store
 from ebbtide.job.values import checksum
 from ebbtide.store.blobs import MissingBlobError, open_blobs
 from ebbtide.store.redundancy import get_checked
+from tests.conftest import globbed
 from tests.store.rig import Rig, eventually, running
 
 # Each node is told that the others have every block, so it is as if they had yet to send them.
@@ -26,7 +27,7 @@ disk_state.has_block = lambda data, block: True
 
 
 def block_files(rig: Rig) -> list[Path]:
-    return [file for member in rig.members for file in member.data.glob("blocks/??/??/*")]
+    return [file for member in rig.members for file in globbed(member.data, "blocks/??/??/*")]
 
 
 def crash_without_blocks(rig: Rig, without: str = "") -> dict[Path, bytes]:

@@ -20,7 +20,7 @@ from ebbtide.job.loading import shipping
 from ebbtide.protocol.api import ENDED
 from ebbtide.transport.authority import Authority
 from tests.cluster.test_own_stores import accepting_loss
-from tests.conftest import eventually, run_command
+from tests.conftest import eventually, globbed, run_command
 from tests.upgrade.jobs import Chain
 from tests.upgrade.make_stored_cluster import plain
 
@@ -261,7 +261,7 @@ def test_all_is_still_there_after_this_version_has_run_and_restarted(stored, tmp
             let_the_killed_job_go_on(client)
             assert_whole_answer(stored, client, "killed")
             # Every ended job moves to the archive, so the next leader has to read them from there.
-            eventually(lambda: len(list(cluster.directory.glob("checkpoints/jobs/*/ended-*[0-9]"))) > len(stored.ended))
+            eventually(lambda: len(globbed(cluster.directory, "checkpoints/jobs/*/ended-*[0-9]")) > len(stored.ended))
             cluster.restart(cluster.services("controller"))
             assert_all_is_there(stored, client)
             for name in "cancelled", "cancelled-archived":
