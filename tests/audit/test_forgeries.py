@@ -131,6 +131,13 @@ def a_checkpoint_is_recorded_and_was_never_stored(h):
 
 
 @caught_by("saved-forward")
+def a_crashed_attempts_checkpoint_is_recorded_before_the_next_has_tasks(h):
+    term = h.first("controller", "term")
+    saved = h.all("controller", "saved", term=term["term"] - 1)[-1]
+    h.put_after(term, saved | {"iteration": saved["iteration"] + 1, "leader": term["leader"]})
+
+
+@caught_by("saved-forward")
 def an_old_attempt_saves(h):
     term = h.first("controller", "term")
     h.put_after(term, h.first("controller", "saved") | {"iteration": 10_000, "leader": term["leader"]})

@@ -19,12 +19,13 @@ def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool, res
     """
     attempt, assignment, ended = 1, 0, None
     last_to_run = 1  # the newest attempt that has had tasks
+    stopped = None  # the same, if a stop may have ended it. Only then may a resume find one of its checkpoints.
     last: Event | None = record.origin
     for event in record.events:
         match event["e"]:
             case "saved" | "resaved":
                 checks["saved-forward"].expect(
-                    event["term"] in (attempt, last_to_run) and not ended and _rank(event) > _rank(last),
+                    event["term"] in (attempt, stopped) and not ended and _rank(event) > _rank(last),
                     "job %s: attempt %d saved iteration %d, when the record stood at attempt %d and iteration %d",
                     *(job, event["term"], event["iteration"], attempt, _rank(last)[0]),
                 )
@@ -47,10 +48,12 @@ def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool, res
                     *(job, event["term"], _key(restore), _key(last)),
                 )
                 attempt, last = event["term"], restore
+                if event.get("state") == "suspended":
+                    stopped = last_to_run
             case "assignment":
-                assignment, last_to_run = event["number"], attempt
+                assignment, last_to_run, stopped = event["number"], attempt, None
             case "ended":
-                ended = event["state"]
+                ended, stopped = event["state"], last_to_run
             case "reopened":
                 may = ended == event["was"] and ended != "completed" and resumes > 0
                 checks["reopened"].expect(may, "job %s was %s, and was reopened unasked", job, ended or "unfinished")
@@ -69,7 +72,9 @@ def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool, res
                     *(attempt, assignment, _key(last)),
                 )
                 if (event["assignment"] or 0) > assignment:
-                    last_to_run = event["term"]
+                    last_to_run, stopped = event["term"], None
+                elif event["term"] > attempt or event["state"] in ENDED:  # the leader died before it could say why
+                    stopped = last_to_run
                 attempt, last, assignment = event["term"], newest, event["assignment"] or 0
                 ended = event["state"] if event["state"] in ENDED else None
 
