@@ -1,6 +1,6 @@
 # `--from` cannot join what a new build and the old steps wrote in one file
 
-Status: fixed, but for a stop over kinds of file that are not merged
+Status: partly fixed
 
 **Found by** an independent tester (a model), who extended jobs by more steps. The database turned up while we mended those.
 
@@ -30,7 +30,8 @@ parameters: it does not show old code. Flushing a heading to record it: the next
 **Cost.** Each build reads the files that it has written. Under new code or parameters, a saved file that the build writes too is copied on the worker's disk.
 Edited code can now be asked to choose.
 
-**Left.** A pickle that both jobs change stops the job. So does a larger HDF5 dataset in a file with references, and a heading of another length
+**Left.** An open compressed file that is not text is taken whole, since a stop refused every `.tar.gz`. A drawn UUID keeps its saved value, since rows may
+refer to it. A changed input outside the job is not noticed. A pickle that both jobs change stops the job. So does a larger HDF5 dataset in a file with references, and a heading of another length
 if the job asks for positions or sizes. A heading in the buffer of C or Fortran is in no record, and is replaced only if
 it differs in nothing but numbers. A large file that many builds change in place has no record, and is compared as before.
 

@@ -28,7 +28,7 @@ file may be a piece, or ahead of the checkpoint. Every worker would also have to
 We had first called the rest traceless, but most of it shows in the source or in later steps. These now count as lost: a view that `setup` got from a Numba
 function, an option that it set in a library, a `scratch` array that only it fills or that steps only add to, memory behind a hidden pointer that changes
 after the restore, and a listing of a folder that the steps write in, if the earlier files' names are unknown.
-Independent testers (models) found that our first rules restarted sound jobs too: for a display option, a local named like an import, or an array
+Independent testers (models) found that our first rules restarted sound jobs too: for a local named like an import, or an array
 that is cleared under another name. The rules are narrower now, and hold under `--from` as well.
 
 **Still open.** A `scratch` array that is passed to a function looks the same whether it carries data or not. Nor is there a trace of hidden memory

@@ -183,6 +183,14 @@ class KeptPaths(TimedFolder):
         return super().step(block, state)
     def result(self, block, state): return self.x, len(Path(state["path"]).read_text())
 
+class LatestLink(TimedFolder):
+    blocks = 1
+    def write(self, block):
+        (path := self.folder / f"part-{block.iteration}").write_text("1" * self.result(block, {})[1] + "1")
+        os.symlink(path, "next")
+        os.replace("next", "latest")
+    def result(self, block, state): return self.x, os.path.exists("latest") and len(Path("latest").read_text())
+
 class OpenedInSetup(Base):
     def cache(self, block): self.path = f"{time.time_ns()}.txt"
     def setup(self, block):
@@ -286,7 +294,7 @@ class SameLine(Lines):
 """
 MERGED = """Coefficients Attributes MoreRoom Metadata Lines Status Progress Input Database Uncommitted SharedDatabase
     Heading ReadableHeading AppendedHeading HeadingOfOneBlock HeadingInC Logger SharedLog TimedName TimedFolder
-    TimeInVariable DrawnName ProcessName KeptPaths OpenedInSetup ListedFolders
+    TimeInVariable DrawnName ProcessName KeptPaths LatestLink OpenedInSetup ListedFolders
     FollowedLog FollowedByDescriptor Compressed Archive DrawnKey SecondName"""
 
 

@@ -84,3 +84,20 @@ def test_a_folder_that_is_named_by_six_digits_of_a_uuid_keeps_its_files(client, 
     first = run(client, tmp_path, "ShortName", {}, JOBS + SHORT)
     second = run(client, tmp_path, "ShortName", {"steps": 4}, JOBS + SHORT, from_job=first.id)
     assert client.result(second.id)[1] == 4
+
+
+PACKED = """
+class Packed(Base):
+    def cache(self, block):
+        (file := gzip.open("run.gz", "wb")).write(bytes([self.x, 0]))
+        return file
+    def write(self, block): block.cache.write(b"1")
+    def result(self, block, state): return block.cache.close() or gzip.open("run.gz").read()[0]
+"""
+
+
+@pytest.mark.xfail(reason="a compressed file that is not text is taken whole", strict=True)
+def test_a_new_setting_in_an_open_compressed_file_is_not_ignored(client, tmp_path):
+    first = run(client, tmp_path, "Packed", {}, JOBS + PACKED)
+    second = run(client, tmp_path, "Packed", {"steps": 4, "x": 100}, JOBS + PACKED, from_job=first.id)
+    assert second.state == "failed" or client.result(second.id) == 100

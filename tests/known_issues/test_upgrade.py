@@ -3,7 +3,7 @@
 import pytest
 
 from tests.ranks.test_inheriting import WORKING, go_on
-from tests.upgrade.test_stored_variables import JOBS, WORK_SPACE, resume
+from tests.upgrade.test_stored_variables import JOBS, resume
 
 
 @pytest.mark.xfail(reason="an array that is passed on may be set anew by the call", strict=True)
@@ -66,13 +66,6 @@ def test_a_job_that_starts_from_another_works_out_again_what_follows_from_edited
 def test_a_job_that_starts_from_one_of_0_4_0_does_not_ignore_an_edit_to_setup(tmp_path):
     edited = JOBS.replace("return {}", "self.chance = np.random.default_rng(block.allreduce(7)); return {}")
     resume(tmp_path, "Spawns", "'--variables' in seen", edited, steps=5)
-
-
-@pytest.mark.xfail(reason="it is taken to change only what is printed", strict=True)
-def test_a_display_option_that_setup_set_is_not_dropped_by_an_upgrade(tmp_path):
-    jobs = "import pandas" + WORK_SPACE.replace("return {}", "pandas.options.display.precision = 3; return {}")
-    jobs = jobs.replace("float(self.work.sum())", "pandas.Series([1 / 3]).to_string(index=False)")
-    resume(tmp_path, "Sums", "seen == '0.333' or 'did not save pandas.options' in seen", jobs)
 
 
 @pytest.mark.xfail(reason="`setup` is not run, and had left the variable as it was built", strict=True)

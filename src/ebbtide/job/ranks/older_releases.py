@@ -75,7 +75,7 @@ def options_from_setup(built: Inventory) -> Iterator[str]:
         is_set = isinstance(node, ast.Attribute | ast.Subscript) and isinstance(node.ctx, ast.Store)
         place = node.func if isinstance(node, ast.Call) and sources.last_name(node.func) in _SETTERS else node
         if isinstance(place, ast.expr) and (is_set or place is not node) and _root_of(place) in libraries:
-            yield from () if "display." in ast.unparse(node) else [ast.unparse(node)]
+            yield ast.unparse(node)
 
 
 def views_from_kernels(built: Inventory) -> set[str]:

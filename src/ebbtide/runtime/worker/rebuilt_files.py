@@ -148,7 +148,7 @@ class Merge:
             or not self._is_stream()
         ):
             return False
-        if b"\0" in (heading := Path(self._path).read_bytes()) or not heading.endswith(b"\n"):
+        if b"\0" in (heading := Path(self._path).read_bytes()) or not _has_clear_end(heading):
             return False
         with open(self._copy, "rb") as saved:
             old = _with_any_numbers(heading).match(saved.read(PIECE_BYTES))
@@ -189,7 +189,9 @@ class Merge:
             heading = built.read(_MOST_HEADING_BYTES)
             if (start := saved.read(PIECE_BYTES)).startswith(heading):
                 return Outcome.SAVED
-            if built.read(1) or not heading.endswith(b"\n") or not (old := _with_any_numbers(heading).match(start)):
+            if b"\0" in heading:  # such as a tar file, in which times cannot be told from settings
+                return Outcome.SAVED
+            if built.read(1) or not _has_clear_end(heading) or not (old := _with_any_numbers(heading).match(start)):
                 return Outcome.CONFLICT
             with open_stream(draft := f"{self._copy}.draft", "wb") as merged:
                 merged.write(heading + start[old.end() :])
@@ -224,6 +226,12 @@ class Merge:
     def _fill(self) -> Outcome:
         with open(self._copy, "rb") as saved:
             return Outcome.BUILT if _fill_larger(self._path, saved) else Outcome.CONFLICT
+
+
+def _has_clear_end(heading: bytes) -> bool:
+    """A further line with only numbers in it could pass for the first that the steps wrote."""
+    *earlier, last = heading.splitlines() or [b""]
+    return heading.endswith(b"\n") and (not earlier or bool(re.sub(_NUMBER, b"", last).strip(b" ,;\t")))
 
 
 def _with_any_numbers(text: bytes) -> re.Pattern[bytes]:

@@ -1,11 +1,12 @@
 """Gives this job's paths to the files of another, if each build makes those paths from the time or by chance.
 
-A file stays where it is if a hook has kept its path in the state or a variable.
+A file stays where it is if a hook has kept its path in the state, a variable, a link or a text file.
 """
 
 import ast
 import os
 import re
+import stat
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 
@@ -36,7 +37,8 @@ def renamed(
     calls = [node for tree in trees for node in ast.walk(tree) if isinstance(node, ast.Call)]
     drawn = list(_drawn_by(calls))
     movable = {id(file): file for file in files if is_inherited(file) and not file.entry.is_older}
-    changes = {}
+    linked = _names_in(os.fsdecode(file.data) for file in files if stat.S_ISLNK(file.entry.mode))
+    contents, changes = b"".join(file.data for file in files if b"\0" not in file.data), {}
     for block, rank in ranks.items():
         saved = [file.entry for file in movable.values() if block in file.entry.blocks]
         own, built = (
@@ -46,9 +48,9 @@ def renamed(
         names = _drawn_names(own, built, drawn)
         if reads_clock:
             names |= _timed_names(own, _names_in(rank.texts()), _names_in(os.fsdecode(one.path) for one in saved))
-        if not names:
+        if not (names := {old: new for old, new in names.items() if old not in linked}):
             continue
-        known, kept = own | _names_in(rank.texts()), _texts_in(*values[block])
+        known, kept = own | _names_in(rank.texts()), _texts_in(*values[block]) + contents
         paths = _new_paths(saved, set(used[block]), names).items()
         changes[block] = {
             old: new
