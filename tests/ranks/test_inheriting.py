@@ -396,7 +396,7 @@ def test_what_may_be_read_before_it_is_set_is_no_work_space(tmp_path, step):
     assert str(go_on(tmp_path, WORKING.replace("STEP", step), how="old")[0]).startswith("lost")
 
 
-@pytest.mark.parametrize("draw", ["npr.random()", "scipy.sparse.random(5, 5, 0.5)"])
+@pytest.mark.parametrize("draw", ["npr.random()", "npr.random(); np.random.seed(1)", "scipy.sparse.random(5, 5, 0.5)"])
 def test_a_generator_that_only_setup_seeds_is_no_work_space_if_a_step_draws_unseen(tmp_path, draw):
     source = "import scipy.sparse, numpy.random as npr" + WORKING.replace("STEP", draw)
     assert "changes numpy.random" in str(go_on(tmp_path, source, how="old")[0])
@@ -405,6 +405,7 @@ def test_a_generator_that_only_setup_seeds_is_no_work_space_if_a_step_draws_unse
 @pytest.mark.parametrize(
     ("cache", "step", "is_lost"),
     [
+        ("open(__file__)", "list(zip(range(3), block.cache))", True),
         ("iter([1, 2])", "next(block.cache)", True),
         ("dict(file=open(__file__))", "block.cache['file'].readline()", True),
         ("open(__file__)", "block.cache.seek(block.iteration); block.cache.read(1)", False),

@@ -111,6 +111,7 @@ int count(void) { return ++*(int *)~key; }
 
 def test_a_scratch_array_is_lost_only_if_it_carries_data(tmp_path):
     resume(tmp_path, "Sums", "'the scratch array self.work' in str(seen)")
+    resume(tmp_path, "Sums", "'scratch array' in str(seen)", JOBS.replace("scratch(1)", "scratch(1); self.work[:] = 0"))
     resume(tmp_path, "Sums", "seen == 1", WORK_SPACE)
     resume(tmp_path, "Sums", "seen == 1", WORK_SPACE.replace(".fill(0)", " *= 0"))
 

@@ -54,7 +54,7 @@ def read_from_cache(built: Inventory) -> Iterator[str]:
     takes_next = any(map(_TAKES_NEXT.fullmatch, names)) or any(
         isinstance(node, ast.Break) for loop in loops for node in ast.walk(loop)
     )
-    reads_on = takes_next and "seek" not in names
+    reads_on = (takes_next or "zip" in names) and "seek" not in names
     for item in (one for one in built.items.values() if one.path.startswith(CACHE)):
         if issubclass(cls := type(item.obj), io.IOBase):
             yield from [item.path] if reads_on and not (item.obj.closed or item.obj.writable()) else ()
@@ -139,7 +139,8 @@ def scratch_with_data(built: Inventory) -> Iterator[str]:
     for item in built.items.values():
         if is_scratch(item.obj) and "[" not in item.path and (name := derived.name_in(item.path)):
             uses = {use_of(node) for node in once.repeated if sources.last_name(node) == name}
-            loads = (one for one in nodes if isinstance(getattr(one, "ctx", None), ast.Load))
+            loads = [part for one in nodes if isinstance(one, ast.Tuple | ast.List) for part in one.elts]
+            loads = [one for one in loads if isinstance(getattr(one, "ctx", None), ast.Load)]
             if any(sources.last_name(one) == name for one in loads):  # so the build may have given it another name
                 continue
             if uses and "may be set" not in uses and ("added to" in uses or name in once.values):

@@ -133,8 +133,16 @@ def work_space_of(trees: tuple[ast.Module, ...]) -> WorkSpace:
 
 
 def _seeded_in(nodes: Iterable[ast.AST]) -> set[str]:
-    owners = (ast.unparse(node.value) for node in nodes if isinstance(node, ast.Attribute) and node.attr == "seed")
-    return {_GENERATORS[owner] for owner in owners if owner in _GENERATORS}
+    """The generators that a function always seeds, before it calls anything that may draw unseen."""
+    found = set()
+    for function in (node for node in nodes if isinstance(node, ast.FunctionDef)):
+        for statement in function.body:
+            calls = [ast.unparse(one.func) for one in ast.walk(statement) if isinstance(one, ast.Call)]
+            if isinstance(statement, ast.Expr) and calls and (name := _GENERATORS.get(calls[0].removesuffix(".seed"))):
+                found.add(name)
+            elif not all(re.fullmatch(r"(np|numpy|block|time)\..*|print|int|len", one) for one in calls):
+                break
+    return found
 
 
 def _overwritten_by(call: ast.Call) -> ast.expr | None:
