@@ -64,3 +64,8 @@ class ClearsItsCell(Columns):
     def step(self, block, state):
         time.sleep(0.01)
         return block.allreduce(os.path.exists(self.until), "max")
+
+
+class ReadsItsCells(ClearsItsCell):
+    def result(self, block, state):
+        return block.gather(self.map[:ROWS, block.index].tolist())

@@ -3,7 +3,9 @@
 import numpy as np
 import pytest
 
-from tests.data.shared_maps import ROWS, ClearsItsCell, Columns
+from ebbtide.store import stamps
+from tests.conftest import eventually
+from tests.data.shared_maps import BLOCKS, ROWS, ClearsItsCell, Columns, ReadsItsCells
 from tests.data.test_drawn_files import SUSPEND, disturb
 
 MOVES = (3, 2, SUSPEND, 4, 1, 3)
@@ -48,3 +50,44 @@ def test_versions_that_clash_are_all_fetched(shared_cluster, tmp_path, how):
 def test_zeros_that_follow_each_workers_filling_are_not_lost(shared_cluster, tmp_path):
     files, _, _ = run(shared_cluster, tmp_path, "filled", 2, (), ClearsItsCell)
     assert np.any([np.load(path)[0] == 0 for path in files], axis=0).all()
+
+
+def test_a_filled_map_that_the_blocks_clear_wholly_keeps_its_zeros(shared_cluster, tmp_path):
+    files, _, _ = run(shared_cluster, tmp_path, "filled, all cleared", 2, (), ClearsItsCell)
+    assert np.any([np.load(path) == 0 for path in files], axis=0).all()
+
+
+def test_a_move_does_not_bring_back_the_filling_of_a_cleared_map(shared_cluster, tmp_path):
+    params = {"until": str(tmp_path / "until"), "how": "filled, all cleared"}
+    with shared_cluster.client() as client:
+        job = client.submit(ReadsItsCells, params, workers=2, policy="fixed").id
+        try:
+            disturb(client, job, ())
+            client.scale(job, 1)
+            eventually(lambda: (now := client.job(job)).rollbacks or now.workers == 1, 100)
+        finally:
+            (tmp_path / "until").touch()
+        assert client.wait(job, 100).state == "completed"
+        assert client.result(job) == [[0] * ROWS] * BLOCKS
+
+
+def written_by_hooks(*cells):
+    contents = np.concatenate(cells).view(stamps.BYTE)
+    return stamps.Piece(contents, (contents != 0).astype(stamps.STAMP) * 2, by_build=False)
+
+
+@pytest.mark.parametrize("filling", [np.nan, -1, np.float32(1), np.uint8(7), 1 + 2j])
+@pytest.mark.parametrize("count", [1, 100])
+def test_halves_clash_only_if_they_have_one_value(filling, count):
+    half = np.full(count, filling)
+    zeros = np.zeros_like(half)
+    with pytest.raises(stamps.ClashError):
+        stamps.merged([written_by_hooks(half, zeros), written_by_hooks(zeros, half)])
+    whole = stamps.merged([written_by_hooks(half, zeros), written_by_hooks(zeros, zeros + 3)])
+    assert whole.contents.tobytes() == half.tobytes() + (zeros + 3).tobytes()
+
+
+def test_a_whole_piece_of_filling_clashes_with_zeros():
+    filled = np.full(stamps.PIECE_BYTES // 8, np.nan)
+    with pytest.raises(stamps.ClashError):
+        stamps.merged([written_by_hooks(filled), written_by_hooks(np.zeros_like(filled))])

@@ -254,7 +254,7 @@ def _save(path: Path, reads: Iterable[Callable[[], Buffer]]) -> Path:
 def _merged_piece(reader: ChunkReader, versions: list[tuple[StoredFile, StoredFile]], at: int, size: int) -> Buffer:
     def read(file: StoredFile, its_stamps: StoredFile) -> stamps.Piece:
         piece = stamps.read_piece(partial(file.read, reader), partial(its_stamps.read, reader), file.has_base, at, size)
-        return piece._replace(origins=frozenset(its_stamps.origins))
+        return piece._replace(origins=frozenset(its_stamps.origins), by_build=its_stamps.by_build)
 
     return stamps.merged(read(*version) for version in versions).contents.data
 

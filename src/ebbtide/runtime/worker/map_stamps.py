@@ -169,7 +169,8 @@ class MapStamps:
             def both(at: int, size: int) -> list[Piece]:
                 mine = read_piece(_reader(file), _reader(own), False, at, size)
                 theirs = read_piece(_reader(contents), _reader(stamps), entry.has_base, at, size)
-                return [mine._replace(origins=one.origins), theirs._replace(origins=frozenset(entry.origins))]
+                theirs = theirs._replace(origins=frozenset(entry.origins), by_build=entry.by_build)
+                return [mine._replace(origins=one.origins), theirs]
 
             try:
                 for at, size in pieces(length):
