@@ -15,8 +15,11 @@ it no longer starts the job again at a move. Until a map is copied, only its fir
 
 The rule had a flaw of its own: if only one worker had filled the map with -1, the zero bytes of another worker's numbers lost to that. It is now a clash.
 A tester then showed its twin, which this fix had brought to maps of hooks: each worker fills the map, and its blocks set their cells back to zero
-before the next stamp. So versions with no common ancestor clash too, if they wrote many bytes alike at a time when only one wrote others. If no
-filled byte is left in common, and only zeros were written, nothing shows it.
+before the next stamp. So versions with no common ancestor clash too, if they wrote many bytes alike at a time when only one wrote others.
+
+That missed a map whose cells were all cleared, which silently got its filling back. It cannot be told from one in which each block wrote that value to its own
+cells. So versions of a map that hooks have opened clash if they add up to one repeated value: a move starts the job again, and a fetch gives each version,
+as before maps of hooks were merged.
 
 **Cost.** A map of up to 16 MiB that is open when `setup` ends has stamps, of twice its size, in each checkpoint and move.
 

@@ -316,3 +316,13 @@ class CountsElsewhere(Writes):
 class RewritesFields(Writes):
     def write(self, block, state):
         np.save(f"field-{block.index}", np.full(1 << 19, BLOCKS * block.iteration + block.index))
+
+
+class LinksASymbolicLink(Writes):
+    def write(self, block, state):
+        one, other = (os.path.join(os.environ.get(self.how, "."), f"{name}-{block.index}") for name in "ab")
+        if block.iteration == 0:
+            os.symlink("absent", one)
+            os.link(one, other, follow_symlinks=False)
+        assert os.path.samestat(os.lstat(one), os.lstat(other))
+        assert os.readlink(other) == "absent"

@@ -9,6 +9,7 @@ from tests.data.common_files import (
     ClosesTheFolderOfAll,
     DrawnDatabase,
     DrawnSettings,
+    LinksASymbolicLink,
     LocksItsDatabase,
     MapUnderItsOtherName,
     OnceInSteps,
@@ -123,3 +124,8 @@ def test_a_database_keeps_its_locks(shared_cluster, tmp_path, how):
 
 def test_a_map_stays_the_file_that_its_last_hard_link_names(shared_cluster, tmp_path):
     run(shared_cluster, tmp_path, MapUnderItsOtherName, "", (3, 0))
+
+
+@pytest.mark.parametrize("place", ["working directory", "TMPDIR"])
+def test_two_names_of_a_symbolic_link_stay_one_file(shared_cluster, tmp_path, place):
+    run(shared_cluster, tmp_path, LinksASymbolicLink, place, (3, 0, 1))

@@ -2,7 +2,6 @@
 
 import os
 
-import numpy as np
 import pytest
 
 from tests.conftest import eventually, found_under
@@ -67,12 +66,6 @@ def test_a_database_with_a_drawn_name_and_a_factory_moves(shared_cluster, tmp_pa
 )
 def test_a_suspension_repeats_no_step(shared_cluster, tmp_path):
     run(shared_cluster, tmp_path, CountsElsewhere, "", (0,))
-
-
-@pytest.mark.xfail(reason="it looks as if each worker had filled the other's half", raises=AssertionError, strict=True)
-def test_a_filled_map_that_the_blocks_clear_wholly_keeps_its_zeros(shared_cluster, tmp_path):
-    files, _, _ = maps.run(shared_cluster, tmp_path, "filled, all cleared", 2, (), maps.ClearsItsCell)
-    assert np.any([np.load(path) == 0 for path in files], axis=0).all()
 
 
 @pytest.mark.xfail(reason="a script's unknown folder may be any that it names", raises=AssertionError, strict=False)

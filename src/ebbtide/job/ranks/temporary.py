@@ -82,7 +82,8 @@ def read(folder: str) -> dict[str, Entry]:
             with suppress(FileNotFoundError):  # a program that the job has started may still be at work
                 status = os.lstat(path)
                 if stat.S_ISLNK(mode := status.st_mode):
-                    found[path] = os.readlink(path)
+                    first = first_names.setdefault(status.st_ino, path)
+                    found[path] = os.readlink(path) if first == path else (mode, first)
                 elif stat.S_ISDIR(mode):
                     found[path] = mode, b"", status.st_mtime_ns
                 elif stat.S_ISREG(mode):
@@ -129,7 +130,8 @@ def write(entries: dict[str, Entry]) -> None:
         elif type(entry) is tuple and entry[1] is not None:
             _write_one(path, entry[0], entry[1])
     for path, entry in reversed(entries.items()):
-        if type(entry) is tuple and os.path.exists(path):  # the build may have drawn its name at random
+        # The build may have drawn its name at random.
+        if type(entry) is tuple and not stat.S_ISLNK(entry[0]) and os.path.exists(path):
             os.chmod(path, entry[0])
             if len(entry) > 2:
                 os.utime(path, ns=(entry[2], entry[2]))
@@ -155,10 +157,10 @@ def _regroup(entries: dict[str, Entry]) -> None:
 
 
 def _link(source: str, path: str) -> None:
-    if os.path.exists(source) and not (os.path.exists(path) and os.path.samefile(source, path)):
+    if os.path.lexists(source) and not (os.path.lexists(path) and os.path.samestat(os.lstat(source), os.lstat(path))):
         remove([path])
         os.makedirs(os.path.dirname(path), exist_ok=True)
-        os.link(source, path)
+        os.link(source, path, follow_symlinks=False)
 
 
 def _write_one(path: str, mode: int, contents: bytes | str) -> None:

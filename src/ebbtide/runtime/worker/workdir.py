@@ -473,9 +473,9 @@ class WorkingDirectory(Files):
         for paths in groups.values():
             first, *others = sorted(paths, key=lambda path: path not in opened)
             for path in others:
-                if not os.path.samefile(first, path) and _checksum(first) == _checksum(path):
+                if not os.path.samestat(os.lstat(first), os.lstat(path)) and _contents(first) == _contents(path):
                     os.unlink(path)
-                    os.link(first, path)
+                    os.link(first, path, follow_symlinks=False)
 
     def _receive(
         self, files: list[CarriedFile], built: Mapping[int, HeldBlock | None], build: Build, held: Held
@@ -730,7 +730,7 @@ class WorkingDirectory(Files):
     def _written(self) -> Iterator[tuple[str, os.stat_result]]:
         self._first_names = {}
         for path, status in self._walk():
-            if stat.S_ISREG(status.st_mode) and status.st_nlink > 1 and not rewriting.is_shared(path):
+            if not stat.S_ISDIR(status.st_mode) and status.st_nlink > 1 and not rewriting.is_shared(path):
                 self._first_names.setdefault(status.st_ino, self._relative(path))
                 self._shipped.pop(path, None)
             if self._is_written(path, status) and not open_files.is_databases_own(path, status):
@@ -785,6 +785,11 @@ def _status(path: str) -> os.stat_result | None:
 
 def _checksum(path: str) -> str | None:
     return checksum_of(path) if os.path.isfile(path) else None
+
+
+def _contents(path: str) -> Path | str | None:
+    """Where a symbolic link points, or a file's checksum."""
+    return Path(path).readlink() if os.path.islink(path) else _checksum(path)
 
 
 def _identity(status: os.stat_result) -> Identity:
