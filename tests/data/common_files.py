@@ -326,3 +326,18 @@ class LinksASymbolicLink(Writes):
             os.link(one, other, follow_symlinks=False)
         assert os.path.samestat(os.lstat(one), os.lstat(other))
         assert os.readlink(other) == "absent"
+
+
+class RenamesToAUsedName(Writes):
+    """Renames the build's open file once the file `how` exists. Until then, a scratch file has had the new name."""
+
+    def cache(self, block):
+        print("heading", file=(log := open(f"first-{block.index}", "w")), flush=True)  # noqa: SIM115
+        return log
+
+    def write(self, block, state):
+        first, second = f"first-{block.index}", f"second-{block.index}"
+        print(block.iteration, file=block.cache, flush=True)
+        if os.path.exists(first):
+            open(second, "w").close()
+            os.rename(first, second) if os.path.exists(self.how) else os.remove(second)

@@ -21,6 +21,7 @@ from tests.data.common_files import (
     OwnDatasets,
     ProgramWritesInConstructor,
     ReadsDrawnDatabase,
+    RenamesToAUsedName,
 )
 from tests.data.test_drawn_files import disturb
 
@@ -129,3 +130,9 @@ def test_a_map_stays_the_file_that_its_last_hard_link_names(shared_cluster, tmp_
 @pytest.mark.parametrize("place", ["working directory", "TMPDIR"])
 def test_two_names_of_a_symbolic_link_stay_one_file(shared_cluster, tmp_path, place):
     run(shared_cluster, tmp_path, LinksASymbolicLink, place, (3, 0, 1))
+
+
+def test_a_rebuilds_version_of_a_renamed_file_is_not_fetched(shared_cluster, tmp_path):
+    cue = tmp_path / "rename"
+    files, _ = run(shared_cluster, tmp_path, RenamesToAUsedName, str(cue), (1, 2, cue.touch, 1))
+    assert sorted(path.name for path in files) == [f"second-{block}" for block in range(BLOCKS)]

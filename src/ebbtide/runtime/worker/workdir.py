@@ -120,6 +120,7 @@ class WorkingDirectory(Files):
         self._copied: defaultdict[str, set[str]] = defaultdict(set)  # the checksums that a file had when it was copied
         self._copied_ns: dict[str, int] = {}  # and the latest of its times
         self._behind: defaultdict[int, dict[str, Identity]] = defaultdict(dict)  # by block: its own, and still here
+        self._renamed: dict[str, int | None] = {}  # the inodes of arriving builds' open files, by their new names
         self._first_names: dict[int, bytes] = {}  # by inode, of the files that had several when last listed
         self._stamps: dict[str, CarriedFile] = {}  # by name, those of the maps that are arriving
         self._modes: dict[str, tuple[int, int]] = {}  # of folders, each with its `mode_ns`
@@ -398,9 +399,15 @@ class WorkingDirectory(Files):
         def followed(block: int, one: HeldBlock | None = None) -> HeldBlock:
             one = one or build(block)
             if variables := saved.get(block):
+                before = {path: _inode(path) for path in paths[block]}
                 one.rank.follow_files(variables, is_own)
+                self._renamed |= {path: now for path in before if (now := _inode(path)) != before[path]}
             return one
 
+        self._renamed, paths = {}, defaultdict[int, list[str]](list)
+        for file in files:
+            for block in file.entry.blocks:
+                paths[block].append(self._path(file))
         for file in (file for file in files if file.is_folders_name):
             for block in file.entry.missed_by:
                 self._others_folders[block][self._path(file)] = file.entry
@@ -647,7 +654,8 @@ class WorkingDirectory(Files):
                 is_as_built = self.users.writing(path) == "built" and not (path in opened or file.entry.by_build)
                 if not (is_as_built or self.users.sharers(path).isdisjoint(here)):
                     continue
-                if path in self._left or not (self.users.is_certain(path) or self.users.writing(path) == "built"):
+                is_builds = self.users.is_certain(path) or self.users.writing(path) == "built"
+                if (path in self._left or not is_builds) and self._renamed.get(path) != status.st_ino:
                     shutil.copy2(path, self._place_aside(self._entry(path, status)))
             with suppress(NotADirectoryError, IsADirectoryError, FileExistsError):  # a file and a folder of one name
                 self._write(file, is_last_use)
@@ -781,6 +789,10 @@ def _status(path: str) -> os.stat_result | None:
     with suppress(OSError):  # it is absent, or has just been deleted
         return os.lstat(path)
     return None
+
+
+def _inode(path: str) -> int | None:
+    return status.st_ino if (status := _status(path)) else None
 
 
 def _checksum(path: str) -> str | None:
