@@ -20,6 +20,9 @@ of its time. The block's owner removes a marked file that it has seen go, if it 
 While that build runs, the file has a mark in its time of access, and the owner hides it from Python's `open`, `stat` and listings (`hiding.py`).
 A first version also hid what a step's program or h5py then wrote into that file, and failed jobs that had been right. A path is now left alone once
 anything unseen has made it again. A second version forgot a removal when a command so much as named the path, so tasks ran twice.
+An independent tester (a model) found that the third waited 0.25 s for a mark on each file that a command had made again, and then left it alone, so its next
+removal was undone. A path that a command has named, and that is then found with no mark, now counts as made by the block. Only an empty file or a folder is waited for, once.
+The test is `test_a_file_that_a_command_has_made_again_stays_gone_after_its_next_removal`.
 
 **Left.** Programs and compiled code still see it meanwhile. A file system that keeps times only to the microsecond or less loses the mark.
 

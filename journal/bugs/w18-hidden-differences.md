@@ -26,6 +26,9 @@ a sweep may want one rank in each block. `job/ranks/mpi_packages.py` stops only 
 the size would reduce or gather; and the package only ever compares its rank with a constant. The tests are in `tests/job/test_mpi_guard.py`. One of them had pinned such a sum, 4 where `mpiexec` gives 16,
 and its job now does without the import. A job with no mpi4py of its own stays open, since the same text can mean either answer. `ebbtide.run` misses a size that was asked for at import.
 A new tester (a model) had two right jobs refused. So a job that names `COMM_SELF` is never stopped, nor is a function whose reduction hangs on any other condition, such as a flag.
+The next tester (a model) had two more refused: a function read the world's size for a label, and reduced over the block or its own default of `COMM_SELF`.
+A function with no branch skips nothing, so it now runs, and a call on the world is refused when it is made. One with a branch is still refused, which is open:
+to go by the communicator alone would let `comm.allreduce(x) if MPI.COMM_WORLD.size > 1 else x` give a wrong sum for a block. Both have tests.
 
 **The hash seed, once more.** Making a set yield the cluster's order under another seed cannot be exact. That order depends on the order of insertion, which a set does
 not keep: of 1,000 sets of eight strings, 359 were walked differently when filled in another order. The import and the constructor have also walked their sets

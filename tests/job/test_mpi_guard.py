@@ -146,3 +146,25 @@ def test_a_package_that_divides_its_work_by_rank_does_all_of_it(tmp_path, monkey
     package = KEEPS_SIZE.format(share="[me::size]")
     done = with_package(tmp_path, monkeypatch, "assert sums.total([1, 2]) == 3", "check", package=package)
     assert done.stdout == "True\n", done.stderr
+
+
+LABELS = """
+from mpi4py import MPI
+def total(x, comm=MPI.{default}):
+    label = f"{{MPI.COMM_WORLD.size}} ranks"
+    return comm.allreduce(x){condition}
+"""
+
+
+@pytest.mark.parametrize(("given", "total"), [("block", 12), ("", 3)])
+def test_a_package_may_read_the_worlds_size_and_reduce_over_something_else(tmp_path, monkeypatch, given, total):
+    package = LABELS.format(default="COMM_SELF", condition="")
+    done = with_package(tmp_path, monkeypatch, f"return sums.total(3, {given})", "run", package=package)
+    assert done.stdout == f"{total}\n", done.stderr
+
+
+@pytest.mark.parametrize(("given", "condition"), [("", ""), ("block", " if MPI.COMM_WORLD.size > 1 else x")])
+def test_but_not_reduce_over_the_world_or_go_by_its_size(tmp_path, monkeypatch, given, condition):
+    package = LABELS.format(default="COMM_WORLD", condition=condition)
+    done = with_package(tmp_path, monkeypatch, f"return sums.total(3, {given})", "run", package=package)
+    assert done.returncode and "JobError" in done.stderr and "mpi4py" in done.stderr

@@ -157,3 +157,27 @@ def test_a_command_that_only_names_a_removed_file_does_not_let_a_rebuild_bring_i
     remade.mark([str(task)])
     built.sweep()
     assert not task.exists()
+
+
+@pytest.mark.parametrize("text", ["2", ""])
+@pytest.mark.parametrize("is_swept", [False, True])
+def test_a_file_that_a_command_has_made_again_stays_gone_after_its_next_removal(tmp_path, monkeypatch, text, is_swept):
+    monkeypatch.setattr(remade, "gone_names", set())
+    if text:
+        monkeypatch.setattr(remade, "_POLL_S", None)  # so any wait for a mark fails
+    (task := tmp_path / "1").write_text("1")
+    built = remade.BuiltElsewhere([str(task)])
+    task.unlink()
+    built.sweep()
+    built.note_command(f"printf '{text}' > {task}")
+    task.write_text(text)
+    if is_swept:
+        assert built.save()[1:] == ([], [])
+    else:
+        assert not built.hides(str(task))
+    task.unlink()
+    built.sweep()
+    task.write_text("1")
+    remade.mark([str(task)])
+    built.sweep()
+    assert not task.exists()

@@ -16,6 +16,7 @@ from ebbtide.job.ranks.context import process
 
 _COMBINING = re.compile(r"(mpi_)?i?((all)?(reduce|gatherv?)|(ex)?scan)_*", re.IGNORECASE)
 _HANDING_OUT = re.compile(r"i?(scatterv?|send|sendrecv|alltoallv?)", re.IGNORECASE)
+_BRANCHING = ast.If | ast.IfExp | ast.BoolOp | ast.Match | ast.While | ast.For | ast.comprehension | ast.Try
 
 _definition_of = cache(sources.definition_of)
 
@@ -99,6 +100,8 @@ def _has_other_conditions(function: ast.FunctionDef) -> bool:
 @cache
 def _combines(function: ast.FunctionDef) -> bool:
     """A plain `reduce`, `gather` or `scan` may be another library's, so it counts only on what is named like MPI's."""
+    if not any(isinstance(node, _BRANCHING) for node in ast.walk(function)):
+        return False  # it skips nothing, and a call on the world is refused when it is made
     if _has_other_conditions(function):
         return False
     return any(

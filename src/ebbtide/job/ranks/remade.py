@@ -89,6 +89,7 @@ class BuiltElsewhere:
                     self._sizes[path] = size + len(unflushed.end_of(path))
         self._gone: dict[str, int] = {}  # each with the time that it had, since its removal may have failed
         self._back: set[str] = set()  # gone, and then there with no mark
+        self._named: set[str] = set()  # gone, and then named by a command, which may make it again
         self._left_alone: set[str] = set()
 
     def save(self) -> tuple[dict[str, int | None], list[str], list[str]]:
@@ -120,6 +121,10 @@ class BuiltElsewhere:
         self._gone.pop(path, None)
         self._sizes.pop(path, None)
 
+    def _note_made(self, path: str) -> None:
+        self._gone.pop(path, None)
+        self._named.discard(path)
+
     def sweep(self) -> None:
         for path, status in [(path, status_of(path)) for path in sorted(self._sizes, reverse=True)]:
             if status is None:
@@ -129,6 +134,8 @@ class BuiltElsewhere:
             elif self._is_left_over(path, status):
                 self._back.discard(path)
                 _remove(path)
+            elif path in self._named:
+                self.hides(path)  # which settles who has made it
             else:
                 self._back.add(path)
 
@@ -156,7 +163,11 @@ class BuiltElsewhere:
             if not has_grown and (self._is_left_over(path, status) or is_needed(status)):
                 self._back.discard(path)
                 return True
-            self._leave_alone(path) if has_grown or time.monotonic() > deadline else time.sleep(_POLL_S)
+            is_named = path in self._named
+            if has_grown or (is_named and _size(status)) or time.monotonic() > deadline:
+                self._note_made(path) if is_named else self._leave_alone(path)
+            else:
+                time.sleep(_POLL_S)
         return False
 
     def note_removal(self, top: str, with_contents: bool) -> None:
@@ -172,13 +183,15 @@ class BuiltElsewhere:
             if status_of(path) and self.hides(path):
                 self.note_removal(path, with_contents=self._sizes.get(path) is None)
             take(path, for_good=True)
-            self._gone.pop(path, None)
+            self._note_made(path)
 
     def note_command(self, command: str) -> None:
         """A program that is given the name of a file that has gone must not find, or write into, a rebuild's."""
         for path in [path for path in [*self._gone] if path in command]:
-            if re.search(rf"{re.escape(path)}(?![\w.-])", command) and status_of(path) and self.hides(path):
-                self.note_removal(path, with_contents=self._sizes.get(path) is None)
+            if re.search(rf"{re.escape(path)}(?![\w.-])", command) and self.hides(path):
+                self._named.add(path)
+                if status_of(path):
+                    self.note_removal(path, with_contents=self._sizes.get(path) is None)
 
 
 def followed() -> list[BuiltElsewhere]:
