@@ -16,3 +16,7 @@ is on it, and the errors of a `logging.FileHandler`, which the job has already h
 **Still open.** That failure at a restore also comes if `TMPDIR` is full only for a moment (`tests/known_issues/test_files.py`).
 
 **Test.** `tests/data/test_tight_disk.py`.
+
+**A later fault.** The rule for who has filled a disk added up the files' lengths, so a job with a sparse file failed when another
+program filled it. An independent tester (a model) found this. The rule now counts the blocks that the files take, and
+`test_a_sparse_file_is_not_what_has_filled_the_disk` shows it.

@@ -271,6 +271,14 @@ class BufferedLog(Writes):
         self.libc.fputs(b"end", ctypes.c_void_p(block.cache)) if self.how == "c" else block.cache.write("end")
 
 
+class HasASparseFile(BufferedLog):
+    def setup(self, block):
+        if block.index == 0:
+            with open("sparse", "wb") as file:
+                file.truncate(20 << 20)
+        return {}
+
+
 class FillsItsDisk(BufferedLog):
     def setup(self, block):
         if block.index == 0:

@@ -3,7 +3,7 @@
 import numpy as np
 
 from tests.conftest import eventually, found_under
-from tests.data.common_files import BLOCKS, BufferedLog, FillsItsDisk, RewritesFields
+from tests.data.common_files import BLOCKS, BufferedLog, FillsItsDisk, HasASparseFile, RewritesFields
 from tests.data.test_drawn_files import disturb
 from tests.data.test_files_in_checkpoints import save_again
 from tests.small_disk import SmallDisk, may_mount
@@ -13,9 +13,9 @@ def machines_disk(cluster):
     return SmallDisk(cluster.directory / "services/cloud/data/machines", 60)
 
 
-def end_on_a_full_disk(cluster, client, folder, how):
+def end_on_a_full_disk(cluster, client, folder, how, kind=BufferedLog):
     disk = machines_disk(cluster)
-    job = client.submit(BufferedLog, {"until": str(folder / "until"), "how": how}, workers=1, policy="fixed").id
+    job = client.submit(kind, {"until": str(folder / "until"), "how": how}, workers=1, policy="fixed").id
     disturb(client, job, ())
     disk.fill()
     (folder / "until").touch()
@@ -23,7 +23,8 @@ def end_on_a_full_disk(cluster, client, folder, how):
     disk.clear()
     status = client.wait(job, 100)
     assert status.state == "completed", status.error
-    assert [path.read_text() for path in client.save_files(job, folder / "fetched")] == ["end"] * BLOCKS
+    fetched = client.save_files(job, folder / "fetched")
+    assert [path.read_text() for path in fetched if path.name != "sparse"] == ["end"] * BLOCKS
 
 
 @may_mount
@@ -34,6 +35,11 @@ def test_a_job_rolls_back_if_its_buffers_find_no_room(cluster, client, tmp_path)
 @may_mount
 def test_a_job_rolls_back_if_the_buffers_of_c_find_no_room(cluster, client, tmp_path):
     end_on_a_full_disk(cluster, client, tmp_path, "c")
+
+
+@may_mount
+def test_a_sparse_file_is_not_what_has_filled_the_disk(cluster, client, tmp_path):
+    end_on_a_full_disk(cluster, client, tmp_path, "python", HasASparseFile)
 
 
 @may_mount

@@ -167,7 +167,8 @@ class WorkingDirectory(Files):
     def blame_disk(self) -> None:
         if writers.failures and lacks_room(self._scratch):
             statuses = map(_status, removals.under(str(self._scratch.parent)))  # of all the job's tasks here
-            if sum(one.st_size for one in statuses if one) < _FILLING_SHARE * shutil.disk_usage(self._scratch).used:
+            taken = sum(one.st_blocks * 512 for one in statuses if one)
+            if taken < _FILLING_SHARE * shutil.disk_usage(self._scratch).used:
                 raise writers.failures[0]
 
     def note_set_up(self) -> None:
