@@ -31,7 +31,8 @@ parameters: it does not show old code. Flushing a heading to record it: the next
 Edited code can now be asked to choose.
 
 **Left.** An open compressed file that is not text is taken whole, since a stop refused every `.tar.gz`. A drawn UUID keeps its saved value, since rows may
-refer to it. A changed input outside the job is not noticed. A pickle that both jobs change stops the job. So does a larger HDF5 dataset in a file with references, and a heading of another length
+refer to it. A changed input outside the job is not noticed. A zip file keeps members that only the old build wrote.
+A pickle that both jobs change stops the job. So does a larger HDF5 dataset in a file with references, and a heading of another length
 if the job asks for positions or sizes. A heading in the buffer of C or Fortran is in no record, and is replaced only if
 it differs in nothing but numbers. A large file that many builds change in place has no record, and is compared as before.
 

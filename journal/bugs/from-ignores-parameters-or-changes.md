@@ -29,7 +29,7 @@ At first it also ran the assignments that led up to one. An independent tester (
 copy in the state. A value that the same hooks use, or that needs another of theirs, now stops the job again.
 
 **Left.** Recipes go by names, and a call is not taken to change its arguments: that would ask about every array that `setup` passes on.
-A variable that the saved job had not changed has no recipe. Nor can a recipe tell whether a difference matters, so some jobs stop that 0.4.0 ran rightly.
+They miss a change through a view. A variable that the saved job had not changed has no recipe. Nor can a recipe tell whether a difference matters, so some jobs stop that 0.4.0 ran rightly.
 0.4.0 saved no recipes, so only numbers that can be worked out again are compared. `setup` cannot be run for the rest, since it communicates and writes.
 `tests/known_issues/test_upgrade.py` shows what is left.
 

@@ -32,6 +32,6 @@ has been replaced is now saved by its first name.
 **Cost.** A call of `once` that fills such a cache is made by each block. A move waits for the factorizations that it computes again.
 
 **Still open.** A cache that holds anything else that cannot be saved makes the job start again, where 0.4.0 emptied it. That stays, since emptying it can change the answer.
-`ebbtide.run` fails after `from mpmath import mp`, as in 0.4.0. To share such objects instead of copying them would let blocks change each other's, so that was not tried.
+`ebbtide.run` fails after `from mpmath import mp`, as in 0.4.0, and an independent tester (a model) saw `--from` fail on such a job too. To share such objects instead of copying them would let blocks change each other's, so that was not tried.
 
 **Tests.** `tests/ranks/test_library_objects.py`; the open case is in `tests/known_issues/test_variables.py`.

@@ -43,6 +43,7 @@ shared, and [`--from`](from-resets-late-modules.md). A job that 0.4.0 had saved 
 A new tester (a model) had four more packages that were right before. One that makes classes in a call, patches a shared module, or only grows a table now stays shared, and a code object is saved.
 So does one that the job's compiled module may import: a Cython module kept the first block's `psychrolib`, and gave wrong answers. An undeclared import by a shared package did the same, so
 the first 2 MiB of each package beside it are searched too, as are the globals of loaded modules. If an import statement still escapes that, the job stops and says what to import first. A call of `once` that advances a package's state is made by each block.
+A Cython module that compresses its names cannot be searched, so beside one every package stays shared.
 A process that meets such a package makes that search once, in about 1 s with 123 projects on a busy machine. The tests are in
 `tests/ranks/test_small_packages.py`. The expected failure's own package is now among them, so the one that remains imports `ctypes`.
 

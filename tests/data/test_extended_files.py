@@ -237,6 +237,12 @@ class Compressed(Heading):
         block.cache.close()
         return np.loadtxt("log.gz")[0], len(np.loadtxt("log.gz")) - 1
 
+class NumericHeading(Compressed):
+    def cache(self, block):
+        (log := gzip.open("log.gz", "wt")).writelines(f"{-1 - line}\\n" for line in range(self.steps // 2))
+        return log
+    def result(self, block, state): return block.cache.close() or int((np.loadtxt("log.gz") >= 0).sum())
+
 class Archive(Base):
     def cache(self, block):
         (archive := zipfile.ZipFile("run.zip", "w")).writestr("x", str(self.x))
@@ -351,3 +357,9 @@ def test_a_job_that_took_no_step_passes_on_no_older_setting(client, tmp_path):
     for _ in range(2):
         job = run(client, tmp_path, "Metadata", {}, JOBS.replace("x=9", "x=100"), from_job=job.id)
         assert client.result(job.id) == [100, 2]
+
+
+def test_a_longer_heading_of_numbers_takes_the_place_of_no_saved_row(client, tmp_path):
+    first = run(client, tmp_path, "NumericHeading", {})
+    second = run(client, tmp_path, "NumericHeading", {"steps": 4}, from_job=first.id)
+    assert "--variables" in str(second.error) or client.result(second.id) == 4

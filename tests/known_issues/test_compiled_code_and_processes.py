@@ -106,7 +106,7 @@ def test_an_offset_pointer_from_a_librarys_load_may_equal_the_start_of_a_long_st
         #include <string>
         std::string name(500000, 'a');
         double *u = (double *)&name[0];
-        long first = new double[1]{7} - u;
+        long first = [] { volatile double *made = new double[1]; *made = 7; return made - u; }();
         extern "C" { void init() {} double go(int x) { return u[first]; } }
     """
     build(tmp_path, source, language="c++")

@@ -91,3 +91,9 @@ def test_a_job_waits_for_room_for_its_temporary_files_at_a_restore(start_cluster
         (tmp_path / "until").touch()
         status = client.wait(job, 100)
         assert status.state == "completed", status.error
+
+
+@pytest.mark.xfail(reason="it looks as if each worker had filled the other's half", raises=AssertionError, strict=True)
+def test_a_filled_map_that_the_blocks_clear_wholly_is_fetched_as_one_file(shared_cluster, tmp_path):
+    files, _, _ = maps.run(shared_cluster, tmp_path, "filled, all cleared", 2, (), maps.ClearsItsCell)
+    assert len(files) == 1

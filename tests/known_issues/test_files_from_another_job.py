@@ -86,6 +86,44 @@ def test_a_folder_that_is_named_by_six_digits_of_a_uuid_keeps_its_files(client, 
     assert client.result(second.id)[1] == 4
 
 
+MISLED = """
+class LooksUpItsKey(Base):
+    def cache(self, block):
+        self.key, database = str(uuid.uuid4()), sqlite3.connect("run.db", isolation_level=None)
+        database.executescript("create table runs (id primary key, steps); create table done (iteration)")
+        database.execute("insert into runs values (?, ?)", [self.key, self.steps])
+        return database
+    def write(self, block): block.cache.execute("insert into done values (0)")
+    def result(self, block, state): return dict(block.cache.execute("select * from runs")).get(self.key)
+
+class MemberByParameter(Archive):
+    def cache(self, block):
+        (archive := zipfile.ZipFile("run.zip", "w")).writestr(f"for-{self.steps}", "x")
+        return archive
+    def result(self, block, state): return len(block.cache.namelist()) - 1
+
+class SettingElsewhere(Metadata):
+    def cache(self, block): Path("run.json").write_text(json.dumps([int(Path("SETTING").read_text()), 0]))
+"""
+
+
+@pytest.mark.xfail(reason="the merge takes a wrong guess", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("name", ["LooksUpItsKey", "MemberByParameter"])
+def test_an_extended_job_is_right_or_stops(client, tmp_path, name):
+    first = run(client, tmp_path, name, {}, JOBS + MISLED)
+    second = run(client, tmp_path, name, {"steps": 4}, JOBS + MISLED, from_job=first.id)
+    assert "--variables" in str(second.error) or [client.result(job.id) for job in (first, second)] == [2, 4]
+
+
+@pytest.mark.xfail(reason="a build's record has only some of its inputs", raises=AssertionError, strict=True)
+def test_a_new_setting_that_the_build_reads_elsewhere_gets_into_its_file(client, tmp_path):
+    job, source = None, JOBS + MISLED.replace("SETTING", str(setting := tmp_path.with_suffix(".setting")))
+    for value in 9, 100:
+        setting.write_text(str(value))
+        job = run(client, tmp_path, "SettingElsewhere", {}, source, from_job=job and job.id)
+    assert "--variables" in str(job.error) or client.result(job.id) == [100, 2]
+
+
 PACKED = """
 class Packed(Base):
     def cache(self, block):

@@ -100,3 +100,16 @@ def test_a_job_that_starts_from_another_goes_on_if_its_new_values_are_plain(tmp_
         def step(self, block, state): state["u"][0] = self.dt
     """
     assert go_on(tmp_path, source, 1, 10)[0] == 5
+
+
+@pytest.mark.xfail(reason="a change through a view is not followed", strict=True)
+def test_a_new_parameter_counts_if_setup_stores_it_through_a_view(tmp_path):
+    source = """
+    class Job(Base):
+        def __init__(self, x): self.x = x
+        def setup(self, block):
+            self.dt = np.zeros(2); end = self.dt[1:]; end[:] = self.x
+            return super().setup(block)
+        def step(self, block, state): state["u"][0] = self.dt[1]
+    """
+    assert go_on(tmp_path, source, 1, 10)[0] != 1

@@ -119,6 +119,8 @@ def test_a_scratch_array_is_lost_only_if_it_carries_data(tmp_path):
 def test_an_option_that_setup_set_in_a_package_is_lost(tmp_path):
     jobs = WORK_SPACE.replace("return {}", "import pandas; pandas.options.display.precision = 3; return {}")
     resume(tmp_path, "Sums", "'did not save pandas.options' in str(seen)", jobs)
+    jobs = jobs.replace("display.precision = 3", "compute.use_numba = True")
+    resume(tmp_path, "Sums", "'did not save pandas.options' in str(seen)", jobs)
     resume(tmp_path, "Sums", "seen == 1", WORK_SPACE.replace("return {}", "runpy = [0]; runpy[0] = 1; return {}"))
 
 
