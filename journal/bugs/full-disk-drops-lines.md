@@ -12,6 +12,7 @@ never fit, and the job would buy machines for ever.
 
 A tester then showed just that for a job whose own log filled the disk: 50 attempts. So the machine is blamed only if the job has under a quarter of what
 is on it, and the errors of a `logging.FileHandler`, which the job has already had, do not count.
+Another tester showed that this cut a log short when others had filled the disk. A handler's errors now count if the machine is to blame.
 
 **Still open.** That failure at a restore also comes if `TMPDIR` is full only for a moment (`tests/known_issues/test_files.py`).
 

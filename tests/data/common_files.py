@@ -314,6 +314,18 @@ class RotatesElsewhere(Writes):
             os.remove(block.cache % (block.iteration - 2))
 
 
+class LogsItsEnd(Writes):
+    def write(self, block, state):
+        pass
+
+    def cache(self, block):
+        return logging.FileHandler(f"log-{block.index}")
+
+    def result(self, block, state):
+        block.cache.terminator = ""
+        block.cache.emit(logging.makeLogRecord({"msg": "end"}))
+
+
 class CountsElsewhere(Writes):
     def write(self, block, state):
         with open(f"{self.until}-{block.index}", "a") as file:

@@ -3,7 +3,7 @@
 import numpy as np
 
 from tests.conftest import eventually, found_under
-from tests.data.common_files import BLOCKS, BufferedLog, FillsItsDisk, HasASparseFile, RewritesFields
+from tests.data.common_files import BLOCKS, BufferedLog, FillsItsDisk, HasASparseFile, LogsItsEnd, RewritesFields
 from tests.data.test_drawn_files import disturb
 from tests.data.test_files_in_checkpoints import save_again
 from tests.small_disk import SmallDisk, may_mount
@@ -35,6 +35,11 @@ def test_a_job_rolls_back_if_its_buffers_find_no_room(cluster, client, tmp_path)
 @may_mount
 def test_a_job_rolls_back_if_the_buffers_of_c_find_no_room(cluster, client, tmp_path):
     end_on_a_full_disk(cluster, client, tmp_path, "c")
+
+
+@may_mount
+def test_a_job_rolls_back_if_others_leave_no_room_for_its_log(cluster, client, tmp_path):
+    end_on_a_full_disk(cluster, client, tmp_path, "", LogsItsEnd)
 
 
 @may_mount

@@ -38,6 +38,7 @@ _abandoned: dict[int, int] = {}  # the inode of each descriptor that a block whi
 opened_for_all: set[str] = set()  # the working files that `once` has opened, so that a worker's blocks share a stream
 around_build: Callable[[], AbstractContextManager[None]] = nullcontext  # each stretch in which a build is running
 after_build: Callable[[int, bool], None] = lambda block, again: None  # noqa: E731
+have_others_filled_disk: Callable[[], bool] = lambda: False  # noqa: E731
 own_work: Callable[[], AbstractContextManager[None]] = nullcontext  # on files, which is then put down to no block
 
 
@@ -128,7 +129,7 @@ def flush(descriptors: Collection[int], close: bool = False) -> None:
     handlers = (reference() for reference in vars(logging)["_handlerList"][:])
     logs = {_descriptor_of(getattr(one, "stream", None)) for one in handlers if isinstance(one, logging.FileHandler)}
     for stream in sorted(streams_over(descriptors), key=layer_of):  # it may be closed, or of a class of the job's own
-        with suppress(Exception) if _descriptor_of(stream) in logs - {None} else _flushing():
+        with _flushing(is_log=_descriptor_of(stream) in logs - {None}):
             stream.close() if close else flush_stream(stream)
     if h5py := sys.modules.get("h5py"):
         for file in [*h5py.h5f.get_obj_ids(types=h5py.h5f.OBJ_FILE), *hdf5_files(descriptors)]:
@@ -149,11 +150,13 @@ def flush_c(file: int | None) -> None:
 
 
 @contextmanager
-def _flushing() -> Iterator[None]:
+def _flushing(is_log: bool = False) -> Iterator[None]:
+    """A log's error counts only if another machine may have room for it."""
     try:
         yield
     except Exception as error:
-        note_failure(getattr(error, "errno", 0))
+        if not is_log or have_others_filled_disk():
+            note_failure(getattr(error, "errno", 0))
 
 
 def note_failure(number: int) -> None:

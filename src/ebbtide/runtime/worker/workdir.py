@@ -136,6 +136,7 @@ class WorkingDirectory(Files):
         absences.note_shipped(str(shipped), str(self._scratch / CODE_FOLDER))
         self.users.watch()
         writers.around_build, writers.after_build = self._building, self._note_built
+        writers.have_others_filled_disk = self._have_others_filled_disk
 
     def _before_writing(self, path: str, user: int, flags: int) -> None:
         unused, folder = self._others_folders[process.current.index], os.path.dirname(path)
@@ -165,11 +166,15 @@ class WorkingDirectory(Files):
                 self._maps.note_built(mapped)
 
     def blame_disk(self) -> None:
-        if writers.failures and lacks_room(self._scratch):
-            statuses = map(_status, removals.under(str(self._scratch.parent)))  # of all the job's tasks here
-            taken = sum(one.st_blocks * 512 for one in statuses if one)
-            if taken < _FILLING_SHARE * shutil.disk_usage(self._scratch).used:
-                raise writers.failures[0]
+        if writers.failures and self._have_others_filled_disk():
+            raise writers.failures[0]
+
+    def _have_others_filled_disk(self) -> bool:
+        if not lacks_room(self._scratch):
+            return False
+        statuses = map(_status, removals.under(str(self._scratch.parent)))  # of all the job's tasks here
+        own = sum(one.st_blocks * 512 for one in statuses if one)
+        return own < _FILLING_SHARE * shutil.disk_usage(self._scratch).used
 
     def note_set_up(self) -> None:
         with writers.own_work():
