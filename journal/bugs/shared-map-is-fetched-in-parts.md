@@ -21,6 +21,8 @@ That missed a map whose cells were all cleared, which silently got its filling b
 cells. So versions of a map that hooks have opened clash if they add up to one repeated value: a move starts the job again, and a fetch gives each version,
 as before maps of hooks were merged.
 
+**Still open.** That last rule leaves out maps that builds open. If the builds clear all of a filled map, a fetch silently gives the filling. No fix was tried for that.
+
 **Cost.** A map of up to 16 MiB that is open when `setup` ends has stamps, of twice its size, in each checkpoint and move.
 
 **Test.** `tests/data/test_shared_maps.py`. What is left is in `tests/known_issues/test_files.py`.

@@ -69,3 +69,11 @@ class ClearsItsCell(Columns):
 class ReadsItsCells(ClearsItsCell):
     def result(self, block, state):
         return block.gather(self.map[:ROWS, block.index].tolist())
+
+
+class ClearsInItsBuild(ClearsItsCell):
+    def cache(self, block):
+        super().setup(block)
+
+    def setup(self, block):
+        return {"column": np.zeros(1)}

@@ -2,6 +2,7 @@
 
 import os
 
+import numpy as np
 import pytest
 
 from tests.conftest import eventually, found_under
@@ -15,6 +16,7 @@ from tests.data.common_files import (
     RotatesElsewhere,
     TemporaryTable,
 )
+from tests.data.shared_maps import ClearsInItsBuild
 from tests.data.test_drawn_files import disturb
 from tests.data.test_files_of_all_blocks import run
 from tests.ranks import moves
@@ -97,3 +99,9 @@ def test_a_job_waits_for_room_for_its_temporary_files_at_a_restore(start_cluster
 def test_a_filled_map_that_the_blocks_clear_wholly_is_fetched_as_one_file(shared_cluster, tmp_path):
     files, _, _ = maps.run(shared_cluster, tmp_path, "filled, all cleared", 2, (), maps.ClearsItsCell)
     assert len(files) == 1
+
+
+@pytest.mark.xfail(reason="a build's zeros look like cells that it has not written", raises=AssertionError, strict=True)
+def test_a_filled_map_that_the_builds_clear_wholly_keeps_its_zeros(shared_cluster, tmp_path):
+    files, _, _ = maps.run(shared_cluster, tmp_path, "filled, all cleared", 2, (), ClearsInItsBuild)
+    assert all(any(not np.load(path)[:, block].any() for path in files) for block in range(maps.BLOCKS))

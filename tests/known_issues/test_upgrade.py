@@ -3,7 +3,7 @@
 import pytest
 
 from tests.ranks.test_inheriting import WORKING, go_on
-from tests.upgrade.test_stored_variables import JOBS, resume
+from tests.upgrade.test_stored_variables import JOBS, WORK_SPACE, resume
 
 
 @pytest.mark.xfail(reason="an array that is passed on may be set anew by the call", strict=True)
@@ -113,3 +113,9 @@ def test_a_new_parameter_counts_if_setup_stores_it_through_a_view(tmp_path):
         def step(self, block, state): state["u"][0] = self.dt[1]
     """
     assert go_on(tmp_path, source, 1, 10)[0] != 1
+
+
+@pytest.mark.xfail(reason="the source does not show that no step depends on it", strict=True)
+def test_an_option_that_no_step_needs_does_not_start_a_job_of_0_4_0_again(tmp_path):
+    jobs = WORK_SPACE.replace("return {}", "import pandas; pandas.options.display.precision = 3; return {}")
+    resume(tmp_path, "Sums", "seen == 1", jobs)
