@@ -9,6 +9,6 @@ variants rest on a tester's report or on reading the code.
 | | A table sorted by address whose objects begin alike. A callable global that `pickle` refuses. An installed library's large C memory from `once`. |
 | packages | A small package beside a Cython module. A pydantic model's factories. `findroot` and `--from` with mpmath. |
 | files | A library's thread that empties a file elsewhere. An outside reader of a job whose steps run programs. A drawn database that is opened twice. |
-| older jobs | A needless restart over a file in the cache. |
+| older jobs | A needless restart over a file in the cache, or over a Cython object with a memory view. |
 | `--from` | Needless stops over an environment variable, or over records with no keys. |
 | the pool | A state that grows later and fills the store. `down` after a launch that had been given up. |

@@ -14,7 +14,8 @@ A tester then showed just that for a job whose own log filled the disk: 50 attem
 is on it, and the errors of a `logging.FileHandler`, which the job has already had, do not count.
 Another tester showed that this cut a log short when others had filled the disk. A handler's errors now count if the machine is to blame.
 
-**Still open.** That failure at a restore also comes if `TMPDIR` is full only for a moment (`tests/known_issues/test_files.py`).
+**Still open.** That failure at a restore also comes if `TMPDIR` is full only for a moment. And a job that holds over a quarter of the disk still
+completes with its handler's log cut short when others fill it, as an independent tester (a model) showed (`tests/known_issues/test_files.py`).
 
 **Test.** `tests/data/test_tight_disk.py`.
 

@@ -326,6 +326,14 @@ class LogsItsEnd(Writes):
         block.cache.emit(logging.makeLogRecord({"msg": "end"}))
 
 
+class LargeAndLogsItsEnd(LogsItsEnd):
+    def setup(self, block):
+        if block.index == 0:
+            with open("large", "wb") as file:
+                file.write(b"x" * (20 << 20))
+        return {}
+
+
 class CountsElsewhere(Writes):
     def write(self, block, state):
         with open(f"{self.until}-{block.index}", "a") as file:

@@ -12,6 +12,7 @@ from tests.data.common_files import (
     ConsumesElsewhere,
     CountsElsewhere,
     DrawnInConstructor,
+    LargeAndLogsItsEnd,
     OneLogAndALibrary,
     RotatesElsewhere,
     TemporaryTable,
@@ -19,6 +20,7 @@ from tests.data.common_files import (
 from tests.data.shared_maps import ClearsInItsBuild
 from tests.data.test_drawn_files import disturb
 from tests.data.test_files_of_all_blocks import run
+from tests.data.test_tight_disk import machines_disk
 from tests.ranks import moves
 from tests.ranks import test_files_elsewhere as elsewhere
 from tests.small_disk import _INSIDE, SmallDisk, may_mount
@@ -105,3 +107,18 @@ def test_a_filled_map_that_the_blocks_clear_wholly_is_fetched_as_one_file(shared
 def test_a_filled_map_that_the_builds_clear_wholly_keeps_its_zeros(shared_cluster, tmp_path):
     files, _, _ = maps.run(shared_cluster, tmp_path, "filled, all cleared", 2, (), ClearsInItsBuild)
     assert all(any(not np.load(path)[:, block].any() for path in files) for block in range(maps.BLOCKS))
+
+
+@pytest.mark.xfail(_INSIDE not in os.environ, reason="the job is taken to have filled the disk itself", strict=False)
+@may_mount
+def test_a_job_with_large_files_does_not_complete_with_its_log_cut_short(cluster, client, tmp_path):
+    disk = machines_disk(cluster)
+    job = client.submit(LargeAndLogsItsEnd, {"until": str(tmp_path / "until")}, workers=1, policy="fixed").id
+    disturb(client, job, ())
+    disk.fill()
+    (tmp_path / "until").touch()
+    eventually(lambda: (now := client.job(job)).rollbacks or now.state in ("failed", "completed"), 100)
+    disk.clear()
+    if client.wait(job, 100).state == "completed":
+        logs = [path for path in client.save_files(job, tmp_path / "fetched") if path.name != "large"]
+        assert {path.read_text() for path in logs} == {"end"}
