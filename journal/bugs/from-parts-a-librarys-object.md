@@ -1,6 +1,6 @@
 # `--from` parted a library's object from itself
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model).
 
@@ -9,6 +9,10 @@ Release 0.4.0 does the same.
 
 **Cause.** The sum had changed, and was taken with a saved copy of the `ufloat`. The variable that held the `ufloat` had not, and was left as built. The library took the two for independent.
 
-**Fix.** `job/ranks/rejoining.py` puts the build's object in place of an equal copy, if its class tells objects apart by identity. A new tester (a model) showed that it must also follow named tuples, arrays of objects, and the parts of a library's object.
+**Fix.** `job/ranks/rejoining.py` puts the build's object in place of an equal copy, if its class tells objects apart by identity. It follows collections, plain tuples and attributes.
+
+**Open.** A new tester (a model) found that objects in named tuples, in arrays and inside a library's other objects are still parted. Rejoining those
+too was undone: another tester showed that it parted an XML tree's elements from frozensets and iterators that held them, which 0.4.0 runs rightly.
+`tests/known_issues/test_variables.py` has the case.
 
 **Test.** `test_a_job_that_starts_from_another_does_not_part_a_librarys_object_from_itself` in `tests/ranks/test_holders.py`.

@@ -41,7 +41,7 @@ as it loads stays in place, and is swapped like a static variable. `tests/ranks/
 | An offset pointer stayed behind, if the build later freed 50,000 temporaries or 256 MiB. | The whole list was dropped, since nothing said which of it had been freed. | Every allocation and free is entered in a table by address (`own_memory.py`). A record replaces the last one of its address, so temporaries no longer use up the list. |
 | A mesh of 10,000 C++ cells was silently wrong in two runs of five. Maps of strings, nested vectors and pybind11 objects started again for no reason. | Padding and spare capacity held old pointers, which matched the wrong allocations. A small one that was left unmatched was passed over. | In a build, `malloc` and `new` clear their memory, also within libstdc++. Changed memory of the job's own that is unmatched, or matched in two ways, counts as lost. |
 | That fix made a mesh start again if its nodes were also in a `std::set` of pointers, as a second tester found. Before it, such a set could be silently broken. | Each build links such a set differently, and a restore wrote one build's null pointers into another's nodes. | Pointers that agree with the order of allocation are matched first, and an unchanged node is left alone. |
-| Objects that only a vector sorted by address led to got each other's changes, as a third tester found. | They were matched by their places in it. | A match that reverses the order of allocation counts as lost, if the two builds also filled it differently. Without that condition, handles made by a pool of threads started again. |
+| Objects that only a vector sorted by address led to got each other's changes, as a third tester found. | They were matched by their places in it. | A match that reverses the order of allocation counts as lost. That also restarts a job whose handles a pool of threads has made. To accept objects whose first bytes were alike mended that, but a fourth tester got wrong answers from it, so it was undone. |
 | An old pointer to another block's memory counted as a loss. | Nothing said whose an allocation was. | A build claims its own in that table, and no other follows a pointer into them. |
 | An offset pointer from a library's load equalled the start of another allocation, and was moved to each block's copy of that. The suite found it with the drawn layout of seed 5. | It looked like a plain pointer. | If a load has hidden memory, its small allocations from `new` stay in place too, and pointers to the loader's or to earlier memory are left alone. |
 
@@ -55,7 +55,8 @@ So do over 256 buffers: another tester's 20,000 cell lists made saves and moves 
 
 - A pointer that dangles after the first 50,000 frees. With bounded memory, a freed address must be used again at some time. The table shows that the job freed
   it, but not whether `strdup` or another library has handed it back to the job since. To stop there would refuse every build that frees much.
-- A table that is sorted by address, if its objects differ only in their pointers, or one of the job's libraries has threads, which allocate in no order.
+- A table that is sorted by address, if one of the job's libraries has threads, which allocate in no order.
+- A needless restart, if each build makes the same objects in another order.
 - A hidden pointer from the import that precedes `ebbtide.run`. That may precede the import of Ebbtide too.
 - An offset pointer from a load that equals the start of what `strdup`, a string or another library has made in it, or of a container that is too large to
   swap. To leave such pointers alone would share that memory.

@@ -13,7 +13,7 @@ from tests.ranks import test_cython as cython
 from tests.ranks import test_files as files
 from tests.ranks import test_fortran_output as printing
 from tests.ranks import test_opaque_objects as opaque
-from tests.ranks.test_allocator_calls import REUSES, write_shuffled
+from tests.ranks.test_allocator_calls import REUSES, SHUFFLED, write_shuffled
 from tests.ranks.test_compiled import CALLS, LOADS, assert_hidden_layouts_move, build
 from tests.ranks.test_hidden_c_memory import HEADS, whose_memory_travels
 
@@ -174,3 +174,10 @@ def test_a_package_with_a_branch_may_read_the_worlds_size_and_reduce_over_the_bl
     package = mpi_guard.LABELS.format(default="COMM_SELF", condition=" or 0")
     done = mpi_guard.with_package(tmp_path, monkeypatch, "return sums.total(3, block)", "run", package=package)
     assert done.stdout == "12\n", done.stderr
+
+
+@pytest.mark.xfail(reason="it cannot be told from a table that is sorted by address", strict=True)
+def test_a_build_may_make_the_same_compiled_objects_in_another_order(tmp_path):
+    write_shuffled(tmp_path)
+    build(tmp_path, HEADS + SHUFFLED.replace("[1] = i;", "[1] = i ^ odd;").replace("+= x;", "+= **u += x;"))
+    assert moves.moved(tmp_path) == moves.plainly(tmp_path)

@@ -3,9 +3,11 @@
 import pytest
 
 from ebbtide.job.check import check
+from tests.ranks import moves
 from tests.ranks.test_generated import DRAWS, differences
 from tests.ranks.test_leaving import REGISTERS, come_and_go
 from tests.ranks.test_library_objects import differences_with_library
+from tests.ranks.test_process_settings import installed  # noqa: F401
 
 JOB = """
 import queue, numpy as np, ebbtide
@@ -78,3 +80,19 @@ def test_a_run_undoes_what_the_constructor_did_to_a_librarys_object_before_it_re
 @pytest.mark.xfail(reason="a finalizer may still call the methods of a callback's structure", strict=True)
 def test_a_block_with_a_finalizer_frees_its_globals_though_a_callback_takes_its_structure(tmp_path):
     come_and_go(tmp_path, f"{REGISTERS}import weakref\ncallback = ctypes.CFUNCTYPE(None, Rows)(lambda _: None)", "0")
+
+
+@pytest.mark.xfail(reason="only an object that a variable holds directly is rejoined", strict=True)
+def test_an_extended_job_keeps_a_librarys_object_that_lies_in_another_or_in_an_array(installed):  # noqa: F811
+    source = (
+        "class Source:\n    def __init__(self, *of): self.of = of\n    def __reduce__(self): return Source, self.of"
+    )
+    (installed / "errors.py").write_text(source)
+    body = """
+        def build(self): self.derived, self.array = errors.Source(errors.Source()), np.array([errors.Source()])
+        def start(self, block): self.kept = Pair(self.derived.of[0], self.array.copy())
+        def see(self, block): return self.kept.a is self.derived.of[0], self.kept.b[0] is self.array[0]
+    """
+    top = "import collections, errors\nPair = collections.namedtuple('Pair', 'a b')"
+    moves.write_probe(folder := installed.with_name("job"), body, top)
+    assert moves.moved(folder, inherits="changed") == moves.plainly(folder)

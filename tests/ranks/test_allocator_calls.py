@@ -311,9 +311,3 @@ def write_shuffled(folder, more=""):
 def test_memory_that_only_a_table_in_another_order_leads_to_counts_as_lost(tmp_path):
     write_shuffled(tmp_path)
     assert "linked differently" in moves.moved(tmp_path)
-
-
-def test_but_not_if_each_place_has_the_same_contents_whatever_the_order(tmp_path):
-    write_shuffled(tmp_path)
-    build(tmp_path, HEADS + SHUFFLED.replace("[1] = i;", "[1] = i ^ odd;").replace("+= x;", "+= **u += x;"))
-    assert moves.moved(tmp_path) == moves.plainly(tmp_path)

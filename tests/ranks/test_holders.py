@@ -86,21 +86,6 @@ def test_a_job_that_starts_from_another_does_not_part_a_librarys_object_from_its
     assert moves.moved(folder, inherits="changed") == moves.plainly(folder)
 
 
-def test_nor_from_one_that_lies_inside_another_or_in_an_array(installed):
-    source = (
-        "class Source:\n    def __init__(self, *of): self.of = of\n    def __reduce__(self): return Source, self.of"
-    )
-    (installed / "errors.py").write_text(source)
-    body = """
-        def build(self): self.derived, self.array = errors.Source(errors.Source()), np.array([errors.Source()])
-        def start(self, block): self.kept = Pair(self.derived.of[0], self.array.copy())
-        def see(self, block): return self.kept.a is self.derived.of[0], self.kept.b[0] is self.array[0]
-    """
-    top = "import collections, errors\nPair = collections.namedtuple('Pair', 'a b')"
-    moves.write_probe(folder := installed.with_name("job"), body, top)
-    assert moves.moved(folder, inherits="changed") == moves.plainly(folder)
-
-
 NOISE = """
 class Noise:
     def __init__(self): self.rng, self.bound = np.random.default_rng(1), functools.cache(self.draw)

@@ -9,7 +9,6 @@ import mmap
 import os
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from functools import cached_property
 from itertools import pairwise
 from typing import Any, NamedTuple
 
@@ -26,7 +25,7 @@ Saved = dict[str, Any]
 
 _SMALL_BYTES = 1032  # glibc reuses allocations up to this size without clearing them, even in a build
 _SPARE_BYTES = 96  # and may hand out this much more in one process than in another
-_ALIGNMENT, _HEAD_BYTES = 64, 256
+_ALIGNMENT = 64
 _PYTHONS_OWN_BYTES = 512  # Python takes only larger objects from `malloc`
 
 # Neither is followed: the starts of `loaded_memory`, and the places and values of what may be pointers from outside it.
@@ -76,13 +75,13 @@ class Allocations:
         self.buffers: dict[int, int] = {}  # of `late_memory`, at the last save or restore: the sizes by address
         self._restored: dict[int, bytes] = {}  # the small ones, as a restore left them
         self._through_arrays, self._block = through_arrays, block
-        self._claimed: dict[int, int] = {}  # the sizes that the job's code has asked for, by number
+        self._claimed: list[int] = []  # those that the job's code is known to have allocated
         self._found_by: list[Pointer] = []
         if roots:
             self._follow(heap.overlap_test(others), deep, may_point_within)
         self._places = np.full(len(self.starts), -1, np.int32)  # see `own_memory.places_in_order`
         if self._claimed:
-            self._places[[*self._claimed]] = own_memory.places_in_order([self.starts[at] for at in self._claimed])
+            self._places[self._claimed] = own_memory.places_in_order([self.starts[at] for at in self._claimed])
         self._from_mmap = {at for at, start in enumerate(self.starts) if heap.mapped.get(start)}
         self.streams = {at: c_streams.Stream(self.starts[at]) for at, first in enumerate(self.first) if not first}
 
@@ -123,7 +122,7 @@ class Allocations:
                 if self._block and (claimant := own_memory.claim(start, size, self._block)):
                     if claimant != self._block:
                         continue
-                    self._claimed[len(self.starts)] = own_memory.size_of(start) or 0
+                    self._claimed.append(len(self.starts))
                 number = numbers[start] = len(self.starts)
                 self.starts.append(start)
                 self.first.append(contents := b"" if is_file else view(start, size).tobytes())
@@ -244,7 +243,6 @@ class Allocations:
             "files": files,
             "buffers": (buffers.contents, list(map(tuple, buffers.links)), buffers.plain),
             "places": self._places[:count],
-            "heads": self._heads[:count],
         } | (self._saved_order(count) if self.order else {})
 
     def _find_buffers(
@@ -269,15 +267,6 @@ class Allocations:
                 raise LostError(patches.holds_address(self._name(numbers[holder]) if holder >= 0 else "a buffer"))
             heap.set_word(sizes[holder][0] + 8 * word, sizes[target][0] + offset)
             self._restored.pop(numbers.get(holder, -1), None)  # the address that was saved there is no leftover
-
-    @cached_property
-    def _heads(self) -> heap.Words:
-        """A hash of how each claimed allocation began in the build, less what may be addresses."""
-        heads = np.zeros(len(self.starts), np.uint64)
-        for at in self._claimed:
-            words = memoryview(self.first[at]).cast("Q")[: min(self._claimed[at] + 7, _HEAD_BYTES) // 8]
-            heads[at] = hash(tuple(one * (not heap.LEAST_LOW <= one < heap.END) for one in words)) % (1 << 64)
-        return heads
 
     def _saved_order(self, count: int) -> Saved:
         places = {start: place for place, start in enumerate(self.order)}
@@ -381,8 +370,7 @@ class Allocations:
         kinds = [(own_memory.size_of(self.starts[numbers[one] or 0]) or 0, places[one], at, one) for one, at in pairs]
         for first, second in pairwise(sorted(one for one in kinds if one[2] >= 0 and not own_memory.threaded)):
             if first[0] == second[0] and first[1] < second[1] and first[2] > second[2]:  # sorted by address, it seems
-                unlike = (one for *_, one in (first, second) if saved["heads"][one] != self._heads[numbers[one] or 0])
-                troubles += [(matched_by[one], one, "was linked differently") for one in unlike]
+                troubles.append((matched_by[second[3]], second[3], "was linked differently"))
         for holder, target in _left_behind(by_holder, numbers):
             troubles += [(holder, target, "was not found")] * (target in written and places[target] >= 0)
         for holder, target, trouble in troubles:
