@@ -67,5 +67,5 @@ def test_a_thread_may_print_while_another_block_communicates_within_a_fortran_pr
     build(tmp_path, SOURCE.format(unit=6).replace("write(6", prints), "libk.so", "-fopenmp", language="f95")
     (tmp_path / "job.py").write_text(JOB)
     command = [sys.executable, "-c", "import ebbtide, job; ebbtide.run(job.Prints())"]
-    printed = subprocess.check_output(command, cwd=tmp_path, timeout=100, text=True)
+    printed = subprocess.check_output(command, cwd=tmp_path, timeout=10, text=True)
     assert sorted(printed.splitlines()) == [""] * 12 + EXPECTED
