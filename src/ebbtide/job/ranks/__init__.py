@@ -27,7 +27,8 @@ it. A block that moves is built again on its new worker, and its saved variables
     c_threads, c_streams, c_callbacks      the threads, `FILE`s and callbacks that compiled code holds
     symbols     which variables of a library are the user's; `openmp` has those of a team's threads, and its settings
     c_handles   the pointers that a build keeps in arrays of integers
-    c_runtime   the table that `random` draws from, and C++'s caught exceptions
+    c_runtime   the tables of `random` and `hsearch`, and C++'s caught exceptions
+    c_positions  the positions of `strtok` and `getopt`
     c_pools     keeps apart the pools of threads that blocks start in one library
     native_variables, patches  save and restore both; `c_copies` copies them for `ebbtide.run`
     fortran     GNU Fortran's generators and units, with `fortran_printing`; `c_files` has the files that C opens

@@ -419,6 +419,11 @@ class Copy:
             if holder < 0:
                 self.values[original.roots[~holder]] = self.starts[target] + offset
 
+    def counterpart(self, address: int) -> int:
+        """Of an address within the original. Any other is its own."""
+        places = zip(self._original.starts, self._original.first, self.starts, strict=True)
+        return next((new + address - old for old, first, new in places if 0 <= address - old < len(first)), address)
+
     def fill(self, moved: Callable[[bytes], bytes] = bytes) -> Allocations:
         """`moved` changes any other addresses in an allocation's contents."""
         original, copy = self._original, Allocations({})

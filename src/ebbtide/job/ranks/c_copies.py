@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 
 from ebbtide.job.loading.user_code import is_own_installation
-from ebbtide.job.ranks import c_callbacks, c_pools, fortran, heap, library_loads, native, patches
+from ebbtide.job.ranks import c_callbacks, c_pools, c_positions, fortran, heap, library_loads, native, patches
 from ebbtide.job.ranks.allocations import Allocations, Root
 from ebbtide.job.ranks.allocator_calls import AllocatorCalls
 from ebbtide.job.ranks.context import Context, process
@@ -169,6 +169,8 @@ class CallersMemory:
             images = copy.fill(moved)[0] if copy else {}
             if earlier:  # a library that it loaded has no image, and so starts afresh
                 images = earlier.fill(moved)[0]
+            if used := earlier or copy:
+                c_positions.start_at(context, used.token)
             return {library.name: library.split(image) for library, image in images.items()}
 
         return {address: copy.values[root] for root, address in self._handles.items() if copy}, images_for

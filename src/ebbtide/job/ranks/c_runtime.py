@@ -1,13 +1,47 @@
-"""Two things that the runtimes keep for each block: the table that `random` draws from, and C++'s caught exceptions."""
+"""What the runtimes keep for each block: the tables of `random` and `hsearch`, and C++'s caught exceptions."""
 
 import ctypes
-from collections.abc import Container, Iterator
+import mmap
+from collections.abc import Callable, Container, Iterator
 from contextlib import contextmanager
+from functools import cache
 
-from ebbtide.job.ranks import fortran, heap
+from ebbtide.job.ranks import fortran, heap, thunks
 from ebbtide.job.ranks.context import Region, rand_table, set_rand_table, spare_rand_table
 
 _EXCEPTIONS_BYTES = 12  # of `__cxa_eh_globals`: the last one that was caught, and how many are in flight
+_PRIME = 1009  # `hcreate` keeps such a size as it is, after the table's address
+
+_searching: list[str] = []  # the library that has the table of `hsearch`
+
+
+def word_set_by(call: Callable[[], object], value: int) -> tuple[int, int]:
+    """Finds a variable of libc that has no symbol. Returns its address and what it held, or zeros."""
+    base = heap.library_at(thunks.address_of(heap.libc.hcreate))[1]
+    start = end = next(low for low, _, modes, _ in heap.mappings() if low > base and "w" in modes)
+    while heap.library_at(end)[1] == base:  # its last mapping may have been joined with the next one
+        end += mmap.PAGESIZE
+    before = (words := heap.words_of(heap.view(start, end - start))).copy()
+    call()
+    found = ((words == value) & (before != value)).nonzero()[0].tolist()
+    return (start + 8 * found[0], int(before[found[0]])) if found else (0, 0)
+
+
+@cache
+def find_search_table() -> memoryview | None:
+    """The address, size and count of the table of `hsearch`. None if code other than the job's has made it."""
+    if not (size_at := word_set_by(lambda: heap.libc.hcreate(ctypes.c_size_t(_PRIME)), _PRIME)[0]):
+        return None
+    heap.libc.hdestroy()
+    return heap.view(size_at - 8, 16)
+
+
+def search_table_of(path: str, imports: Container[str]) -> memoryview | None:
+    """It counts as a static variable of the first library that can make it."""
+    if "hcreate" not in imports or _searching:
+        return None
+    _searching.append(path)
+    return find_search_table()
 
 
 class RandomTable:

@@ -14,6 +14,7 @@ from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.user_code import is_own_installation
 from ebbtide.job.ranks import (
     allocator_calls,
+    c_runtime,
     c_settings,
     callable_globals,
     compiled_modules,
@@ -109,6 +110,7 @@ def _first_load(path: str, calls: AllocatorCalls) -> Iterator[None]:
     if not native.could_be_own(path) or native.is_known(path) or fortran.open_loaded(path)._handle:
         yield
         return
+    c_runtime.find_search_table()  # before the library can make it
     if process.current.index >= 0 and "/" in path and not native.has_libraries():
         Heap().clear_free_memory()
     with allocator_calls.exported(), calls.watching():

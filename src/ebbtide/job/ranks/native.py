@@ -28,6 +28,7 @@ from ebbtide.job.ranks import (
     c_files,
     c_mappings,
     c_pools,
+    c_positions,
     c_runtime,
     c_settings,
     c_threads,
@@ -192,7 +193,8 @@ class Load:
     def share_of(self, context: Context) -> tuple[dict[Library, bytes], Allocations]:
         """What the libraries would have been in a process of the context's own."""
         if context not in self._shares:
-            self._shares[context] = self._first.copy().fill()
+            self._shares[context] = (copy := self._first.copy()).fill()
+            c_positions.start_at(context, copy.token)
         return self._shares[context]
 
 
@@ -202,7 +204,7 @@ class Snapshot:
     def __init__(
         self, images: dict[Library, bytes], handles: dict[Root, int], others: Iterable[Span], deep: bool = True
     ) -> None:
-        self.images = images
+        self.images, self.token = images, c_positions.token()
         # A running thread goes on using the memory that it holds, so that cannot be copied.
         held = {one: c_threads.held_words(one.name) if one.starts_threads else [] for one in images}
         others, words = list(others), [word for its in held.values() for word in its or ()]
@@ -225,14 +227,14 @@ class Snapshot:
 
 
 class SnapshotCopy:
-    """Its `values` say at once what each root is to hold."""
+    """Its `values` say at once what each root is to hold, and its `token` where `strtok` is to go on."""
 
     def __init__(self, original: Snapshot) -> None:
         self._original, self._copy = original, original.allocations.copy()
-        self.values = self._copy.values
+        self.values, self.token = self._copy.values, original.token and self._copy.counterpart(original.token)
 
     def fill(self, moved: Callable[[bytes], bytes] = bytes) -> tuple[dict[Library, bytes], Allocations]:
-        images = {}
+        images, self.token = {}, int(words_of(moved(np.uint64(self.token).tobytes()))[0])
         for library, image in self._original.images.items():
             first, words = words_of(image), words_of(moved(image)).copy()
             for root, byte in self._original.places.get(library, {}).items():
@@ -362,6 +364,7 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
         heap.divert(base, imports[name], c_settings.ENVIRONMENT_CALLS[name])
     if not is_runtime:
         c_files.add_library(base, imports)
+        c_positions.add_library(base, imports)
     allocator_calls.add_library(path, base, imports)
     c_mappings.add_library(base, imports)
     statics, later = symbols.statics(path, base, file, memory)
@@ -381,7 +384,8 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
             variables.append(Variable(size + at - start, length, name + "'" * (counts[name] - 1)))
         size += end - start
     chooses_table = not imports.keys().isdisjoint(("initstate", "setstate"))
-    if not (size or chooses_table or generator):
+    search_table = None if is_runtime else c_runtime.search_table_of(path, imports)
+    if not (size or chooses_table or generator or search_table):
         return
     caches = list(filter(symbols.is_generated, statics))
     parts = [part for start, end, _ in groups[0] for part in _without(caches, base, start, end)]
@@ -414,6 +418,9 @@ def _add_library(path: str, base: int, file: elf.Elf, load: Load, memory: Heap) 
         library.random_table = c_runtime.RandomTable(base)
         parts.append(library.random_table.choice)
         variables.append(Variable(size, len(parts[-1]), "<the table of `random`>"))
+    if search_table:
+        variables.append(Variable(sum(map(len, parts)), len(search_table), "<the table of `hsearch`>"))
+        parts.append(search_table)
     if not parts:  # it has only its threads' generators
         parts.append(memoryview(bytearray(8)))
     load.images[library] = library.image()

@@ -20,6 +20,7 @@ from ebbtide.job.ranks import (
     c_files,
     c_handles,
     c_pools,
+    c_positions,
     c_threads,
     callable_globals,
     compiled_modules,
@@ -85,7 +86,15 @@ class NativeVariables:
         self._units = fortran.units_of(context)
         self._units.note_built()
         self._descriptors = c_files.Descriptors(context)
+        self._first_token = c_positions.token()
         calls.release(set(self._built.starts))
+
+    def save_positions(self) -> Any:
+        """Those of `c_positions`, which are kept apart, since a change to them says nothing about the job."""
+        return c_positions.save(self._first_token, self.spans)
+
+    def restore_positions(self, saved: Any, inherits: Any) -> None:
+        c_positions.restore(saved, dict if inherits else self.spans)  # another job's strings may differ
 
     def carries(self, path: str) -> bool:
         return path in self._whole_objects

@@ -468,6 +468,7 @@ class MovableRank(Rank):
             "signals": context.signals,
             "directory": context.directory,
             "native": self._native.save(),
+            "c_positions": self._native.save_positions(),
             "python": self.contextvars.run(self._settings.save, self._built.items),
         }
 
@@ -587,6 +588,7 @@ class MovableRank(Rank):
             restorer.state = renamed.in_state(restorer.state)
             try:
                 self._native.restore(settings["native"], inherits)
+                self._native.restore_positions(settings.get("c_positions"), inherits)
                 for holder, memory in self._native.memories() if settings["native"] else ():
                     renamed.in_memory(memory, holder)
             except (JobError, losses.LostError) as error:
