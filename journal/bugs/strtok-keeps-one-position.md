@@ -1,14 +1,20 @@
-# The blocks of a worker share the position of `strtok`
+# The blocks of a worker shared the state of `strtok`, `getopt` and `hsearch`
 
-Status: open
+Status: fixed
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model), for `strtok`. The others were found by looking for the same mistake.
 
-**How it showed.** A library that began a `strtok` in the constructor, and took one token in each step, gave wrong answers with no warning.
+**How it showed.** A library that began a `strtok` in the constructor, and took one token in each step, gave wrong answers with no warning. One that read
+its options with `getopt` saw none in a worker's second build. All blocks used the first one's table of `hsearch`.
 
-**Cause.** The position is a variable of the C library, which is neither swapped nor saved.
+**Cause.** These are variables of the C library, which were neither swapped nor saved.
 
-**Fix.** None has been tried. Calls could go to `strtok_r` with a word of the block's own. But most libraries leave that word pointing into a buffer that is
-gone, and it must not then count as a lost address.
+**Fix.** Those with no symbol are found as the word that a call sets. The table of `hsearch` counts as a static variable. The two positions are swapped, and that of
+`strtok` is saved as an offset in memory that travels. Most code leaves it in a buffer that is gone, so one that cannot travel counts as lost only when it is used.
 
-**Test.** `tests/known_issues/test_compiled_code_and_processes.py`.
+**What lost.** As a static variable, that position would be followed into memory that others have since been given. And a call of `once` that parses a text would
+count as having an effect, and be made by each block.
+
+**Cost.** A job whose library calls one of these takes the slower switch between blocks, as it does for any static variable.
+
+**Test.** `tests/ranks/test_c_library_state.py`.

@@ -139,15 +139,6 @@ def test_a_job_that_holds_a_netcdf_file_open_moves(tmp_path, monkeypatch):
     assert moves.moved(folder) == moves.plainly(folder)
 
 
-@pytest.mark.xfail(reason="the C library keeps one position", strict=True)
-def test_each_block_has_its_own_position_of_strtok(tmp_path):
-    init = 'char line[999]; void init(void) { for (int i = 0; i < 99; i++) sprintf(line + 3 * i, "%2d ", i);'
-    go = 'strtok(line, " "); } double go(int x) { return atoi(strtok(0, " ")); }'
-    build(tmp_path, f"{HEADS}#include <string.h>\n{init} {go}")
-    moves.write_probe(tmp_path, CALLS, LOADS)
-    assert_right_or_stopped(tmp_path)
-
-
 cython_module = cython.module
 
 

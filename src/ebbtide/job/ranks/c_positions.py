@@ -70,7 +70,6 @@ class _Swapped(Region):
         _set_token(address)
 
 
-@_Strtok
 def _go_on(_: None, delimiters: int) -> Any:
     if not token():
         losses.raise_in_job(
@@ -83,7 +82,7 @@ def _go_on(_: None, delimiters: int) -> Any:
 
 def add_library(base: int, imports: Mapping[str, list[int]]) -> None:
     if "strtok" in imports and thunks.ARE_SUPPORTED:
-        guard = thunks.gate(_strtok, thunks.sieve(_REAL, _go_on, [0]), imports)
+        guard = thunks.gate(_strtok, thunks.sieve(_REAL, _Strtok(_go_on), [0]), imports)
         _guards.update(dict.fromkeys(heap.writable_slots(base, imports["strtok"]), guard))
     if not imports.keys().isdisjoint(_CALLS) and _REGION not in process.regions:
         process.add(_Swapped(_REGION, [memoryview(b"")], lambda: process.regions[_REGION].write([])))
