@@ -77,6 +77,36 @@ def test_a_forgetful_node_hides_nothing_and_is_repaired(tmp_path, how):
         assert set(blobs.keys("job/")) == set(OBJECTS)
 
 
+def test_listings_and_absences_are_right_while_a_node_with_an_old_disk_catches_up(garage):
+    never_catches_up = """
+from ebbtide.store.servers.launcher import Launcher
+ask = Launcher.ask
+Launcher.ask = lambda self, peer, what, *rest, **query: ask(self, peer, what.replace("push", "none"), *rest, **query)
+"""
+    blobs = through(garage, 0)
+    blobs.put("late/deleted", [b"x"])
+    garage.kill(2)
+    try:
+        blobs.delete(["late/deleted"])
+        stored = {"late/empty": 0, "late/inline": 5, "late/blocks": 1 << 20}
+        for key, size in stored.items():
+            blobs.put(key, [bytes(size)])
+        garage.start(2, without=never_catches_up)
+        garage.says(2, "to push its tables")
+        eventually(lambda: writes(through(garage, 2)), "the node is connected")
+        for number in 2, 1, 0:
+            assert through(garage, number).sizes("late/") == stored
+            assert through(garage, number).keys("late/none/") == []
+            assert answer(through(garage, number), "late/deleted") == "missing"
+            assert answer(through(garage, number), "late/in") == "missing"
+        with pytest.raises(BlobsError, match="403"):
+            through(garage, 0, secret_key="0" * 64).keys("late/")
+    finally:
+        garage.kill(*garage.processes.keys() & {2})
+        garage.start(2)
+        garage.ready()
+
+
 def writes(blobs: Blobs) -> bool:
     try:
         blobs.put(f"other/{time.monotonic_ns()}", [b"x"])

@@ -1,9 +1,12 @@
 """What a launcher learns from its node's own files, which Garage's API does not tell. Calls block."""
 
 import contextlib
+import heapq
+import itertools
 import sqlite3
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -11,6 +14,16 @@ DATABASE = "meta/db.sqlite"
 BLOCKS_MARKER = "blocks/garage-marker"
 BLOCKS_LAYOUT = "meta/data_layout"  # holds the marker that Garage expects to find
 _OBJECT_TAG, _VERSION_TAG = b"G2s3ob", b"G09s3v"  # Garage 2 puts these before the MessagePack of its rows
+ROWS_AT_ONCE = 2000
+
+
+class ObjectRow(NamedTuple):
+    """The last write or deletion of a key that a node knows of. Rows of one key sort as Garage orders them."""
+
+    key: str
+    written_ms: int
+    version: bytes
+    size: int | None  # None for a deletion
 
 
 def is_malformed(data: Path) -> bool:
@@ -41,10 +54,31 @@ def has_block(data: Path, block: str) -> bool:
 def has_object(data: Path, key: str) -> bool:
     """Whether this node's own tables have the whole object. Garage syncs its blocks on two nodes by itself."""
     with contextlib.suppress(sqlite3.Error), _opened(data, "ro") as database:
-        buckets = database.execute("SELECT substr(k, 33) FROM tree_bucket_v2_COLON_table").fetchall()  # their ids
-        rows = filter(None, (_row(database, "object", bucket + key.encode(), _OBJECT_TAG) for (bucket,) in buckets))
-        return any(_is_whole(database, version) for row in rows for version in row["versions"])
+        rows = (_row(database, "object", bucket + key.encode(), _OBJECT_TAG) for bucket in _buckets(database))
+        return any(_is_whole(database, version) for row in rows if row for version in row["versions"])
     return False
+
+
+def object_rows(data: Path, prefix: str, start: str) -> list[ObjectRow] | None:
+    """This node's next rows with this prefix, from the key `start` on. None if its table cannot be read."""
+    with contextlib.suppress(sqlite3.Error, msgspec.DecodeError), _opened(data, "ro") as database:
+        rows = heapq.merge(*(_rows_of(database, bucket, prefix, start) for bucket in _buckets(database)))
+        return list(itertools.islice(rows, ROWS_AT_ONCE))
+    return None
+
+
+def _rows_of(database: sqlite3.Connection, bucket: bytes, prefix: str, start: str) -> Iterator[ObjectRow]:
+    limits = bucket + start.encode(), bucket + prefix.encode() + b"\xff"  # a byte that UTF-8 never uses
+    for (value,) in database.execute("SELECT v FROM tree_object_COLON_table WHERE k >= ? AND k < ? ORDER BY k", limits):
+        row = msgspec.msgpack.decode(value.removeprefix(_OBJECT_TAG))
+        if complete := [version for version in row["versions"] if "Complete" in version["state"]]:
+            last, contents = complete[-1], complete[-1]["state"]["Complete"]
+            size = None if contents == "DeleteMarker" else (contents.get("Inline") or contents["FirstBlock"])[0]["size"]
+            yield ObjectRow(row["key"], last["timestamp"], last["uuid"], size)
+
+
+def _buckets(database: sqlite3.Connection) -> list[bytes]:
+    return [bucket for (bucket,) in database.execute("SELECT substr(k, 33) FROM tree_bucket_v2_COLON_table")]
 
 
 def _is_whole(database: sqlite3.Connection, version: dict[str, Any]) -> bool:

@@ -5,7 +5,8 @@ that missed a write, can therefore agree that a stored object does not exist. Ob
 found is always right; only an absence can be false.
 
 A node is *current* once both others have pushed their tables to it since its Garage process started. An absence is
-passed on to the client only if every node that could have contributed to the answer was current.
+passed on to the client only if every node that could have contributed to the answer was current, or if the tables
+of two current nodes bear it out.
 """
 
 import re

@@ -1,12 +1,12 @@
 """A proxy in front of Garage's S3 port.
 
-It adds TLS, confirms a write only once that is on disk, and turns an absence that may be false into an error.
+It adds TLS, confirms a write only once that is on disk, and passes on no absence that may be false.
 Garage fails each read of an object whose data no node has, which would pass for an outage. The proxy calls it missing.
 """
 
 import contextlib
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Protocol
 from xml.sax.saxutils import escape
 
@@ -16,8 +16,9 @@ from aiohttp import web
 from yarl import URL
 
 from ebbtide.store.blobs import MARKS, SPACE_KEY, Space
-from ebbtide.store.servers.garage import evidence
+from ebbtide.store.servers.garage import evidence, listing
 from ebbtide.store.servers.garage.admin import GarageError
+from ebbtide.store.servers.garage.disk_state import ObjectRow
 from ebbtide.store.servers.garage.evidence import NodeState
 
 SILENCE_S = 60.0
@@ -40,6 +41,9 @@ class Nodes(Protocol):
     async def space(self) -> Space: ...
 
     async def observe_nodes(self) -> Mapping[str, NodeState]: ...
+
+    async def current_rows(self, prefix: str, start: str) -> Sequence[Sequence[ObjectRow]]:
+        """The next rows of two current nodes, or of as many as answer."""
 
     async def has_lost(self, key: str) -> bool:
         """Whether all three nodes say that they lack one of the object's blocks."""
@@ -111,8 +115,25 @@ class S3Proxy:
             if answer.status != 403 and (
                 reason := evidence.why_absence_is_unproven(before, await self._nodes.observe_nodes())
             ):
-                raise GarageError(reason)
+                return await self._ask_current_nodes(request, answer, reason)
             return await _relay(request, answer)
+
+    async def _ask_current_nodes(
+        self, request: web.Request, answer: aiohttp.ClientResponse, reason: str
+    ) -> web.StreamResponse:
+        """Garage's answer may be false, but its status shows that the signature is good."""
+
+        async def read(prefix: str, start: str) -> Sequence[Sequence[ObjectRow]]:
+            if len(tables := await self._nodes.current_rows(prefix, start)) < 2:
+                raise GarageError(reason)
+            return tables
+
+        if key := _key_of(request):
+            if answer.status == 404 and all(row.key != key for row in await listing.live_objects(read, key, key, 1)):
+                return await _relay(request, answer)
+        elif answer.status == 200 and listing.can_answer(request.query):
+            return web.Response(text=await listing.page(read, request.query), content_type="application/xml")
+        raise GarageError(reason)
 
     async def _forward(self, request: web.Request) -> aiohttp.ClientResponse:
         return await self.session.request(

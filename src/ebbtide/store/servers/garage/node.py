@@ -14,11 +14,13 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from aiohttp import web
 
 from ebbtide.store import disk
 from ebbtide.store.blobs import Space
 from ebbtide.store.servers.garage import admin, disk_state, evidence
 from ebbtide.store.servers.garage.admin import Admin, GarageError
+from ebbtide.store.servers.garage.disk_state import ObjectRow
 from ebbtide.store.servers.garage.evidence import TABLES, Connections, DiskReport, NodeReport, NodeState, TableSync
 from ebbtide.store.servers.garage.front import NoRoomError, S3Proxy
 from ebbtide.store.servers.launcher import Launcher, copy_to_log
@@ -78,6 +80,7 @@ class GarageNode(Launcher[GarageSettings]):
             "report": report,
             "disk": self._disk_report,
             "has-block": has_block,
+            "rows": self._rows,
             "space": space,
             "look": self._refresh_reports,
             "push": self._push_tables,
@@ -208,6 +211,22 @@ class GarageNode(Launcher[GarageSettings]):
         peers = self.settings.peers
         return dict(zip([peer.name for peer in peers], await asyncio.gather(*map(observe, peers)), strict=True))
 
+    async def current_rows(self, prefix: str, start: str) -> list[list[ObjectRow]]:
+        async def read(peer: Peer) -> list[ObjectRow] | None:
+            return await self.ask(peer, "rows", list[ObjectRow], SILENT_S, prefix=prefix, start=start)
+
+        tables = []
+        async with asyncio.TaskGroup() as group:
+            reads = [group.create_task(read(peer)) for peer in self.settings.peers]
+            for answer in asyncio.as_completed(reads):
+                if (rows := await answer) is not None:
+                    tables.append(rows)
+                if len(tables) == 2:
+                    break
+            for task in reads:
+                task.cancel()
+        return tables
+
     async def has_lost(self, key: str) -> bool:
         with contextlib.suppress(LookupError):
             for bucket in await self._admin.buckets(self.settings.access_key):
@@ -260,6 +279,13 @@ class GarageNode(Launcher[GarageSettings]):
         """Learns which nodes are current while their launchers still answer."""
         with contextlib.suppress(GarageError):
             await self.observe_nodes()
+
+    async def _rows(self, prefix: str, start: str) -> list[ObjectRow]:
+        if (report := self._report).current:
+            rows = await asyncio.to_thread(disk_state.object_rows, self.data, prefix, start)
+            if rows is not None and report == self._report:
+                return rows
+        raise web.HTTPServiceUnavailable
 
     async def _layout(self) -> bytes:
         path = self.data / admin.LAYOUT
