@@ -13,3 +13,6 @@ missed a worker that is killed. A first try did it straight after the import, wi
 where a build's removals are held back, and it missed a job that starts MPI by hand.
 
 **Test.** `tests/ranks/test_mpi_memory.py`.
+
+**Later.** An independent tester (a model) saw one file left by a killed run. Its job first imported mpi4py in a step, after every build had ended.
+The name now also goes straight after that import, and at the end of each stage. The test's older case "by hand" was seen to fail without the call at the end of a build.

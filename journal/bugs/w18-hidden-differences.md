@@ -27,8 +27,12 @@ the size would reduce or gather; and the package only ever compares its rank wit
 and its job now does without the import. A job with no mpi4py of its own stays open, since the same text can mean either answer. `ebbtide.run` misses a size that was asked for at import.
 A new tester (a model) had two right jobs refused. So a job that names `COMM_SELF` is never stopped, nor is a function whose reduction hangs on any other condition, such as a flag.
 The next tester (a model) had two more refused: a function read the world's size for a label, and reduced over the block or its own default of `COMM_SELF`.
-A function with no branch skips nothing, so it now runs, and a call on the world is refused when it is made. One with a branch is still refused, which is open:
-to go by the communicator alone would let `comm.allreduce(x) if MPI.COMM_WORLD.size > 1 else x` give a wrong sum for a block. Both have tests.
+A function with no branch skips nothing, so it now runs, and a call on the world is refused when it is made. One with any branch was still refused.
+To go by the communicator alone would let `comm.allreduce(x) if MPI.COMM_WORLD.size > 1 else x` give a wrong sum for a block. So the value of the very expression that asks is now followed
+through the function's variables. The job stops only if that value decides a branch which holds the reduction or a way out, or if it picks the communicator. A condition that touches none of those, such as
+a check of an argument or a default of `None`, no longer excuses a function: two such packages had given 3 for 12. A first version took the `Load` node, which a whole tree shares, for a part of the reduction.
+
+The log also said "ebbtide uses MPI" after a package read `comm.size`. mpi4py's property calls `Get_size`, and the guard took its own frame for a second package.
 
 **The hash seed, once more.** Making a set yield the cluster's order under another seed cannot be exact. That order depends on the order of insertion, which a set does
 not keep: of 1,000 sets of eight strings, 359 were walked differently when filled in another order. The import and the constructor have also walked their sets

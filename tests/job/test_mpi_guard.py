@@ -168,3 +168,47 @@ def test_but_not_reduce_over_the_world_or_go_by_its_size(tmp_path, monkeypatch, 
     package = LABELS.format(default="COMM_WORLD", condition=condition)
     done = with_package(tmp_path, monkeypatch, f"return sums.total(3, {given})", "run", package=package)
     assert done.returncode and "JobError" in done.stderr and "mpi4py" in done.stderr
+
+
+BRANCHES = """
+from mpi4py import MPI
+def ranks(): return MPI.COMM_WORLD.size
+def or_zero(x, comm):
+    label = f"{MPI.COMM_WORLD.size} ranks"
+    return comm.allreduce(x) or 0
+def in_loop(x, comm):
+    size = ranks()
+    for part in x:
+        if part.size > 0: return int(comm.allreduce(part))
+def announced(x, comm):
+    if MPI.COMM_WORLD.Get_size() > 1: print("in parallel")
+    return comm.allreduce(x)
+def leaves_early(x):
+    others = ranks() - 1
+    if others == 0: return x
+    return MPI.COMM_WORLD.allreduce(x)
+def chooses(x):
+    comm = MPI.COMM_WORLD if ranks() > 1 else MPI.COMM_SELF
+    return comm.allreduce(x)
+def has_default(x, comm=None):
+    if comm is None: comm = MPI.COMM_WORLD
+    if x is None: raise ValueError
+    return comm.allreduce(x) if comm.size > 1 else x
+"""
+
+
+def test_a_package_may_have_branches_by_which_the_size_skips_no_reduction(tmp_path, monkeypatch):
+    body = "return sums.or_zero(3, block), sums.in_loop(np.array([3]), block), sums.announced(3, block)"
+    done = with_package(tmp_path, monkeypatch, body, "run", package=BRANCHES)
+    assert done.stdout == "(12, 12, 12)\n", done.stderr
+
+
+@pytest.mark.parametrize("function", ["leaves_early", "chooses", "has_default"])
+def test_a_port_stops_however_the_size_reaches_the_branch(tmp_path, monkeypatch, function):
+    done = with_package(tmp_path, monkeypatch, f"return sums.{function}(3)", "run", package=BRANCHES)
+    assert done.returncode and "sums combines values over MPI_COMM_WORLD" in done.stderr
+
+
+def test_only_the_package_that_reads_the_size_is_named(tmp_path, monkeypatch):
+    done = with_package(tmp_path, monkeypatch, "return sums.ranks()", "run", package=BRANCHES)
+    assert "sums uses MPI" in done.stderr and done.stderr.count("uses MPI") == 1

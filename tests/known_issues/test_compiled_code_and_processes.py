@@ -6,7 +6,6 @@ import sys
 
 import pytest
 
-from tests.job import test_mpi_guard as mpi_guard
 from tests.ranks import moves
 from tests.ranks import test_compiled_modules as modules
 from tests.ranks import test_cython as cython
@@ -158,13 +157,6 @@ def test_a_small_object_from_once_may_change_its_c_memory(tmp_path, monkeypatch)
 def test_a_table_that_is_sorted_by_address_is_noticed_in_a_library_with_threads(tmp_path):
     write_shuffled(tmp_path, "void other(void) { pthread_create(0, 0, 0, 0); }")
     assert_right_or_stopped(tmp_path)
-
-
-@pytest.mark.xfail(reason="any branch is taken for one that may skip a reduction over the world", strict=True)
-def test_a_package_with_a_branch_may_read_the_worlds_size_and_reduce_over_the_block(tmp_path, monkeypatch):
-    package = mpi_guard.LABELS.format(default="COMM_SELF", condition=" or 0")
-    done = mpi_guard.with_package(tmp_path, monkeypatch, "return sums.total(3, block)", "run", package=package)
-    assert done.stdout == "12\n", done.stderr
 
 
 @pytest.mark.xfail(reason="it cannot be told from a table that is sorted by address", strict=True)

@@ -4,6 +4,8 @@ from pathlib import Path
 
 import pytest
 
+from tests.ranks import moves
+
 JOB = """
 from mpi4py import MPI
 import ebbtide
@@ -39,3 +41,16 @@ def test_workers_that_start_mpi_leave_no_shared_memory(client, tmp_path, start):
     segments = client.result(job)
     assert any("mpich" in segment for segment in segments)
     assert [segment for segment in segments if Path(segment).exists()] == []
+
+
+@pytest.mark.parametrize(
+    ("start", "first_step"), [("from mpi4py import MPI", 0), (STARTED_BY_HAND, 1)], ids=["at import", "by hand"]
+)
+def test_nor_does_one_whose_step_starts_it(tmp_path, start, first_step):
+    body = f"""
+        def see(self, block):
+            exec({start!r}, {{}})
+            return {{os.path.exists(line.split()[5]) for line in open("/proc/self/maps") if "mpich_shm" in line}}
+    """
+    moves.write_probe(tmp_path, body)
+    assert {seen[first_step] for seen in moves.moved(tmp_path)} == {"{False}"}

@@ -18,7 +18,7 @@ from ebbtide.job.api import Job, JobError
 from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.parsing import parse
 from ebbtide.job.loading.user_code import callers_frame, is_users_file
-from ebbtide.job.ranks import mpi_packages, sources
+from ebbtide.job.ranks import mpi_memory, mpi_packages, sources
 from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.module_attributes import replace_members
 
@@ -71,6 +71,7 @@ class _Guard:
     def _wrap_classes(self, mpi: Any) -> None:
         if self._mpi is not None:
             return
+        mpi_memory.unlink_shared_memory()
         self._mpi, self._private = mpi, {mpi.COMM_SELF.handle}
         for kind in {kind for kind in vars(mpi).values() if isinstance(kind, type) and issubclass(kind, mpi.Comm)}:
             # The job may hold COMM_WORLD already, so the classes are changed rather than the object replaced.
@@ -99,7 +100,8 @@ class _Guard:
 
     def _wrap(self, call: str, method: Callable[..., Any]) -> Callable[..., Any]:
         def guarded(communicator: Any, /, *args: Any, **kwargs: Any) -> Any:
-            if self.depth and self.refuses(communicator, call):
+            # mpi4py's `size` calls `Get_size`, and only the outer call shows who asks.
+            if self.depth and self.refuses(communicator, call) and sys._getframe(1).f_code is not guarded.__code__:
                 file = sys._getframe(1).f_code.co_filename
                 by_job = is_users_file(file) or file.startswith(("<string>", "<stdin>", "<ipython"))
                 if by_job and call in _QUESTIONS:

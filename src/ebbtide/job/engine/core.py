@@ -27,7 +27,7 @@ from ebbtide.job.engine.rendezvous import RendezvousMessage
 from ebbtide.job.frozen import thawed
 from ebbtide.job.output import ArrayPart, Emitted
 from ebbtide.job.process.position import BLOCK, tracker
-from ebbtide.job.ranks import c_settings, constants, losses
+from ebbtide.job.ranks import c_settings, constants, losses, mpi_memory
 from ebbtide.job.ranks.rank import Rank, Ranks
 from ebbtide.job.spec import Variables
 from ebbtide.job.values import Parts, dump_state, dumps
@@ -387,6 +387,7 @@ class Engine:
 
     def _finish(self) -> None:
         self.finished = True
+        mpi_memory.unlink_shared_memory()  # a hook may have started MPI
         for fiber in self._slots:
             if fiber.mailbox.arrived:
                 raise self._unreceived(min(fiber.mailbox.arrived), fiber.index)

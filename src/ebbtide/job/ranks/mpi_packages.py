@@ -8,7 +8,7 @@ import ast
 import re
 import sys
 from functools import cache
-from types import FrameType
+from types import CodeType, FrameType
 
 from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.ranks import sources
@@ -16,9 +16,6 @@ from ebbtide.job.ranks.context import process
 
 _COMBINING = re.compile(r"(mpi_)?i?((all)?(reduce|gatherv?)|(ex)?scan)_*", re.IGNORECASE)
 _HANDING_OUT = re.compile(r"i?(scatterv?|send|sendrecv|alltoallv?)", re.IGNORECASE)
-_BRANCHING = ast.If | ast.IfExp | ast.BoolOp | ast.Match | ast.While | ast.For | ast.comprehension | ast.Try
-
-_definition_of = cache(sources.definition_of)
 
 
 def explain(package: str) -> str:
@@ -50,23 +47,38 @@ def would_skip_reduction(asking: FrameType) -> bool:
             break
         frames.append(caller)
     if frames[-1].f_code.co_name == "<module>":
-        called = _readers_of_kept_size(frames[-1])
+        would_skip = _skips_by_kept_size(frames[-1])
     else:
-        called = [one for frame in frames if isinstance(one := _definition_of(frame.f_code), ast.FunctionDef)]
+        would_skip = _skips_by_value_of(tuple((frame.f_code, frame.f_lasti) for frame in frames))
     packages = {str(frame.f_globals.get("__name__")).partition(".")[0] for frame in frames}
-    return any(map(_combines, called)) and not any(map(_may_divide_work, packages))
+    return would_skip and not any(map(_may_divide_work, packages))
 
 
-def _readers_of_kept_size(importing: FrameType) -> list[ast.FunctionDef]:
-    """The functions that the job names, and that use what the module's present statement sets."""
+@cache
+def _skips_by_value_of(instructions: tuple[tuple[CodeType, int], ...]) -> bool:
+    """Takes the code and the present instruction of each call that waits for the size."""
+    functions, asking = [], set[ast.AST]()
+    for code, offset in instructions:
+        if isinstance(function := sources.definition_of(code), ast.FunctionDef):
+            functions.append(function)
+            _, line, _, column = list(code.co_positions())[offset // 2]
+            reads = (node for node in ast.walk(function) if isinstance(node, ast.Attribute | ast.Call))
+            asking.update(node for node in reads if (node.end_lineno, node.end_col_offset) == (line, column))
+    sized = _sized(functions, asking)
+    return any(_skips(function, sized) for function in functions)
+
+
+def _skips_by_kept_size(importing: FrameType) -> bool:
+    """Looks at the functions that the job names, and that use what the module's present statement sets."""
     if not (module := sys.modules.get(importing.f_globals.get("__name__", ""))):
-        return []
+        return False
     named = _taken_by_job(module.__name__.partition(".")[0])
     nodes = [node for tree in sources.trees([module]) for node in ast.walk(tree)]
     present = (node for node in nodes if getattr(node, "lineno", 0) == importing.f_lineno)
-    kept = {name for node in present for _, name in sources.flows_in(node)}
+    kept = {name for node in present for _, name in sources.flows_in(node) if name}
+    reads = {node for node in nodes if sources.last_name(node) in kept}
     functions = (node for node in nodes if isinstance(node, ast.FunctionDef) and not node.col_offset)
-    return [one for one in functions if one.name in named and kept & sources.names_in(one)]
+    return any(_skips(one, _sized([one], reads)) for one in functions if one.name in named)
 
 
 def _taken_by_job(package: str) -> set[str]:
@@ -84,34 +96,71 @@ def _taken_by_job(package: str) -> set[str]:
     return used | {alias.name for alias in imported}
 
 
-def _has_other_conditions(function: ast.FunctionDef) -> bool:
-    """Whether anything but the rank and the size may keep it from communicating, such as a flag of the caller's."""
-    nodes = list(ast.walk(function))
-    given = {node.arg for node in nodes if isinstance(node, ast.arg)}
-    for test in (node.test for node in nodes if isinstance(node, ast.If | ast.IfExp | ast.While)):
-        if not isinstance(test, ast.Compare) or type(getattr(test.comparators[0], "value", None)) is not int:
-            return True
-        name = sources.last_name(test.left)
-        if name in given or (isinstance(test.left, ast.Attribute) and name not in ("rank", "size")):
-            return True
-    return False
+def _conditions(node: ast.AST) -> list[ast.expr]:
+    """What decides which of the node's other parts run."""
+    if isinstance(node, ast.If | ast.IfExp | ast.While):
+        return [node.test]
+    if isinstance(node, ast.BoolOp):
+        return node.values[:-1]
+    if isinstance(node, ast.Match):
+        return [node.subject]
+    return [node.iter] if isinstance(node, ast.For) else [one.iter for one in getattr(node, "generators", ())]
 
 
-@cache
-def _combines(function: ast.FunctionDef) -> bool:
+def _goes_by(node: ast.AST, sized: set[ast.AST]) -> bool:
+    return any(part in sized for condition in _conditions(node) for part in ast.walk(condition))
+
+
+def _targets(node: ast.AST) -> set[ast.AST]:
+    return {one for one in ast.walk(node) if isinstance(getattr(one, "ctx", None), ast.Store)}
+
+
+def _sized(functions: list[ast.FunctionDef], reads: set[ast.AST]) -> set[ast.AST]:
+    """These reads of the size, and each mention of a variable whose value depends on them."""
+    nodes = [node for one in functions for node in ast.walk(one) if not isinstance(node, ast.FunctionDef)]
+    mentions = {node: ast.unparse(node) for node in nodes if isinstance(node, ast.Name | ast.Attribute | ast.Subscript)}
+    sized, new = set[ast.AST](), reads
+    while new:
+        sized |= new
+        setting = [node for node in nodes if any(sized & {*ast.walk(value)} for value, _ in sources.flows_in(node))]
+        setting += [node for node in nodes if _goes_by(node, sized)]
+        names = {ast.unparse(target) for node in setting for target in _targets(node)}
+        new = {node for node, name in mentions.items() if name in names and node not in sized}
+    return sized
+
+
+def _combines(node: ast.AST) -> bool:
     """A plain `reduce`, `gather` or `scan` may be another library's, so it counts only on what is named like MPI's."""
-    if not any(isinstance(node, _BRANCHING) for node in ast.walk(function)):
-        return False  # it skips nothing, and a call on the world is refused when it is made
-    if _has_other_conditions(function):
+    if not isinstance(node, ast.Attribute) or not _COMBINING.fullmatch(node.attr):
         return False
-    return any(
-        _COMBINING.fullmatch(node.attr)
-        for node in ast.walk(function)
-        if isinstance(node, ast.Attribute)
-        and (
-            node.attr not in ("reduce", "gather", "scan") or re.search("(?i)comm|world", sources.last_name(node.value))
-        )
-    )
+    is_plain = node.attr in ("reduce", "gather", "scan")
+    return not is_plain or bool(re.search("(?i)comm|world", sources.last_name(node.value)))
+
+
+def _compares_rank_or_size(test: ast.expr, given: set[str]) -> bool:
+    """Rather than anything else, such as a flag of the caller's. `given` has the function's parameters."""
+    if not isinstance(test, ast.Compare) or type(getattr(test.comparators[0], "value", None)) is not int:
+        return False
+    name = sources.last_name(test.left)
+    return name not in given and (not isinstance(test.left, ast.Attribute) or name in ("rank", "size"))
+
+
+def _skips(function: ast.FunctionDef, sized: set[ast.AST]) -> bool:
+    """Whether the size, and nothing of the caller's, decides if the function combines values, or over what."""
+    nodes = list(ast.walk(function))
+    calls = [part for node in filter(_combines, nodes) for part in ast.walk(node) if isinstance(part, ast.expr)]
+    if not calls:
+        return False
+    exits = (node for node in nodes if isinstance(node, ast.Return | ast.Continue | ast.Break))
+    at_stake = {*calls, *exits}
+    involved = at_stake | sized | {node for node in nodes if sources.last_name(node) == "COMM_SELF"}
+    deciding = [node for node in nodes if _conditions(node) and involved.intersection(ast.walk(node))]
+    given = {node.arg for node in nodes if isinstance(node, ast.arg)}
+    tests = (node.test for node in deciding if isinstance(node, ast.If | ast.IfExp | ast.While))
+    if not all(_compares_rank_or_size(test, given) for test in tests):
+        return False
+    skipped = {part for node in deciding if _goes_by(node, sized) for part in ast.walk(node)}
+    return bool(sized.intersection(calls) or skipped & at_stake)
 
 
 @cache
