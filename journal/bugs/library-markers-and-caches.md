@@ -32,6 +32,10 @@ has been replaced is now saved by its first name.
 **Cost.** A call of `once` that fills such a cache is made by each block. A move waits for the factorizations that it computes again.
 
 **Still open.** A cache that holds anything else that cannot be saved makes the job start again, where 0.4.0 emptied it. That stays, since emptying it can change the answer.
-`ebbtide.run` fails after `from mpmath import mp`, as in 0.4.0, and an independent tester (a model) saw `--from` fail on such a job too. To share such objects instead of copying them would let blocks change each other's, so that was not tried.
+
+**`from mpmath import mp`** made `ebbtide.run` fail, as in 0.4.0, since mpmath's constants pickle but cannot be unpickled. An independent tester (a model) saw `--from` fail too, over mpmath's memos,
+which start as other blocks have left them. A hook that took `mpmath.pi` started the job again at a move. A copy would be wrong, since `mpmath.sin` reads the original. So `job/ranks/offered.py` keeps by name
+an object that a package offers, if it leads to one that cannot be unpickled. Each block already had its own precision, as a package's option. Other such objects are still copied, as sharing them would change answers that are right.
+A context from `mp.clone()` is copied with the classes that were made for it. A first try left its numbers to their own `__new__`, which reads a context that was not yet filled.
 
 **Tests.** `tests/ranks/test_library_objects.py`; the open case is in `tests/known_issues/test_variables.py`.

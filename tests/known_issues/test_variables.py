@@ -64,12 +64,6 @@ def test_a_descriptor_in_the_state_stays_equal_to_the_builds(tmp_path):
     assert differences(tmp_path, f"{tmp_path}/draws.py:Draws", {}) == []
 
 
-@pytest.mark.xfail(reason="it is copied, since the module of its class does not hold it", strict=True)
-def test_a_run_may_take_an_object_from_a_package_that_cannot_unpickle_it(tmp_path, monkeypatch):
-    monkeypatch.setenv("LOCAL", "1")
-    assert differences_with_library(tmp_path, "mp.dps", top="from mpmath import mp") == []
-
-
 @pytest.mark.xfail(reason="only changes to objects that are saved by their attributes are undone", strict=True)
 def test_a_run_undoes_what_the_constructor_did_to_a_librarys_object_before_it_repeats_it(tmp_path, monkeypatch):
     monkeypatch.setenv("LOCAL", "1")

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.ranks import moves
 from tests.ranks.test_generated import differences
 
 LIBRARY = """
@@ -205,3 +206,21 @@ def test_a_run_copies_a_wrapper_that_the_job_has_also_put_on_its_library(tmp_pat
     monkeypatch.setenv("LOCAL", "1")
     top = "small.hook = draw = small.checked(lambda: rng.normal())"
     assert differences_with_library(tmp_path, "draw()", top=top) == []
+
+
+def test_an_object_that_a_package_offers_and_cannot_unpickle_is_still_itself(tmp_path):
+    body = """
+        def build(self): mp.dps, self.lock, self.own = mp.dps + 9, threading.Lock(), mp.clone()
+        def start(self, block): self.root, self.pi = mpmath.findroot, mpmath.pi
+        def see(self, block):
+            mp.dps += block.index
+            self.own.dps += 2 * block.index
+            return str(self.root(mpmath.sin, 3) * self.pi), str(self.own.sqrt(2) * self.own.pi), mp is mpmath.mp
+    """
+    moves.write_probe(tmp_path, body, "import mpmath, threading\nfrom mpmath import mp")
+    assert [*moves.by_run(tmp_path), moves.moved(tmp_path, inherits="changed")] == [moves.plainly(tmp_path)] * 3
+
+
+def test_such_an_object_moves_if_a_hook_has_taken_it(tmp_path):
+    emitted = "vars(self).setdefault('mp', mpmath.mp) is mpmath.mp"
+    assert differences_with_library(tmp_path, emitted, top="import mpmath") == []

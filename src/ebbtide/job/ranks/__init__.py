@@ -38,6 +38,7 @@ it. A block that moves is built again on its new worker, and its saved variables
     compiled_mpi  refuses the MPI calls of compiled code; `mpi_packages` tells which installed packages may make theirs
     mpi_memory  lets MPICH's shared memory end with a worker
     module_attributes, packages  what the job sets on a library's module, and the options that it sets in packages
+    offered     a package's objects that cannot be copied, such as `mpmath.mp`
     package_generators  the random generators of packages that blocks share
     scipy_callbacks  the thread-local variables of SciPy's solvers
     finalizers  frees a block in its own context; `garbage` finalizes a live block's cycles there

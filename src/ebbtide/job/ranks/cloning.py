@@ -46,6 +46,7 @@ from ebbtide.job.ranks import (
     module_attributes,
     native,
     objects,
+    offered,
     resources,
     rewriting,
     sets,
@@ -152,6 +153,7 @@ class _Copier(pickle.Pickler):
         self._plain_roots: dict[int, _PlainCopy] = {}
         self._owners: dict[int, Any] = first._owners if first else {}
         self._hosts: list[memory.Span] = first._hosts if first else []
+        self._made_classes: set[int] = first._made_classes if first else set()
         self._memories = memory.Memories(inventory.Inventory({}, "", ""), self._hosts)
         self._texts: set[str] = set()  # that could be names
         self.addresses: set[int] = set()  # that the job holds, as ints or in ctypes pointers
@@ -170,7 +172,8 @@ class _Copier(pickle.Pickler):
         self.dump((modules, orders, frames.links_of(list(self._frames.values())), self._weakly_held))
         met = [one for _, one in self.memo.copy().values()]
         self._owners, self._hosts = memory.owners_of(self._dicts, met, self.own), self._memories.overlaps(met)
-        self.needs_second_pass = bool(self._owners or self._hosts or self._lists_subclasses)
+        self._made_classes = offered.classes_made_for(met)
+        self.needs_second_pass = bool(self._owners or self._hosts or self._lists_subclasses or self._made_classes)
 
     def _named_classes(self) -> list[type]:
         """Those that the user's modules define, less the copies that an earlier run has left."""
@@ -279,6 +282,8 @@ class _Copier(pickle.Pickler):
             return id(root) in objects.shared or resources.is_external(root)
         if obj is builtins.open or ((obj is sys.stdout or obj is sys.stderr) and cls.__module__ not in self.own):
             return True
+        if offered.name_of(obj) or id(obj) in self._made_classes:
+            return id(obj) not in self._made_classes
         if cls in (logging.Logger, logging.PlaceHolder):
             return (package := getattr(obj, "name", "").partition(".")[0]) in sys.modules and package not in self.own
         if issubclass(cls, enum.Enum):
@@ -309,8 +314,8 @@ class _Copier(pickle.Pickler):
         cls: Any = type(obj)
         if issubclass(cls, enum.Enum):
             return class_copies.new_member, (cls, _Original(obj)), vars(obj), None, None, objects.fill
-        is_own = cls is logging.Logger or cls.__module__ in self.own
-        return objects.reduce_own(obj) if is_own else objects.reduce_library(obj)
+        is_own = cls is logging.Logger or cls.__module__ in self.own or id(cls) in self._made_classes
+        return objects.reduce_own(obj) if is_own or offered.cannot_be_unpickled(obj) else objects.reduce_library(obj)
 
     def _reduce_in_turn(self, obj: Any) -> Any:
         reduced = hashed.mend(obj, self._reduce(obj))
@@ -431,9 +436,12 @@ class ClonedRanks(Ranks):
         # A generator that the caller has not seeded is left unseeded in each block, as it is on a cluster.
         unseeded = [] if construction.random_is_seeded() else ["random"]
         unseeded += [] if np.random.get_bit_generator().seed_seq is None else ["numpy.random"]  # type: ignore[attr-defined]
+        changes = self._record.effects.patches() if self._record else []
+        named = [obj for obj, _, _ in changes if offered.name_of(obj)]
+        in_place = {id(one) for obj in named for one in (obj, *objects.entries(obj).values())}  # though they are shared
         patches = [
-            (obj, _Original(obj), undo, later)
-            for obj, undo, later in (self._record.effects.patches() if self._record else ())
+            (_Original(obj), None, undo, later) if id(obj) in in_place else (obj, _Original(obj), undo, later)
+            for obj, undo, later in changes
             if not any(obj is effects.GENERATORS[name] for name in unseeded)
         ]
         fields = {name: vars(caller)[name] for name in ("signals", "loggers", "handlers", "stdout", "stderr")}

@@ -16,6 +16,7 @@ from ebbtide.job.ranks import (
     draws,
     inventory,
     objects,
+    offered,
     older_releases,
     origins,
     recipes,
@@ -157,7 +158,7 @@ class InheritingRestorer(TrustingRestorer):
             again = doubt.origin_in(*trial(0))
             return (again != here and not self._built.has_drawn) or again != doubt.origin_in(*trial(1))
 
-        for doubt in self._doubts:
+        for doubt in (one for one in self._doubts if not one.path.startswith(self._offered_paths)):
             first, here = doubt.first, doubt.here or start.generators.get(doubt.path)
             if self.version < 3 and new_params:
                 first = _former_origin(doubt, lambda: trial("former"))
@@ -261,6 +262,12 @@ class InheritingRestorer(TrustingRestorer):
         if (item := self._built.items.get(id(obj))) and self._takes(item.path, f"the order of {item.path}"):
             self._reordered.add(id(obj))
 
+    @cached_property
+    def _offered_paths(self) -> tuple[str, ...]:
+        """What lies under these starts as the process's other blocks have left it, so its start shows nothing."""
+        paths = (item.path for item in self._built.items.values() if offered.name_of(item.obj))
+        return tuple(path + mark for path in paths for mark in ".<")
+
     def _takes(self, holder: str, name: str, conflict: str = "") -> bool:
         item = self._by_path.get(holder)
         if inventory.is_memo(name):
@@ -270,7 +277,7 @@ class InheritingRestorer(TrustingRestorer):
         if self._choice != "saved" and holder.startswith(CACHE):
             self.left.append(name)
             return False
-        if conflict and item and self._choice != "saved":
+        if conflict and item and self._choice != "saved" and not holder.startswith(self._offered_paths):
             raise _conflict(name, conflict)
         self.taken.append(name)
         return True

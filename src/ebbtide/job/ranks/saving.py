@@ -46,6 +46,7 @@ from ebbtide.job.ranks import (
     named_tuples,
     native,
     objects,
+    offered,
     opaque_objects,
     pages,
     readers,
@@ -586,6 +587,8 @@ class Saver(pickle.Pickler):
                 return self._lose("a function of a module that has been replaced")
             made = marshal.dumps(obj.__code__), home, obj.__closure__
             return _function, made, objects.entries(obj), None, None, objects.fill
+        if name := offered.name_of(obj):
+            return getattr, (sys.modules[name[0]], name[1])
         if cls is CellType:
             return _cell, (), objects.entries(obj), None, None, objects.fill
         if walk := readers.DictWalk.of(obj):
