@@ -1,6 +1,6 @@
 # A passing outage was taken for damage
 
-Status: partly fixed
+Status: fixed
 
 **Found by** independent testers (models): with a folder that came and went, one that a write made anew, and a web server at one S3
 endpoint. Sound checkpoints were given up for good.
@@ -13,6 +13,6 @@ remembers it and looks for it every 2 s. If it comes back before the job has pas
 **Test.** `tests/store/test_marks.py`, `tests/control/test_missing_checkpoint.py`, and
 `test_a_job_whose_checkpoints_were_away_goes_on_from_them_when_they_are_back`.
 
-**Left.** A job fails if both copies of its code stay missing from a marked store for 30 s; at first it was 3 s. It keeps its work, and can be resumed.
-A loss looks the same, and must end in a failure that names it, so the wait cannot be endless.
-`tests/known_issues/test_runtime.py` shows it.
+**Later.** A job failed if both copies of its code stayed missing for 30 s. A longer wait on its machines would be billed, so it now gives them up,
+and the controller looks for the code as it does for a checkpoint. Code that is lost for good looks the same: `status` names it, and the job can be
+cancelled or be the start of another. `test_a_job_waits_with_no_machine_for_code_that_is_missing_for_ten_minutes` shows it.

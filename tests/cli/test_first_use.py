@@ -6,6 +6,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from ebbtide.cli import cluster
 from ebbtide.client import ClientError
 from ebbtide.client.submission import as_file, check_params, load_job_config
 from ebbtide.cluster import ConfigError
@@ -110,3 +111,9 @@ def test_mistakes_in_a_job_file(tmp_path, content, fix):
 
 def test_another_schedulers_verb_leads_to_ours(tmp_path):
     assert "Did you mean 'cancel'?" in run_command("stop", cwd=tmp_path, status=2).stderr
+
+
+def test_up_reads_the_cluster_file_that_the_environment_names(tmp_path, monkeypatch):
+    (file := tmp_path / "cluster.toml").write_text("[pool]\nmax_machines = 2\n")
+    monkeypatch.setenv("EBBTIDE_CLUSTER", str(file))
+    assert cluster._config(None, None).pool.max_machines == 2

@@ -2,7 +2,11 @@
 
 import os
 
+from msgspec import structs
+
+from ebbtide.job import values
 from ebbtide.protocol.control import Broken
+from ebbtide.store.bundle import explain_damage
 from ebbtide.store.checkpoint import CheckpointStore, Draft, Piece, is_all_there
 from ebbtide.store.chunks import CHUNK_BYTES
 from tests.control.test_attempts import recovered
@@ -71,3 +75,16 @@ def test_readers_are_sent_to_it_first_though_its_job_has_gone_back_and_ended(wor
     world.until(lambda: world.status(job).state == "cancelled")
     newest, older, *_ = world.core.jobs[job].restorable
     assert world.status(job).saved == newest.iteration == 30 > older.iteration
+
+
+def test_a_job_waits_with_no_machine_for_code_that_is_missing_for_ten_minutes(world):
+    id = world.start()
+    world.until(lambda: world.status(id).saved)
+    job = world.core.jobs[id]
+    job.submitted = structs.replace(job.submitted, upload="a", code_checksum=values.checksum([b"code"]))
+    key = f"jobs/{job.full_id}/code-a.zip"
+    world.coordinator(id).failed = explain_damage(key, f"{key} is missing or cut short, and has no intact copy")
+    world.run(600)
+    assert "waits for its code" in world.status(id).reason and not world.tasks(id) and world.status(id).term == 2
+    world.blobs.put(key, [b"code"])
+    world.until(lambda: recovered(world, id, 2), 120)

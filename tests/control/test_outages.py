@@ -178,3 +178,17 @@ def test_a_job_hears_of_its_limit_before_it_iterates(world):
     assert world.core.jobs[job].record.term_began_at is None
     (directive,) = BlockRuntime(world.core.jobs[job]).directives().values()
     assert directive.limit_s == pytest.approx(100, abs=1)
+
+
+def test_the_outage_of_a_release_that_recorded_no_clock_is_not_charged(world):
+    job = world.start()
+    world.run(130)
+    before = world.status(job).run_s
+    crash(world)
+    del world.store[records.CLOCK]
+    for machine in list(world.cloud.live):
+        world.kill_machine(machine)
+    world.now += OUTAGE_S
+    world.take_over()
+    world.until(lambda: world.status(job).term == 2 and world.status(job).state == "running", 60)
+    assert before - 65 < world.status(job).run_s < before + 5

@@ -9,7 +9,7 @@ import pytest
 
 from ebbtide import JobError
 from ebbtide.client import ClientError, upload
-from ebbtide.job.inputs import InputFile
+from ebbtide.job.inputs import InputFile, read_box
 from ebbtide.job.loading import project, shipping
 
 
@@ -52,3 +52,9 @@ def test_an_input_even_if_its_elements_lie_in_another_file(change, source, tmp_p
         file.create_dataset("u", 1 << 20, "f8", external=[(tmp_path / "u.npy", 128, 8 << 20)])
     with pytest.raises(ClientError, match=f"{source[0]} changed"):
         upload._store(Changing(), upload.LargeFiles(None, [InputFile(str(tmp_path / source[0]), source[1], ())]))
+
+
+def test_the_padding_of_records_does_not_pass_for_a_change():
+    records = np.zeros(8, np.dtype([("id", "i4"), ("x", "f8")], align=True))
+    np.full(records.nbytes, 255, np.uint8)  # NumPy gives this memory to the next array of its size
+    assert not read_box(records, (range(8),)).view(np.uint8).any()

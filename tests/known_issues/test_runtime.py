@@ -9,7 +9,6 @@ import pytest
 from ebbtide.transport.authority import Authority
 from ebbtide.transport.bulk import BulkListener, BulkSender
 from ebbtide.transport.network import Network
-from tests.agent.test_missing_code import download_after
 
 
 @pytest.mark.xfail(reason="Python's TLS needs the GIL for every 16 KiB", strict=False)
@@ -23,8 +22,3 @@ def test_an_encrypted_transfer_goes_on_while_a_kernel_keeps_the_gil():
         has_arrived = arrived.is_set()
         arrived.wait(60)
     assert has_arrived
-
-
-@pytest.mark.xfail(reason="code that a marked store lacks for 30 s counts as lost", strict=True)
-def test_a_job_waits_for_code_that_is_missing_for_ten_minutes(monkeypatch):
-    download_after(600, monkeypatch)

@@ -15,14 +15,14 @@ from ebbtide.job.api import JobError
 from ebbtide.job.loading import shipping
 from ebbtide.protocol.control import LaunchSpec
 from ebbtide.runtime.store_io import RetryingStore
-from ebbtide.store.bundle import beside, read_bundle_index
+from ebbtide.store.bundle import beside, explain_damage, read_bundle_index
 from ebbtide.store.chunks import CHUNK_BYTES, SpanFile
 from ebbtide.store.redundancy import DamagedError, get_checked
 from ebbtide.transport.network import Network
 
 # The pause before each try at a bundle that seems missing or damaged. Another replica may have it whole.
 PAUSES_S = 0, 0.05, 0.1, 0.2, 0.4, 0.8, 1.6
-FURTHER_PAUSES_S = (3,) * 9  # while it is missing, since the store may be being copied back
+FURTHER_PAUSES_S = (3,) * 9  # while it is missing, before the job gives up its machines to wait for it
 READ_AHEAD_BYTES = 4 * CHUNK_BYTES
 _FAULTS_OF_A_BUNDLE = errno.ENAMETOOLONG, errno.ENOTDIR, errno.EISDIR, errno.EEXIST  # no machine would do better
 
@@ -66,4 +66,4 @@ def _download(store: RetryingStore, launch: LaunchSpec, on_trouble: Callable[[st
             return store.retry(lambda: get_checked(store, launch.code_key, launch.code_checksum))
         except DamagedError as error:
             on_trouble(trouble := str(error))
-    raise JobError(f"the job's code, {launch.code_key},{trouble.removeprefix(launch.code_key)}")
+    raise JobError(explain_damage(launch.code_key, trouble))

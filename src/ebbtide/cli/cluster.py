@@ -32,8 +32,8 @@ def _config(file: Path | None, place: Path | None) -> "ClusterConfig":
     from ebbtide.cluster.config import ClusterConfig, load_config
     from ebbtide.cluster.deployment import read_deployment
 
-    if file is None and place is not None and place.suffix == ".toml":
-        file, place = place, None
+    if file is None and (named := place or Path(os.environ.get(CLUSTER_VARIABLE, ""))).suffix == ".toml":
+        file, place = named, None
     if file is not None:
         config = load_config(file)
         return structs.replace(config, directory=str(find_cluster(place))) if place else config

@@ -175,7 +175,7 @@ def _read_file(file: Path, dataset: str | None, box: Box) -> NDArray[Any]:
 
 def read_box(array: Any, box: Box) -> NDArray[Any]:
     """A new array in C order. If each element is an array itself, as HDF5 allows, its axes come last."""
-    elements = np.empty(shape_of(box), array.dtype)
+    elements = np.zeros(shape_of(box), array.dtype)  # an assignment skips the padding of records
     if elements.size:
         elements[...] = array[as_slices(box)]
     return elements

@@ -5,6 +5,7 @@ relative to the bundle's key. The same files therefore always give the same bund
 is recognised.
 """
 
+import re
 from pathlib import Path
 from typing import Any
 
@@ -48,6 +49,16 @@ def read_bundle_index(folder: Path) -> BundleIndex:
             f"the job's index of large files has format {index.format}, and this Ebbtide reads format {FORMAT}"
         )
     return index
+
+
+def explain_damage(key: str, trouble: str) -> str:
+    """`trouble` is the text of the `DamagedError` from reading the bundle."""
+    return f"the job's code, {key},{trouble.removeprefix(key)}"
+
+
+def means_missing(error: str) -> bool:
+    """Whether it is from `explain_damage`, and the store may only be incomplete for a while."""
+    return bool(re.match(r"the job's code, \S+ is missing", error))
 
 
 def delete_bundle(blobs: Blobs, key: str) -> None:

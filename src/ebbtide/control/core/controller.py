@@ -199,6 +199,11 @@ class Controller:
                     if isinstance(outcome, CheckpointRef) and (job := self.active.get(request.job)):
                         job.found_again(now, outcome)
                         self.follow_up(now, job)
+                case store_requests.FindCode():
+                    self._given_up.done(now)
+                    if not failed and (job := self.active.get(request.job)):
+                        job.found_code()
+                        self.follow_up(now, job)
                 case store_requests.Measure():
                     self.storage.done(now, outcome)
                 case store_requests.ListUnneeded() | store_requests.DeleteKeys():
@@ -360,6 +365,13 @@ class Controller:
         job = self.jobs[id] = Job(id, submitted, record, tasks, JobLog(id, self.outbox, loaded), self._context)
         return job
 
+    def _last_recorded_at(self) -> float:
+        """Releases up to 0.4.0 recorded no clock, so their last sign of life is the latest time in other records."""
+        times = [machine.since / self.setup.speed for machine in self.ledger.machines.values()]
+        for job in self.jobs.values():
+            times += [job.tasks.record.metered_at, job.log.sampled_at]
+        return max(times, default=0.0)
+
     def _take_over(self, now: float, specs: Mapping[str, stored.SpecRecord], loaded: stored.Loaded) -> None:
         for id, submitted in sorted(specs.items(), key=lambda item: item[1].submitted_at):
             job = self._load(id, submitted, loaded)
@@ -368,7 +380,7 @@ class Controller:
         for job in sorted((job for job in self.jobs.values() if job.ended), key=lambda job: job.record.ended_at or 0):
             self.archiver.keep(job, now)  # its last lines may still be with its agents
 
-        self._outages.resume(now, loaded.one(CLOCK, stored.ClockRecord).at or now)
+        self._outages.resume(now, loaded.one(CLOCK, stored.ClockRecord).at or min(self._last_recorded_at() or now, now))
 
         by_state = self.ledger.by_state
         cared_for = [machine for machine in self.ledger.machines if machine not in by_state[State.GONE]]

@@ -1,11 +1,11 @@
-"""Looks for checkpoints that jobs gave up as missing, since the store may only have been incomplete for a while."""
+"""Looks for checkpoints and code that jobs found missing, since the store may only have been incomplete for a while."""
 
 import math
 from collections.abc import Mapping
 
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.outbox import Outbox
-from ebbtide.control.core.store_requests import FindCheckpoint
+from ebbtide.control.core.store_requests import FindCheckpoint, FindCode
 
 EVERY_S = 2.0
 
@@ -23,12 +23,18 @@ class GivenUpSearch:
         if now < self._next_at:
             return
         self._next_at = now + EVERY_S
-        wanted = {id: ref for id, job in self._active.items() if (ref := job.wanted_back)}
+        wanted = {id: request for id, job in self._active.items() if (request := _request_for(job))}
         self._asked_at = {id: self._asked_at.get(id, -math.inf) for id in wanted}
         if wanted:
             id = min(wanted, key=self._asked_at.__getitem__)
             self._asked_at[id], self._next_at = now, math.inf
-            self._outbox.request(FindCheckpoint(id, wanted[id]))
+            self._outbox.request(wanted[id])
 
     def done(self, now: float) -> None:
         self._next_at = now + EVERY_S
+
+
+def _request_for(job: Job) -> FindCode | FindCheckpoint | None:
+    if job.awaits_code:
+        return FindCode(job.id, job.code_key, job.submitted.code_checksum)
+    return FindCheckpoint(job.id, ref) if (ref := job.wanted_back) else None

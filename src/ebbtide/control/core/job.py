@@ -21,7 +21,7 @@ from ebbtide.control.core.failure_detector import FailureDetector, Heartbeats
 from ebbtide.control.core.job_log import JobLog
 from ebbtide.control.core.lifecycle import Event
 from ebbtide.control.core.outbox import Adopt, Outbox
-from ebbtide.control.core.records import JobRecord, SpecRecord, TasksRecord
+from ebbtide.control.core.records import JobRecord, SpecRecord, TasksRecord, code_key
 from ebbtide.control.core.save_budget import SaveBudget
 from ebbtide.control.core.sizing import Sizing
 from ebbtide.control.core.store_requests import Failed
@@ -34,6 +34,7 @@ from ebbtide.protocol.api import CANCEL_S, ENDED, Resize, Sample, StopCause
 from ebbtide.protocol.control import Blame, Broken, Change, Loss, Phase, TaskStatus
 from ebbtide.scheduler.plan import Demand, Grant, Stage, Wait, demand_of
 from ebbtide.store.blobs import means_full
+from ebbtide.store.bundle import means_missing
 from ebbtide.store.chunks import with_parity
 
 # What a job's own code can put in its record is bounded, so that the record always fits one write.
@@ -100,6 +101,7 @@ class Job:
         self._left_for_store = (
             0  # machines that it has left since it last saved, because they could not reach the store
         )
+        self.awaits_code = False  # which the store lacks. Under a new leader, one more attempt finds that out.
         self._retry_at = 0.0  # the restart back-off: the job asks for no machines until then
         self._asks_since = math.inf  # for the workers of its next attempt
         self._run_s_before_attempt = tasks.run_s
@@ -161,6 +163,10 @@ class Job:
         record = self.record
         begins_at = record.restore.iteration if record.restore else 0
         return bool(record.set_aside or record.missing) or max(record.kept_output, default=0) > begins_at
+
+    @property
+    def code_key(self) -> str:
+        return code_key(self.full_id, self.submitted.upload or self.submitted.code_checksum)
 
     @property
     def wanted_back(self) -> CheckpointRef | None:
@@ -330,7 +336,7 @@ class Job:
             demand.arithmetic = record.arithmetic
         if not self.has_tasks:  # its workers must all be alike, since they may import a library at any time
             demand.unused_libraries = self.unused_libraries
-        return demand.backing_off() if now < self._retry_at else demand
+        return demand.backing_off() if now < self._retry_at or self.awaits_code else demand
 
     def _awaits_full_size(self, now: float) -> bool:
         """A job that will never grow again waits for all its workers, for as long as they are likely to come."""
@@ -552,6 +558,9 @@ class Job:
     def report_failure(self, now: float, error: str, loss: Loss | None) -> None:
         """Fails the job, unless a move or a restore may be to blame. Then the job starts again, and never moves."""
         record = self.record
+        if means_missing(error):
+            self._await_code(now, error)
+            return
         was_undisturbed = record.lost_variable is not None and record.restore == self.submitted.origin
         if loss is None or was_undisturbed or record.replays >= self.context.tuning.max_rollbacks:
             self.fail(now, error)
@@ -566,6 +575,14 @@ class Job:
             self._finish_stop(now, cause)
         else:
             self._next_attempt(now, Event.ROLL_BACK, cause)
+
+    def _await_code(self, now: float, cause: str) -> None:
+        """The store may be being copied back, so the job waits with no machines until `GivenUpSearch` finds it."""
+        self._count_failure(now, "machine")
+        self.record.last_failure = cause[:_REF_CHARS]
+        self.record.rollbacks += self.record.term_began_at is not None
+        self._try_again(now, cause)
+        self.awaits_code = self.record.stop_cause is None and not self.ended
 
     def _keep_output(self, iteration: int, links: bytes) -> None:
         """Readers may have seen the output before `iteration`, so the job's second computation does not replace it."""
@@ -711,12 +728,20 @@ class Job:
         if reason := backoff.reason_to_give_up(record, self.context.tuning.max_rollbacks):
             self.fail(now, f"{reason}; the last: {cause}" + (f"\n{self._crash}" if self._crash else ""))
             return
+        self._try_again(now, cause)
+
+    def _try_again(self, now: float, cause: str) -> None:
+        record = self.record
         self.log.event(now, "rollback", f"attempt {record.term} broke near iteration {record.iteration}: {cause}")
         if record.state == "suspending":
             self._finish_stop(now, cause)
         else:
             self._next_attempt(now, Event.ROLL_BACK, cause)
             self._retry_at = now + backoff.delay_s(record, self.context.speed)
+
+    def found_code(self) -> None:
+        self.awaits_code = False
+        self.context.request_pass()
 
     def found_again(self, now: float, ref: CheckpointRef) -> None:
         """Goes forward to a checkpoint that was given up as missing, and is back in the store."""
@@ -822,7 +847,7 @@ class Job:
     def resume(self, now: float, limits: Limits, new_arithmetic: bool) -> None:
         """Lets a job go on that is stopping, is suspended, has ended, backs off, or waits for room in the store."""
         record, why = self.record, "resumed on request"
-        record.limits, self._retry_at = limits, 0.0
+        record.limits, self._retry_at, self.awaits_code = limits, 0.0, False
         if self.room_wait:
             self.room_wait, self._ignores_room = None, True
         if new_arithmetic:

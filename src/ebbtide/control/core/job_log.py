@@ -69,6 +69,10 @@ class JobLog:
         self._chars = sum(_weight(line) for _, line in self.lines)
         self._last_line = outbox.leader << 32  # so that line numbers from earlier leaders are always lower
 
+    @property
+    def sampled_at(self) -> float:
+        return max((sample.at for sample in self._series.series.samples[-1:]), default=0.0)
+
     def listen_to(self, machines: list[str]) -> None:
         """Accepts output from these machines, and from recent ones, since a task's last lines come after it ends."""
         sources = self._notes.sources

@@ -13,7 +13,6 @@ from typing import Protocol
 from ebbtide.control.core import backoff
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.job_log import RESIZES_A_PAGE
-from ebbtide.control.core.records import code_key
 from ebbtide.control.core.tasks import Membership
 from ebbtide.protocol.control import Broken, Directive, JobReport, LaunchSpec, Phase
 from ebbtide.store.blobs import BlobsSpec
@@ -51,7 +50,7 @@ class BlockRuntime:
 
     def launch_spec(self, identity: Identity, blobs: BlobsSpec) -> LaunchSpec:
         job, checksum = self._job, self._job.submitted.code_checksum
-        code = code_key(job.full_id, job.submitted.upload or checksum)
+        code = job.code_key
         return LaunchSpec(
             job.spec,
             identity,

@@ -38,6 +38,14 @@ class FindCheckpoint(StoreRequest, frozen=True):
     ref: CheckpointRef
 
 
+class FindCode(StoreRequest, frozen=True):
+    """Outcome: None once the bundle is no longer missing. A job that then finds it damaged fails."""
+
+    job: str
+    key: str
+    checksum: str
+
+
 class ListUnneeded(StoreRequest, frozen=True):
     """Lists an ended job's checkpoints before iteration `keep_from`, or all its objects if that is None.
 

@@ -90,6 +90,8 @@ def obstacle(job: Job) -> str | None:
     record, tasks, sizing = job.record, job.tasks, job.sizing
     if stopped := _stop_reason(job) or job.room_wait:
         return stopped
+    if job.awaits_code:
+        return f"it waits for its code to be back in the checkpoint store: {record.last_failure}"
     if job.owes_search:
         return "it waits for the checkpoint store, which may hold later work of its last attempt"
     if job.save_trouble:
