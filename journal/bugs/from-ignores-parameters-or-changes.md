@@ -28,8 +28,16 @@ if the old parameters give exactly the saved one. That costs two more builds of 
 At first it also ran the assignments that led up to one. An independent tester (a model) found a view cut off from its array, and a new value beside its old
 copy in the state. A value that the same hooks use, or that needs another of theirs, now stops the job again.
 
-**Left.** Recipes go by names, and a call is not taken to change its arguments: that would ask about every array that `setup` passes on.
-They miss a change through a view. A variable that the saved job had not changed has no recipe. Nor can a recipe tell whether a difference matters, so some jobs stop that 0.4.0 ran rightly.
+**Later still.** Testers showed values that `setup` stored through a view or a helper, and variables that it would only now set. `fills.py` follows views,
+`out=` and the job's own functions. To take every call as changing its arguments would ask about each array that `setup` prints or saves. Such hashes have
+a further byte, and those of 0.5.0 are compared by its rules. `skipped.py` evaluates a statement of `setup`, and the conditions over it, if they have no effects.
+
+They also showed needless stops. `printed.py` follows each use of a differing value, and passes it if all end in the log. A process id in an environment
+variable is no difference, and nor is a local that has the name of another function's.
+
+**Left.** A library's function is not taken to change its arguments, but for a few of NumPy's and ctypes's. A statement that needs locals, a loop or the state is not evaluated.
+A stale value that the steps can read still stops the job, even if the answer ignores it. No rule can pass the two cases that a tester gave: a list whose
+first item names the step count, and an environment variable that begins at it. With `notes` for `notes[1:]` in `result`, the same checkpoint gives a wrong answer.
 0.4.0 saved no recipes, so only numbers that can be worked out again are compared. `setup` cannot be run for the rest, since it communicates and writes.
 `tests/known_issues/test_upgrade.py` shows what is left.
 

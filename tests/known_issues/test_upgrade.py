@@ -3,6 +3,7 @@
 import pytest
 
 from tests.ranks.test_inheriting import WORKING, go_on
+from tests.ranks.test_origins import SETUP
 from tests.upgrade.test_stored_variables import JOBS, WORK_SPACE, resume
 
 
@@ -22,19 +23,6 @@ def test_data_that_a_function_keeps_in_a_scratch_array_is_not_dropped_by_an_upgr
 )
 def test_a_job_that_keeps_all_in_its_state_goes_on_from_an_old_checkpoint(tmp_path, step):
     assert go_on(tmp_path, WORKING.replace("STEP", step), how="old")[0] == 6
-
-
-@pytest.mark.xfail(reason="`setup` is not run, and a call is not taken to change its arguments", strict=True)
-def test_a_job_that_starts_from_another_does_not_ignore_an_edit_to_a_call_that_fills_a_variable(tmp_path):
-    source = """
-    class Job(Base):
-        def __init__(self): self.dt = np.zeros(1, np.uint8)
-        def setup(self, block):
-            ctypes.memset(self.dt.ctypes.data, X, 1)
-            return super().setup(block)
-        def step(self, block, state): state["u"][0] = self.dt[0]
-    """
-    assert go_on(tmp_path, source, 1, 10)[0] != 1
 
 
 @pytest.mark.xfail(reason="a collective is not repeated, so the job asks for `--variables`", strict=True)
@@ -68,25 +56,12 @@ def test_a_job_that_starts_from_one_of_0_4_0_does_not_ignore_an_edit_to_setup(tm
     resume(tmp_path, "Spawns", "'--variables' in seen", edited, steps=5)
 
 
-@pytest.mark.xfail(reason="`setup` is not run, and had left the variable as it was built", strict=True)
-def test_a_new_parameter_counts_if_setup_would_now_set_a_variable_from_it(tmp_path):
-    source = """
-    class Job(Base):
-        def __init__(self, x): self.x, self.force = x, 0
-        def setup(self, block):
-            if self.x > 1: self.force = self.x
-            return super().setup(block)
-        def step(self, block, state): state["u"][0] = self.force
-    """
-    assert go_on(tmp_path, source, 1, 10)[0] != 0
-
-
 @pytest.mark.xfail(reason="only one assignment is run again, so the job asks for `--variables`", strict=True)
 @pytest.mark.parametrize(
     "setup",
     [
         "n = self.x + block.index; self.dx = np.full(2, n); self.dt = self.dx[0] / 2",
-        "self.dt = 5; self.prints_every = block.allreduce(self.x)",
+        "self.notes = [5]; self.notes.append(self.x); self.dt = self.notes[0]",
     ],
     ids=["several assignments", "no effect on the answer"],
 )
@@ -102,20 +77,18 @@ def test_a_job_that_starts_from_another_goes_on_if_its_new_values_are_plain(tmp_
     assert go_on(tmp_path, source, 1, 10)[0] == 5
 
 
-@pytest.mark.xfail(reason="a change through a view is not followed", strict=True)
-def test_a_new_parameter_counts_if_setup_stores_it_through_a_view(tmp_path):
-    source = """
-    class Job(Base):
-        def __init__(self, x): self.x = x
-        def setup(self, block):
-            self.dt = np.zeros(2); end = self.dt[1:]; end[:] = self.x
-            return super().setup(block)
-        def step(self, block, state): state["u"][0] = self.dt[1]
-    """
-    assert go_on(tmp_path, source, 1, 10)[0] != 1
-
-
 @pytest.mark.xfail(reason="the source does not show that no step depends on it", strict=True)
 def test_an_option_that_no_step_needs_does_not_start_a_job_of_0_4_0_again(tmp_path):
     jobs = WORK_SPACE.replace("return {}", "import pandas; pandas.options.display.precision = 3; return {}")
     resume(tmp_path, "Sums", "seen == 1", jobs)
+
+
+@pytest.mark.xfail(reason="`setup` is not run, and its source does not show the change", strict=True)
+@pytest.mark.parametrize(
+    "setup",
+    ["__import__('struct').pack_into('B', self.v, 1, self.x)", "for _ in range(1, self.x): self.force = self.x"],
+    ids=["call", "loop"],
+)
+def test_a_job_that_starts_from_another_ignores_no_use_of_a_new_parameter_in_setup(tmp_path, setup):
+    found = go_on(tmp_path, SETUP.format(setup), 1, 10)[0]
+    assert found == 10 or "--variables" in str(found)

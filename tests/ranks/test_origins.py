@@ -5,6 +5,8 @@ from collections import defaultdict
 
 import pytest
 
+from ebbtide.job.loading.parsing import parse
+from ebbtide.job.ranks.recipes import Recipes
 from tests.ranks.test_inheriting import HEAD, go_on
 
 JOB = """
@@ -291,3 +293,109 @@ def test_a_changed_environment_variable_is_taken_unless_a_parameter_starts_it_di
     """
     assert "environment variable COUNT had changed" in str(go_on(tmp_path, source, 1, 10, moves=1)[0])
     assert go_on(tmp_path, source.replace("str(x)", "'1'"), 1, 10)[0] == 3
+
+
+def test_a_process_id_in_an_environment_variable_is_no_new_setting(tmp_path):
+    source = """
+    import os
+    class Job(Base):
+        def __init__(self, x): self.x, os.environ["RUN"] = x, f"run-{os.getpid()}"
+        def step(self, block, state):
+            os.environ["RUN"] += "."
+            state["u"][0] = self.x + os.environ["RUN"].count(".")
+    """
+    assert go_on(tmp_path, source, 1, 10)[0] == 12
+    assert "variable RUN had changed" in str(go_on(tmp_path, source.replace("run-", "{x}-"), 1, 10)[0])
+
+
+SETUP = """
+def fill(array, value): array[1:] = value
+def report(array, value): print(array.sum(), value)
+class Job(Base):
+    def __init__(self, x): self.x, self.v, self.force = x, np.zeros(2, np.uint8), 0
+    def make(self, level): self.v.fill(level)
+    def result(self, block, state): return (n := self.x) + n
+    def setup(self, block):
+        {}
+        return super().setup(block)
+    def step(self, block, state): state["u"][0] = self.v[1] + self.force
+"""
+
+
+@pytest.mark.parametrize(
+    "setup",
+    [
+        "end = self.v[1:]; end[:] = self.x",
+        "end = self.v[1:]; end += X",
+        "ctypes.memset(self.v.ctypes.data, X, 2)",
+        "fill(self.v, self.x)",
+        "self.make(self.x)",
+        "made = np.zeros(2); fill(made, self.x); self.v = made",
+    ],
+)
+def test_a_new_value_that_setup_stores_through_a_view_or_a_call_is_a_conflict(tmp_path, setup):
+    assert "self.v had changed" in str(go_on(tmp_path, SETUP.format(setup), 1, 10)[0])
+
+
+@pytest.mark.parametrize(
+    ("setup", "right"),
+    [
+        ("self.v = np.ones(2); report(self.v, self.x); last = self.v[1]; last *= self.x", 1),
+        ("self.x = block.allreduce(self.x); self.force = block.allreduce(0)", 0),
+        ("n = 2; self.v = np.ones(n)", 1),
+        ("if self.x > 1: self.force = self.x", 10),
+        ("if self.x > 10: self.force = self.x", 0),
+        ("self.force = X - 1", 9),
+        ("if self.x > 1: self.force = block.allreduce(self.x)", None),
+        ("self.v[1:] = self.x - 1", None),
+    ],
+)
+def test_what_setup_would_now_do_to_a_variable_that_it_had_not_changed_counts(tmp_path, setup, right):
+    found = go_on(tmp_path, SETUP.format(setup), 1, 10)[0]
+    assert "`setup` would now change self." in str(found) if right is None else found == right
+
+
+SOLVER = """
+class Solver:
+    def __init__(self, options, last=0):
+        self.u, self.every = 0, max(1, options["steps"] // 2)
+        self.last = last
+    def advance(self, i):
+        self.u += 1
+        {}
+class Job(Base):
+    def __init__(self, x): self.options, self.last = dict(steps=x), x
+    def setup(self, block):
+        self.solver = Solver(self.options, last=self.last)
+        return super().setup(block)
+    def step(self, block, state):
+        self.solver.advance(block.iteration)
+        state["u"][0] = self.solver.u + self.last
+"""
+
+
+def test_a_new_parameter_that_a_solver_only_prints_is_no_conflict(tmp_path):
+    source = SOLVER.format("if i % self.every == 0: print(f'{i} of {self.last}', self.u)")
+    assert go_on(tmp_path, source, 1, 10)[0] == 12
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        "if i % self.every == 0: print(i); self.u += 1",
+        "if i % self.every == 0: print(np.random.rand())",
+        "n = self.last; self.u += n",
+        "self.u += vars(self)['last']",
+    ],
+)
+def test_any_other_use_of_it_is_one(tmp_path, use):
+    assert "self.solver had changed" in str(go_on(tmp_path, SOLVER.format(use), 1, 10)[0])
+
+
+def test_a_recipe_that_0_5_0_saved_is_compared_by_the_rules_of_that_release():
+    trees = (parse(SETUP.format("self.v = np.zeros(2); fill(self.v, self.x)")),)
+    assert (
+        Recipes(trees, follows_calls=False).of("v").digest.hex()
+        == "31cddae81d5c45bd"
+        != Recipes(trees, True).of("v").digest.hex()
+    )

@@ -53,6 +53,8 @@ it. A block that moves is built again on its new worker, and its saved variables
     inheriting, older_releases      restore a block from another job, or from a checkpoint that has no variables
     origins, derived                how each variable began, and which ones hooks work out once, to compare two jobs
     recipes, reworking              whether an edit has touched one of the latter, and its value for new parameters
+    fills, printed, skipped         changes through views; values that are only printed; what `setup` would now set
+    syntax                          an index of the source, for those three
     rejoining                       gives the variables from another job the build's objects in place of copies
     work_space                      the variables that such a checkpoint need not hold, since each use sets them anew
     older_restoring                 restores the variables that release 0.4.0 saved

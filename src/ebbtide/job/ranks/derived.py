@@ -12,6 +12,7 @@ from types import ModuleType
 import numpy as np
 
 from ebbtide.job.ranks import sources
+from ebbtide.job.ranks.fills import fills_in
 
 _REMARKS = ("print", "debug", "info", "warning")
 _TRANSPOSE = ".T"  # or a record's field, if a parameter has that name
@@ -71,6 +72,22 @@ class Once:
             if isinstance(node, ast.stmt) and name not in self.renewed:
                 self.values.setdefault(name, []).append(value)
                 self.statements.setdefault(name, set()).add(node)
+        fills = [(statement, one) for statement, found in fills_in(tuple(trees)).items() for one in found]
+        each_step = self.repeated - self.nodes
+        self.refilled = {sources.last_name(one) for statement, one in fills if statement in each_step}
+        self.fills: dict[str, list[ast.AST]] = {}  # as `values`, for attributes that are filled in place
+        for statement, one in fills:
+            if statement in self.nodes and isinstance(one, ast.Attribute) and self.is_left_alone(one.attr):
+                self.fills.setdefault(one.attr, []).append(vars(statement)["value"])
+
+    def is_left_alone(self, name: str) -> bool:
+        """By the steps."""
+        return name not in self.renewed and name not in self.refilled
+
+    def passes_on(self, name: str, statement: ast.stmt) -> bool:
+        """Whether other code that runs once uses the variable, which this statement sets."""
+        remarks = (ast.walk(one) for one in self.nodes if isinstance(one, ast.stmt) and is_remark(one))
+        return name in map(sources.last_name, self.nodes.difference(ast.walk(statement), *remarks))
 
 
 @lru_cache(maxsize=8)
@@ -80,11 +97,11 @@ def once_in(trees: tuple[ast.Module, ...]) -> Once:
 
 def derived_once(modules: Collection[ModuleType], params: Iterable[str]) -> dict[str, str]:
     """By the name of each such variable, one of the `params` that its value may depend on."""
-    causes, found = influenced_by(modules, params), once_in(tuple(sources.trees(modules))).values
+    causes, once = influenced_by(modules, params), once_in(tuple(sources.trees(modules)))
     return {
         name: causes[cause]
-        for name in found
-        for value in found[name]
+        for name, values in (*once.values.items(), *once.fills.items())
+        for value in values
         for cause in sorted(_used_in(value) & causes.keys())
     }
 

@@ -4,8 +4,9 @@ import os
 import re
 from collections import Counter
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from functools import cache, cached_property, lru_cache
-from types import ModuleType
+from types import ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -23,6 +24,7 @@ from ebbtide.job.ranks import (
     rejoining,
     resources,
     reworking,
+    skipped,
     sources,
     structures,
 )
@@ -35,6 +37,7 @@ from ebbtide.job.spec import Variables
 
 # Given whether to use the saved job's parameters, a holder's path and a label: see `reworking`. `...` if it cannot.
 WorkOut = Callable[[bool, str, Any], Any]
+Trial = Callable[[bool], Inventory | None]  # a build with the saved job's parameters, or with this one's
 
 _IS_EDITED = "is worked out only once, from code that has been edited since"
 _STARTS_DIFFERENTLY = "starts differently in this one"
@@ -173,21 +176,31 @@ class InheritingRestorer(TrustingRestorer):
     def set_recipes(self, saved: dict[str, bytes] | None) -> None:
         self._recipes = saved
 
-    def settle_derived(self, new_params: list[str], has_same_code: bool, work_out: WorkOut) -> None:
+    def settle_derived(self, new_params: list[str], has_same_code: bool, work_out: WorkOut, trial: Trial) -> None:
         """Deals with what hooks work out only once. Release 0.4.0 saved no recipes, so its numbers are tried out."""
         if self._choice == "saved" or not (self.taken or self._recipes):
             return
         modules = self._built.own.values()
         by_params = derived_once(modules, new_params) if new_params else {}
         old = self._recipes or {}
-        differing = dict((recipes.hashes_in(self._built, old) or {}).items() - old.items())
-        edited = {name for name, now in differing.items() if now[recipes.CODE] != old[name][recipes.CODE]}
+        differing = recipes.differing_from(old, self._built)
+        edited = {name for name, now in differing.items() if now.digest()[recipes.CODE] != old[name][recipes.CODE]}
         causes = dict.fromkeys(differing.keys() - edited, "a value that differs in this one")
-        causes |= {name: f"the parameter {cause}, which is new" for name, cause in by_params.items()}
+        influenced = influenced_by(modules, new_params) if new_params else {}
+        for name, cause in by_params.items():
+            if name in differing or not recipes.rules_out(old.get(name, b""), modules, name, influenced):
+                causes[name] = f"the parameter {cause}, which is new"
         changed = set(map(name_in, self.taken))
         may_repeat = cache(lambda name: reworking.may_repeat(name, modules, [*new_params, name], changed))
         holders = {item.path for item, _ in self._assigned.values() if type(item.obj) is not dict}
         holders |= recipes.compiled_names(self._built)
+
+        @cache
+        def is_only_printed(name: str) -> bool:
+            if name not in differing or not new_params or not (former := trial(True)) or not (new := trial(False)):
+                return False
+            return differing[name].differs_only_in_log(old[name], former, new, influenced)
+
         for path in [*self.taken, *sorted(one for one in holders if name_in(one) in differing)]:
             name, (item, label) = name_in(path), self._assigned.get(path, (None, None))
             if name in edited and not has_same_code:
@@ -202,20 +215,41 @@ class InheritingRestorer(TrustingRestorer):
                 if former is not ... and inventory.is_setting(saved) and not is_verified:
                     raise _conflict(path, _IS_EDITED)
             elif item and is_verified and (new := work_out(False, item.path, label)) is not ...:
-                objects.assign(item.obj, old := objects.entries(item.obj), {**old, label: new})
+                objects.assign(item.obj, entries := objects.entries(item.obj), {**entries, label: new})
                 self.taken.remove(path)
                 self.reworked.append(path)
-            else:
+            elif not is_only_printed(name):
                 raise _conflict(path, f"is worked out only once from {causes[name]}")
+
+    def settle_unchanged(self, index: int, count: int, trial: Trial) -> None:
+        """Deals with what `setup` would now do, in the block of this index, to variables that were left as built."""
+        if self._choice == "saved":
+            return
+        block, names = SimpleNamespace(index=index, count=count), set(map(name_in, (*self.taken, *self.reworked)))
+        with suppress(RecursionError):
+            for name, value in list(skipped.changes(self._built, lambda: trial(True), block, names)):
+                if value is ...:
+                    raise JobError(
+                        f"`setup` would now change self.{name}, but does not run in a job that starts from another. "
+                        "Set it in the constructor, or leave it as built with `submit --from JOB --variables saved`"
+                    )
+                job = self._built.by_path["self"].obj
+                objects.assign(job, old := objects.entries(job), {**old, name: value})
+                self.reworked.append(f"self.{name}")
 
     def _is_in_state(self, value: Any) -> bool:
         arrays = (part for part in state_parts(self.state) if isinstance(part, np.ndarray))
         return isinstance(value, np.ndarray) and any(np.may_share_memory(value, array) for array in arrays)
 
-    def settle_environment(self, first: Mapping[str, bytes | None], here: Mapping[str, bytes | None]) -> None:
-        """Each has what a build set the changed variables to, in the saved job and in this one."""
+    def settle_environment(
+        self, first: Mapping[str, bytes | None], here: Mapping[str, bytes | None], is_as_before: Callable[[str], bool]
+    ) -> None:
+        """Each has what a build set the changed variables to, in the saved job and in this one.
+
+        `is_as_before` tells that the saved job's parameters would give one the same value in this process.
+        """
         for name in sorted(first) if self._choice != "saved" else ():
-            if first[name] != here[name]:
+            if first[name] != here[name] and not (_differ_in_pid(first[name], here[name]) and is_as_before(name)):
                 raise _conflict(f"the environment variable {name}", _STARTS_DIFFERENTLY)
 
     def find(self, path: str, cls: Any) -> Any:
@@ -382,6 +416,11 @@ class InheritingRestorer(TrustingRestorer):
 
 def _conflict(name: str, why: str) -> JobError:
     return JobError(f"{name} had changed in the saved job, but {why}. {_CHOICE}")
+
+
+def _differ_in_pid(first: bytes | None, here: bytes | None) -> bool:
+    parts = re.split(rb"(?<!\d)%d(?!\d)" % os.getpid(), here or b"")
+    return len(parts) > 1 and bool(re.fullmatch(rb"\d+".join(map(re.escape, parts)), first or b""))
 
 
 def _fits(resource: Any, position: int | None) -> bool:

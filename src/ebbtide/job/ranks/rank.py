@@ -628,10 +628,21 @@ class MovableRank(Rank):
                     return value if reworking.is_plain(value) else ...
                 return ...
 
+            def built_with(as_former: bool) -> Inventory | None:
+                with suppress(JobError):  # the new code needs other parameters
+                    return trial(as_former)[0]._built
+                return None
+
+            def is_as_before(name: str) -> bool:
+                return bool(built_with(True)) and trial(True)[0]._environ_as_built([name]) == self._environ_as_built(
+                    [name]
+                )
+
             if (first := settings.get("first_environ")) is None and settings["environ"] and self._ranks.new_params:
                 first = trial(True)[0]._environ_as_built(settings["environ"])
-            restorer.settle_environment(first or {}, self._environ_as_built(settings["environ"]))
-            restorer.settle_derived(self._ranks.new_params, self._ranks.has_same_code, work_out)
+            restorer.settle_environment(first or {}, self._environ_as_built(settings["environ"]), is_as_before)
+            restorer.settle_derived(self._ranks.new_params, self._ranks.has_same_code, work_out, built_with)
+            restorer.settle_unchanged(self.block.index, self.block.count, built_with)
 
     def _environ_as_built(self, names: Iterable[str]) -> dict[str, bytes | None]:
         """None for a value that the build has not set, or that has one of the block's own folders in it."""

@@ -18,10 +18,15 @@ import numpy as np
 from xxhash import xxh3_64_digest
 
 from ebbtide.job.ranks import derived, inventory, objects, origins, sources
+from ebbtide.job.ranks.fills import fills_in
 from ebbtide.job.ranks.inventory import CACHE, CONSTANT, Inventory
 from ebbtide.job.ranks.objects import Kind
+from ebbtide.job.ranks.printed import Printed
+from ebbtide.job.ranks.syntax import syntax_in, syntax_of
 
 CODE = slice(8)  # of a hash. The rest is of the values.
+_FOLLOWS_CALLS = b"\x02"  # ends a hash. Those of release 0.5.0 are shorter, and follow no view and no argument.
+_OLDER_BYTES = 16
 Key = tuple[ast.FunctionDef | None, str]  # a name, with its function if it is local
 Source = tuple[ast.FunctionDef | None, ast.AST]  # a piece of code, with the function that it is in
 
@@ -30,18 +35,25 @@ _VARIES = re.compile(
     sources.CLOCKS.pattern + r"|\w+_ns|ctime|process_time|uuid\d|token_hex|empty\w*|fileno|node|cpu_count|id"
     r"|u?[rR]and\w*|default_rng|SeedSequence"
 )
+_COPIES_RECORD = re.compile(r"(deep)?copy|dict|_?asdict|_?replace|update|items|values")
 _OF_BLOCK = ("constant", CONSTANT), ("cache", CACHE)
 
 
 class Recipe(NamedTuple):
     digest: bytes
     names: set[str]  # in its code: `a` for a global, `self.a`, and `.a` for any other attribute or key
+    parts: list[ast.AST]
+    given: set[str]  # the parameters that it reads, of functions that it does not call itself
 
 
 class Recipes:
     """Those of one source."""
 
-    def __init__(self, trees: tuple[ast.Module, ...]) -> None:
+    def __init__(self, trees: tuple[ast.Module, ...], follows_calls: bool) -> None:
+        self._fills = fills_in(trees) if follows_calls else {}
+        self._filled: set[str] = set()  # only once
+        self._syntax = syntax_in(trees) if follows_calls else None
+        self._arguments = defaultdict[Key, list[Source]](list)  # what is passed, once, for each parameter
         self._once = derived.once_in(trees)
         self._in_setup = sources.reached_from("setup", list(trees)) | self._once.nodes
         self._setters = defaultdict[Key, list[Source]](list)
@@ -69,12 +81,32 @@ class Recipes:
                     self._setters[key] += parts if key[0] or node in self._in_setup else ()
                 if node in self._once.nodes and (receiver := _receiver_in(node)):
                     self.receivers[receiver] += parts
+                if function and isinstance(node, ast.stmt):
+                    self._list_fills(node, function, parts)
+                    self._list_arguments(node, function, inner)
                 self._list(node, function, inner)
+
+    def _list_arguments(self, statement: ast.stmt, function: ast.FunctionDef, guards: list[ast.AST]) -> None:
+        call = getattr(statement, "value", None)
+        if self._syntax and isinstance(call, ast.Call) and statement in self._once.nodes:
+            for value, key in self._syntax.arguments_of(call).items():
+                self._arguments[key] += ((function, one) for one in (*guards, value))
+
+    def _list_fills(self, statement: ast.stmt, function: ast.FunctionDef, parts: list[Source]) -> None:
+        filled = self._fills.get(statement, [])
+        parts = [*parts, *((function, one) for one in filled[:-1] if isinstance(one, ast.Name))]  # the views
+        for node in filled:
+            if isinstance(node, ast.Name) and (function, node.id) in self._setters:
+                self._setters[function, node.id] += parts if node.id != "self" else ()
+            elif statement in self._once.nodes and self._once.is_left_alone(name := sources.last_name(node)):
+                self._setters[None, name] += parts
+                self._filled.add(name)
 
     def of(self, name: str) -> Recipe:
         if name not in self._found:
             parts = [*self._leading_to((None, name), is_called=False), *self.receivers.get(name, ())]
             seen, names = set[tuple[Key, bool]]([((None, name), False)]), set[str]()
+            given = set[str]()
             for function, part in parts:  # which grows meanwhile
                 called = {node.func for node in ast.walk(part) if isinstance(node, ast.Call)}
                 for node in ast.walk(part):
@@ -84,7 +116,11 @@ class Recipes:
                     if key[1] and (key, node in called) not in seen:
                         seen.add((key, node in called))
                         parts += self._leading_to(key, node in called)
-            self._found[name] = Recipe(_hash(sorted({ast.dump(part) for _, part in parts})), names)
+                        if key[0] and ((None, key[0].name), True) not in seen and _is_parameter(key[1], key[0]):
+                            parts += self._arguments.get(key, ()) if key[0].name != "__init__" else ()
+                            given.add(key[1])
+            code = [part for _, part in parts]
+            self._found[name] = Recipe(_hash(sorted(set(map(ast.dump, code)))), names, code, given)
         return self._found[name]
 
     def _leading_to(self, key: Key, is_called: bool) -> list[Source]:
@@ -95,16 +131,20 @@ class Recipes:
         return found
 
     def has(self, name: str) -> bool:
-        return name in self._once.values or (name in self.receivers and name not in self._once.renewed)
+        return (
+            name in self._once.values
+            or name in self._filled
+            or (name in self.receivers and name not in self._once.renewed)
+        )
 
 
 @lru_cache(maxsize=8)
-def _recipes_in(trees: tuple[ast.Module, ...]) -> Recipes:
-    return Recipes(trees)
+def _recipes_in(trees: tuple[ast.Module, ...], follows_calls: bool) -> Recipes:
+    return Recipes(trees, follows_calls)
 
 
-def recipes_of(modules: Collection[ModuleType]) -> Recipes:
-    return _recipes_in(tuple(sources.trees(modules)))
+def recipes_of(modules: Collection[ModuleType], follows_calls: bool = True) -> Recipes:
+    return _recipes_in(tuple(sources.trees(modules)), follows_calls)
 
 
 def hashes_in(built: Inventory, names: Collection[str]) -> dict[str, bytes] | None:
@@ -113,12 +153,62 @@ def hashes_in(built: Inventory, names: Collection[str]) -> dict[str, bytes] | No
         return {}
     with suppress(RecursionError):
         recipes = recipes_of(built.own.values())
-        found = {name: recipes.of(name) for name in sorted(filter(recipes.has, names))}
-        return {
-            name: one.digest + _hash(sorted(_values(built, one.names - {name, f"self.{name}"})))
-            for name, one in found.items()
-        }
+        return {name: Reading(built, recipes, name).digest() for name in sorted(filter(recipes.has, names))}
     return None
+
+
+class Reading:
+    """A variable's recipe, with the values that it reads in one build."""
+
+    def __init__(self, built: Inventory, recipes: Recipes, name: str) -> None:
+        self._recipe = recipes.of(name)
+        self._names = self._recipe.names - {name, f"self.{name}"}
+        self._values = _values(built, self._names)
+
+    def digest(self, values: set[str] | None = None) -> bytes:
+        return self._recipe.digest + _hash(sorted(self._values if values is None else values)) + _FOLLOWS_CALLS
+
+    def differs_only_in_log(self, saved: bytes, former: Inventory, new: Inventory, influenced: Collection[str]) -> bool:
+        """Whether the parameters explain all that differs from the `saved` hash, and are only printed.
+
+        The two trial builds have the saved job's parameters and this one's. `influenced` is what those may reach.
+        """
+        before, after = _values(former, self._names), _values(new, self._names)
+        if not self.digest(self._values - (after - before) | (before - after)).startswith(saved):
+            return False
+        differing = {one.partition("=")[0] for one in before ^ after}.union(influenced) - {""}
+        nodes = [node for part in self._recipe.parts for node in ast.walk(part)]
+        if any(_COPIES_RECORD.fullmatch(sources.last_name(one)) or _unpacks(one) for one in nodes):
+            return False
+        reads = [one for one in nodes if not derived.changed_by(one) and derived.name_in(_name_of(one)) in differing]
+        return bool(reads) and all(map(Printed(syntax_of(new.own.values())).is_only_printed, reads))
+
+
+def differing_from(saved: dict[str, bytes], built: Inventory) -> dict[str, Reading]:
+    """The variables that this build would work out otherwise than the job that saved those hashes."""
+    found = {}
+    with suppress(RecursionError):
+        for name, digest in saved.items():
+            recipes = recipes_of(built.own.values(), len(digest) > _OLDER_BYTES)
+            if recipes.has(name) and not (reading := Reading(built, recipes, name)).digest().startswith(digest):
+                found[name] = reading
+    return found
+
+
+def rules_out(saved: bytes, modules: Collection[ModuleType], name: str, influenced: Collection[str]) -> bool:
+    """Whether the variable's recipe, which has not changed, reads none of these. A local may have such a name too."""
+    if len(saved) <= _OLDER_BYTES or not (recipes := recipes_of(modules)).has(name):
+        return False
+    recipe = recipes.of(name)
+    return ({*map(derived.name_in, recipe.names), *recipe.given}).isdisjoint(influenced)
+
+
+def _is_parameter(name: str, function: ast.FunctionDef) -> bool:
+    return any(isinstance(one, ast.arg) and one.arg == name for one in ast.walk(function.args))
+
+
+def _unpacks(node: ast.AST) -> bool:
+    return isinstance(node, ast.Starred) or getattr(node, "arg", "") is None or None in getattr(node, "keys", ())
 
 
 def changed_names(built: Inventory) -> set[str]:

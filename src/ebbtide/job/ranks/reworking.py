@@ -33,8 +33,7 @@ def may_repeat(name: str, modules: Collection[ModuleType], params: list[str], ch
     if len(once.statements.get(name, ())) != 1:
         return False
     (statement,) = once.statements[name]
-    remarks = (ast.walk(one) for one in once.nodes if isinstance(one, ast.stmt) and derived.is_remark(one))
-    if name in map(sources.last_name, once.nodes.difference(ast.walk(statement), *remarks)):
+    if once.passes_on(name, statement):
         return False
     behind = set(map(derived.name_in, recipes_of(modules).of(name).names))
     if behind & changed - {name}:
