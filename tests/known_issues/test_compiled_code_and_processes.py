@@ -153,14 +153,22 @@ def test_a_small_object_from_once_may_change_its_c_memory(tmp_path, monkeypatch)
     assert moves.moved(folder) == moves.plainly(folder)
 
 
-@pytest.mark.xfail(reason="threads allocate in no order, so another order shows nothing", strict=True)
-def test_a_table_that_is_sorted_by_address_is_noticed_in_a_library_with_threads(tmp_path):
-    write_shuffled(tmp_path, "void other(void) { pthread_create(0, 0, 0, 0); }")
-    assert_right_or_stopped(tmp_path)
-
-
 @pytest.mark.xfail(reason="it cannot be told from a table that is sorted by address", strict=True)
 def test_a_build_may_make_the_same_compiled_objects_in_another_order(tmp_path):
     write_shuffled(tmp_path)
     build(tmp_path, HEADS + SHUFFLED.replace("[1] = i;", "[1] = i ^ odd;").replace("+= x;", "+= **u += x;"))
     assert moves.moved(tmp_path) == moves.plainly(tmp_path)
+
+
+@pytest.mark.xfail(reason="the objects are alike, and threads allocate in no order", strict=True)
+def test_objects_from_threads_that_only_their_table_tells_apart_keep_their_changes(tmp_path):
+    write_shuffled(tmp_path)
+    source = """
+        double *u[2];
+        int first;
+        static void job(void) { u[first] = calloc(1, 8), u[!first] = calloc(1, 8); }
+        void init(int odd) { pthread_t it; first = odd, pthread_create(&it, 0, (void *)job, 0), pthread_join(it, 0); }
+        double go(int x) { return *u[first] += x; }
+    """
+    build(tmp_path, HEADS + source)
+    assert_right_or_stopped(tmp_path)

@@ -311,3 +311,30 @@ def write_shuffled(folder, more=""):
 def test_memory_that_only_a_table_in_another_order_leads_to_counts_as_lost(tmp_path):
     write_shuffled(tmp_path)
     assert "linked differently" in moves.moved(tmp_path)
+
+
+def test_a_table_that_is_sorted_by_address_is_noticed_in_a_library_with_threads(tmp_path):
+    write_shuffled(tmp_path, "void other(void) { pthread_create(0, 0, 0, 0); }")
+    assert "linked differently" in moves.moved(tmp_path)
+
+
+CELLS = """
+struct { double u; long *id; } *cells[12];
+void make(int place, int id) { cells[place] = calloc(1, 16), *(cells[place]->id = malloc(8)) = 100000000 + id; }
+double go(int x) { double sum = 0; for (int i = 0; i < 12; i++) sum += (cells[i]->u += ID(i)) * ID(i); return sum; }
+""".replace("ID(i)", "(*cells[i]->id % 100)")
+
+
+@pytest.mark.parametrize("more", ["", "void other(void) { pthread_create(0, 0, 0, 0); }"], ids=["plain", "threaded"])
+@pytest.mark.parametrize("is_shuffled", [False, True])
+def test_objects_that_threads_make_in_any_order_move_unless_their_table_differs_too(tmp_path, is_shuffled, more):
+    build(tmp_path, HEADS + CELLS + more)
+    body = f"""{CALLS}
+    def build(self):
+        self.library, ids = load("./libk.so"), sorted(range(12), key=lambda _: os.urandom(8))
+        with ThreadPoolExecutor(2) as pool:
+            list(pool.map(self.library.make, range(12) if {is_shuffled} else ids, ids))
+    """
+    moves.write_probe(tmp_path, body, f"{LOADS}from concurrent.futures import ThreadPoolExecutor")
+    outcome = moves.moved(tmp_path)
+    assert "linked differently" in outcome if is_shuffled else outcome == moves.plainly(tmp_path)

@@ -9,16 +9,18 @@ import mmap
 import os
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from itertools import pairwise
+from functools import cached_property
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 from xxhash import xxh3_64_hexdigest
 
 from ebbtide.job.api import JobError
-from ebbtide.job.ranks import c_mappings, c_streams, heap, late_memory, own_memory, patches
+from ebbtide.job.ranks import c_mappings, c_streams, heap, late_memory, own_memory, patches, reordering
 from ebbtide.job.ranks.heap import Heap, Span, libc, view, word_at, words_of
 from ebbtide.job.ranks.losses import LostError
+from ebbtide.job.ranks.reordering import Built
 
 Root = tuple[str, str, int]  # a library, its variable and a byte in that; or "", the path of a handle, and 0
 Saved = dict[str, Any]
@@ -80,8 +82,12 @@ class Allocations:
         if roots:
             self._follow(heap.overlap_test(others), deep, may_point_within)
         self._places = np.full(len(self.starts), -1, np.int32)  # see `own_memory.places_in_order`
-        if self._claimed:
-            self._places[self._claimed] = own_memory.places_in_order([self.starts[at] for at in self._claimed])
+        self._sizes = np.array(list(map(len, self.first)))  # in whole words, as asked for if that is known
+        self._from_threads = np.zeros(len(self.starts), bool)
+        if claimed := self._claimed:
+            sizes, times = own_memory.sizes_and_times([self.starts[at] for at in claimed])
+            self._places[claimed] = own_memory.places_in_order(sizes, times)
+            self._sizes[claimed], self._from_threads[claimed] = sizes + 7 & -8, times % 2
         self._from_mmap = {at for at, start in enumerate(self.starts) if heap.mapped.get(start)}
         self.streams = {at: c_streams.Stream(self.starts[at]) for at, first in enumerate(self.first) if not first}
 
@@ -126,7 +132,7 @@ class Allocations:
                 number = numbers[start] = len(self.starts)
                 self.starts.append(start)
                 self.first.append(contents := b"" if is_file else view(start, size).tobytes())
-                for place, value in candidates(contents) if deep else ():
+                for place, value in heap.candidates_in(contents) if deep else ():
                     is_last = place >= size // 8 - 2
                     (doubtful if is_last else sure).append((number, place, value, is_last))
             self.pointers.append(pointer := Pointer(holder, word, numbers[start], address - start, is_doubtful))
@@ -171,7 +177,9 @@ class Allocations:
         for one in self.pointers:
             holders.setdefault(one.target, []).append(one.holder)
         found = [
-            at for at, first in enumerate(self.first) if any(memory.is_object(one) for _, one in candidates(first))
+            at
+            for at, first in enumerate(self.first)
+            if any(memory.is_object(one) for _, one in heap.candidates_in(first))
         ]
         for number in found:  # which grows meanwhile
             found += holders.pop(number, ())
@@ -232,6 +240,9 @@ class Allocations:
         linked = (one.target for one in buffers.links)
         count = len(self.starts) if self.order else max((*changed, *losses, *files, *linked)) + 1
         pointers = np.array([one for one in self.pointers if one.holder < count and one.target < count], np.int64)
+        more = self._saved_order(count) if self.order else {}
+        if self._from_threads.any():
+            more["as_built"] = self._as_built[:count]
         return {
             "roots": {int(holder): self.roots[~holder] for holder in pointers[pointers[:, 0] < 0, 0]},
             "pointers": pointers,
@@ -243,7 +254,7 @@ class Allocations:
             "files": files,
             "buffers": (buffers.contents, list(map(tuple, buffers.links)), buffers.plain),
             "places": self._places[:count],
-        } | (self._saved_order(count) if self.order else {})
+        } | more
 
     def _find_buffers(
         self, holders: Mapping[int, tuple[heap.Words, list[int]]]
@@ -366,11 +377,8 @@ class Allocations:
             if is_out_of_order and (target in contested or holder in unsure):
                 unsure.add(target)
                 troubles += [(holder, target, "was linked differently")] * (target in written)
-        pairs = ((one, places_here[numbers[one] or 0]) for one in written & matched_by.keys() if places[one] >= 0)
-        kinds = [(own_memory.size_of(self.starts[numbers[one] or 0]) or 0, places[one], at, one) for one, at in pairs]
-        for first, second in pairwise(sorted(one for one in kinds if one[2] >= 0 and not own_memory.threaded)):
-            if first[0] == second[0] and first[1] < second[1] and first[2] > second[2]:  # sorted by address, it seems
-                troubles.append((matched_by[second[3]], second[3], "was linked differently"))
+        for one in self._mismatched(saved, {one: (matched_by[one], numbers[one] or 0) for one in matched_by}, written):
+            troubles.append((one.holder, one.number, "was linked differently"))
         for holder, target in _left_behind(by_holder, numbers):
             troubles += [(holder, target, "was not found")] * (target in written and places[target] >= 0)
         for holder, target, trouble in troubles:
@@ -379,6 +387,32 @@ class Allocations:
                 text = f"the memory behind {name} {trouble} when its block was built again"
                 raise JobError(f"{text}. To start without it, pass `--variables new`") if inherits else LostError(text)
         return {number: here for number, here in numbers.items() if number >= 0 and here is not None}
+
+    @cached_property
+    def _as_built(self) -> NDArray[np.int64]:
+        """For each allocation, the last three fields of `reordering.Built`."""
+        contents = (first[:size] for first, size in zip(self.first, self._sizes.tolist(), strict=True))
+        digests = reordering.digests(contents, self.pointers, [one.holder for one in self._found_by])
+        return np.column_stack((self.starts, digests, self._from_threads))
+
+    def _mismatched(
+        self, saved: Saved, matches: Mapping[int, tuple[int, int]], written: set[int]
+    ) -> Iterator[reordering.Pair]:
+        """`matches` has the holder through which each saved allocation was matched, and its number here."""
+        places, places_here = saved["places"].tolist() if "places" in saved else [], self._places.tolist()
+        if are_comparable := "as_built" in saved:
+            old, new = saved["as_built"].tolist(), self._as_built.tolist()
+        elif places and any(places[one] != places_here[matches[one][1]] for one in written & matches.keys()):
+            old, new = [(0, 0, 0)] * len(places), [(0, 0, one) for one in self._from_threads.tolist()]
+        else:
+            return
+        pairs = [
+            reordering.Pair(one, holder, Built(places[one], *old[one]), Built(places_here[here], *new[here]))
+            for one, (holder, here) in matches.items()
+        ]
+        swapped = reordering.swapped(pairs, (one[1] for one in old), (one[1] for one in new))
+        yield from (one for one in swapped if one.number in written)
+        yield from reordering.reordered(pairs, written, are_comparable)
 
     def _difference(self, saved: Pointer, here: Pointer | None, sizes: list[int], matched: int | None) -> str | None:
         """None if the two are alike, and empty if they differ as a false pointer may."""
@@ -456,14 +490,6 @@ def _allocate(size: int, like: int, is_aligned: bool) -> int:
     if not tried[-1]:
         raise MemoryError
     return int(tried[-1])
-
-
-def candidates(contents: bytes) -> list[tuple[int, int]]:
-    if len(contents) <= 512:
-        low = heap.LEAST_LOW if heap.IS_LOW else heap.LEAST_HIGH
-        return [(at, one) for at, one in enumerate(memoryview(contents).cast("Q")) if low <= one < heap.END]
-    places = heap.candidates(words := words_of(contents))
-    return list(zip(places.tolist(), words[places].tolist(), strict=True))
 
 
 def _is_pythons(memory: Heap, start: int, size: int, address: int) -> bool:

@@ -175,10 +175,10 @@ def _logs_closed() -> Iterator[None]:
     try:
         yield
     finally:
-        own_memory.run_clock(bool(_watching))
+        own_memory.run_clock(bool(_watching), thread := thunks.this_thread() if _names else 0)
         if _names and _watching:
             calls = _watching[-1]
-            calls.thread = thunks.this_thread()
+            calls.thread = thread
             for log, room in zip(_logs(), (calls.allocations_left, calls.frees_left), strict=True):
                 log.open(room)
 

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from ebbtide.job.ranks import allocations, heap
+from ebbtide.job.ranks import heap
 from ebbtide.job.ranks.allocations import Root
 from ebbtide.job.ranks.objects import Array
 
@@ -21,7 +21,7 @@ class ArrayHandles:
         self.roots: dict[Root, int] = {}
         for path, array in arrays.items():
             if array.dtype.kind in "iu" and 0 < array.nbytes <= _MOST_BYTES and _is_whole_words(array):
-                words = allocations.candidates(array.tobytes())
+                words = heap.candidates_in(array.tobytes())
                 if not any(memory.is_object(value) for _, value in words):  # or nothing has been written there yet
                     self.roots |= {("", path, 8 * at): value for at, value in words if heap.size_at(value)}
 

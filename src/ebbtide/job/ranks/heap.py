@@ -108,6 +108,15 @@ def candidates(words: Words, starts: ArrayLike = ()) -> NDArray[np.intp]:
     return np.delete(places, pairs[_are_indices(words, places[pairs], starts)]) if len(pairs) else places
 
 
+def candidates_in(contents: bytes) -> list[tuple[int, int]]:
+    """The places and values of an allocation's `candidates`."""
+    if len(contents) <= 512:
+        low = LEAST_LOW if IS_LOW else LEAST_HIGH
+        return [(at, one) for at, one in enumerate(memoryview(contents).cast("Q")) if low <= one < END]
+    places = candidates(words := words_of(contents))
+    return list(zip(places.tolist(), words[places].tolist(), strict=True))
+
+
 def _are_indices(words: Words, pairs: NDArray[np.intp], starts: ArrayLike) -> NDArray[np.bool_]:
     """Which of the words at these places, which have two small halves, are pairs of 32-bit indices.
 

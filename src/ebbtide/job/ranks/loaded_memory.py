@@ -50,7 +50,7 @@ def pin(
     pinned = sizes.keys() | _pointed_into(found)
     allocations.pinned.update(pinned)
     words = [(byte // 8, value) for (_, _, byte), value in roots.items()]
-    words += [word for first in found.first for word in allocations.candidates(first)]
+    words += [word for first in found.first for word in heap.candidates_in(first)]
     copied = [one for one in found.pointers if found.starts[one.target] not in pinned]
     followed = {found.starts[one.target] + one.offset for one in copied}
     allocations.strays.update(word for word in words if word[1] not in followed)

@@ -10,7 +10,7 @@ from typing import Any
 from xxhash import xxh3_128_digest
 
 from ebbtide.job.ranks import heap
-from ebbtide.job.ranks.allocations import Allocations, candidates
+from ebbtide.job.ranks.allocations import Allocations
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.objects import Fingerprint
 
@@ -27,7 +27,7 @@ class _Memory:
     def __init__(self, obj: Any) -> None:
         self._fields, memory = _fields_of(obj), heap.Heap()
         held = {id(type(obj)), *map(id, gc.get_referents(obj))}
-        pointers = {one for _, one in candidates(self._fields) if one not in held and memory.is_anonymous(one)}
+        pointers = {one for _, one in heap.candidates_in(self._fields) if one not in held and memory.is_anonymous(one)}
         found = Allocations({("", "", one): one for one in pointers})
         self._is_whole = sum(one.holder < 0 for one in found.pointers) == len(pointers)
         self._is_whole &= not (found.streams or found.unknown or type(obj).__itemsize__)

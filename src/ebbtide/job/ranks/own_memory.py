@@ -23,8 +23,8 @@ threaded: list[str] = []  # the job's libraries that have threads, whose allocat
 
 @cache
 def table() -> int:
-    """Before it lies the clock. After it, each slot has four bytes for the time of its allocation."""
-    return heap.lasting_memory(16 + 20 * SLOTS) + 16
+    """Before it lie the build's thread and the clock. After it, each slot has four bytes for its allocation's time."""
+    return heap.lasting_memory(32 + 20 * SLOTS) + 32
 
 
 def clock() -> int:
@@ -32,18 +32,23 @@ def clock() -> int:
     return table() - 8
 
 
-def run_clock(runs: bool) -> None:
+def run_clock(runs: bool, thread: int) -> None:
     last = clock() - 8
+    heap.set_word(last - 8, thread)
     heap.set_word(last, heap.word_at(clock()) or heap.word_at(last) or 1)
     heap.set_word(clock(), heap.word_at(last) * runs)
 
 
-def places_in_order(starts: list[int]) -> NDArray[np.int64]:
-    """For allocations of one build: how many of them have the same size, and were made before each."""
+def sizes_and_times(starts: list[int]) -> tuple[NDArray[np.int64], NDArray[np.uint32]]:
+    """Of allocations that a build has made. A time is odd if that was on a thread other than the build's."""
     slots, words = (_slot_of(np.array(starts, np.int64)) - table()) // 16, heap.words_of(heap.view(table(), 20 * SLOTS))
-    sizes, times = words[2 * slots + 1] % np.uint64(PER_OWNER), words[2 * SLOTS :].view(np.uint32)[slots]
-    order, places = np.lexsort((times, sizes)), np.empty(len(starts), np.int64)
-    places[order] = np.arange(len(starts)) - np.searchsorted(sizes[order], sizes[order])
+    return words[2 * slots + 1].astype(np.int64) % PER_OWNER, words[2 * SLOTS :].view(np.uint32)[slots]
+
+
+def places_in_order(sizes: NDArray[np.int64], times: NDArray[np.uint32]) -> NDArray[np.int64]:
+    """For allocations of one build: how many of them have the same size, and were made before each."""
+    order, places = np.lexsort((times, sizes)), np.empty(len(sizes), np.int64)
+    places[order] = np.arange(len(sizes)) - np.searchsorted(sizes[order], sizes[order])
     return places
 
 

@@ -101,7 +101,7 @@ record:
     ldr x15, [x11, 56]                  // 6f 1d 40 f9
     cbnz x15, 1f                        // cf 01 00 b5
     tst x0, x13                         // 1f 00 0d ea
-    b.eq 5f                             // c0 0c 00 54
+    b.eq 5f                             // c0 0d 00 54
     tst x0, 0xfff                       // 1f 2c 40 f2
     b.eq 1f                             // 40 01 00 54
     ldur x9, [x0, -8]                   // 09 80 5f f8
@@ -112,7 +112,7 @@ record:
     ldp x9, x12, [x10, 24]              // 49 b1 41 a9
     ldr x9, [x9]                        // 29 01 40 f9
     cmp x9, x12                         // 3f 01 0c eb
-    b.hi 5f                             // 68 0b 00 54
+    b.hi 5f                             // 68 0c 00 54
     /* The stack holds the five operands, the settings, the size, the caller, and whether the log is open. */
 1:  mov x9, 1                           // 29 00 80 d2
     stp xzr, x9, [sp, -80]!             // ff 27 bb a9
@@ -127,18 +127,18 @@ record:
     mul x1, x9, x12                     // 21 7d 0c 9b
     stp x1, x30, [sp, 48]               // e1 7b 03 a9
     umulh x9, x9, x12                   // 29 7d cc 9b
-    cbnz x9, 4f                         // 49 09 00 b5
+    cbnz x9, 4f                         // 49 0a 00 b5
     cmp x1, x15                         // 3f 00 0f eb
-    b.lo 4f                             // 03 09 00 54
+    b.lo 4f                             // 03 0a 00 54
     cbz x13, 9f                         // 8d 00 00 b4
     adds x1, x1, 31                     // 21 7c 00 b1
-    b.cs 4f                             // a2 08 00 54
+    b.cs 4f                             // a2 09 00 54
     and x1, x1, -8                      // 21 f0 7d 92
 9:  ldr x16, [x11, 16]                  // 70 09 40 f9
     blr x16                             // 00 02 3f d6
     ldp x11, x2, [sp, 40]               // eb 8b 42 a9
     ldr x30, [sp, 56]                   // fe 1f 40 f9
-    cbz x0, 4f                          // e0 07 00 b4
+    cbz x0, 4f                          // e0 08 00 b4
     /* Enter it in the table of sizes. */
     ldr x10, [x11, 8]                   // 6a 05 40 f9
     lsr x14, x0, 26                     // 0e fc 5a d3
@@ -151,12 +151,20 @@ record:
     ldur x12, [x11, -8]                 // 6c 81 5f f8
     orr x12, x12, x2                    // 8c 01 02 aa
     stp x0, x12, [x9]                   // 20 31 00 a9
-    /* In a build, give it the next number of the clock. */
+    /* In a build, give it twice the next number of the clock, plus one on another thread. */
     ldr x9, [x10, 40]                   // 49 15 40 f9
     ldur x12, [x9, -8]                  // 2c 81 5f f8
-    cbz x12, 1f                         // cc 00 00 b4
+    cbz x12, 1f                         // cc 01 00 b4
+    sub x13, x9, 8                      // 2d 21 00 d1
+0:  ldxr x12, [x13]                     // ac 7d 5f c8
     add x12, x12, 1                     // 8c 05 00 91
-    stur x12, [x9, -8]                  // 2c 81 1f f8
+    stxr w15, x12, [x13]                // ac 7d 0f c8
+    cbnz w15, 0b                        // af ff ff 35
+    mrs x13, tpidr_el0                  // 4d d0 3b d5
+    ldur x15, [x9, -24]                 // 2f 81 5e f8
+    cmp x13, x15                        // bf 01 0f eb
+    lsl x12, x12, 1                     // 8c f9 7f d3
+    cinc x12, x12, ne                   // 8c 05 8c 9a
     mov x13, 0x4000000                  // 0d 80 a0 d2
     add x9, x9, x13                     // 29 01 0d 8b
     str w12, [x9, x14, lsl 2]           // 2c 79 2e b8

@@ -97,7 +97,7 @@ record:
     cmp qword ptr [r11 + 56], 0         // 49 83 7b 38 00
     jne 1f                              // 75 2c
     test rdi, r9                        // 4c 85 cf
-    jz 5f                               // 0f 84 8f 01 00 00
+    jz 5f                               // 0f 84 a5 01 00 00
     test edi, 0xfff                     // f7 c7 ff 0f 00 00
     jz 1f                               // 74 1b
     mov rax, [rdi - 8]                  // 48 8b 47 f8
@@ -106,7 +106,7 @@ record:
     mov rax, [r10 + 24]                 // 49 8b 42 18
     mov rax, [rax]                      // 48 8b 00
     cmp rax, [r10 + 32]                 // 49 3b 42 20
-    ja 5f                               // 0f 87 6c 01 00 00
+    ja 5f                               // 0f 87 82 01 00 00
     /* The stack holds the five operands, the settings, the size, whether the log is open (twice), and the caller. */
 1:  push r9                             // 41 51
     push r9                             // 41 51
@@ -123,19 +123,19 @@ record:
     mov rcx, [r11 + 40]                 // 49 8b 4b 28
     mov rax, [rsp + 8 * rax]            // 48 8b 04 c4
     mul qword ptr [rsp + 8 * rcx]       // 48 f7 24 cc
-    jo 4f                               // 0f 80 32 01 00 00
+    jo 4f                               // 0f 80 48 01 00 00
     cmp rax, [r11 + 56]                 // 49 3b 43 38
-    jb 4f                               // 0f 82 28 01 00 00
+    jb 4f                               // 0f 82 3e 01 00 00
     mov [rsp + 48], rax                 // 48 89 44 24 30
     test r9, r9                         // 4d 85 c9
     jz 6f                               // 74 0e
     add rax, 31                         // 48 83 c0 1f
-    jc 4f                               // 0f 82 14 01 00 00
+    jc 4f                               // 0f 82 2a 01 00 00
     and rax, -8                         // 48 83 e0 f8
 6:  mov rsi, rax                        // 48 89 c6
     call [r11 + 16]                     // 41 ff 53 10
     test rax, rax                       // 48 85 c0
-    jz 4f                               // 0f 84 00 01 00 00
+    jz 4f                               // 0f 84 16 01 00 00
     /* Enter it in the table of sizes. */
     mov r11, [rsp + 40]                 // 4c 8b 5c 24 28
     mov r10, [r11 + 8]                  // 4d 8b 53 08
@@ -153,12 +153,16 @@ record:
     mov rsi, [r11 - 8]                  // 49 8b 73 f8
     or rsi, rdx                         // 48 09 d6
     mov [rcx + 8], rsi                  // 48 89 71 08
-    /* In a build, give it the next number of the clock. */
+    /* In a build, give it twice the next number of the clock, plus one on another thread. */
     mov rsi, [r10 + 40]                 // 49 8b 72 28
     mov rcx, [rsi - 8]                  // 48 8b 4e f8
-    jrcxz 9f                            // e3 15
-    inc rcx                             // 48 ff c1
-    mov [rsi - 8], rcx                  // 48 89 4e f8
+    jrcxz 9f                            // e3 2b
+    mov ecx, 1                          // b9 01 00 00 00
+    lock xadd [rsi - 8], rcx            // f0 48 0f c1 4e f8
+    mov rdi, fs:0                       // 64 48 8b 3c 25 00 00 00 00
+    sub rdi, [rsi - 24]                 // 48 2b 7e e8
+    neg rdi                             // 48 f7 df
+    adc ecx, ecx                        // 11 c9
     mov rdi, r8                         // 4c 89 c7
     shr rdi, 2                          // 48 c1 ef 02
     mov [rsi + rdi + 0x4000000], ecx    // 89 8c 3e 00 00 00 04
