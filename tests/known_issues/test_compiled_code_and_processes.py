@@ -12,9 +12,9 @@ from tests.ranks import test_cython as cython
 from tests.ranks import test_files as files
 from tests.ranks import test_fortran_output as printing
 from tests.ranks import test_opaque_objects as opaque
-from tests.ranks.test_allocator_calls import REUSES, SHUFFLED, write_shuffled
+from tests.ranks.test_allocator_calls import SHUFFLED, write_shuffled
 from tests.ranks.test_compiled import CALLS, LOADS, assert_hidden_layouts_move, build
-from tests.ranks.test_hidden_c_memory import HEADS, whose_memory_travels
+from tests.ranks.test_hidden_c_memory import HEADS
 
 
 def assert_right_or_stopped(folder):
@@ -64,14 +64,6 @@ def test_a_run_gives_each_block_its_own_memory_that_the_import_has_hidden(tmp_pa
 @pytest.mark.xfail(reason="in some runs its offset pointer equals the start of another allocation", strict=False)
 def test_a_drawn_layout_with_an_offset_pointer_from_its_load_moves(tmp_path):
     assert_hidden_layouts_move(tmp_path, seed=5)
-
-
-@pytest.mark.xfail(reason="only so many freed allocations can be kept from reuse", strict=True)
-def test_a_pointer_that_a_build_frees_after_many_others_leads_to_nobodys_memory(tmp_path):
-    init = f"for (int i = 0; i < 60000; i++) free(*work = malloc(8)); {REUSES}"
-    build(tmp_path, f"{HEADS}void *volatile work[2]; void init(void) {{ {init} }} void go() {{}}")
-    moves.write_probe(tmp_path, CALLS, LOADS)
-    assert whose_memory_travels(tmp_path) == "[('libk.so', 'work', 8)]"
 
 
 @pytest.mark.xfail(reason="a thread goes on using the memory that it holds, so that is not copied", strict=True)

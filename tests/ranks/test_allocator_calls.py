@@ -338,3 +338,65 @@ def test_objects_that_threads_make_in_any_order_move_unless_their_table_differs_
     moves.write_probe(tmp_path, body, f"{LOADS}from concurrent.futures import ThreadPoolExecutor")
     outcome = moves.moved(tmp_path)
     assert "linked differently" in outcome if is_shuffled else outcome == moves.plainly(tmp_path)
+
+
+MANY_FREES = "for (int i = 0; i < 60000; i++) free(work = malloc(8));"
+
+
+@pytest.mark.parametrize(
+    ("first", "frees"),
+    [(MANY_FREES, "free(work)"), ("", "grown = realloc(work, 1 << 26), free(grown), grown = 0")],
+    ids=["past the limit", "by realloc"],
+)
+def test_a_restore_does_not_write_through_a_dangling_pointer_into_anothers_memory(tmp_path, first, frees):
+    """Code that is not the job's gets that memory, and notes in it which process has used it."""
+    source = f"""
+        long *volatile work, *volatile grown;
+        void init(void *(*other)(size_t)) {{
+            size_t size;
+            {first}
+            do size = malloc_usable_size(work = malloc(400)), {frees}; while (other(size) != work);
+            *work = 0;
+        }}
+        double go(int x) {{ int is_spoilt = *work && *work != getpid(); return *work = getpid(), is_spoilt; }}
+    """
+    build(tmp_path, f"{HEADS}#include <malloc.h>\n{source}")
+    moves.write_probe(tmp_path, CALLS.replace("init()", "init(ctypes.CDLL(None).malloc)"), LOADS)
+    assert "may have been freed" in moves.moved(tmp_path)
+
+
+def test_a_dangling_pointer_is_no_loss_if_the_build_has_used_that_memory_again(tmp_path):
+    init = f"{MANY_FREES} do free(work = malloc(2000)); while ((u = calloc(1, 2000)) != work);"
+    go = "double go(int x) { return *u += x; }"
+    build(tmp_path, f"{HEADS}double *volatile work, *volatile u; void init(void) {{ {init} }} {go}")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert_right(tmp_path, also_by_run=False)
+
+
+def test_nor_is_a_string_or_an_aligned_object_that_lies_where_the_build_has_freed_something(tmp_path):
+    source = f"""
+        #include <string>
+        struct alignas(32) Cell {{ double u; }} *cell;
+        void *volatile work, *many[9999];
+        std::string text;
+        extern "C" void init() {{
+            {MANY_FREES}
+            for (auto &one : many) one = malloc(8);
+            for (auto &one : many) free(one), one = 0;
+            free(work = malloc(2001)), work = 0, text.resize(2000), cell = new Cell();
+        }}
+        extern "C" double go(int x) {{ return (text[0] += x) * (cell->u += x); }}
+    """
+    build(tmp_path, HEADS + source, "libk.so", "-std=c++17", language="c++")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert_right(tmp_path, also_by_run=False)
+
+
+@pytest.mark.parametrize(("when", "outcome"), [("", "lost"), ("__attribute__((constructor))", "failed")])
+def test_memory_is_not_taken_for_whole_if_its_allocations_are_too_many_to_list(tmp_path, when, outcome):
+    init = "for (int i = 0; i < 200; i++) many[i] = malloc(8); u = ~(long)calloc(1, 8);"
+    go = "double go(int x) { return *(double *)~u += x; }"
+    build(tmp_path, f"{HEADS}void *many[200]; long u; {when} void init(void) {{ {init} }} {go}")
+    lowers = "import ebbtide.job.ranks.allocator_calls as calls; calls._logs(); vars(calls)['MOST_ALLOCATIONS'] = 100"
+    moves.write_probe(tmp_path, CALLS, LOADS + lowers)
+    assert "more allocations than can be watched" in (found := moves.moved(tmp_path)) and found.startswith(outcome)

@@ -28,6 +28,7 @@ Saved = dict[str, Any]
 _SMALL_BYTES = 1032  # glibc reuses allocations up to this size without clearing them, even in a build
 _SPARE_BYTES = 96  # and may hand out this much more in one process than in another
 _ALIGNMENT = 64
+_SET_TO_NULL = "If it was, set the pointer to NULL. If not, allocate it with `malloc` or `new`"
 _PYTHONS_OWN_BYTES = 512  # Python takes only larger objects from `malloc`
 
 # Neither is followed: the starts of `loaded_memory`, and the places and values of what may be pointers from outside it.
@@ -78,6 +79,8 @@ class Allocations:
         self._restored: dict[int, bytes] = {}  # the small ones, as a restore left them
         self._through_arrays, self._block = through_arrays, block
         self._claimed: list[int] = []  # those that the job's code is known to have allocated
+        self._of_arrays: set[int] = set()  # the addresses that pointers to arrays have led to
+        self._suspects: set[int] = set()  # see `suspect`
         self._found_by: list[Pointer] = []
         if roots:
             self._follow(heap.overlap_test(others), deep, may_point_within)
@@ -101,8 +104,8 @@ class Allocations:
             holder, word, address, is_doubtful = (sure or doubtful).popleft()
             if strays and (self.roots[~holder][2] // 8 if holder < 0 else word, address) in strays:
                 continue
-            if self._through_arrays and address not in numbers:
-                address = memory.data_of_lone_array(address) or address
+            if self._through_arrays and address not in numbers and (data := memory.data_of_lone_array(address)):
+                self._of_arrays.add(address := data)
             if address not in numbers and address not in heap.mapped and is_others(address - 1, address + 1):
                 continue
             if address in numbers:
@@ -158,6 +161,24 @@ class Allocations:
         near = range(max(~holder - 3, 0), min(~holder + 2, len(self.roots)))
         is_end = any(part in variable.lower() for part in ("end", "last", "limit", "top", "stop"))
         return [self.values[at] for at in near if is_end or self.roots[at][:2] == (library, variable)]
+
+    def suspect(self, may_dangle: Callable[[int], bool]) -> None:
+        """Notes those that the job's code has not allocated, and that only such addresses lead to.
+
+        `strdup` or a library may have made them for the job. Or they are someone else's, and must not be written.
+        """
+        doubted = set(filter(may_dangle, {self.starts[one.target] + one.offset for one in self.pointers}))
+        if not (doubted := doubted - self._of_arrays):
+            return
+        targets: dict[int, list[int]] = {}
+        for holder, _, target, offset, _ in self.pointers:
+            start = self.starts[target]
+            if start + offset not in doubted or own_memory.size_of(start) or target in self.streams:
+                targets.setdefault(max(holder, -1), []).append(target)
+        sure = [-1]
+        for number in sure:  # which grows meanwhile
+            sure += targets.pop(number, ())
+        self._suspects = set(range(len(self.starts))) - {*sure, *self._claimed, *self._from_mmap}
 
     def spans(self) -> Iterator[tuple[tuple[Any, ...], Span]]:
         """Each allocation, under the root and the words that lead to it."""
@@ -217,6 +238,8 @@ class Allocations:
                 losses[number] = f"{self._name(number)} has grown since the block was built. {patches.ADVICE}"
             elif (now := view(start, size).tobytes()) != first[:size] or (size <= _SMALL_BYTES and bytes(8) in now):
                 changed.append(number), olds.append(first), news.append(now + first[size:])  # type: ignore[func-returns-value]
+                if number in self._suspects and now != first[:size]:
+                    losses[number] = f"{self._name(number)} has changed, but may have been freed. {_SET_TO_NULL}"
         now_words, bounds = words_of(b"".join(news)), np.cumsum([0, *map(len, olds)]) // 8
         patch = patches.between(old_words := words_of(b"".join(olds)), now_words)
         places, addresses = patches.places_of(patch), dict[int, list[int]]()
@@ -356,6 +379,8 @@ class Allocations:
             holder, word, target, offset, is_doubtful = pointer = queue.popleft()
             is_doubted = "order" in saved and target not in ordered  # a hidden pointer may have led to it by chance
             here = pointers.get((numbers[holder], word))  # type: ignore[arg-type]
+            if here and here.target in self._suspects and places[target] >= 0:
+                here = None  # the job's code had allocated the saved one
             if target in numbers and offset == 0 and not is_doubted:
                 if here and here.target != numbers[target] and self._difference(pointer, here, sizes, None) is None:
                     contested |= {holder, target}

@@ -25,6 +25,7 @@ from ebbtide.job.ranks.thunks import Log, Operand, Recipe, Record
 
 MOST_FREES = 50_000  # each may keep a mapping, and Linux allows a process 65,530
 MOST_ALLOCATIONS = 4_000_000  # at different addresses
+TOO_MANY = "more allocations than can be watched, so some may not be found"
 _ALLOCATES = re.compile(r"(?!_Z|__cxa|_?Py(?!Mem)).*alloc", re.IGNORECASE)
 _CPP_RUNTIME = re.compile(r"lib(std)?c\+\+")
 _SYMBOL_VALUE_AT = 8  # in an `Elf64_Sym`
@@ -66,6 +67,7 @@ class AllocatorCalls:
         self.made: dict[int, Record] = {}  # what it has allocated and not freed, by address, in the order of the calls
         self.frees_left, self.allocations_left = MOST_FREES, MOST_ALLOCATIONS
         self.has_gaps = False
+        self._reallocated: set[int] = set()  # the addresses that it has given to `realloc`, which may free them
         self.earlier: heap.Census | None = None  # for a load: the heap before it
         self.number = next(_numbers) % own_memory.MOST_OWNERS + 1
         self.thread = 0  # the one on which it runs
@@ -86,6 +88,7 @@ class AllocatorCalls:
         for one in allocations:
             if _names.get(one.thunk) == "realloc":
                 self.made.pop(one.first_argument, None)
+                self._reallocated.add(one.first_argument)
             self.made.pop(one.start, None)
             if _names.get(one.thunk) in _POOLED:  # which is freed unseen
                 self.has_gaps = True
@@ -119,7 +122,15 @@ class AllocatorCalls:
         return self.made[start].thread != self.thread
 
     def lists_all(self) -> bool:
-        return not (self.has_gaps or _unwatched) and self.allocations_left > 0
+        return not (self.has_gaps or _unwatched or self.has_overflowed())
+
+    def has_overflowed(self) -> bool:
+        """If so, nothing shows that no pointer has been hidden since."""
+        return self.allocations_left <= 0
+
+    def may_dangle(self, address: int) -> bool:
+        """Whether the job's code has freed what was there, and it may have been given to someone else."""
+        return (self.frees_left <= 0 or address in self._reallocated) and own_memory.was_freed(address)
 
     def release(self, pointed_to: Container[int]) -> None:
         for address in self.held:
@@ -244,6 +255,9 @@ def _add_cpp_runtime(path: str, base: int) -> None:
     imports = elf.Elf(Path(path).read_bytes()).imports()
     heap.divert(base, imports.get("malloc", ()), thunks.clearing_malloc())
     heap.divert(base, imports.get("free", ()), thunks.forgetting(thunks.address_of(libc.free)))
+    for name in imports.keys() & {_NEW, "_Znam", "aligned_alloc"}:  # so that `own_memory` does not show them as freed
+        real = thunks.address_of(getattr(libc, name, None) or getattr(fortran.open_loaded(path), name))
+        heap.divert(base, imports[name], thunks.recording(real, _RECIPES[name], _closed_log(), own_memory.ANYONE))
 
 
 def add_library(path: str, base: int, imports: Mapping[str, list[int]]) -> None:

@@ -108,6 +108,7 @@ class ConstructorsEffects:
         self.after = {one: one.image() for one in native.libraries()}
         has_scratch_file = fortran.units_of(process.current).scratch_files().keys() != self._scratch_files
         self.cannot_be_copied = has_scratch_file or c_pools.started_outside() != self.pools_before
+        self.cannot_be_copied |= self.calls.has_overflowed()
         self._checksum = hash(tuple(_shallow().first))
 
     def later_changes(self) -> dict[native.Library, patches.Patch] | None:

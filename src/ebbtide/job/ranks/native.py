@@ -22,6 +22,7 @@ from typing import Any
 import numpy as np
 from xxhash import xxh3_64_hexdigest
 
+from ebbtide.job.api import JobError
 from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.ranks import (
     allocator_calls,
@@ -42,7 +43,7 @@ from ebbtide.job.ranks import (
     symbols,
 )
 from ebbtide.job.ranks.allocations import Allocations, Root
-from ebbtide.job.ranks.allocator_calls import AllocatorCalls
+from ebbtide.job.ranks.allocator_calls import TOO_MANY, AllocatorCalls
 from ebbtide.job.ranks.context import Context, Region, memory_at, process
 from ebbtide.job.ranks.elf import Variable
 from ebbtide.job.ranks.heap import Heap, Span, words_of
@@ -171,6 +172,11 @@ class Load:
         self._shares = weakref.WeakKeyDictionary()
 
     def follow(self, others: list[Span], calls: AllocatorCalls) -> None:
+        if calls.has_overflowed():
+            raise JobError(
+                f"as it loaded, {next(iter(self.images)).file_name} made {TOO_MANY}, and blocks would share those. If "
+                "no later call depends on the library's variables, say so with `ebbtide.scratch_library(path)`"
+            )
         roots = {root: value for one in self.images for root, value in one.other_roots.items()}
         self._first = Snapshot(self.images, {}, others)
         for one in (one for one in self.images if one.starts_threads and self._first.leaves_out_memory_of(one, others)):

@@ -35,7 +35,7 @@ from ebbtide.job.ranks import (
     unreached,
 )
 from ebbtide.job.ranks.allocations import Allocations, Root
-from ebbtide.job.ranks.allocator_calls import AllocatorCalls
+from ebbtide.job.ranks.allocator_calls import TOO_MANY, AllocatorCalls
 from ebbtide.job.ranks.context import Context
 from ebbtide.job.ranks.heap import Span, words_of
 from ebbtide.job.ranks.losses import LostError
@@ -83,6 +83,8 @@ class NativeVariables:
         shares = [one.load.share_of(context)[1] for one in native.libraries()]
         loaded = {share.starts[one.target] + one.offset for share in shares for one in share.pointers}
         self._built = unreached.follow(roots, owned, views, calls, loaded)
+        self._built.suspect(lambda address: calls.may_dangle(address) and address not in loaded)
+        self._has_overflowed = calls.has_overflowed()
         self._units = fortran.units_of(context)
         self._units.note_built()
         self._descriptors = c_files.Descriptors(context)
@@ -174,6 +176,8 @@ class NativeVariables:
             if library.team and (threads := library.team.save(self._teams.get(library, {}), name)):
                 facts = key, library.signature, library.file_name
                 saved[name] = threads if isinstance(threads, str) else {"team": facts, "threads": threads}
+        if self._has_overflowed and native.has_libraries():
+            saved["its C memory"] = f"the block's compiled code has made {TOO_MANY}. Allocate whole arrays"
         if handles := self._handles.save():
             saved[_HANDLES] = handles
         if units := self._units.save():

@@ -63,6 +63,12 @@ def size_of(start: int) -> int | None:
     return heap.word_at(slot + 8) % PER_OWNER if heap.word_at(slot) == start else None
 
 
+def was_freed(address: int) -> bool:
+    """Whether the last that the job's code has done within the same 32 bytes was to free an allocation."""
+    slot = _slot_of(address)
+    return heap.word_at(slot) >> 5 == address >> 5 and not heap.word_at(slot + 8) % PER_OWNER
+
+
 def note(start: int, size: int) -> None:
     heap.set_word(slot := _slot_of(start), start)
     heap.set_word(slot + 8, size)
