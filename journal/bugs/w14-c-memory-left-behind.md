@@ -51,18 +51,28 @@ saved address passed for a leftover of the process before. An independent tester
 rounded up to a boundary at each use, and a pointer in a packed structure. The second now keeps its place within 64 bytes, and the others count as lost again.
 So do over 256 buffers: another tester's 20,000 cell lists made saves and moves slower than starting again.
 
+**When the watch overflows, and threads.** `tests/ranks/test_allocator_calls.py` tests these.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| After 50,000 frees, or a `realloc`, a restore wrote through a dangling pointer into another's memory. | With bounded memory, a freed address must be used again at some time. | The table shows that the job freed it. If only such pointers lead to an allocation that the job has not made, a change to it counts as lost. At first that restarted jobs with a `std::string`, so libstdc++'s own calls are entered too. |
+| After 4 million addresses, a hidden pointer's memory stayed behind. | A full list passed for a whole one. | The build's memory counts as lost. A load stops the job, since blocks would share it. The test lowers the limit. |
+| A table that is sorted by address went unnoticed in any library with threads. | Nothing said which allocations the threads had made. | The table has a bit for that, and its clock is atomic. The others get the plain check of their order. |
+| Threads that append their objects to a list, or sort them by address, gave them each other's changes. | Only the order was compared. | Each has a digest of all its contents and of what it leads to. Two that have changed places count as lost, as does a table of eight or more that is sorted in both builds. |
+| Handles from a pool of Python's threads started the job again, where 0.4.0 had moved them. | The same. | They move if every digest agrees, and no table is sorted by address. Unlike the rule that was undone, this masks only pointers that are followed, and reads every byte. |
+
+A build with such threads hashes its C memory once, and its checkpoints grow by 24 bytes an allocation. The code for AArch64 was run only in an emulator.
+
 **Still open.** `tests/known_issues/test_compiled_code_and_processes.py` shows these.
 
-- A pointer that dangles after the first 50,000 frees. With bounded memory, a freed address must be used again at some time. The table shows that the job freed
-  it, but not whether `strdup` or another library has handed it back to the job since. To stop there would refuse every build that frees much.
-- A table that is sorted by address, if one of the job's libraries has threads, which allocate in no order.
-- A needless restart, if each build makes the same objects in another order.
+- Objects from a library's threads that each build lists in another order, if only something outside them tells them apart. Such a build looks like one in
+  which each thread allocates its work space.
+- A needless restart, if one thread makes the same objects in another order in each build, or if memory from `strdup` changes at a freed address.
 - A hidden pointer from the import that precedes `ebbtide.run`. That may precede the import of Ebbtide too.
 - An offset pointer from a load that equals the start of what `strdup`, a string or another library has made in it, or of a container that is too large to
   swap. To leave such pointers alone would share that memory.
 - Linked work space that a step allocates, such as a `std::map`, counts as lost, as state would. For a pybind11 object 0.4.0 did not look, and so moved it.
   A pointer into the middle of an allocation cannot be told from an offset pointer to its neighbour.
-- The old address of what `realloc` has moved is not kept from reuse. To copy at each call would make a growing array cost the square of its size.
 
 **What failed.** Keeping the list of allocations once frees went unwatched made correct jobs count as lost, as an independent tester (a model) found.
 The first version crashed or lost its jobs in a quarter of the drawn layouts. The words that `malloc` adds to an

@@ -12,7 +12,7 @@ from tests.ranks import test_cython as cython
 from tests.ranks import test_files as files
 from tests.ranks import test_fortran_output as printing
 from tests.ranks import test_opaque_objects as opaque
-from tests.ranks.test_allocator_calls import SHUFFLED, write_shuffled
+from tests.ranks.test_allocator_calls import MANY_FREES, SHUFFLED, write_shuffled
 from tests.ranks.test_compiled import CALLS, LOADS, assert_hidden_layouts_move, build
 from tests.ranks.test_hidden_c_memory import HEADS
 
@@ -164,3 +164,12 @@ def test_objects_from_threads_that_only_their_table_tells_apart_keep_their_chang
     """
     build(tmp_path, HEADS + source)
     assert_right_or_stopped(tmp_path)
+
+
+@pytest.mark.xfail(reason="it cannot be told from another's memory behind a dangling pointer", strict=True)
+def test_a_text_from_strdup_may_change_though_the_build_has_freed_much(tmp_path):
+    init = f'{MANY_FREES} free(work = malloc(2)); work = strdup("{30 * "0"}");'
+    go = "double go(int x) { return *work += x; }"
+    build(tmp_path, f"{HEADS}#include <string.h>\nchar *volatile work; void init(void) {{ {init} }} {go}")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert moves.moved(tmp_path) == moves.plainly(tmp_path)

@@ -397,6 +397,7 @@ def test_memory_is_not_taken_for_whole_if_its_allocations_are_too_many_to_list(t
     init = "for (int i = 0; i < 200; i++) many[i] = malloc(8); u = ~(long)calloc(1, 8);"
     go = "double go(int x) { return *(double *)~u += x; }"
     build(tmp_path, f"{HEADS}void *many[200]; long u; {when} void init(void) {{ {init} }} {go}")
-    lowers = "import ebbtide.job.ranks.allocator_calls as calls; calls._logs(); vars(calls)['MOST_ALLOCATIONS'] = 100"
+    lowers = "from ebbtide.job.ranks import allocator_calls as calls\ncalls._logs()  # at their full size\n"
+    lowers += "vars(calls)['MOST_ALLOCATIONS'] = calls._watching[0].allocations_left = 100"
     moves.write_probe(tmp_path, CALLS, LOADS + lowers)
     assert "more allocations than can be watched" in (found := moves.moved(tmp_path)) and found.startswith(outcome)

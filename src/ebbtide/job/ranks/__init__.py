@@ -23,6 +23,7 @@ it. A block that moves is built again on its new worker, and its saved variables
     allocator_calls  a build's calls of `malloc` and `free`; `unreached` has the memory that no plain pointer leads to
     late_memory  the buffers that it allocates in a hook
     own_memory  which allocations the job's code has made, and for which block
+    reordering  whether two builds that allocated in different orders have the same objects in the same places
     loaded_memory  such memory from when a library loaded; `thunks` has the machine code that takes those calls
     c_threads, c_streams, c_callbacks      the threads, `FILE`s and callbacks that compiled code holds
     symbols     which variables of a library are the user's; `openmp` has those of a team's threads, and its settings

@@ -252,7 +252,7 @@ def keep_for_good(sizes: Mapping[int, int]) -> None:
 @cache
 def _add_cpp_runtime(path: str, base: int) -> None:
     """It allocates and frees for the job's strings and streams."""
-    imports = elf.Elf(Path(path).read_bytes()).imports()
+    imports = elf.Elf(Path(path).read_bytes()).imports(with_own=True)
     heap.divert(base, imports.get("malloc", ()), thunks.clearing_malloc())
     heap.divert(base, imports.get("free", ()), thunks.forgetting(thunks.address_of(libc.free)))
     for name in imports.keys() & {_NEW, "_Znam", "aligned_alloc"}:  # so that `own_memory` does not show them as freed
@@ -269,11 +269,12 @@ def add_library(path: str, base: int, imports: Mapping[str, list[int]]) -> None:
         own_memory.threaded.append(path)
     for name in imports.keys() & {"PyMem_Free", "PyMem_Realloc"}:
         heap.divert(base, imports[name], thunks.forgetting(thunks.address_of(libc[name])))
-    for name in imports.keys() & _RECIPES.keys():
+    for name in imports.keys() & _RECIPES.keys() | {_NEW}:  # it may allocate only through C++'s runtime
         real = thunks.address_of(getattr(libc, name, None) or getattr(library, name, None))
         is_replaced = name.startswith("_Z") and not _CPP_RUNTIME.match(os.path.basename(heap.library_at(real)[0]))
         if real and not is_replaced:
             if name.startswith("_Z"):
                 _add_cpp_runtime(*heap.library_at(real))
-            heap.divert(base, imports[name], _thunk(name, real, False))
-            _slots.update(dict.fromkeys(heap.writable_slots(base, imports[name]), name))
+            if name in imports:
+                heap.divert(base, imports[name], _thunk(name, real, False))
+                _slots.update(dict.fromkeys(heap.writable_slots(base, imports[name]), name))

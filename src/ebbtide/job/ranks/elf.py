@@ -60,14 +60,17 @@ class Elf:
                 if section and (text := self._text(strings, name).decode(errors="replace")) in names:
                     yield text, address + number * _SYMBOL.itemsize
 
-    def imports(self) -> dict[str, list[int]]:
-        """What it takes from other libraries, each with the offsets of the words that hold its address."""
+    def imports(self, with_own: bool = False) -> dict[str, list[int]]:
+        """What it takes from other libraries, each with the offsets of the words that hold its address.
+
+        `with_own` adds those of its own functions that it calls through such words.
+        """
         found: dict[str, list[int]] = {}
         for at, (_, kind, _, _, _, _, table, *_) in enumerate(self._sections):
             if kind == _RELOCATIONS and table:
                 symbols, strings = self._rows(table, _SYMBOL), self._sections[table][6]
                 for offset, how, symbol, _ in self._rows(at, _RELOCATION):
-                    if how in _SLOT_KINDS and not symbols[symbol][3]:
+                    if how in _SLOT_KINDS and (with_own or not symbols[symbol][3]):
                         name = self._text(strings, symbols[symbol][0]).decode(errors="replace")
                         found.setdefault(name, []).append(offset)
         return found
