@@ -3,14 +3,15 @@
 import asyncio
 import json
 import os
+import sqlite3
 import subprocess
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, closing
 
 import pytest
 
 from ebbtide.base import history
 from ebbtide.base.history import History
-from ebbtide.store import sqlite
+from ebbtide.store import sqlite, sqlite_files
 from ebbtide.store.records import DeposedError, RecordsError, SqliteSpec, open_records
 from tests.small_disk import SmallDisk, may_mount
 
@@ -153,3 +154,28 @@ async def replace_two_paused_leaders(tmp_path, standbys):
 @may_mount
 async def test_each_standby_can_replace_a_paused_leader_on_a_full_disk(tmp_path):
     await replace_two_paused_leaders(tmp_path, standbys=2)
+
+
+@may_mount
+def test_a_copy_needs_only_the_largest_room_though_all_that_it_frees_is_taken(tmp_path, monkeypatch):
+    disk, source, copy, connect = SmallDisk(tmp_path, 8), tmp_path / "0.sqlite", tmp_path / "1.sqlite", sqlite3.connect
+
+    def connect_and_fill(*arguments, **options):
+        database = connect(*arguments, **options)
+        database.set_authorizer(lambda *_: disk.fill() or sqlite3.SQLITE_OK)  # before each statement
+        return database
+
+    sqlite.create(tmp_path)
+    sqlite.reserve_in(tmp_path).fill()
+    with closing(sqlite_files.connect(source)) as paused:
+        sqlite_files.transact(paused, [[("key", bytes(100_000))]])
+        sqlite_files.merge_log(paused)
+        sqlite_files.keep_room_for_copies(paused, source, 2)
+        os.truncate(tmp_path / "spare/copy", 4096)
+        with monkeypatch.context() as patch:
+            patch.setattr(sqlite3, "connect", connect_and_fill)
+            sqlite_files.pass_on(source, copy)
+    disk.clear()
+    with closing(sqlite_files.connect(copy)) as database:
+        assert list(sqlite_files.rows(database, "records")) == [(b"key", bytes(100_000))]
+        assert database.execute("PRAGMA journal_mode").fetchall() == [("wal",)]

@@ -20,7 +20,8 @@ _ROOM_FOR_COPY = f"{SPARE}/copy"
 _PAGE_BYTES = 4096
 _PAGE_COUNT = slice(28, 32)  # in SQLite's header; zero makes it go by the file's length
 _USER_VERSION = slice(60, 64)
-_MODES = slice(18, 20)  # of writing and reading; 2 is with a write-ahead log
+_MODES = slice(18, 20)  # of writing and reading
+_WITH_LOG = b"\2\2"
 _NOT_DAMAGE = ("SQLITE_BUSY", "SQLITE_CANTOPEN", "SQLITE_FULL", "SQLITE_IOERR", "SQLITE_NOMEM", "SQLITE_PROTOCOL")
 
 Rows = list[tuple[bytes, bytes]]
@@ -133,7 +134,7 @@ def _sound_format(path: Path) -> int | None:
         _make_tables(model)
         expected = _structure(model)
     with path.open("rb") as file:  # before SQLite takes its locks, which closing the file would drop
-        is_writable = file.read(_PAGE_BYTES)[_MODES] == b"\2\2"
+        is_writable = file.read(_PAGE_BYTES)[_MODES] == _WITH_LOG
     with contextlib.closing(connect(path)) as database, _unless_damaged():
         database.execute("PRAGMA busy_timeout = 1000")
         found: int = database.execute("PRAGMA user_version").fetchone()[0]
@@ -210,14 +211,17 @@ def _written(files: Mapping[str, bytes], path: Path) -> Iterator[Path]:
 def _new_database(path: Path, is_room: bool = False) -> Iterator[sqlite3.Connection]:
     """Yields an empty database, which gets its name once it is filled. If that fails, no file is left."""
     with _removed_afterwards(draft := path.with_suffix(".draft")):
-        if not is_room and (room := min(path.parent.glob(f"{_ROOM_FOR_COPY}*"), default=None)):
+        if not is_room and (rooms := list(path.parent.glob(f"{_ROOM_FOR_COPY}*"))):
             with contextlib.suppress(FileNotFoundError):
-                room.rename(draft)
+                max(rooms, key=lambda room: room.stat().st_size).rename(draft)
         with contextlib.closing(sqlite3.connect(draft)) as database:
             database.execute("PRAGMA journal_mode = OFF")
             yield database
             database.commit()
-            database.execute(f"PRAGMA journal_mode = {'OFF' if is_room else 'WAL'}")
+        if not is_room:  # SQLite would open a log to set this, and on a full disk the copy would then be lost
+            with draft.open("r+b") as file:
+                file.seek(_MODES.start)
+                file.write(_WITH_LOG)
         disk.sync(draft)
         draft.rename(path)
 
