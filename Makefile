@@ -1,8 +1,8 @@
 PYTHON ?= python3
 BIN := .venv/bin
 PYTEST := PATH="$(CURDIR)/.tools/bin:$(CURDIR)/$(BIN):$$PATH" $(BIN)/pytest
-# Tests of whole clusters mostly wait, so even two cores carry four of them. Past twelve, the longest test sets the time.
-JOBS ?= $(shell $(PYTHON) -c "import os; print(min(12, max(4, len(os.sched_getaffinity(0)) // 3)))")
+# Tests of whole clusters mostly wait, so even two cores carry four of them. Past twelve, they slow each other.
+JOBS ?= $(shell $(PYTHON) -c "import os; print(min(12, max(4, len(os.sched_getaffinity(0)) * 2 // 5)))")
 
 .PHONY: demo test lint
 

@@ -16,9 +16,13 @@ def test_a_job_leaves_a_machine_on_which_it_keeps_crashing(start_cluster, tmp_pa
         if spare_is_up:
             site.client.set_pool(spare_machines=2)
             eventually(lambda: site.client.fleet().spare == 2)
+            site.brake.touch()  # or the first job may have left its machine when the second comes
         else:
-            site.client.set_pool(spare_machines=0)
+            cap = site.client.fleet().limits.max_machines
+            site.client.set_pool(max_machines=1)  # the faulty machine stays, and alone, however long `submit` takes
         # One of two jobs must begin on the faulty machine, whichever the allocator prefers.
         jobs = [site.submit(2, policy=policy, min_workers=2) for _ in range(1 + spare_is_up)]
+        if not spare_is_up:
+            site.client.set_pool(spare_machines=0, max_machines=cap)
         assert {site.digest(job) for job in jobs} == {site.right_digest()}
         assert any(site.client.job(job).rollbacks for job in jobs)
