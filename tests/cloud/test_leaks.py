@@ -10,10 +10,11 @@ import sys
 from pathlib import Path
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from ebbtide.base import linux
-from ebbtide.base.tomlfile import from_table
+from ebbtide.base.tomlfile import ConfigError, from_table
 from ebbtide.cloud.provider import CloudError
 from ebbtide.cloud.reaper import FreezeTimer
 from ebbtide.cloud.watchdog import GRACE_S, POLL_S, Watchdog
@@ -231,6 +232,29 @@ def test_a_machine_that_ec2_finds_frozen_after_a_minute_ends_within_two(ec2, tmp
     folder = configure(from_table(table, ClusterConfig)).service("reaper").folder
     freezes = FreezeTimer(json.loads((folder / "settings.json").read_text())["frozen_s"])
     assert any(freezes.overdue(["m"] if at >= 60 else [], at) for at in range(0, 120, 3))
+
+
+def test_a_cluster_cannot_leave_a_region_that_has_its_machines(ec2, tmp_path):  # noqa: F811
+    def configured(region):
+        spec = msgspec.structs.asdict(ec2.spec(region=region))
+        cloud = {"kind": "ec2", "ec2": spec, "host": "a.invalid"}
+        hosts = {"hosts": ["a.invalid", "b.invalid", "c.invalid"]}
+        table = {"directory": str(tmp_path), "replicated": True, "controllers": hosts, "stores": hosts, "cloud": cloud}
+        return configure(from_table(table, ClusterConfig))
+
+    async def launch():
+        async with opened(ec2.spec(), cluster.name) as provider:
+            return [instance.id for instance in await provider.launch("t", 1, BOOTSTRAP)]
+
+    cluster = configured(ec2.spec().region)
+    ids = asyncio.run(launch())
+    with pytest.raises(ConfigError, match=f"cloud.ec2.region.*{ids[0]}"):
+        configured("eu-west-1")
+    assert cluster.provider.region == ec2.spec().region
+    ec2.client.terminate_instances(InstanceIds=ids)
+    assert configured("eu-west-1").provider.region == "eu-west-1"
+    ec2.errors["DescribeInstances"].append("UnauthorizedOperation")
+    assert configured("eu-west-2").provider.region == "eu-west-2"
 
 
 def test_a_repeated_down_does_not_count_a_machine_that_had_already_ended(ec2):  # noqa: F811

@@ -88,6 +88,12 @@ def test_any_field_names_are_saved(names, tmp_path):
     assert_array_equal(np.load(save({RHO: table}, tmp_path / "a.npz"), max_header_size=10**6)[RHO], table, strict=True)
 
 
+def test_a_key_that_numpy_would_read_as_another_is_refused(tmp_path):
+    with pytest.raises(ClientError, match=r"'a\.npy'"):
+        save({"a": 1, "a.npy": 2}, tmp_path / "a.npz")
+    assert dict(np.load(save({"b": 1, "a.npy": 2}, tmp_path / "a.npz"))) == {"b": 1, "a.npy": 2}
+
+
 def test_json_leaves_nothing_out():
     times, matrix = np.array([1], "M8[ns]"), scipy.sparse.csr_array(np.diag(np.arange(1.0, 100)))
     value = SimpleNamespace(u=np.arange(5000.0), times=times, rows=np.ones(1, "f8,m8[ns]"), matrix=matrix)

@@ -9,6 +9,7 @@ import pytest
 
 from ebbtide import JobError
 from ebbtide.job.loading import shipping
+from ebbtide.job.loading.project import plan
 from tests import bundles
 
 JOB = """
@@ -94,3 +95,9 @@ def test_unpacking_stays_inside_its_folder(tmp_path):
     assert not (tmp_path / "escaped").exists()
     with pytest.raises(JobError, match="not a valid zip"):
         shipping.unpack(b"junk", tmp_path)
+
+
+def test_a_malformed_pattern_is_refused_by_name(tmp_path):
+    write(tmp_path, {"job.py": JOB, "data/a.txt": ""})
+    with pytest.raises(JobError, match=r"cannot ship data/\*\*\.csv"):
+        plan(f"{tmp_path}/job.py:Solver", ["data/**.csv"])

@@ -186,6 +186,9 @@ def _write_numpy(path: Path, draft: Path, value: Any) -> None:
     leaves = _named_leaves((), value, ".")
     if path.suffix == ".npy" and list(leaves) != ["result"]:
         raise ClientError("this value has several parts; save it as .npz, .h5 or .json")
+    for name in leaves:
+        if f"{name}.npy" in leaves:
+            raise ClientError(f"NumPy would read '{name}.npy' as {name!r}; save this value as .h5 or .json")
     with open(draft, "wb") as file:
         if path.suffix == ".npy":
             return _write_npy(file, "result", leaves["result"])

@@ -59,6 +59,7 @@ def plan_deployment(config: ClusterConfig) -> Deployment:
     wanted = 1 + 2 * len(config.controller_hosts)
     if old := read_deployment(directory):
         _check_same_shape(old.config, config)
+        _check_region(old, config)
         return Deployment(old.name, config, old.ports)
     if (s3 := config.stores.s3) and any(urlsplit(url).path.strip("/") == s3.bucket for url in s3.endpoints):
         raise ConfigError(f"`stores.s3.endpoints` ends in the bucket's name; take /{s3.bucket} off it")
@@ -98,6 +99,31 @@ def _check_same_shape(old: ClusterConfig, new: ClusterConfig) -> None:
             raise ConfigError(
                 f"`{key}` is {msgspec.json.encode(was).decode()} in the deployment at {old.directory}, and cannot "
                 f"change; use another directory, or start afresh after `{erase_command(old.directory)}`"
+            )
+
+
+def _check_region(old: Deployment, new: ClusterConfig) -> None:
+    """Nothing could end a machine in a region that the cluster has left."""
+    was, now = old.config.cloud.ec2, new.cloud.ec2
+    if not was or not now or was.region == now.region:
+        return
+    import asyncio
+
+    from ebbtide.cloud.provider import CloudError
+    from ebbtide.cloud.spec import open_provider
+
+    async def held() -> list[str]:
+        provider = open_provider(was, old.name)
+        try:
+            return [instance.id for instance in await provider.instances()]
+        finally:
+            await provider.close()
+
+    with contextlib.suppress(CloudError):  # or a mistyped region could never be corrected
+        if machines := asyncio.run(held()):
+            raise ConfigError(
+                f"`cloud.ec2.region` cannot change while {was.region} has machines of this cluster, such as "
+                f"{machines[0]}; run `ebbtide down` first"
             )
 
 

@@ -156,10 +156,13 @@ def _match(pattern: str, folders: Sequence[Path], home: Path, private: ClusterFi
         path = Path(os.path.abspath(folder / pattern))
         if path.exists() and path in private:
             raise JobError(f"cannot ship {pattern}: it belongs to a cluster, whose files hold its secrets")
-        if path.is_relative_to(home) and (
-            found := [path] if path.exists() else [*home.glob(str(path.relative_to(home)))]
-        ):
-            return found
+        if not path.is_relative_to(home):
+            continue
+        try:
+            if found := [path] if path.exists() else [*home.glob(str(path.relative_to(home)))]:
+                return found
+        except ValueError as error:
+            raise JobError(f"cannot ship {pattern}: {error}") from None
     raise JobError(f"cannot ship {pattern}: nothing in {folders[0]} matches it")
 
 
