@@ -31,7 +31,9 @@ In 150 random pools of each size, whose fixed sizes filled the quota, the last j
 | pools | 33 | 23 | 8 | 1 | 0 |
 
 For the 14 such pools among the tests, an integer program tried every placement that keeps each job's size and claim. Six have none, and six
-have one only with machines overbooked by up to 5%. Two have one that the allocator misses; no search for those was built.
+have one only with machines overbooked by up to 5%. Two have one that the allocator misses. We then ran a second integer program, in which
+each moved worker must fit before any other has left, as in a real pass. It places one of the two. The other needs a plan that spans several
+rounds of moves. A solver in the controller's pass would thus help one pool in 110, so it was left out.
 
 **Cost.** Machines that come free are kept idle for a pin that waits for lent cores, as they are for a new job.
 

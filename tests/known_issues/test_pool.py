@@ -9,7 +9,6 @@ from ebbtide.lab.workload.format import load
 from tests.autoscale.rig import Solver, Steered
 from tests.autoscale.test_real_cores import baseline_over_truth, with_growing_work
 from tests.scheduler.rig import SLOTS, Pool
-from tests.scheduler.test_bad_machines import crash
 from tests.scheduler.test_quota import SEEDS_THAT_WAIT, resized, start_the_last_job_that_fits
 
 
@@ -51,13 +50,3 @@ def test_the_simulated_bill_is_within_3_percent_of_that_measured_on_an_overloade
 @pytest.mark.parametrize("seed", SEEDS_THAT_WAIT)
 def test_the_last_job_that_fits_the_quota_starts_though_the_free_cores_are_in_small_fractions(seed):
     start_the_last_job_that_fits(seed)
-
-
-@pytest.mark.xfail(reason="the empty machine is neither used nor replaced", strict=True)
-def test_a_job_at_the_quota_regains_its_size_though_one_of_its_machines_is_barred():
-    pool = Pool(quota=2, slots=3, boot_s=(10, 10))
-    job = pool.start("job", 6, anchored=True)
-    bad = max(job.members)
-    crash(pool, job, suspects=[bad], barred=bad)
-    pool.run(30)
-    pool.until(lambda: job.size == 6, within_s=400)

@@ -137,3 +137,14 @@ def test_fixed_jobs_on_a_barred_machine_have_no_replacement_bought_that_they_do_
     pool.run(600)
     assert (bad in job.members) == immovable
     assert len(pool.inventory.machines) == (1 if immovable and not neighbours else 2)
+
+
+def test_a_job_at_the_quota_regains_its_size_though_one_of_its_machines_is_barred():
+    pool = Pool(quota=2, slots=3, boot_s=(10, 10))
+    job = pool.start("job", 6, anchored=True)
+    bad = max(job.members)
+    crash(pool, job, suspects=[bad], barred=bad)
+    pool.run(30)
+    pool.until(lambda: job.size == 6, within_s=400)
+    pool.run(600)
+    assert bad not in job.machines and len(pool.inventory.machines) == 3

@@ -7,7 +7,7 @@ from collections.abc import Mapping, Sequence
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import Machine, State
 from ebbtide.scheduler.occupancy import ROUNDING, Tenant
-from ebbtide.scheduler.plan import Cause, Demand, Wait
+from ebbtide.scheduler.plan import Cause, Demand, Stage, Wait
 
 SOON_PART = 0.15  # of the machines old enough to be up, about this part comes within a few seconds
 SLOW_MEMORY_S = 120.0  # a machine is avoided for this long after the last complaint
@@ -66,7 +66,8 @@ class Supply:
         self.last_resort = set(self.slow).union(self.drained, *(d.suspects for d in jobs))
         self.is_full = self.obstacle is not None or ledger.held >= self.quota  # no machine can be added
         if self.is_full and not (self.slow and self._has_replacement(jobs)):
-            self.slow = {}  # a slow machine is better than none
+            # A slow machine is better than none. But one that is of no use must go before its replacement can come.
+            self.slow = dict.fromkeys(() if self.obstacle else self._barred_in_vain(jobs), True)
         self.cores = sum(machine.slots for machine in self.up.values() if not self.slow.get(machine.id))
         # In a shortage, new jobs come before growth only while every job could have its fixed size.
         wanted, promised = sum(d.cores for d in jobs), sum(d.limits.workers for d in jobs if d.size)
@@ -79,6 +80,13 @@ class Supply:
         sound = [*self.booting, *(machine for machine in self.up.values() if machine.id not in self.slow)]
         unused = {machine.id for machine in sound}.difference(*(d.held for d in jobs))
         return bool(unused) and sum(d.cores for d in jobs) <= sum(machine.slots or self.slots for machine in sound)
+
+    def _barred_in_vain(self, jobs: Sequence[Demand]) -> list[str]:
+        """The machines that stand empty, because a running job that lacks cores has barred them."""
+        lacking = (d for d in jobs if d.stage is Stage.RUNNING and d.granted < d.cores - ROUNDING)
+        used = ({*d.held, d.coordinator, *d.other_coordinators} for d in jobs)
+        barred = self.barred.intersection(d.barred for d in lacking)
+        return sorted(barred and barred.difference(*used))
 
     def usable(self) -> list[Machine]:
         """The machines that are up and in touch, those with the most paid time left first."""
