@@ -8,7 +8,6 @@ Status: fixed
 search 60 s, though a cancellation is promised within 15 s. The command printed the state as it was.
 
 **Fix.** After 15 s a cancellation goes ahead if the search has found the store down. A resume [searches again](stop-in-an-outage-forgets-work.md).
-A search that has
-had no answer is still waited for, since it may find work. Then `cancel` says "is being cancelled", and the job's reason names the store.
+At first a search that had no answer was still waited for, so a store that hung broke the promise. Such a search now gets 2 s.
 
-**Tests.** `tests/control/test_saved_work.py`, the two that begin `test_a_cancellation`.
+**Tests.** `tests/control/test_saved_work.py`, the three that name a cancellation.

@@ -311,6 +311,31 @@ def test_a_cancellation_says_that_it_waits_for_a_store_that_hangs(world: World) 
     job = cancel_with_no_coordinator(world)
     world.run(api.CANCEL_S)
     assert world.status(job).reason == "it waits for the checkpoint store before it is cancelled"
+    assert reach(world, job, "cancelled", 90) < 1
+
+
+def test_a_resume_finds_what_a_cancellation_did_not_wait_for(world: World, monkeypatch) -> None:
+    world.hold = Adopt
+    job = cancel_with_no_coordinator(world)
+    unrecorded = CheckpointRef(40, 1, f"jobs/{job}/state/x", "sum")
+    monkeypatch.setattr("ebbtide.store.markers.adopt", lambda _, __, term, ___: unrecorded if term == 1 else None)
+    reach(world, job, "cancelled", 90)
+    world.blobs.down = False
+    world.release_store_requests()
+    world.commands.resume(world.now, world.key(), job)
+    reach(world, job, "running")
+    assert world.coordinator(job).directive.restore == unrecorded
+
+
+@pytest.mark.parametrize("cause", ["request", "shutdown", "limit", "cancel"])
+def test_a_stop_waits_for_a_checkpoint_that_the_job_has_not_run_past(world: World, cause) -> None:
+    job = world.core.jobs[world.start()]
+    world.until(lambda: job.record.saved)
+    job.stop(world.now, cause)
+    for iteration, runs_on in (11, True), (12, False):
+        assert job.record.state == "suspending"
+        job.record_checkpoint(world.now, CheckpointRef(iteration, 1, f"jobs/{job.id}/x", "sum"), runs_on=runs_on)
+    assert job.is_stopped
 
 
 def test_a_broken_job_that_waits_for_the_store_uses_up_no_limit(world: World) -> None:

@@ -7,6 +7,7 @@ from tests.conftest import eventually, found_under
 from tests.data.common_files import (
     BLOCKS,
     ClosesTheFolderOfAll,
+    CountsElsewhere,
     DrawnDatabase,
     DrawnSettings,
     LinksASymbolicLink,
@@ -43,6 +44,10 @@ def run(cluster, folder, job_class, how, events):
 def test_each_block_finds_its_bytes_in_one_map(shared_cluster, tmp_path, how):
     files, _ = run(shared_cluster, tmp_path, OneMap, how, (3, 2, 0, 4, 3, 0, 1))
     assert {path.stat().st_size for path in files} == {8 * BLOCKS}
+
+
+def test_a_suspension_repeats_no_step(shared_cluster, tmp_path):
+    run(shared_cluster, tmp_path, CountsElsewhere, "", (0,))
 
 
 def test_an_hdf5_file_from_once_keeps_its_datasets(shared_cluster, tmp_path):

@@ -10,7 +10,6 @@ from tests.data import test_drawn_databases as databases
 from tests.data import test_shared_maps as maps
 from tests.data.common_files import (
     ConsumesElsewhere,
-    CountsElsewhere,
     DrawnInConstructor,
     LargeAndLogsItsEnd,
     OneLogAndALibrary,
@@ -63,13 +62,6 @@ def test_a_file_whose_name_a_discarded_build_has_drawn_is_not_fetched(shared_clu
 def test_a_database_with_a_drawn_name_and_a_factory_moves(shared_cluster, tmp_path):
     option = "factory=sqlite3.Connection"
     databases.test_a_move_starts_the_job_again_only_if_it_has_a_factory(shared_cluster, tmp_path, option, rollbacks=0)
-
-
-@pytest.mark.xfail(
-    reason="the blocks run on while their last checkpoint is stored", raises=AssertionError, strict=False
-)
-def test_a_suspension_repeats_no_step(shared_cluster, tmp_path):
-    run(shared_cluster, tmp_path, CountsElsewhere, "", (0,))
 
 
 @pytest.mark.xfail(reason="a script's unknown folder may be any that it names", raises=AssertionError, strict=False)

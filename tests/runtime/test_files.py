@@ -64,6 +64,8 @@ def test_a_job_iterates_on_while_its_files_wait_for_the_store():
     stage, _ = writing(100_000, 0, upload_s=10_000.0)
     stage.save_now = True
     stage.direct()
+    assert stage.run(until=lambda: stage.notes("copied"))
+    stage.save_now = False
     stage.run_to(200)
     assert not stage.saves and stage.term == 1
 

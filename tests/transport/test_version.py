@@ -11,7 +11,13 @@ from ebbtide.runtime import collective_routes as relay
 from ebbtide.transport import handshake
 from tests.transport.ends import End, controller, on_uvloop, until
 
-SHAPES = {2: "b7c064bc21536bff", 3: "e791c98ba179e357", 4: "b225d3b6210bf5b3", 5: "ef01870c7e425306"}
+SHAPES = {
+    2: "b7c064bc21536bff",
+    3: "e791c98ba179e357",
+    4: "b225d3b6210bf5b3",
+    5: "ef01870c7e425306",
+    6: "73876f15f98aaf82",
+}
 
 
 def shape(kind):

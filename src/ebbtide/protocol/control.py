@@ -142,7 +142,7 @@ class Directive(Struct, frozen=True, tag=True):
     limits: Limits
     rebalance: bool  # whether the coordinator may move blocks among its members unasked
     save_every_s: float = SAVE_EVERY_S
-    save_now: bool = False  # save at the next boundary, as before a suspension
+    save_now: bool = False  # stand still at the next boundary and save, as before a suspension
     keeps_output: bool = False  # some output that is later than `restore` is published, and must not be deleted
     report_every: int = 1  # while nothing changes, report once in this many heartbeats
     claim: float | None = None  # the cores that the job is guaranteed; None if each worker keeps a whole core
@@ -210,6 +210,7 @@ class JobReport(Struct, frozen=True, tag=True):
     changes: list[Change] = []  # the last few that have finished
     offer: CheckpointRef | None = None  # a checkpoint that is stored but not yet recorded; a final one ends the job
     has_newer: bool = False  # a checkpoint newer than `offer` is stored, and is offered once `offer` is recorded
+    runs_on: bool = False  # the blocks do not stand still at `offer`, so a stop would have to repeat some work
     save_trouble: str | None = None  # why saving is delayed
     is_storing: bool = False  # a checkpoint has been copied, and is on its way to the store
     # Tasks whose machines the network has parted, if that has broken the attempt or kept a new worker from joining.

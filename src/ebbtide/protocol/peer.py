@@ -94,6 +94,13 @@ class Proceed(_Message, frozen=True):
     iteration: int
 
 
+class SaveStates(_Message, frozen=True):
+    """The job stands still before `iteration`, so that it can be suspended. Its `Go` may still follow at any time."""
+
+    iteration: int
+    save: SaveOrder
+
+
 class SaveFinalStates(_Message, frozen=True):
     """Every block voted to stop, after `iteration` whole iterations. Save them before `result` has a chance to fail."""
 
@@ -398,6 +405,7 @@ PeerMessage = (
     | Go
     | Resolve
     | Proceed
+    | SaveStates
     | SaveFinalStates
     | Finish
     | PaceUpload

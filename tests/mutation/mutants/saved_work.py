@@ -96,7 +96,7 @@ MUTANTS = [
         "suspends-before-leaver",
         "A checkpoint waits for the files of leavers",
         FILES + "each_checkpoint_has_the_files_of_its_boundary_from_members_and_leavers",
-        (COORDINATOR, "leavers=leavers", "leavers=()"),
+        (COORDINATOR, "in tasks.difference(members)]", "in ()]"),
     ),
     mutant(
         "suspension-loses-files",

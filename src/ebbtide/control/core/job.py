@@ -46,6 +46,7 @@ _BOOTS_FOR_FULL_SIZE = 4  # enough for a failed boot and its replacement
 # A stop waits this many times `suspend_s` for a checkpoint that is being stored. A store that is a folder can hang
 # without an error, so the wait must still end.
 _STORING_FACTOR = 20
+_SHORT_STEP_S = CANCEL_S / 3  # a stop takes up to two steps, and then a checkpoint
 _HIDDEN_STATE = "hidden state"  # begins the error of a job that release 0.3.0 failed for keeping variables
 
 _STOP_PURPOSES: dict[StopCause, str] = {
@@ -506,10 +507,13 @@ class Job:
         record.last_change = (record.term, change.epoch)
         self.save()
 
-    def record_checkpoint(self, now: float, ref: CheckpointRef, running_s: float | None = None) -> None:
+    def record_checkpoint(
+        self, now: float, ref: CheckpointRef, running_s: float | None = None, runs_on: bool = False
+    ) -> None:
         """Takes a stored checkpoint, if it is of this attempt and newer than the last. A final one completes the job.
 
         The attempt number and the checkpoints are in one record, so an earlier attempt can never wind the job back.
+        If the job `runs_on` beyond this checkpoint, a stop waits for the next.
         """
         record, newest = self.record, self.resume_point
         # The runtime runs its user's code, so it may neither point at another job's data nor swell the record.
@@ -536,7 +540,10 @@ class Job:
                 record.finished_at = min(now, record.term_began_at + running_s)
             self._end(now, Event.COMPLETE)
         elif record.state == "suspending" and ref.iteration >= record.suspend_from and self.search.is_current(now):
-            self._finish_stop(now, "suspended")
+            if not runs_on:
+                self._finish_stop(now, "suspended")
+            elif record.stop_cause in (None, "request"):  # it has saved, so its time starts again
+                record.suspending_at = now
 
     def update_load(self, now: float, load: Load) -> None:
         """Runs the job's policy if it is due. For a job that has just completed, records whether it was late."""
@@ -916,12 +923,14 @@ class Job:
         """
         record, patience_s = self.record, self.context.tuning.suspend_s
         on_request = record.stop_cause in (None, "request")
-        has_unsaved = record.iteration > self.saved_iteration
+        # The step under way is unsaved too, and reports trail the job. But only a short step is worth a wait.
+        may_end_a_step = record.iteration > 0 and now - (record.suspending_at or now) < _SHORT_STEP_S
+        has_unsaved = record.iteration > self.saved_iteration or (may_end_a_step and self.phase != "finishing")
         is_saved = record.term_began_at is None or not (on_request or has_unsaved)
         is_storing = self._is_storing and not self.save_trouble
         is_overdue = now - (record.suspending_at or now) > patience_s * (_STORING_FACTOR if is_storing else 1)
         must_stop = is_overdue or (record.stop_by is not None and now >= record.stop_by)
-        skips_search = record.stop_cause == "cancel" and self.search.found_store_down
+        skips_search = record.stop_cause == "cancel" and (self.search.found_store_down or self.search.is_slow(now))
         if is_saved and self.search.is_current(now):
             self._finish_stop(now, "suspended")
         elif is_overdue and on_request and record.stop_by is None:
@@ -941,7 +950,7 @@ class Job:
 
     def _finish_stop(self, now: float, cause: str) -> None:
         record = self.record
-        if self.has_tasks and self.search.failed:
+        if self.has_tasks and (self.search.failed or self.search.is_under_way):
             record.unsearched = record.term
         if record.stop_cause == "cancel":
             self._end(now, Event.CANCEL)

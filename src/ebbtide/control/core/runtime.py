@@ -144,7 +144,7 @@ class BlockRuntime:
         for change in report.changes[-RESIZES_A_PAGE:]:
             job.record_resize(now, change)
         if report.offer is not None:
-            job.record_checkpoint(now, report.offer, report.running_s)
+            job.record_checkpoint(now, report.offer, report.running_s, report.runs_on)
         if report.failed is not None and job.has_tasks:  # the checkpoint may have ended the attempt
             job.report_failure(now, report.failed, report.loss)
         if report.load is not None:

@@ -65,10 +65,11 @@ def judge_attempt(
     final = any(event["final"] for event in attempt.lines_of["offer"])
     ends.append(ends[-1] if final else max(ends[-1], record.closed.get(attempt.number, end)))
     allowed_s = max(STALL_S, STALL_ITERATIONS * median(event["wall_s"] for event in iterations))
+    held = {event["iteration"] for event in attempt.lines_of["held"]}  # for a suspension
     for at in refused[bisect_right(refused, ends[0]) : bisect_left(refused, ends[-1])]:
         place = bisect_left(ends, at)
         since, until = ends[place - 1], ends[place]
-        stalled = until - since > allowed_s
+        stalled = until - since > allowed_s and iterations[place - 1]["iteration"] + 1 not in held
         if not (stalled and any(since - allowed_s <= fault["at"] <= until for fault in injected)):
             checks["keeps-running"].expect(
                 not stalled, "%s stood still for %.0f s while the cloud had no machines", attempt, until - since

@@ -212,6 +212,9 @@ class Checkpointer:
         """Whether the checkpoint in progress is of the boundary before `iteration`."""
         return self._save is not None and self._save.iteration == iteration
 
+    def has_stored(self, iteration: int) -> bool:
+        return self.base is not None and self.base.iteration == iteration
+
     def reach(self, now: float, model: bytes) -> None:
         """Every member is at the checkpoint's boundary."""
         assert self._save

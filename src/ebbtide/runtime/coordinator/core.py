@@ -4,6 +4,9 @@ When every member has finished iteration k-1, the coordinator schedules k+1. It 
 and an order to copy the blocks if a checkpoint is due. It reports which tasks it still needs, and the controller frees
 no others. If a needed task is lost, the coordinator reports the attempt as broken and does nothing more.
 
+For a suspension, the coordinator holds the next `Go` back, and saves while the blocks stand still. So a resumed job
+repeats no step. The job goes on if the suspension is called off, or if the controller goes away.
+
 Finishing takes two checkpoints. The first saves the final states. Only then does the job's `result` run, and the second
 adds what it returned. An attempt that is restored from the first goes straight to the result.
 
@@ -32,6 +35,7 @@ from ebbtide.store.checkpoint import Manifest, Piece
 from ebbtide.transport.link import UNANSWERED
 
 CONTROLLER_AWAY_S = 5.0  # with no directive for this long, the controller is taken to be away
+HOLD_S = 15.0  # a job that is being suspended stands still for this long with no controller, which covers a takeover
 
 
 class Coordinator:
@@ -47,6 +51,7 @@ class Coordinator:
         self._created_at = self._directive_heard_at = now
         self._is_past_limit = False  # on time or cost, with no controller there to suspend the job
         self._owes_checkpoint = False  # of the work up to that limit
+        self._held_at: int | None = None  # the iteration whose `Go` is held back for a suspension
         self._out: list[CoordinatorAction] = []
 
         self.rounds = Rounds(now)
@@ -70,6 +75,13 @@ class Coordinator:
             return False
         iteration_s, *_ = self._meter.model.waits_s
         return not self._is_past_limit and not self._watchdog.overdue(iteration_s)
+
+    @property
+    def runs_on(self) -> bool:
+        """Whether the job's code has been, or is being, run beyond the checkpoint that is on offer."""
+        offer, rounds = self.checkpointer.unrecorded.offer, self.rounds
+        is_at_offer = offer is not None and offer.iteration == rounds.iteration and rounds.current is None
+        return self.live and (self.checkpointer.result_ordered or not is_at_offer)
 
     def take_actions(self) -> list[CoordinatorAction]:
         actions = self._out[:]
@@ -231,7 +243,7 @@ class Coordinator:
         if checkpointer.has_final_states:
             self._begin_finishing(now)
         else:
-            self._schedule(now, first + 1)
+            self._schedule_or_hold(now, first + 1)
 
     def _take_charge(self, now: float, layout: EpochLayout) -> None:
         self.phase = "running"
@@ -256,7 +268,7 @@ class Coordinator:
         self._meter.restore(state.model)
         self._claim.restore(now + state.eligible_s)
         self._take_charge(now, self.reconfig.layout)
-        self._schedule(now, state.epoch.first + 1)
+        self._schedule_or_hold(now, state.epoch.first + 1)
         self._apply_directive(now)
         for sender, message in early:
             self.on_message(now, sender, message)
@@ -269,6 +281,31 @@ class Coordinator:
         self._succession.hand_over(now, running_s, self._meter.model.snapshot(), self._claim.eligible_s(now))
 
     # The iterations.
+
+    def _schedule_or_hold(self, now: float, iteration: int) -> None:
+        if iteration > 0 and self._is_suspending(now):
+            self._held_at = iteration
+        else:
+            self._schedule(now, iteration)
+
+    def _is_suspending(self, now: float) -> bool:
+        directive, silent_s = self._directive, now - self._directive_heard_at
+        return directive is not None and directive.save_now and silent_s < HOLD_S + 2 * directive.report_every
+
+    def _review_hold(self, now: float, iteration: int) -> None:
+        """Saves once the blocks stand still, or lets them go on if no suspension is to follow."""
+        checkpointer, members = self.checkpointer, self.reconfig.layout.members
+        stands = self.rounds.iteration == iteration
+        if not self._is_suspending(now) or (checkpointer.all_recorded and checkpointer.has_stored(iteration)):
+            self._held_at = None
+            self._schedule(now, iteration)
+            if stands:
+                self.rounds.restart_clock(now)
+                self._begin_round(now)
+        elif stands and checkpointer.all_recorded:
+            save = checkpointer.order(iteration, members, leavers=self._leavers(members))
+            checkpointer.reach(now, self._meter.model.snapshot())
+            self._out += [Note("held", {"iteration": iteration}), Send(members, peer.SaveStates(iteration, save))]
 
     def _schedule(self, now: float, iteration: int) -> None:
         """Sends the `Go` for an iteration while the one before it runs. This fixes the iteration's epoch for good."""
@@ -286,16 +323,18 @@ class Coordinator:
         self._out.append(Send(tasks, self._claim.with_priority(go, now, self._meter.model, len(layout.members))))
 
     def _order_checkpoint(self, now: float, iteration: int, members: list[int]) -> peer.SaveOrder | None:
-        """Orders a checkpoint at the boundary before `iteration`, if one is due or the controller asks for one."""
+        """Orders a checkpoint at the boundary before `iteration`, if one is due."""
         reconfig, checkpointer, directive = self.reconfig, self.checkpointer, self._directive
         worker_bytes = self._meter.sizes.sum() / len(members)
         due = checkpointer.due(now, reconfig.resizing(iteration), worker_bytes, reconfig.lengthy)
-        asked = directive is not None and directive.save_now and checkpointer.all_recorded
-        if not (directive and iteration > 0 and checkpointer.may_begin and (due or asked or self._owes_checkpoint)):
+        may_save = iteration > 0 and checkpointer.may_begin and not checkpointer.has_stored(iteration)
+        if not (directive and may_save and (due or self._owes_checkpoint)):
             return None
         self._owes_checkpoint = False
-        leavers = [(task, at) for at, tasks in reconfig.unacknowledged.items() for task in tasks.difference(members)]
-        return checkpointer.order(iteration, members, leavers=leavers)
+        return checkpointer.order(iteration, members, leavers=self._leavers(members))
+
+    def _leavers(self, members: list[int]) -> list[tuple[int, int]]:
+        return [(task, at) for at, tasks in self.reconfig.unacknowledged.items() for task in tasks.difference(members)]
 
     def _on_done(self, now: float, sender: int, done: peer.Done) -> bool:
         """Returns whether the message ended a round."""
@@ -336,14 +375,20 @@ class Coordinator:
             reconfig.stop(running, ended.layout)
             if checkpointer.awaits(running):
                 checkpointer.cancel()
-        elif reconfig.layout.epoch.coordinator != self._task:
+        elif self._held_at is None:
+            self._begin_round(now)
+
+    def _begin_round(self, now: float) -> None:
+        """The workers have entered an iteration that is scheduled."""
+        reconfig, checkpointer, running = self.reconfig, self.checkpointer, self.rounds.iteration
+        if reconfig.layout.epoch.coordinator != self._task:
             self._hand_over(now)
-        else:
-            if checkpointer.awaits(running):
-                checkpointer.reach(now, self._meter.model.snapshot())
-            self._schedule(now, running + 1)
-            if iteration != peer.SETUP and self._may_rebalance(now):
-                reconfig.rebalance(now, running, self._meter)
+            return
+        if checkpointer.awaits(running) and not checkpointer.is_storing:
+            checkpointer.reach(now, self._meter.model.snapshot())
+        self._schedule_or_hold(now, running + 1)
+        if running > 0 and self._may_rebalance(now):
+            reconfig.rebalance(now, running, self._meter)
 
     def _may_rebalance(self, now: float) -> bool:
         if not self._directive or not self._directive.rebalance or self.reconfig.pending:
@@ -352,7 +397,7 @@ class Coordinator:
         return not self.checkpointer.holds_rebalance(now, worker_bytes, self.rounds.recent_iteration_s)
 
     def _begin_finishing(self, now: float) -> None:
-        self.phase = "finishing"
+        self.phase, self._held_at = "finishing", None
         self._reporter.stop_clock(now)
         self.rounds.cancel()
 
@@ -360,6 +405,8 @@ class Coordinator:
         """Orders the final states to be saved; or, once they are, the result to be computed and saved."""
         if self.reconfig.unacknowledged:
             return  # wait, so that the job cannot end while a departing worker is storing its files
+        if self.checkpointer.has_final_states and not self.checkpointer.all_recorded and self._is_suspending(now):
+            return  # or `result` would be cut short, and run again
         layout, iteration = self.reconfig.layout, self.rounds.iteration
         save = self.checkpointer.order(iteration, layout.members, stopped=True)
         self.checkpointer.reach(now, self._meter.model.snapshot())
@@ -383,7 +430,7 @@ class Coordinator:
     def _check_progress(self, now: float) -> None:
         current, iteration = self.rounds.current, self.rounds.iteration
         controller_away = now - self._directive_heard_at > CONTROLLER_AWAY_S
-        if current is None and (self.phase == "finishing" or self.checkpointer.trouble or controller_away):
+        if current is None and (self.phase != "starting" or self.checkpointer.trouble or controller_away):
             self._watchdog.next_round()  # a new attempt would not end a wait for the store or the controller
         if self.phase == "starting" and self._directive and self._directive.loading:
             self._watchdog.awaits_store(now)
@@ -433,6 +480,8 @@ class Coordinator:
     def _review(self, now: float, heartbeat: bool = False) -> None:
         """Runs after an event: takes any step that has become possible, releases tasks, and reports what changed."""
         reconfig, checkpointer, directive = self.reconfig, self.checkpointer, self._directive
+        if self.live and self._held_at is not None:
+            self._review_hold(now, self._held_at)
         if self.live:
             if self.phase == "running" and not self.rounds.in_first:
                 reconfig.advance(now, self.rounds, self._meter)

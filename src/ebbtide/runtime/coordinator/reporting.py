@@ -25,6 +25,9 @@ class AttemptStatus(Protocol):
     @property
     def live(self) -> bool: ...
 
+    @property
+    def runs_on(self) -> bool: ...
+
 
 class Reporter:
     """Builds each `JobReport`. It owns the attempt's running time, the last load reading and the set of held tasks."""
@@ -108,6 +111,7 @@ class Reporter:
             changes=list(reconfig.changes),
             offer=offer,
             has_newer=has_newer,
+            runs_on=status.runs_on,
             save_trouble=checkpointer.trouble,
             is_storing=checkpointer.is_storing,
             unreachable=reconfig.unreachable,

@@ -106,6 +106,10 @@ class Rounds:
         self._began_at = now
         self.open(self.iteration, Round(layout, disturbed=True))
 
+    def restart_clock(self, now: float) -> None:
+        """The job has stood still before the current round, which is no part of that round's time."""
+        self._began_at = now
+
     def open(self, iteration: int, scheduled: Round) -> None:
         self._open[iteration] = scheduled
 

@@ -200,7 +200,7 @@ class Worker:
                         self._coordinator = sender
                     self._places |= message.places
                     self._migration.prepare(sender, message)
-                case peer.SaveFinalStates():
+                case peer.SaveStates() | peer.SaveFinalStates():
                     self._copy(message.iteration, message.save, self._owners)
                 case peer.Finish():
                     self._out.append(Note("finishing", {"iteration": message.iteration}))
@@ -228,7 +228,13 @@ class Worker:
         self._copy_s += cpu_s * (piece.kind != "constant")
         if piece.kind == "state":
             self.engine.release(piece.block)
+        was_at_rest = self._copies_at_rest
         self._collect([piece])
+        try:
+            if was_at_rest:
+                self._advance()
+        except JobError as error:
+            self.fail(error)
 
     def on_stored(self, iteration: int, extents: list[Extent], cpu_s: float) -> None:
         self._tell_coordinator(self._part(iteration, extents, [], cpu_s))
@@ -299,8 +305,13 @@ class Worker:
     def _advance(self) -> None:
         if self.state is State.IDLE and self._scheduled:
             self._enter(self._scheduled.pop(min(self._scheduled)))
-        elif self.state is State.BETWEEN and self.iteration + 1 in self._scheduled:
+        elif self.state is State.BETWEEN and self.iteration + 1 in self._scheduled and not self._copies_at_rest:
             self._enter(self._scheduled.pop(self.iteration + 1))
+
+    @property
+    def _copies_at_rest(self) -> bool:
+        """Whether the blocks are being copied at a boundary that they have yet to cross."""
+        return self._snapshot is not None and self._snapshot.iteration > self.iteration
 
     def _enter(self, go: peer.Go) -> None:
         """Crosses a boundary: copies blocks if a checkpoint is ordered, changes epoch, and starts the round."""

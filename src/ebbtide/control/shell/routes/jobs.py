@@ -10,7 +10,7 @@ from ebbtide.control.core.job_log import LogSnapshot, lines_after
 from ebbtide.control.shell.call import Call
 from ebbtide.protocol import api
 
-_CANCEL_MARGIN_S = 2.0
+_CANCEL_MARGIN_S = 4.0
 T = TypeVar("T")
 
 
