@@ -5,7 +5,6 @@ variants rest on a tester's report or on reading the code.
 
 | area | variant |
 | --- | --- |
-| compiled code | A callable global that `pickle` refuses. An installed library's large C memory from `once`. |
 | packages | A small package beside a Cython module. A pydantic model's factories. |
 | files | A library's thread that empties a file elsewhere. An outside reader of a job whose steps run programs. A drawn database that is opened twice. |
 | older jobs | A needless restart over a file in the cache, or over a Cython object with a memory view. |

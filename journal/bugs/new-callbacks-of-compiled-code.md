@@ -26,5 +26,7 @@ a list, and checks that they return in order. Each block now has its own head of
 A library's other threads cannot call Python, so one that printed while another block had the unit locked stalled the worker. A block that gives way within a
 `print` now lends a unit beforehand, and a few instructions of machine code put its number in the threads' statements.
 
-**Still open.** A second reader (a model) put back the expected failure for a unit that was never opened. That job now stops by name, but still does not run
-(`tests/known_issues/test_compiled_code_and_processes.py`).
+A block that writes lines to a locked unit that was never opened is lent one on a file in memory. Its text is passed on once the lock is free.
+
+**Still open.** Any other statement on a shared file stops the job by name (`tests/known_issues/test_compiled_code_and_processes.py`). A read needs the unit's
+position, and an opened unit may have settings that a lent one lacks.

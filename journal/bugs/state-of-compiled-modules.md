@@ -22,11 +22,17 @@ Status: partly fixed
 | That fix silently parted a view from an array or a pointer that led to the same memory, as an independent tester (a model) found. | The restored object got new memory. | The build lists the view's array, so it is restored in place. A view of memory that is not NumPy's must stay unchanged, or is lost. |
 | An object with `py::pickle` silently parted from an array over its buffer, or from the object that it was a reference into. | It was restored as a copy. | One whose memory all travels is the new build's object, and `ebbtide.run` constructs it for each block. Such a reference from a step counts as lost. |
 | An object of a small C type with no `tp_new` crashed the job after a copy. | It passed for a Python class. | A class with C methods of its own does not. |
+| A callable global with two names was refused if it changed. | A copy would have parted from the other name. | Both names get one copy. |
+| A changed view of an `array.array` or a `bytearray` started the job again. | Only NumPy's arrays were listed behind a view. | Those buffers are too, and are restored in place. |
+| The test of that fix crashed a save. | A global `double *` passed for a Python object, since a class's address happened to follow the number. | An object must also have a possible count of references (`tests/ranks/test_heap.py`). |
 
-**Still open.** A callable global that `pickle` refuses, or to which a second name, a bound method or a view leads, is still refused if it changes: a copy
+**Still open.** A callable global that `pickle` refuses, or to which a bound method or a view leads, is still refused if it changes: a copy
 would part from those (`tests/known_issues/test_compiled_code_and_processes.py`).
 
-A changed view of memory that is not NumPy's starts the job again, unless all of its object's memory travels as C memory and its other fields are unchanged, since nothing tells what else leads to that memory.
+An object of a Python subclass of a compiled class starts the job again if an attribute changes, unless `pickle` takes it. Its attributes would have to be restored in place
+and its C memory followed, and an object is sorted into only one of those kinds. No fix was tried.
+
+A changed view of memory that no array or `bytearray` owns starts the job again, unless all of its object's memory travels as C memory and its other fields are unchanged, since nothing tells what else leads to that memory.
 
 **Cost.** Each block holds a copy of each callable global, less its large arrays, and its switches take the slower path, as with any static variable.
 

@@ -50,6 +50,7 @@ so both now travel, if the table shows that the job's own code allocated them (`
 saved address passed for a leftover of the process before. An independent tester (a model) then showed three silent faults: pointers sorted by address, a buffer that is
 rounded up to a boundary at each use, and a pointer in a packed structure. The second now keeps its place within 64 bytes, and the others count as lost again.
 So do over 256 buffers: another tester's 20,000 cell lists made saves and moves slower than starting again.
+The nodes of a `std::map` or `std::set` count as such buffers, if each points to its parent and their number is the map's own.
 
 **When the watch overflows, and threads.** `tests/ranks/test_allocator_calls.py` tests these.
 
@@ -71,7 +72,7 @@ A build with such threads hashes its C memory once, and its checkpoints grow by 
 - A hidden pointer from the import that precedes `ebbtide.run`. That may precede the import of Ebbtide too.
 - An offset pointer from a load that equals the start of what `strdup`, a string or another library has made in it, or of a container that is too large to
   swap. To leave such pointers alone would share that memory.
-- Linked work space that a step allocates, such as a `std::map`, counts as lost, as state would. For a pybind11 object 0.4.0 did not look, and so moved it.
+- Linked work space that a step allocates, such as a `std::unordered_map`, counts as lost, as state would. For a pybind11 object 0.4.0 did not look, and so moved it.
   A pointer into the middle of an allocation cannot be told from an offset pointer to its neighbour.
 
 **What failed.** Keeping the list of allocations once frees went unwatched made correct jobs count as lost, as an independent tester (a model) found.

@@ -83,9 +83,10 @@ def test_each_block_has_its_own_memory_that_a_thread_holds_from_when_its_library
     assert_right_or_stopped(tmp_path)
 
 
-@pytest.mark.xfail(reason="a copy would part from the other name", strict=True)
-def test_a_callable_global_with_two_names_may_keep_work_space(tmp_path):
-    code = r"class Step:\n def __call__(self, x): self.work = x; return self.work\ngo = step = Step()"
+@pytest.mark.xfail(reason="it cannot be copied, or a copy would part from the method", strict=True)
+@pytest.mark.parametrize("more", ["apply = go.__call__", "go.rows = (x for x in ())"])
+def test_a_callable_global_that_is_not_copied_may_keep_work_space(tmp_path, more):
+    code = rf"class Step:\n def __call__(self, x): self.work = x; return self.work\ngo = Step()\n{more}"
     modules.build_module(tmp_path, modules.SHARED % code)
     moves.write_probe(tmp_path, modules.SEE, "import k")
     assert moves.moved(tmp_path) == moves.plainly(tmp_path)
@@ -106,9 +107,9 @@ def test_an_offset_pointer_from_a_librarys_load_may_equal_the_start_of_a_long_st
 
 
 @pytest.mark.xfail(reason="linked work space cannot be told from state", strict=True)
-def test_a_compiled_object_may_fill_a_map_as_work_space(tmp_path):
-    go = "void init() { work = new std::map<int, int>; } double go(int x) { return (*work)[x] = x; }"
-    source = f'#include <map>\nstd::map<int, int> *work; extern "C" {{ {go} }}'
+def test_a_compiled_object_may_fill_a_hash_table_as_work_space(tmp_path):
+    go = "void init() { work = new std::unordered_map<int, int>; } double go(int x) { return (*work)[x] = x; }"
+    source = f'#include <unordered_map>\nstd::unordered_map<int, int> *work; extern "C" {{ {go} }}'
     build(tmp_path, source, language="c++")
     moves.write_probe(tmp_path, CALLS, LOADS)
     assert moves.moved(tmp_path) == moves.plainly(tmp_path)
@@ -117,8 +118,8 @@ def test_a_compiled_object_may_fill_a_map_as_work_space(tmp_path):
 @pytest.mark.xfail(
     reason="libgfortran locks a unit until the statement ends", raises=subprocess.CalledProcessError, strict=True
 )
-def test_a_block_may_communicate_while_it_writes_to_a_fortran_unit_that_was_never_opened(tmp_path):
-    build(tmp_path, printing.SOURCE.format(unit=10), language="f95")
+def test_a_block_may_communicate_while_it_writes_binary_records_to_a_fortran_unit_that_was_never_opened(tmp_path):
+    build(tmp_path, printing.UNFORMATTED, language="f95")
     (tmp_path / "job.py").write_text(printing.JOB)
     command = [sys.executable, "-c", "import ebbtide, job; ebbtide.run(job.Prints())"]
     subprocess.run(command, cwd=tmp_path, timeout=100, check=True)
@@ -135,7 +136,7 @@ cython_module = cython.module
 
 @pytest.mark.xfail(reason="nothing tells what else leads to that memory", strict=True)
 def test_a_changed_cython_view_of_other_memory_moves(tmp_path, cython_module):
-    cython.write(tmp_path, cython_module, "k.Field(__import__('array').array('d', [1, 2]))", "block.cache(1)")
+    cython.write(tmp_path, cython_module, cython.OF_A_MAP, "block.cache(1)")
     assert moves.moved(tmp_path) == moves.plainly(tmp_path)
 
 
@@ -173,3 +174,20 @@ def test_a_text_from_strdup_may_change_though_the_build_has_freed_much(tmp_path)
     build(tmp_path, f"{HEADS}#include <string.h>\nchar *volatile work; void init(void) {{ {init} }} {go}")
     moves.write_probe(tmp_path, CALLS, LOADS)
     assert moves.moved(tmp_path) == moves.plainly(tmp_path)
+
+
+@pytest.mark.xfail(reason="such an object moves only as the next build makes it", strict=True)
+def test_an_object_of_a_subclass_of_a_compiled_class_may_change_its_attributes(tmp_path):
+    modules.build_module(tmp_path, opaque.PLAN.replace("plans", "k").replace("0, 0, slots", "0, 1 << 10, slots"))
+    body = """
+        def build(self): self.model = Model()
+        def see(self, block): self.model.calls += 1; return self.model.calls + self.model.add(0)
+    """
+    moves.write_probe(tmp_path, body, "import k\nclass Model(k.Plan): calls = 0")
+    assert moves.moved(tmp_path) == moves.plainly(tmp_path)
+
+
+@pytest.mark.xfail(reason="a large object that cannot be copied is shared", strict=True)
+def test_a_change_to_a_librarys_large_c_memory_from_once_is_the_blocks_own(tmp_path, monkeypatch):
+    monkeypatch.setattr(opaque, "PLAN", opaque.PLAN.replace("calloc(9, 8)", "calloc(1 << 20, 8)"))
+    assert_right_or_stopped(opaque.write(tmp_path, monkeypatch, added=1))

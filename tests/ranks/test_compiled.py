@@ -402,3 +402,9 @@ def test_statics_and_memory_are_restored_by_the_names_of_format_2(tmp_path):
     build(tmp_path, source)
     moves.write_probe(tmp_path, CALLS, LOADS)
     assert subprocess.check_output([sys.executable, "-c", OLD_FORMAT], cwd=tmp_path, text=True) == "42.0\n"
+
+
+def test_the_address_of_a_bit_generators_state_leads_to_the_blocks_own(tmp_path):
+    top = "bits = np.random.PCG64(5)\ndraw, address = bits.ctypes.next_double, bits.ctypes.state_address"
+    moves.write_probe(tmp_path, "def see(self, block): return draw(address)", top)
+    assert_right(tmp_path)

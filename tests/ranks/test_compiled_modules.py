@@ -192,3 +192,10 @@ def test_it_may_keep_state_too(tmp_path):
     build_module(tmp_path, SHARED % r"class Clock:\n t = 0\n def __call__(self, x): self.t += x\ngo = Clock()")
     moves.write_probe(tmp_path, f"{SEE}, k.go.t", "import k")
     assert_right(tmp_path)
+
+
+def test_a_callable_global_with_two_names_is_one_object_of_each_blocks_own(tmp_path):
+    code = r"class Step:\n total = 0\n def __call__(self, x): self.total += x; return self.total\ngo = step = Step()"
+    build_module(tmp_path, SHARED % code)
+    moves.write_probe(tmp_path, f"{SEE}, k.step(1)", "import k")
+    assert_right(tmp_path)

@@ -78,6 +78,7 @@ def write(folder, module, made, seen, top="import k"):
         ("np.ones(5)", 1),
         ("self.u[::-2]", 1),
         ("__import__('array').array('d', [1, 2])", 0),
+        ("__import__('array').array('d', [1, 2])", 1),
     ],
 )
 def test_an_object_with_a_memory_view_moves(tmp_path, module, viewed, added):
@@ -111,8 +112,18 @@ def test_so_does_a_pointer_into_it(tmp_path, module):
     assert_right(tmp_path)
 
 
+def test_a_view_of_an_array_array_stays_one_with_what_shares_its_memory(tmp_path, module):
+    made = "(own := k.Field(u := array.array('d', [1, 2]))).choose(), u, np.asarray(own.u)"
+    seen = "block.cache[0](1), block.cache[1][1], block.cache[2].sum(), k.read()"
+    write(tmp_path, module, made, seen, "import array, k")
+    assert_right(tmp_path, also_by_run=False)
+
+
+OF_A_MAP = "k.Field(memoryview(__import__('mmap').mmap(-1, 16)).cast('d'))"
+
+
 def test_a_changed_view_of_other_memory_counts_as_lost(tmp_path, module):
-    write(tmp_path, module, "k.Field(__import__('array').array('d', [1, 2]))", "block.cache(1)")
+    write(tmp_path, module, OF_A_MAP, "block.cache(1)")
     assert moves.moved(tmp_path).startswith("lost: ")
 
 

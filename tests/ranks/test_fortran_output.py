@@ -19,6 +19,7 @@ flush({unit})
 call flush({unit})
 end
 """
+UNFORMATTED = SOURCE.format(unit=10).replace(", '(a, i2, f5.1)'", "")
 JOB = """
 import ctypes, ebbtide
 class Prints(ebbtide.Job):
@@ -43,8 +44,16 @@ def test_a_block_may_communicate_within_a_fortran_print(tmp_path, unit, stream, 
     assert sorted((tmp_path / "printed").read_text().splitlines()) == EXPECTED
 
 
-def test_on_a_file_that_the_blocks_share_it_stops_the_job_by_name(client, tmp_path):
+def test_or_while_it_writes_lines_to_a_unit_that_was_never_opened(tmp_path):
     build(tmp_path, SOURCE.format(unit=10), language="f95")
+    (tmp_path / "job.py").write_text(JOB)
+    command = [sys.executable, "-c", "import ebbtide, job; ebbtide.run(job.Prints())"]
+    subprocess.run(command, cwd=tmp_path, timeout=100, check=True)
+    assert sorted((tmp_path / "fort.10").read_text().splitlines()) == EXPECTED
+
+
+def test_on_a_file_that_the_blocks_share_it_stops_the_job_by_name(client, tmp_path):
+    build(tmp_path, UNFORMATTED, language="f95")
     (tmp_path / "job.py").write_text(JOB)
     named = "communicating within a statement on the Fortran unit 10"
     command = [sys.executable, "-c", "import ebbtide, job; ebbtide.run(job.Prints())"]

@@ -38,3 +38,8 @@ def test_such_a_pointer_is_found_in_a_structure_that_also_holds_indices():
 @pytest.mark.parametrize("array", [indices(2000), np.arange(4000, dtype=np.int32) % 3 + 1])
 def test_pairs_of_indices_are_not_taken_for_pointers(array):
     assert not len(heap.candidates(words(array)))
+
+
+def test_a_number_that_lies_before_the_address_of_a_class_is_no_object():
+    words = np.array([np.float64(8).view("u8"), id(int)], "u8")
+    assert heap.Heap().is_object(id(words)) and not heap.Heap().is_object(words.ctypes.data)

@@ -86,3 +86,31 @@ def test_a_compiled_object_may_allocate_its_work_space_in_a_step(tmp_path):
     build(tmp_path, f"{HEADS}volatile double **work; void init(void) {{ work = calloc(9, 8); }} {go}")
     moves.write_probe(tmp_path, CALLS, LOADS)
     assert moves.moved(tmp_path) == moves.plainly(tmp_path)
+
+
+MAPS = """
+#include <map>
+#include <vector>
+struct Solver { std::map<long, std::vector<double>> rows; } *solver;
+extern "C" void init() { solver = new Solver(); }
+extern "C" double go(int x) {
+    auto &rows = solver->rows;
+    double sum = 0;
+    if (rows.size() > 3 + x) rows.clear();
+    rows[%s].push_back(x);
+    for (auto &row : rows) sum = 2 * sum + (row.second[0] += x);
+    return sum;
+}
+"""
+
+
+def test_a_small_map_moves(tmp_path):
+    build(tmp_path, MAPS % "rows.size() * 5 % 11", language="c++")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert_right(tmp_path, also_by_run=False)
+
+
+def test_a_map_whose_keys_are_addresses_counts_as_lost(tmp_path):
+    build(tmp_path, MAPS % "(long)new double()", language="c++")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert moves.moved(tmp_path).startswith("lost: ")

@@ -521,7 +521,7 @@ def _is_pythons(memory: Heap, start: int, size: int, address: int) -> bool:
     """Whether it is an object, maybe after the collector's words, or seems to be a list's or a dict's table."""
     if size <= _PYTHONS_OWN_BYTES:
         return False
-    if any(at <= address and 0 < word_at(at) < 1 << 33 and memory.is_object(at) for at in range(start, start + 48, 16)):
+    if any(at <= address and memory.is_object(at) for at in range(start, start + 48, 16)):
         return True
     if address == start:
         return False

@@ -34,8 +34,11 @@ def find(module: ModuleType, values_of: Callable[[ModuleType], dict[str, Any]]) 
     """Notes those that can be copied whole, and that share nothing with the module's other values."""
     found = _originals[module.__name__] = {}
     for name in [name for name in vars(module) if _is_lone_callable(module, name)]:
-        value, others = vars(module)[name], [one for key, one in values_of(module).items() if key != name]
-        if _changeable_in([value], module).keys().isdisjoint(_changeable_in(others, module)):
+        value = vars(module)[name]
+        others = [one for key, one in values_of(module).items() if vars(module).get(key) is not value]
+        if same := [one for one in found.values() if one.value is value]:
+            found[name] = same[0]
+        elif _changeable_in([value], module).keys().isdisjoint(_changeable_in(others, module)):
             copies = SharedValue(value, key := Key([], {}), is_repeatable=False, has_opened=False, size=0)
             if copies.keep(key):
                 found[name] = _Original(value, copies)
@@ -44,20 +47,24 @@ def find(module: ModuleType, values_of: Callable[[ModuleType], dict[str, Any]]) 
 def give_copies() -> None:
     """To the current block, for the modules that it has imported, unless it has them."""
     for module in filter(None, map(sys.modules.get, _originals if process.current.index >= 0 else ())):
+        copies: dict[int, Any] = {}  # one may have several names
         for name, original in _originals[module.__name__].items():
             if vars(module).get(name) is original.value:
                 last_imports[module.__name__] = module
                 process.note_builtin(f"{module.__name__}:{name}")
-                vars(module)[name] = original.copies.take(Key([], {}))
+                if id(original) not in copies:
+                    copies[id(original)] = original.copies.take(Key([], {}))
+                vars(module)[name] = copies[id(original)]
 
 
 def _is_lone_callable(module: ModuleType, name: str) -> bool:
-    """Whether nothing but the global leads to it. Python may keep a copy of the globals, for the next import."""
+    """Whether only the module's globals lead to it. Python may keep a copy of the globals, for the next import."""
     cls: Any = type(value := vars(module)[name])
     if not callable(value) or cls.__module__ != module.__name__:
         return False
     holders = [one for one in gc.get_referrers(value) if type(one) is dict and one.get("__name__") == module.__name__]
-    is_alone = sys.getrefcount(value) <= len(holders) + 2
+    names = sum(one is value for holder in holders for one in holder.values())
+    is_alone = sys.getrefcount(value) <= names + 2
     return is_alone and (objects.is_plain(cls) or objects.is_by_cython(objects.reduce(value)))
 
 

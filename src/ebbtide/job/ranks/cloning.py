@@ -9,6 +9,7 @@ import builtins
 import contextvars
 import enum
 import functools
+import gc
 import io
 import logging
 import os
@@ -117,6 +118,10 @@ class _Original:
 
 class _PlainCopy(_Original):
     """Stands for a plain array with the memory of one of a subclass."""
+
+
+class _StateAddress(NamedTuple):
+    bits: np.random.BitGenerator
 
 
 class _Entries(NamedTuple):
@@ -228,6 +233,8 @@ class _Copier(pickle.Pickler):
 
         class Loader(pickle.Unpickler):
             def persistent_load(self, place: Any) -> Any:
+                if type(place) is _StateAddress:
+                    return place.bits.ctypes.state_address
                 if type(place) is tuple:
                     return vars(*place)
                 return originals[place] if place >= 0 else addresses.get(-place, -place)
@@ -247,8 +254,14 @@ class _Copier(pickle.Pickler):
         context.modules = loaded[0]
         return job, (*extras, classes + loaded[3]), loader.memo.copy()
 
+    @functools.cached_property
+    def _bit_generators(self) -> dict[int, np.random.BitGenerator]:
+        """By the address of its state, which a kernel may be given. The global one's is swapped in place."""
+        found = (one for one in gc.get_objects() if issubclass(type(one), np.random.BitGenerator))
+        return {one.ctypes.state_address: one for one in found if one is not process.twister}
+
     def persistent_id(self, obj: Any) -> Any:
-        """A place among the originals, an address with a minus sign, or a tuple of the owner of a `__dict__`."""
+        """A place among the originals, a negated address, a `_StateAddress`, or a tuple of a `__dict__`'s owner."""
         cls = type(obj)
         if cls is dict and (owner := builtins if obj is vars(builtins) else self._owners.get(id(obj))) is not None:
             return (_Original(owner) if owner is builtins else owner,)
@@ -261,6 +274,9 @@ class _Copier(pickle.Pickler):
         if cls is str and obj.isidentifier() and obj[:2] != "__":
             self._texts.add(obj)
         if cls is int and obj >= heap.LEAST_HIGH and heap.is_address(obj):
+            if bits := self._bit_generators.get(obj):
+                self._weakly_held.append(bits)
+                return _StateAddress(bits)
             self.addresses.add(obj)
             return -obj
         if c_copies.is_pointer(obj) or resources.typed_address(obj) or c_callbacks.function_of(obj) is not None:

@@ -66,7 +66,7 @@ def add_library(path: str, base: int, imports: Imports) -> Callable[[], memoryvi
     for name in calls.keys() | (used & fortran_printing.CALLS):
         function = _Statement(calls[name]) if name in calls else library[_PREFIX + name]
         if name in fortran_printing.CALLS:
-            wrapped = fortran_printing.wrap(name, calls.get(name), library, _is_own_unit)
+            wrapped = fortran_printing.wrap(name, calls.get(name), library, _is_own_unit, _is_opened)
             function = thunks.gate(fortran_printing.for_threads(name, function), _Statement(wrapped), imports)
         heap.divert(base, imports[_PREFIX + name], function)
     return generator
@@ -190,6 +190,10 @@ def _is_own_unit(number: int) -> bool:
     return number in units_of(process.current).open
 
 
+def _is_opened(number: int) -> bool:
+    return any(number in units.open for units in _units.values())
+
+
 def _with_own_unit(name: str, library: ctypes.CDLL) -> Callable[[int], None]:
     function, offset = library[_PREFIX + name], _UNIT_AT[name]
     function.argtypes, function.restype = [c_size_t], None
@@ -203,7 +207,7 @@ def _with_own_unit(name: str, library: ctypes.CDLL) -> Callable[[int], None]:
             return function(ctypes.addressof(unit := c_int(units.open.get(number, (number,))[0])))  # type: ignore[no-any-return]
         if number in units.open:
             unit.value = units.open[number][0]
-        elif is_private and number > 0 and any(number in other.open for other in _units.values()):
+        elif is_private and number > 0 and _is_opened(number):
             unit.value = next(_spare_numbers)
         function(argument)
         if name == "st_close":

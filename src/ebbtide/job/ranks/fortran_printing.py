@@ -1,8 +1,9 @@
 """Lets a block communicate within a Fortran statement that prints, as in `print *, norm(u)`.
 
 GNU Fortran locks the unit until the statement ends, and the worker's other blocks run meanwhile. One of them that
-prints too is given a unit of its own for that statement, which writes to the same descriptor. Any other
-statement on a locked unit would wait for ever, so it stops the job.
+prints too is given a unit of its own for that statement, which writes to the same descriptor. Lines for a file that was
+never opened are kept in memory until its unit is free. Any other statement on a locked unit would wait for ever, so it
+stops the job.
 
 A library's other threads cannot call Python. So a unit is lent to them all beforehand, as the block gives way.
 """
@@ -25,10 +26,14 @@ CALLS = {*_TRANSFERS, *_FLUSHES, "st_write_done", "st_read_done", "st_rewind", "
 _DESCRIPTORS = {6: 1, 0: 2}  # of the standard units
 _UNIT_AT = 4  # in the argument of a statement
 _OPEN_HAS_FILE = 1 << 8
+# The flags of a WRITE that has a format or is list-directed, and those that change nothing: IOSTAT, IOMSG and ERR.
+_IS_FORMATTED, _REPORTS_ERRORS = 1 << 12 | 1 << 7, 1 << 5 | 1 << 6 | 1 << 2
 _GLOBAL_LOCALE = ctypes.c_void_p(-1)
 
 _under_way: dict[int, tuple[int, object]] = {}  # by unit: the argument of its statement, and that one's block
 _lent: set[int] = set()
+_in_memory: dict[int, tuple[int, int]] = {}  # by lent unit: the one that it stands for, and its file's descriptor
+_waiting: dict[int, bytes] = {}  # by locked unit: the lines that are still to be written to it
 _numbers = itertools.count(1 << 25)
 
 
@@ -47,9 +52,16 @@ class _Open(ctypes.Structure):
 
 
 def wrap(
-    name: str, inner: Callable[[int], None] | None, library: ctypes.CDLL, is_own: Callable[[int], bool]
+    name: str,
+    inner: Callable[[int], None] | None,
+    library: ctypes.CDLL,
+    is_own: Callable[[int], bool],
+    is_opened: Callable[[int], bool],
 ) -> Callable[[int], None]:
-    """`inner` stands for the library's own function, if anything does. `is_own` says if the block has opened a unit."""
+    """`inner` stands for the library's own function, if anything does.
+
+    `is_own` says whether the block has opened a unit, and `is_opened` whether anyone has.
+    """
     own = library[f"_gfortran_{name}"]
     own.argtypes, own.restype = [c_size_t], None
     function = inner or own
@@ -59,6 +71,10 @@ def wrap(
         is_locked = _is_locked_by_another(unit.value) and not is_own(unit.value)
         if is_locked and name == "st_write" and unit.value in _DESCRIPTORS:
             unit.value = _lend(library, _DESCRIPTORS[unit.value])
+            own(argument)
+        elif is_locked and name == "st_write" and _writes_lines(argument) and not is_opened(unit.value):
+            lent = _lend(library, descriptor := os.memfd_create("lines"))
+            _in_memory[lent], unit.value = (unit.value, descriptor), lent
             own(argument)
         elif is_locked:
             raise JobError(
@@ -80,6 +96,8 @@ def wrap(
             if number in _DESCRIPTORS and (lent := _threads_units()[number]) != number:
                 _threads_units()[number] = number
                 _take_back(library, lent)
+        if _in_memory or _waiting:
+            _pass_on_lines(library, number)
 
     def flush(argument: int) -> None:
         """A lent unit has been closed, so the block has nothing to flush."""
@@ -121,6 +139,23 @@ def _take_back(library: ctypes.CDLL, number: int) -> None:
     _lent.remove(number)
     library._gfortran_st_close(byref(_Open(unit=number)))
     ctypes.CDLL(None).uselocale(_GLOBAL_LOCALE)  # it has put back the one that the other statement had set
+
+
+def _writes_lines(argument: int) -> bool:
+    flags = c_int.from_address(argument).value
+    return bool(flags & _IS_FORMATTED) and not flags & ~(_IS_FORMATTED | _REPORTS_ERRORS)
+
+
+def _pass_on_lines(library: ctypes.CDLL, ended: int) -> None:
+    """A statement on the unit `ended` has just done so."""
+    if ended in _in_memory:
+        number, descriptor = _in_memory.pop(ended)
+        _waiting[number] = _waiting.get(number, b"") + os.pread(descriptor, os.fstat(descriptor).st_size, 0)
+        os.close(descriptor)
+    for number in _waiting.keys() - _under_way.keys():
+        for byte in _waiting.pop(number):
+            library._gfortran_fputc(byref(c_int(number)), bytes([byte]), c_size_t(1))
+        library._gfortran_flush_i4(byref(c_int(number)))
 
 
 def _is_locked_by_another(unit: int) -> bool:

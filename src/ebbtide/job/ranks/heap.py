@@ -253,9 +253,11 @@ class Heap:
         return self._name_at(address) in ("", "[heap]")
 
     def is_object(self, address: int) -> bool:
-        """A Python object's second word points to its class, whose own class is `type` or derives from it."""
+        """A Python object has a count of references and then its class, whose own is `type` or derives from it."""
         for _ in range(4):
-            if address % 8 or self._name_at(address + 8) is None or not is_address(address + 8):
+            if address % 8 or not self._can_read(address, address + 16):
+                return False
+            if not 0 < word_at(address) % END < 1 << 33:  # Python 3.14 keeps flags above the count
                 return False
             if (address := word_at(address + 8)) == id(type):
                 return True

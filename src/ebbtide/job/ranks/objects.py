@@ -729,12 +729,16 @@ def _with_arrays(obj: Any, reduced: Any) -> Any:
 
 
 def _array_of(view: Any) -> Any:
-    """Only if it lies in NumPy's own memory. Nothing would tell what else leads to other memory."""
+    """Only if an array or a buffer of Python's owns its memory. Nothing would tell what else leads to other memory."""
     array, base = np.asarray(view), view.base
     while _is_cython_view(base):
         base = base.base
     if isinstance(base, np.ndarray) and (root := root_of(base)).flags.owndata and array.size and is_flat(root):
         return view_of(root, *describe_view(array, root))
+    owner: Any = root_of(base).base if isinstance(base, np.ndarray) else base
+    if type(owner) in _BUFFERS and array.size:
+        offset = array.ctypes.data - np.frombuffer(owner, np.uint8).ctypes.data
+        return view_into(owner, array.shape, array.dtype, offset, array.strides)
     return view
 
 
@@ -742,11 +746,13 @@ def _is_cython_view(obj: Any) -> bool:
     return hasattr(type(obj), "is_c_contig")
 
 
-def arrays_viewed_by(obj: Any) -> list[Array]:
+def arrays_viewed_by(obj: Any) -> list[Any]:
     """Through typed memory views, which the collector does not see."""
     reduced: Any = reduce(obj) if getattr(type(obj).__reduce__, "__name__", "") == "__reduce_cython__" else None
     fields = (reduced[1][-1] or reduced[-1]) if is_by_cython(reduced) else ()
-    return [root_of(one) for one in fields if type(one) is np.ndarray]
+    roots = [root_of(one) for one in fields if type(one) is np.ndarray]
+    buffers = [one.base for one in roots if type(one.base) in _BUFFERS]
+    return [one for one in roots if type(one.base) not in _BUFFERS] + buffers
 
 
 class _HashingFile:
