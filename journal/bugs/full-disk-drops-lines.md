@@ -1,6 +1,6 @@
 # A job completed with lines missing, after its worker's disk had been full
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model): 230 of 400 lines, or empty logs, with no warning.
 
@@ -14,8 +14,13 @@ A tester then showed just that for a job whose own log filled the disk: 50 attem
 is on it, and the errors of a `logging.FileHandler`, which the job has already had, do not count.
 Another tester showed that this cut a log short when others had filled the disk. A handler's errors now count if the machine is to blame.
 
-**Still open.** That failure at a restore also comes if `TMPDIR` is full only for a moment. And a job that holds over a quarter of the disk still
-completes with its handler's log cut short when others fill it, as an independent tester (a model) showed (`tests/known_issues/test_files.py`).
+A job that held over a quarter of the disk still completed with its log cut short. So did any job whose disk had room again by the next checkpoint, since
+`logging` only prints its errors. Those errors are now seen as they happen (`dropped_records.py`), and a record counts as dropped unless a buffer has kept it and
+later writes it. Who filled the disk is settled at that moment. A job that sets `logging.raiseExceptions = False` is not failed for its log.
+
+A restore or a move that finds no room for temporary files, or for what a build writes, now tries again for 300 s before the job fails (`room.py`).
+
+**Cost.** A job whose own log fills the disk fails, where it completed with a part of the log.
 
 **Test.** `tests/data/test_tight_disk.py`.
 

@@ -1,6 +1,6 @@
 # A program that opened a job's SQLite database missed rows, and lost its own
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model), with no fault or move. 0.4.0 was right.
 
@@ -12,6 +12,8 @@ A database in exclusive locking mode had the opposite trouble: Ebbtide's own con
 **Fix.** The two locks that a connection with such a log always holds are taken again before the job's code goes on (`sqlite_locks.py`). A locked
 database is reached through the job's own connection.
 
-**Still open.** A program that closes the database just while a checkpoint copies it can still find no lock (`tests/known_issues/test_databases.py`).
+That left a gap while a checkpoint copied the database, and the locks of an open transaction were never taken again. Now a lock of the open file
+description, which no closing drops, covers each of the job's locks for as long as Ebbtide reads its files. To hold one for good would keep SQLite
+from folding its log in when it closes.
 
-**Test.** `test_a_database_keeps_its_locks`.
+**Test.** `test_a_database_keeps_its_locks`, and `tests/data/test_databases_with_logs.py`.

@@ -3,11 +3,13 @@
 import ctypes
 import logging
 import os
+import shutil
 import sqlite3
 import subprocess
 import sys
 import tempfile
 import time
+from pathlib import Path
 
 import h5py
 import numpy as np
@@ -369,3 +371,35 @@ class RenamesToAUsedName(Writes):
         if os.path.exists(first):
             open(second, "w").close()
             os.rename(first, second) if os.path.exists(self.how) else os.remove(second)
+
+
+class HasANamedPipe(Writes):
+    def cache(self, block):
+        if not os.path.exists(path := f"pipe-{block.index}"):
+            os.mkfifo(path)
+        return open(path, "r+b", 0)
+
+    def write(self, block, state):
+        block.cache.write(b"x")
+        assert block.cache.read(1) == b"x"
+
+
+class ShortensAList(Writes):
+    """Every block writes the list, and the first then cuts it down to `how`."""
+
+    def setup(self, block):
+        Path("list").write_text("abc")
+        return {}
+
+    def write(self, block, state):
+        if block.index == 0:
+            assert Path("list").read_text() == (self.how if block.iteration else "abc")
+            Path("list").write_text(self.how)
+
+
+class CopiesTheBest(Writes):
+    def write(self, block, state):
+        if block.iteration == min(block.index, 1):
+            Path(f"own-{block.index}").write_text(str(block.index))
+        if (block.iteration, block.index) in ((2, BLOCKS - 1), (3, 0)):
+            getattr(shutil, self.how)(f"own-{block.index}", "best")

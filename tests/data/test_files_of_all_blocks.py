@@ -7,9 +7,11 @@ from tests.conftest import eventually, found_under
 from tests.data.common_files import (
     BLOCKS,
     ClosesTheFolderOfAll,
+    CopiesTheBest,
     CountsElsewhere,
     DrawnDatabase,
     DrawnSettings,
+    HasANamedPipe,
     LinksASymbolicLink,
     LocksItsDatabase,
     MapUnderItsOtherName,
@@ -23,6 +25,7 @@ from tests.data.common_files import (
     ProgramWritesInConstructor,
     ReadsDrawnDatabase,
     RenamesToAUsedName,
+    ShortensAList,
 )
 from tests.data.test_drawn_files import disturb
 
@@ -141,3 +144,19 @@ def test_a_rebuilds_version_of_a_renamed_file_is_not_fetched(shared_cluster, tmp
     cue = tmp_path / "rename"
     files, _ = run(shared_cluster, tmp_path, RenamesToAUsedName, str(cue), (1, 2, cue.touch, 1))
     assert sorted(path.name for path in files) == [f"second-{block}" for block in range(BLOCKS)]
+
+
+@pytest.mark.parametrize(("rest", "events"), [("a", (1,)), ("", (1,)), ("", ())])
+def test_a_file_that_one_block_has_shortened_stays_so(shared_cluster, tmp_path, rest, events):
+    run(shared_cluster, tmp_path, ShortensAList, rest, events)
+    assert (tmp_path / "fetched/list").read_text() == rest
+
+
+@pytest.mark.parametrize("how", ["copy2", "move"])
+def test_the_last_file_to_get_a_name_keeps_it_though_its_time_is_older(shared_cluster, tmp_path, how):
+    run(shared_cluster, tmp_path, CopiesTheBest, how, ())
+    assert (tmp_path / "fetched/best").read_text() == "0"
+
+
+def test_a_rebuild_does_not_read_another_blocks_named_pipe(shared_cluster, tmp_path):
+    run(shared_cluster, tmp_path, HasANamedPipe, "", (6, 1))

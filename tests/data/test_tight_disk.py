@@ -1,9 +1,22 @@
 """A worker's own disk is full, or has no room for a copy of the job's files."""
 
+import logging
+from contextlib import suppress
+
 import numpy as np
 
+from ebbtide.job.ranks import dropped_records, writers
 from tests.conftest import eventually, found_under
-from tests.data.common_files import BLOCKS, BufferedLog, FillsItsDisk, HasASparseFile, LogsItsEnd, RewritesFields
+from tests.data.common_files import (
+    BLOCKS,
+    BufferedLog,
+    FillsItsDisk,
+    HasASparseFile,
+    LargeAndLogsItsEnd,
+    LogsItsEnd,
+    RewritesFields,
+    TemporaryTable,
+)
 from tests.data.test_drawn_files import disturb
 from tests.data.test_files_in_checkpoints import save_again
 from tests.small_disk import SmallDisk, may_mount
@@ -83,3 +96,56 @@ def test_a_job_that_must_wait_for_the_store_says_why(start_cluster, tmp_path):
             eventually(lambda: client.job(job).save_trouble)
         finally:
             away.rename(store)
+
+
+@may_mount
+def test_a_job_with_large_files_does_not_complete_with_its_log_cut_short(cluster, client, tmp_path):
+    disk = machines_disk(cluster)
+    job = client.submit(LargeAndLogsItsEnd, {"until": str(tmp_path / "until")}, workers=1, policy="fixed").id
+    disturb(client, job, ())
+    disk.fill()
+    (tmp_path / "until").touch()
+    eventually(lambda: (now := client.job(job)).rollbacks or now.state in ("failed", "completed"), 100)
+    disk.clear()
+    if client.wait(job, 100).state == "completed":
+        logs = [path for path in client.save_files(job, tmp_path / "fetched") if path.name != "large"]
+        assert {path.read_text() for path in logs} == {"end"}
+
+
+@may_mount
+def test_a_job_waits_for_room_for_its_temporary_files_at_a_restore(start_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str((disk := SmallDisk(tmp_path / "tmp", 20)).folder))
+    with start_cluster().client() as client:
+        job = client.submit(TemporaryTable, {"until": str(tmp_path / "until")}, workers=1, policy="fixed").id
+        disturb(client, job, ())
+        client.suspend(job)
+        eventually(lambda: client.job(job).state == "suspended" and not found_under(disk.folder, "table"), 100)
+        (spare := disk.folder / "spare").write_bytes(bytes(64 << 10))
+        disk.fill()
+        spare.unlink()
+        client.resume(job)
+        eventually(
+            lambda: client.job(job).state == "failed" or any("for room" in line.text for line in client.logs(job)), 100
+        )
+        disk.clear()
+        (tmp_path / "until").touch()
+        status = client.wait(job, 100)
+        assert status.state == "completed", status.error
+
+
+@may_mount
+def test_a_record_counts_as_dropped_only_if_no_buffer_has_kept_it(tmp_path):
+    dropped_records.watch(str((disk := SmallDisk(tmp_path / "disk", 1)).folder))
+    for count, size, closes in ((3, 100, False), (300, 100, False), (1, 30_000, False), (3, 100, True)):
+        writers.failures.clear()
+        handler = logging.FileHandler(log := disk.folder / "log", "w")
+        disk.fill()
+        for _ in range(count):
+            handler.emit(logging.makeLogRecord({"msg": "x" * (size - 1)}))
+        if closes:
+            with suppress(OSError):
+                handler.close()
+        disk.clear()
+        handler.flush()
+        dropped_records.settle()
+        assert bool(writers.failures) == (log.stat().st_size < count * size) == (closes or count * size > 300)

@@ -1,28 +1,21 @@
 """What still goes wrong with a job's files."""
 
-import os
-
 import numpy as np
 import pytest
 
-from tests.conftest import eventually, found_under
+from tests.conftest import found_under
 from tests.data import test_drawn_databases as databases
 from tests.data import test_shared_maps as maps
 from tests.data.common_files import (
     ConsumesElsewhere,
     DrawnInConstructor,
-    LargeAndLogsItsEnd,
     OneLogAndALibrary,
     RotatesElsewhere,
-    TemporaryTable,
 )
 from tests.data.shared_maps import ClearsInItsBuild
-from tests.data.test_drawn_files import disturb
 from tests.data.test_files_of_all_blocks import run
-from tests.data.test_tight_disk import machines_disk
 from tests.ranks import moves
 from tests.ranks import test_files_elsewhere as elsewhere
-from tests.small_disk import _INSIDE, SmallDisk, may_mount
 
 
 @pytest.mark.xfail(reason="the kernel does not say who has read a file", strict=False)
@@ -69,26 +62,6 @@ def test_a_job_may_remove_its_old_files_elsewhere_though_a_script_removes_others
     run(shared_cluster, tmp_path, RotatesElsewhere, "", (3, 1))
 
 
-@pytest.mark.xfail(_INSIDE not in os.environ, reason="they may never fit, so no other machine is tried", strict=True)
-@may_mount
-def test_a_job_waits_for_room_for_its_temporary_files_at_a_restore(start_cluster, tmp_path, monkeypatch):
-    monkeypatch.setenv("TMPDIR", str((disk := SmallDisk(tmp_path / "tmp", 20)).folder))
-    with start_cluster().client() as client:
-        job = client.submit(TemporaryTable, {"until": str(tmp_path / "until")}, workers=1, policy="fixed").id
-        disturb(client, job, ())
-        client.suspend(job)
-        eventually(lambda: client.job(job).state == "suspended" and not found_under(disk.folder, "table"), 100)
-        (spare := disk.folder / "spare").write_bytes(bytes(64 << 10))
-        disk.fill()
-        spare.unlink()
-        client.resume(job)
-        eventually(lambda: (now := client.job(job)).rollbacks or now.state == "failed", 100)
-        disk.clear()
-        (tmp_path / "until").touch()
-        status = client.wait(job, 100)
-        assert status.state == "completed", status.error
-
-
 @pytest.mark.xfail(reason="it looks as if each worker had filled the other's half", raises=AssertionError, strict=True)
 def test_a_filled_map_that_the_blocks_clear_wholly_is_fetched_as_one_file(shared_cluster, tmp_path):
     files, _, _ = maps.run(shared_cluster, tmp_path, "filled, all cleared", 2, (), maps.ClearsItsCell)
@@ -99,18 +72,3 @@ def test_a_filled_map_that_the_blocks_clear_wholly_is_fetched_as_one_file(shared
 def test_a_filled_map_that_the_builds_clear_wholly_keeps_its_zeros(shared_cluster, tmp_path):
     files, _, _ = maps.run(shared_cluster, tmp_path, "filled, all cleared", 2, (), ClearsInItsBuild)
     assert all(any(not np.load(path)[:, block].any() for path in files) for block in range(maps.BLOCKS))
-
-
-@pytest.mark.xfail(_INSIDE not in os.environ, reason="the job is taken to have filled the disk itself", strict=False)
-@may_mount
-def test_a_job_with_large_files_does_not_complete_with_its_log_cut_short(cluster, client, tmp_path):
-    disk = machines_disk(cluster)
-    job = client.submit(LargeAndLogsItsEnd, {"until": str(tmp_path / "until")}, workers=1, policy="fixed").id
-    disturb(client, job, ())
-    disk.fill()
-    (tmp_path / "until").touch()
-    eventually(lambda: (now := client.job(job)).rollbacks or now.state in ("failed", "completed"), 100)
-    disk.clear()
-    if client.wait(job, 100).state == "completed":
-        logs = [path for path in client.save_files(job, tmp_path / "fetched") if path.name != "large"]
-        assert {path.read_text() for path in logs} == {"end"}

@@ -17,6 +17,7 @@ from ebbtide.job.engine.core import Engine, Stage
 from ebbtide.job.mpi_guard import refuse_earlier_calls, refusing_mpi
 from ebbtide.job.output import Emitted, Placement
 from ebbtide.job.ranks.cloning import cloned_ranks
+from ebbtide.job.ranks.writers import flushing_new_files
 from ebbtide.job.tiles import ReadBytes, TiledArray, bytes_reader, whole
 
 _WAITS_SHOWN = 12
@@ -110,7 +111,7 @@ def run(job: Job, max_iterations: int | None = None) -> Outcome:
     # Workers run BLAS on one thread, and a dot product that is split among several rounds differently.
     with _ONE_AT_A_TIME, threadpool_limits(1), interruptible(), refusing_mpi():
         refuse_earlier_calls(job)
-        with cloned_ranks(job) as ranks, closing(Engine(ranks, time.perf_counter)) as engine:
+        with flushing_new_files(), cloned_ranks(job) as ranks, closing(Engine(ranks, time.perf_counter)) as engine:
             outcome = _run(engine, max_iterations)
             engine.held.clear()  # so that the blocks are freed now, each in its own context
             return outcome

@@ -25,6 +25,7 @@ from ebbtide.store.redundancy import DamagedError, original, read_document
 
 INDEX_SUFFIX = ".index"
 ABOVE = "_parent"  # stands for ".." in the name of a file that lies above the working directory
+EMPTIED = "emptied"  # among what an empty file supersedes, if a hook has taken contents out of it
 
 # How the blocks have written a file since their builds: not at all, each time anew, within it, or at its end.
 Writing = Literal["built", "whole", "in_place", "appended"]
@@ -59,7 +60,7 @@ class StoredFile(Struct, frozen=True):
     origins: list[str] = []  # of those stamps: see `stamps.Piece`
     has_base: bool = False  # the map's base is stored in their place
     is_redrawn: bool = False  # a rebuild's double, under another name, of a file that the first build wrote
-    mode_ns: int = 0  # of a folder: when its mode was found changed
+    mode_ns: int = 0  # when a folder's mode was found changed, or a hook last put a new file under this name
     linked_to: bytes = b""  # the first of its paths, if the job has made hard links to it
     built: bytes = b""  # what builds had put in it before hooks wrote it: see `runtime/worker/built_files.py`
 
@@ -70,8 +71,13 @@ class StoredFile(Struct, frozen=True):
 
     def removes(self, other: "StoredFile") -> bool:
         """Whether this removal covers another worker's version of the path, to which no hook has added anything."""
-        is_copy = other.checksum in self.supersedes and other.modified_ns <= self.modified_ns
+        is_copy = other.checksum in self.supersedes and other.written_ns <= self.modified_ns
         return other.stray or other.writing == "built" or is_copy
+
+    @property
+    def written_ns(self) -> int:
+        """A file that is renamed, or copied with its times, is newer than its time of modification says."""
+        return self.modified_ns if stat.S_ISDIR(self.mode) else max(self.modified_ns, self.mode_ns)
 
     @property
     def size(self) -> int:
@@ -126,7 +132,7 @@ def streams_of(files: Iterable[StoredFile]) -> set[str]:
 def by_claim(files: Iterable[StoredFile]) -> list[StoredFile]:
     """Of the versions of one name, that which a hook wrote last comes first."""
     return sorted(
-        files, key=lambda one: (not one.stray, one.writing != "built", one.term, one.modified_ns), reverse=True
+        files, key=lambda one: (not one.stray, one.writing != "built", one.term, one.written_ns), reverse=True
     )
 
 
@@ -182,8 +188,8 @@ def with_distinct_names(files: list[StoredFile]) -> list[StoredFile]:
     """Resolves clashes of name: the file that a hook wrote last keeps it, and the others get their task's number.
 
     Files with the same name and contents are listed once. An empty file is dropped if another of that name is not
-    empty, and so is a stray if another of that name is no stray. So is a copy that a newer version supersedes. A
-    folder of other files always keeps its name.
+    empty, unless a hook has emptied it since. So is a stray if another of that name is no stray, and a copy that a
+    newer version supersedes. A folder of other files always keeps its name.
     """
     versions: defaultdict[str, dict[str, StoredFile]] = defaultdict(dict)
     superseded: set[tuple[str, str]] = set()
@@ -197,7 +203,7 @@ def with_distinct_names(files: list[StoredFile]) -> list[StoredFile]:
     for name, distinct in sorted(versions.items()):
         is_written = any(file.blocks and not (file.by_build or file.missed_by) for file in distinct.values())
         kept = [file for file in distinct.values() if not (is_written and file.stray)]
-        filled = [file for file in kept if file.size] or kept
+        filled = [file for file in kept if file.size or (file is kept[0] and EMPTIED in file.supersedes)] or kept
         newest, *others = [file for file in filled if not file.stray] or filled
         if newest.by_build:  # its time may be that of a checkpoint, which has flushed a mere header
             newest, *others = sorted([newest, *others], key=lambda file: (file.writing == "built", -file.size))

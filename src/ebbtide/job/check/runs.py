@@ -33,6 +33,7 @@ from ebbtide.job.mpi_guard import refuse_mpi
 from ebbtide.job.process import fresh
 from ebbtide.job.ranks import keys, losses
 from ebbtide.job.ranks.rank import ProgramRanks
+from ebbtide.job.ranks.writers import flushing_new_files
 
 WORKERS = 8
 DEFAULT_ITERATIONS, DEFAULT_S = 10_000, 20.0  # whichever the plain run reaches first
@@ -162,6 +163,7 @@ class _Run:
         return stop, [*produced, (None, "the decision to stop", values.dumps(stop))]
 
 
+@flushing_new_files()
 def _run(segment: _Segment, progress: fresh.Progress) -> _Outcome:
     """A fault of the plain run is the job's own, and is raised."""
     outcome, expected, end, iteration = _Outcome(), segment.expected, segment.end, segment.first

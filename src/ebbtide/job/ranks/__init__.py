@@ -16,6 +16,7 @@ it. A block that moves is built again on its new worker, and its saved variables
     remade, exclusive  the files elsewhere that a rebuild brings back, or finds in its way; `scripts` reads its scripts
     hiding      keeps from hooks what a rebuild has brought back
     sqlite_locks  keeps the job's locks on its databases
+    dropped_records, room      the records that `logging` drops on a full disk; waiting for room on one
     reopening   gives other contents to a file that HDF5, SQLite or `zipfile` holds open
     c_settings  the time zone, the locale, the umask and the floating-point mode
     native      the static variables of the job's own compiled libraries; `library_loads` finds them, `elf` reads them

@@ -21,7 +21,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from ebbtide.job.ranks import objects, pages, removals, renaming, reopening, sqlite_settings, writers
+from ebbtide.job.ranks import objects, pages, removals, renaming, reopening, room, sqlite_settings, writers
 from ebbtide.job.ranks.losses import LostError
 from ebbtide.job.ranks.temporary import is_temporary
 
@@ -130,12 +130,8 @@ class HeldFiles:
                     name = place if isinstance(place := place_of(descriptor), str) else name
                     self._held.append(_Held(descriptor, name, status, variables.get(descriptor), status.st_nlink > 0))
         self._mapped = writers.mapped("") if self._held else set()
-        with writers.own_work():
-            self._databases = {
-                one.name: _head(one)
-                for one in self._held
-                if one.flags == os.O_RDWR and reopening.is_database_or_hdf5(one.link)
-            }
+        heads = {one.name: _head(one) for one in self._held if one.flags == os.O_RDWR}
+        self._databases = {name: head for name, head in heads.items() if head.startswith(reopening.DATABASE_OR_HDF5)}
 
     def _by_key(self) -> dict[Key, _Held]:
         found, counts = dict[Key, _Held](), Counter[str]()
@@ -175,7 +171,9 @@ class HeldFiles:
         is_data = one.name in self._mapped or self._is_sqlite(one)
         if one.name.endswith("-shm") and one.name[:-4] in self._databases:
             return False
-        return bool(one.variable or is_data) and one.flags != os.O_RDONLY and not is_temporary(one.name)
+        if is_temporary(one.name):
+            return self._is_sqlite(one)
+        return bool(one.variable or is_data) and one.flags != os.O_RDONLY
 
     def _matches(self, saved: Collection[Key]) -> dict[Key, _Held]:
         """A file that no variable holds, and that has another name now, is known by its suffix."""
@@ -207,7 +205,7 @@ class HeldFiles:
             if (one := matches.get(key)) and place != one.name and not is_on_other_host:
                 if not self._is_sqlite(one) or key[0] == one.name:
                     by_inode[one.status.st_ino] = place, name_stays
-                elif not self._reconnect(one, place, is_own) and removals.is_workers(one.name):
+                elif not self._reconnect(one, place, is_own) and _is_working_file(one.name):
                     raise LostError(f"each build opens a database of another name than {os.path.basename(key[0])}")
         moves = [
             (one, *by_inode[one.status.st_ino]) for one in self._by_key().values() if one.status.st_ino in by_inode
@@ -277,10 +275,13 @@ class _Mover:
             elif place not in self._made or not os.path.samefile(self._made[place], one.link):
                 self._open_instead(one, place)
 
+    def _fill(self, path: str, inode: int) -> None:
+        room.patiently(reopening.overwrite, path, io.BytesIO(self._contents[inode]))
+
     def _set_down(self, path: str, place: Place) -> None:
         if isinstance(place, int):
             if Path(path).read_bytes() != self._contents[place]:  # other workers may share a shipped file
-                reopening.put(path, lambda target: reopening.overwrite(target, io.BytesIO(self._contents[place])))
+                reopening.put(path, lambda target: self._fill(target, place))
             os.unlink(path)
             return
         self._clear_way(place)
@@ -292,7 +293,7 @@ class _Mover:
 
     def _open_instead(self, one: _Held, place: Place) -> None:
         if isinstance(place, int) and not one.had_name and not reopening.is_database_or_hdf5(one.link):
-            reopening.overwrite(one.link, io.BytesIO(self._contents[place]))
+            self._fill(one.link, place)
             return
         if isinstance(place, str) and not removals.is_workers(place) and writers.hdf5_files([one.descriptor]):
             reopening.point_hdf5_at(one.descriptor, place)
@@ -306,7 +307,7 @@ class _Mover:
         writers.flush([one.descriptor] * (one.flags != os.O_RDONLY))
         with tempfile.NamedTemporaryFile() as new:
             if isinstance(place, int):
-                Path(new.name).write_bytes(self._contents[place])
+                self._fill(new.name, place)
             elif removals.is_workers(place) and not os.path.isfile(place):
                 self._clear_way(place)
                 shutil.copy2(one.link, place)
@@ -328,8 +329,13 @@ class _Mover:
 
 def _head(one: _Held) -> bytes:
     """A SQLite database counts its changes there, unless it has a write-ahead log."""
-    with writers.own_work():
+    with writers.own_work(), suppress(OSError):  # it was opened with O_DIRECT
         return os.pread(one.descriptor, 100, 0)
+    return b""
+
+
+def _is_working_file(path: str) -> bool:
+    return removals.is_workers(path) and not is_temporary(path)
 
 
 def _is_map_alone(one: _Held) -> bool:

@@ -16,9 +16,10 @@ from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from typing import Any, BinaryIO
 
-from ebbtide.job.ranks import hdf5_flags, sqlite_locks, writers
+from ebbtide.job.ranks import hdf5_flags, room, sqlite_locks, writers
 
 _SQLITE = b"SQLite format 3"
+DATABASE_OR_HDF5 = (_SQLITE, b"\x89HDF")
 lacking_objects: set[str] = set()  # the HDF5 files whose new contents lack an object that the job holds
 hdf5_descriptors: dict[int, int] = {}  # by inode, of the files that have been opened again
 new_paths: dict[str, str] = {}  # of the files that a restore has renamed, by their saved paths
@@ -38,10 +39,10 @@ def put(path: str, write: Callable[[str], None]) -> None:
     if not os.path.isfile(path) or not (descriptors := writers.descriptors_of(path)):
         write(path)
         return
-    if path.endswith(("-wal", "-shm")) and os.path.exists(path[:-4]):  # SQLite's log, which was folded in
+    if is_databases_log(path):  # which was folded in
         return
     writers.flush(descriptors)
-    if not _put_in_database(path, write):
+    if not room.patiently(_put_in_database, path, write):
         with _hdf5_closed(path, descriptors):
             write(path)
     for archive in writers.streams_over(descriptors):
@@ -50,6 +51,11 @@ def put(path: str, write: Callable[[str], None]) -> None:
             archive.NameToInfo.clear()
             archive.fp.seek(0, os.SEEK_END)  # type: ignore[union-attr]  # which drops what it has buffered
             archive._RealGetContents()  # type: ignore[attr-defined]
+
+
+def is_databases_log(path: str) -> bool:
+    """Whether it is the write-ahead log of an open database, or its index. Only SQLite may change or remove those."""
+    return path.endswith(("-wal", "-shm")) and os.path.exists(path[:-4]) and bool(writers.descriptors_of(path))
 
 
 def put_copy(path: str, source: str) -> None:
@@ -81,7 +87,7 @@ def point_hdf5_at(descriptor: int, path: str) -> None:
 
 def is_database_or_hdf5(path: str) -> bool:
     with open(path, "rb") as file:
-        return file.read(len(_SQLITE)).startswith((_SQLITE, b"\x89HDF"))
+        return file.read(len(_SQLITE)).startswith(DATABASE_OR_HDF5)
 
 
 def _is_database(path: str) -> bool:
@@ -102,13 +108,8 @@ def _put_in_database(path: str, write: Callable[[str], None]) -> bool:
                 if connection.in_transaction and connection.execute("pragma database_list").fetchone()[2] == path:
                     connection.commit()
         with closing(sqlite3.connect(copy)) as source, sqlite_locks.connection_to(path) as target:
-            source.backup(target, progress=_refuse_to_wait)
+            source.backup(target, progress=sqlite_locks.refuse_to_wait)
     return True
-
-
-def _refuse_to_wait(status: int, *_: int) -> None:
-    if status in (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED):
-        raise sqlite3.OperationalError("the database is locked")
 
 
 @contextmanager

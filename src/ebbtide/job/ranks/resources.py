@@ -48,6 +48,7 @@ from ebbtide.job.ranks import (
     removals,
     reopening,
     rewriting,
+    room,
     sources,
     sqlite_settings,
     temporary_objects,
@@ -328,7 +329,7 @@ def checksum_in(position: Any) -> bytes:
 
 def set_position(resource: Any, position: int | None, contents: bytes | None) -> None:
     if isinstance(resource, sqlite3.Connection):
-        resource.deserialize(contents or b"")
+        sqlite_settings.load(resource, contents or b"")
     elif type(resource) is Descriptor:
         os.lseek(resource, reopening.position_now(resource, position or 0), os.SEEK_SET)
     elif compressor := _compressor_in(_file_in(resource)):
@@ -338,7 +339,7 @@ def set_position(resource: Any, position: int | None, contents: bytes | None) ->
             position = reopening.position_now(file.fileno(), position)
         if contents is not None:
             file.flush()
-            np.frombuffer(contents, np.uint8).tofile(f"/proc/self/fd/{file.fileno()}")
+            room.patiently(reopening.overwrite, f"/proc/self/fd/{file.fileno()}", io.BytesIO(contents))
         if contents is not None or type(getattr(file, "buffer", file)) in _FILES:
             file.seek(0, os.SEEK_END)  # drops what it has buffered
         if contents is None and position and isinstance(file, io.IOBase) and file.writable():
@@ -458,7 +459,7 @@ def _reopen(path: str, mode: str, buffering: int, text: dict[str, Any], position
 def _reopen_unnamed(inode: int, contents: bytes, *how: Any) -> Any:
     """A file that was removed while it was open."""
     with tempfile.NamedTemporaryFile() as new:
-        Path(new.name).write_bytes(contents)
+        room.patiently(Path(new.name).write_bytes, contents)
         file = _reopen(held_files.unnamed.get(inode, new.name), *how)
     held_files.unnamed[inode] = f"/proc/self/fd/{file.fileno()}"
     return file

@@ -51,10 +51,12 @@ def _version_in(status: os.stat_result) -> tuple[int, ...]:
 
 
 def _files_in(folder: str) -> Iterator[tuple[str, os.stat_result]]:
+    """Only regular ones, since reading a named pipe may never end."""
     for parent, _, names in os.walk(folder):
         for path in (os.path.join(parent, name) for name in names if not name.endswith(".pyc")):
             with suppress(OSError):  # a link to nothing
-                yield path, os.stat(path)
+                if stat.S_ISREG((status := os.stat(path)).st_mode):
+                    yield path, status
 
 
 def note_shipped(folder: str) -> None:

@@ -68,9 +68,7 @@ def as_job_sees(path: str) -> sqlite3.Connection:
         with suppress(sqlite3.Error):  # it is closed, or is another thread's
             is_locked = connection.in_transaction or sqlite_locks.is_exclusive(connection)
             if is_locked and rows(connection, "pragma database_list")[0][2] == path:
-                data = image(connection, "main")
-                # A database in memory can have no write-ahead log, which these two bytes would ask for.
-                (copy := sqlite3.connect(":memory:")).deserialize(data[:18] + b"\1\1" + data[20:])
+                _into_memory(copy := sqlite3.connect(":memory:"), image(connection, "main"))
                 return copy
     return sqlite3.connect(path, timeout=0)
 
@@ -144,6 +142,23 @@ def read(connection: sqlite3.Connection) -> dict[str, Any]:
 def image(connection: sqlite3.Connection, name: str) -> bytes:
     is_empty = rows(connection, f"pragma {quoted(name)}.page_count") == [(0,)]
     return b"" if is_empty else connection.serialize(name=name)
+
+
+def load(connection: sqlite3.Connection, data: bytes) -> None:
+    """Gives the database this image. It stays in its file if it can, since the job may also reach that by name."""
+    with suppress(sqlite3.Error):  # the job has removed the file, or may only read it
+        if rows(connection, "pragma database_list")[0][2].startswith("/"):
+            connection.commit()
+            with closing(sqlite3.connect(":memory:")) as source:
+                _into_memory(source, data)
+                source.backup(connection, progress=sqlite_locks.refuse_to_wait)
+            return
+    _into_memory(connection, data)
+
+
+def _into_memory(connection: sqlite3.Connection, data: bytes) -> None:
+    """There a database can have no write-ahead log, which two bytes of its header would ask for."""
+    connection.deserialize(data and data[:18] + b"\1\1" + data[20:])
 
 
 def _pragmas(connection: sqlite3.Connection, names: list[str]) -> dict[str, Any]:

@@ -12,7 +12,7 @@ from functools import cache
 from pathlib import Path
 from typing import Any
 
-from ebbtide.job.ranks import writers
+from ebbtide.job.ranks import room, sqlite_locks, writers
 from ebbtide.job.ranks.context import FOLDER_SUFFIX_BYTES, Context, process
 
 # A mode, contents and a time; or where a symbolic link points; or None for what has been removed. The contents are
@@ -71,11 +71,16 @@ def remove_empty(folders: list[str]) -> bool:
 
 
 def read(folder: str) -> dict[str, Entry]:
-    found: dict[str, Entry] = {}
     with suppress(OSError):  # the folder is nearly always empty, and this is ten times quicker than a search
         if not folder or not os.listdir(folder):
-            return found
+            return {}
     writers.flush(writers.open_descriptors(folder).keys())
+    with sqlite_locks.kept(folder):
+        return _entries_in(folder)
+
+
+def _entries_in(folder: str) -> dict[str, Entry]:
+    found: dict[str, Entry] = {}
     first_names: dict[int, str] = {}
     for parent, folders, files in os.walk(folder):
         for path in (os.path.join(parent, name) for name in sorted(folders + files)):
@@ -117,6 +122,10 @@ def changes(folder: str, first: dict[str, int]) -> dict[str, Entry]:
 
 def write(entries: dict[str, Entry]) -> None:
     """Files are written in place, since the new build may have opened or mapped them."""
+    room.patiently(_write, entries)
+
+
+def _write(entries: dict[str, Entry]) -> None:
     for path, entry in entries.items():
         kind = stat.S_IFMT(entry[0]) if type(entry) is tuple else None
         with suppress(OSError):  # it is absent

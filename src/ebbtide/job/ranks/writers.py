@@ -30,9 +30,9 @@ COMPRESSORS = (gzip.GzipFile, bz2.BZ2File, lzma.LZMAFile)
 # Outer layers go first. Any other class counts as 1, since it may be a compressor between text and a buffer.
 _FLUSH_ORDER: dict[type, int] = {io.TextIOWrapper: 0, io.BufferedWriter: 2, io.BufferedRandom: 2, io.FileIO: 3}
 _GZIP_HEADER = b"\x1f\x8b\x08\0\0\0\0\0\0\xff"
-_DISK_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO, errno.EROFS)
+DISK_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO, errno.EROFS)
 _libc = ctypes.CDLL(None, use_errno=True)
-failures: list[OSError] = []  # the first flush that the disk has refused
+failures: list[tuple[OSError, bool]] = []  # the first write that the disk has refused, and if others had filled it
 _found: dict[tuple[int, int], list[weakref.ref[Any]]] = {}  # the streams over each descriptor, by it and its inode
 _abandoned: dict[int, int] = {}  # the inode of each descriptor that a block which has gone had left open
 opened_for_all: set[str] = set()  # the working files that `once` has opened, so that a worker's blocks share a stream
@@ -48,6 +48,16 @@ def settle(folder: str | os.PathLike[str], final: bool) -> None:
     if final:
         flush(open_descriptors("").keys())
     flush(open_descriptors(folder).keys(), final)
+
+
+@contextmanager
+def flushing_new_files() -> Iterator[None]:
+    """For blocks in a process that goes on. Python's exit would not flush a stream that only their contexts hold."""
+    before = open_descriptors("").items()
+    try:
+        yield
+    finally:
+        flush([descriptor for descriptor, _ in open_descriptors("").items() - before])
 
 
 def open_descriptors(folder: str | os.PathLike[str]) -> dict[int, str]:
@@ -125,7 +135,7 @@ def flush(descriptors: Collection[int], close: bool = False) -> None:
             if _descriptor_of(archive.fileobj) in descriptors:
                 with _flushing():
                     archive.close()
-    # A handler flushes each record, so the job has already had any error of its stream.
+    # A handler flushes each record, so `dropped_records` has seen any error of its stream.
     handlers = (reference() for reference in vars(logging)["_handlerList"][:])
     logs = {_descriptor_of(getattr(one, "stream", None)) for one in handlers if isinstance(one, logging.FileHandler)}
     for stream in sorted(streams_over(descriptors), key=layer_of):  # it may be closed, or of a class of the job's own
@@ -160,13 +170,13 @@ def _flushing(is_log: bool = False) -> Iterator[None]:
 
 
 def note_failure(number: int) -> None:
-    if number in _DISK_ERRORS and not failures:
-        failures.append(OSError(number, os.strerror(number)))
+    if number in DISK_ERRORS and not failures:
+        failures.append((OSError(number, os.strerror(number)), have_others_filled_disk()))
 
 
 def refuse_failed_flush() -> None:
     """The job has had no error, and a buffer may have dropped its contents. So the files must not be saved or moved."""
-    for error in failures:
+    for error, _ in failures:
         raise JobError(f"what the job has written to its open files could not be put on disk: {error.strerror}")
 
 

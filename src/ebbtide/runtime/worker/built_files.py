@@ -16,7 +16,7 @@ from typing import BinaryIO, NamedTuple
 from msgspec import Struct, msgpack
 from xxhash import xxh3_64
 
-from ebbtide.job.ranks import sources, unflushed, writers
+from ebbtide.job.ranks import sources, sqlite_locks, unflushed, writers
 from ebbtide.job.ranks.context import process
 from ebbtide.runtime.worker import file_parts, time_stamps
 from ebbtide.runtime.worker.carried_files import PIECE_BYTES
@@ -142,7 +142,7 @@ class BuiltFiles:
         first = self._openings[user].get(path) or _Opening(size is None or self._is_as_built(path))
         is_new, outline = size is None or bool(flags & os.O_TRUNC), None
         if not (first.is_as_built or is_new) and (old := self.records.get(path)) and old.outline:
-            with writers.own_work():
+            with writers.own_work(), sqlite_locks.logs_kept():
                 outline = self._outline(path)
         end = (size or 0) if flags & os.O_APPEND and not flags & os.O_TRUNC else None
         self._openings[user][path] = _Opening(first.is_as_built, is_new, end, outline)

@@ -193,7 +193,8 @@ class WorkerShell(Shell):
             key = checkpoints.new_files_key(iteration, order.term)
             workdir.copier.store(copy, io.retrying_store(), key, order.task, order.term)
 
-        io.wait_for(store)
+        with workdir.locks_kept():
+            io.wait_for(store)
         copy.copy_s += time.monotonic() - began
 
     def _fetch_files(self, action: FetchFiles) -> None:

@@ -13,7 +13,7 @@ import stat
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from msgspec import structs
@@ -22,7 +22,19 @@ from ebbtide.base.diskspace import lacks_room
 from ebbtide.base.other_writers import may_have_writer
 from ebbtide.job.api import JobError
 from ebbtide.job.engine.core import HeldBlock
-from ebbtide.job.ranks import absences, emptied_files, remade, removals, reopening, rewriting, writers
+from ebbtide.job.ranks import (
+    absences,
+    dropped_records,
+    emptied_files,
+    remade,
+    removals,
+    reopening,
+    rewriting,
+    room,
+    sqlite_locks,
+    writers,
+)
+from ebbtide.job.ranks.background import is_building
 from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.losses import LostError
 from ebbtide.job.ranks.sources import uses_positions
@@ -35,7 +47,7 @@ from ebbtide.runtime.worker.file_copies import FileCopier, FileCopy, Source, che
 from ebbtide.runtime.worker.file_users import FileUsers
 from ebbtide.runtime.worker.inherited_files import Descent, InheritedFiles, is_inherited
 from ebbtide.runtime.worker.map_stamps import MapStamps
-from ebbtide.store.files import ABOVE, StoredFile, Writing
+from ebbtide.store.files import ABOVE, EMPTIED, StoredFile, Writing
 
 # Within a worker's own folder. The shipped files lie some levels down, so that `../results` is stored too.
 WALKED_FOLDER = "work"
@@ -119,6 +131,8 @@ class WorkingDirectory(Files):
         self._aside: dict[str, StoredFile] = {}  # by where each version that is set aside is
         self._copied: defaultdict[str, set[str]] = defaultdict(set)  # the checksums that a file had when it was copied
         self._copied_ns: dict[str, int] = {}  # and the latest of its times
+        self._replaced_ns: dict[str, int] = {}  # when a hook last began each file anew, or gave another its name
+        self._had_contents: set[str] = set()  # when a hook opened them to write
         self._behind: defaultdict[int, dict[str, Identity]] = defaultdict(dict)  # by block: its own, and still here
         self._renamed: dict[str, int | None] = {}  # the inodes of arriving builds' open files, by their new names
         self._first_names: dict[int, bytes] = {}  # by inode, of the files that had several when last listed
@@ -135,8 +149,13 @@ class WorkingDirectory(Files):
         absences.top = str(self._root)
         absences.note_shipped(str(shipped), str(self._scratch / CODE_FOLDER))
         self.users.watch()
+        dropped_records.watch(str(self._root))
         writers.around_build, writers.after_build = self._building, self._note_built
         writers.have_others_filled_disk = self._have_others_filled_disk
+
+    def locks_kept(self) -> AbstractContextManager[None]:
+        """Surrounds any reading of the job's files."""
+        return sqlite_locks.kept(self._root)
 
     def _before_writing(self, path: str, user: int, flags: int) -> None:
         unused, folder = self._others_folders[process.current.index], os.path.dirname(path)
@@ -144,6 +163,11 @@ class WorkingDirectory(Files):
         if unused.pop(folder, None) and not os.path.lexists(folder):
             with writers.own_work(), suppress(OSError):  # a file has the name of a folder above it
                 os.makedirs(folder)
+        if not is_building():
+            if flags & os.O_TRUNC:
+                self._replaced_ns[path] = time.time_ns()
+            if path not in self._had_contents and (status := _status(path)) and status.st_size:
+                self._had_contents.add(path)
         self._built.note_writing(path, user, flags)
 
     def _is_as_built(self, path: str) -> bool:
@@ -152,7 +176,7 @@ class WorkingDirectory(Files):
         return self.users.writing(path) == "built" and not has_changed and path not in self._maps
 
     def _note_built(self, block: int, again: bool) -> None:
-        with writers.own_work():
+        with writers.own_work(), sqlite_locks.logs_kept():
             used = self.users.used_by(user := self.users.number(process.current))
             written = {path: status for path in used if (status := _status(path)) and self._is_written(path, status)}
             self._built.note_built(user, block, again, written, [path for path in used if path not in written])
@@ -166,8 +190,9 @@ class WorkingDirectory(Files):
                 self._maps.note_built(mapped)
 
     def blame_disk(self) -> None:
-        if writers.failures and self._have_others_filled_disk():
-            raise writers.failures[0]
+        for error, by_others in writers.failures:
+            if by_others:
+                raise error
 
     def _have_others_filled_disk(self) -> bool:
         if not lacks_room(self._scratch):
@@ -201,13 +226,16 @@ class WorkingDirectory(Files):
     def copy(self, held: Held, closing: bool = False) -> FileCopy | None:
         began = time.thread_time()
         writers.settle(self._root, closing)
+        dropped_records.settle()
         writers.refuse_failed_flush()
-        with self.users.handling_files(opened := self._opened()):
+        with self.locks_kept(), self.users.handling_files(opened := self._opened()):
             return self._copy(held, opened, began)
 
     def _copy(self, held: Held, opened: set[str], began: float) -> FileCopy | None:
         torn = self._torn() if opened else set()
         written = dict(self._written())
+        self._replaced_ns = {path: ns for path, ns in self._replaced_ns.items() if path in written}
+        self._had_contents.intersection_update(written)
         gone = self._removals(self._blocks_by_user(held))
         if not (written or gone or self._had_files):
             return None
@@ -266,6 +294,7 @@ class WorkingDirectory(Files):
         blocks = sorted(survey.blocks[user] for user in users if user in survey.blocks)
         is_open = path in survey.opened and path not in survey.mapped  # a map outlasts a build that is discarded
         by_build, writing = bool(users) and self.users.writing(path) == "built", self._writing(path, survey)
+        is_emptied = not status.st_size and path in self._had_contents and writing in ("whole", "in_place")
         return structs.replace(
             self._entry(path, status),
             blocks=blocks,
@@ -274,12 +303,12 @@ class WorkingDirectory(Files):
             by_build=by_build,
             writing=writing,
             is_redrawn=path in absences.redrawn and by_build and writing == "built",
-            mode_ns=self._mode_ns(path, status) if stat.S_ISDIR(status.st_mode) else 0,
+            mode_ns=self._mode_ns(path, status) if stat.S_ISDIR(status.st_mode) else self._replaced_ns.get(path, 0),
             is_vital=path in survey.mapped or path in survey.torn,
             is_torn=path in survey.torn,
             by_once=path in rewriting.left_open_by_once or (path in survey.opened and path in writers.opened_for_all),
             missed_by=sorted(survey.blocks[user] for user in missing if user in survey.blocks),
-            supersedes=sorted(self._copied.get(path, ())),
+            supersedes=sorted({*self._copied.get(path, ()), *[EMPTIED] * is_emptied}),
             positions=survey.positions.get(path, {}),
             linked_to=self._first_names.get(status.st_ino, b""),
         )
@@ -304,7 +333,7 @@ class WorkingDirectory(Files):
     def take(self, leaving: Held, staying: Held) -> dict[int, list[CarriedFile]]:
         if self._opened():
             writers.settle(self._root, final=False)
-        with self.users.handling_files(were_open := self._opened()):
+        with self.locks_kept(), self.users.handling_files(were_open := self._opened()):
             torn = self._torn() if were_open else set()
             survey = self._survey(dict(self._written()), {**staying, **leaving}, torn)
             entries = {path: self._describe(path, status, survey) for path, status in self._written()}
@@ -315,8 +344,9 @@ class WorkingDirectory(Files):
             folders = [entry for entry in entries.values() if entry.blocks and stat.S_ISDIR(entry.mode)]
         super().take(leaving, staying)
         writers.settle(self._root, final=False)
+        dropped_records.settle()
         writers.refuse_failed_flush()
-        with self.users.handling_files(were_open):
+        with self.locks_kept(), self.users.handling_files(were_open):
             by_block = defaultdict[int, list[tuple[str, StoredFile]]](list)
             for path, status in self._written():  # closing may have changed them, and made others
                 entry = entries.get(path) or self._describe(path, status, survey)
@@ -374,6 +404,7 @@ class WorkingDirectory(Files):
         elif stat.S_ISREG(entry.mode) and file.share == "own":
             self._left.discard(path)
             self._copied.pop(path, None)
+            self._had_contents.discard(path)
             has_writer = may_have_writer(path) and path not in writers.only_abandoned(self._root)
             file = packer.take(file, path, remove=not (is_used or has_writer))
             if status := _status(path):
@@ -403,7 +434,7 @@ class WorkingDirectory(Files):
             return not (is_used and os.path.isfile(path) and self._is_written(path, os.lstat(path)))
 
         def followed(block: int, one: HeldBlock | None = None) -> HeldBlock:
-            one = one or build(block)
+            one = one or room.patiently(build, block)
             if variables := saved.get(block):
                 before = {path: _inode(path) for path in paths[block]}
                 one.rank.follow_files(variables, is_own)
@@ -422,8 +453,9 @@ class WorkingDirectory(Files):
         reopening.new_paths.clear()
         self._remove_left_behind(built, {self._path(file) for file in files if not file.entry.is_removal}, held)
         if not files:
-            return super().receive(files, built, build, held, saved)
-        with self.users.handling_files(self._opened()):
+            return super().receive(files, built, lambda block: room.patiently(build, block), held, saved)
+        arriving = {descriptor for one in built.values() if one for descriptor in one.rank.descriptors}
+        with sqlite_locks.logs_kept(but=arriving), self.users.handling_files(self._opened()):
             built = {block: one and followed(block, one) for block, one in built.items()}
             return self._receive(files, built, followed, held)
 
@@ -449,7 +481,7 @@ class WorkingDirectory(Files):
             absences.once_absent.add(path)
             if removals.name_of(path) != path or not (status := _status(path)):
                 continue
-            if path in opened and self.users.of(path) - bringers.keys():
+            if path in opened and (self.users.of(path) - bringers.keys() or reopening.is_databases_log(path)):
                 continue
             is_used = not self.users.sharers(path).isdisjoint(here)
             if (is_used or path in self._left) and self._is_written(path, status):
@@ -472,8 +504,8 @@ class WorkingDirectory(Files):
         return {path: entry for path, entry in found.items() if entry.blocks}
 
     def _note_copied(self, path: str, entry: StoredFile) -> None:
-        self._copied[path].update(entry.supersedes)
-        self._copied_ns[path] = max(entry.modified_ns, self._copied_ns.get(path, 0))
+        self._copied[path].update({*entry.supersedes} - {EMPTIED})
+        self._copied_ns[path] = max(entry.written_ns, self._copied_ns.get(path, 0))
         absences.expected.add(path)
 
     def _link(self, placed: list[CarriedFile]) -> None:
@@ -501,7 +533,7 @@ class WorkingDirectory(Files):
         blocks = {block: one or _try_build(build, block) for block, one in built.items()}
         files = self._under_new_names(files, {block: one for block, one in blocks.items() if one})
         files = [one for file in files if (one := self._joined_with_build(file, blocks))]
-        in_order = sorted(reversed(files), key=lambda file: file.entry.mode_ns)
+        in_order = sorted(reversed(files), key=lambda file: file.entry.mode_ns * stat.S_ISDIR(file.entry.mode))
         first = {file.entry.path: file for file in in_order if file.share != "name"}
         placed = self._put_in_place([*first.values()], gone, blocks, build, held)
         arrived = {block: one for block, one in blocks.items() if one}
@@ -691,11 +723,11 @@ class WorkingDirectory(Files):
                 self._write(file)
                 return file
             may_compare = "appended" not in (here, entry.writing) or not (size and status.st_size)
-            if may_compare and self._unpacker.agrees_with(file, path):
+            if may_compare and not self._is_cut(file, status, here) and self._unpacker.agrees_with(file, path):
                 if size > status.st_size:
                     self._write(file)
                 return file
-            if _checksum(path) in entry.supersedes and entry.modified_ns > status.st_mtime_ns:
+            if _checksum(path) in entry.supersedes and entry.written_ns > self._entry(path, status).written_ns:
                 self._write(file)
                 return file
             if here == entry.writing == "in_place":  # or a stream that keeps its position would leave a hole
@@ -705,6 +737,16 @@ class WorkingDirectory(Files):
         missed_by = entry.missed_by if entry.writing == "built" else entry.blocks
         return structs.replace(file, entry=structs.replace(entry, missed_by=missed_by, supersedes=[]))
 
+    def _is_cut(self, file: CarriedFile, status: os.stat_result, here: Writing) -> bool:
+        """Whether a hook may have made the shorter of two versions from the longer. `status` is of the one here."""
+        written_ns = self._entry(self._path(file), status).written_ns
+        versions = (
+            (status.st_size, written_ns, here),
+            (self._unpacker.size(file), file.entry.written_ns, file.entry.writing),
+        )
+        (short, short_ns, how), (long, long_ns, others_how) = sorted(versions)
+        return short < long and how in ("whole", "in_place") and (short_ns >= long_ns or others_how == "built")
+
     def _write(self, file: CarriedFile, is_last_use: bool = True) -> None:
         self._unpacker.write(path := self._path(file), file, is_last_use)
         if stamps := self._stamps.get(file.entry.stamps):
@@ -712,6 +754,8 @@ class WorkingDirectory(Files):
                 self._maps.adopt(path, opened, stamps.entry, has_copies=bool(file.entry.supersedes))
         elif file.entry.is_vital or path in self._maps:
             self._maps.forget(path)
+        self._replaced_ns[path] = file.entry.mode_ns
+        (self._had_contents.add if EMPTIED in file.entry.supersedes else self._had_contents.discard)(path)
         self._left.discard(path)
         self._given.pop(path, None)
         self._built.adopt(path, file.entry)
@@ -722,7 +766,7 @@ class WorkingDirectory(Files):
 
     def _place_aside(self, entry: StoredFile) -> str:
         place = str(self._scratch / f"aside-{next(self._numbers)}")
-        kept = StoredFile(entry.name, 0, 0, entry.modified_ns, "", [], entry.path, entry.mode)
+        kept = StoredFile(entry.name, 0, 0, entry.modified_ns, "", [], entry.path, entry.mode, mode_ns=entry.mode_ns)
         self._aside[place], self._had_files = structs.replace(kept, supersedes=entry.supersedes), True
         return place
 
@@ -755,7 +799,8 @@ class WorkingDirectory(Files):
         return _identity(status) not in (shipped, self._given.get(path))
 
     def _entry(self, path: str, status: os.stat_result) -> StoredFile:
-        return self._named(path, status.st_mode, status.st_mtime_ns)
+        entry = self._named(path, status.st_mode, status.st_mtime_ns)
+        return structs.replace(entry, mode_ns=self._replaced_ns.get(path, 0))
 
     def _named(self, path: str, mode: int, modified_ns: int) -> StoredFile:
         relative = self._relative(path)

@@ -1,7 +1,12 @@
-"""What still goes wrong with a job's SQLite databases."""
+"""SQLite databases with a write-ahead log move, and stay locked."""
+
+import sqlite3
+import subprocess
+import sys
 
 import pytest
 
+from ebbtide.job.ranks import sqlite_locks
 from tests.data.test_drawn_files import SUSPEND, disturb
 from tests.data.test_files_in_checkpoints import save_again
 
@@ -37,12 +42,10 @@ def run(cluster, folder, path, step, events, saves=0):
         assert (status.state, status.rollbacks) == ("completed", 0), status.error
 
 
-@pytest.mark.xfail(reason="SQLite cannot open it after a restore", raises=AssertionError, strict=True)
 def test_a_database_with_a_drawn_name_in_the_temporary_folder_moves(shared_cluster, tmp_path):
     run(shared_cluster, tmp_path, "tempfile.mktemp()", "pass", [SUSPEND])
 
 
-@pytest.mark.xfail(reason="the rebuild's connection has the first mode", raises=AssertionError, strict=True)
 def test_a_database_moves_after_a_step_has_changed_its_journal_mode(cluster, tmp_path):
     run(cluster, tmp_path, OWN, "block.cache.execute('pragma journal_mode=delete').fetchall()", [SUSPEND])
 
@@ -61,8 +64,34 @@ with open(sys.argv[1], "rb+") as file:
 """
 
 
-@pytest.mark.xfail(reason="closing a copied file drops the process's locks on it for a moment", strict=False)
 def test_a_database_stays_locked_while_a_checkpoint_copies_it(shared_cluster, tmp_path):
     step = f"block.iteration or subprocess.Popen([sys.executable, '-Sc', {WATCH!r}, self.path, self.until])"
     run(shared_cluster, tmp_path, OWN, step, (), saves=2)
     assert not (tmp_path / "until-unlocked").exists()
+
+
+@pytest.mark.parametrize("mode", ["wal", "delete"])
+def test_an_open_transaction_keeps_other_writers_out_while_its_files_are_read(tmp_path, mode):
+    def other_writes():
+        script = "import sqlite3, sys; sqlite3.connect(sys.argv[1], 0).executescript('insert into steps values(2)')"
+        return not subprocess.run([sys.executable, "-Sc", script, path], capture_output=True).returncode
+
+    database = sqlite3.connect(path := tmp_path / "steps.db")
+    database.executescript(f"pragma journal_mode={mode}; create table steps(i); begin; insert into steps values(1)")
+    with sqlite_locks.kept(tmp_path):
+        assert any([file.read_bytes() for file in tmp_path.iterdir()])
+        assert not other_writes()
+    assert not other_writes()
+    database.commit()
+    assert other_writes()
+    assert database.execute("select i from steps").fetchall() == [(1,), (2,)]
+    database.close()
+    assert [*tmp_path.iterdir()] == [path]
+
+
+def test_a_temporary_database_stays_the_file_of_its_name(shared_cluster, tmp_path):
+    path = "tempfile.mktemp() if block.index else tempfile.gettempdir() + '/steps.db'"
+    count = (
+        "other = sqlite3.connect(self.path); ((count,),) = other.execute('select count(*) from steps'); other.close()"
+    )
+    run(shared_cluster, tmp_path, path, f"{count}; assert count == block.iteration + 1", [3, SUSPEND])
