@@ -30,10 +30,15 @@ parameters: it does not show old code. Flushing a heading to record it: the next
 **Cost.** Each build reads the files that it has written. Under new code or parameters, a saved file that the build writes too is copied on the worker's disk.
 Edited code can now be asked to choose.
 
-**Left.** An open compressed file that is not text is taken whole, since a stop refused every `.tar.gz`. A drawn UUID keeps its saved value, since rows may
-refer to it. A changed input outside the job is not noticed. A zip file keeps members that only the old build wrote.
+**Later.** An open compressed file that is not text was taken whole, since a stop had refused every `.tar.gz`. It now stops unless only times differ (`headings.py`).
+A database stops the job if it lacks a key that the new build has drawn and left for the hooks. Giving the rows the new key would cut off a copy of the old one in the state.
+A zip file drops the members that lie within the old build's piece. Equal code and parameters are merged too if they have built another file, unless the job draws
+random numbers. A heading that ends in numbers is replaced if no later line is like that, and otherwise stops the job. A size that is only printed or compared
+with zero no longer stops it.
+
+**Left.** A job that draws keeps a setting that its build read from outside.
 A pickle that both jobs change stops the job. So does a larger HDF5 dataset in a file with references, and a heading of another length
-if the job asks for positions or sizes. A heading in the buffer of C or Fortran is in no record, and is replaced only if
+if the job may have kept a position. 0.4.0 kept the old heading, which suits a job that never reads it, but that cannot be known. A heading in the buffer of C or Fortran is in no record, and is replaced only if
 it differs in nothing but numbers. A large file that many builds change in place has no record, and is compared as before.
 
 **Test.** `tests/data/test_extended_files.py`, and `tests/known_issues/test_files_from_another_job.py`.

@@ -14,9 +14,16 @@ differs only there gets the new one, unless a hook has kept the old one. Process
 We also left a link at each old path. An independent tester (a model) found that a listing then counted files twice, that a removal took only the link,
 and that `Re10000` passed for a UUID. There are no links now, and the patterns are strict.
 
-**Left.** Short drawn names are not recognised, since parameters look alike. A file whose path a hook has kept stays in the old folder (`tests/known_issues/test_files_from_another_job.py`).
+**Later.** Leaving every file whose last name was in any text or link broke jobs with a log, an index or a link in the folder, as another tester showed.
+Links now move with their folder. A text holds a file back only if it has the folder's name too, and no hook lists the new folder. If a hook lists it and has
+kept the old path, the job stops. `job/ranks/file_uses.py` evaluates the listing's argument. A folder that the steps take from the state stays whole.
+A few digits of a UUID are recognised where the source cuts them off.
 
-**What was rejected.** A stop would refuse jobs that begin a log for each run. Going on under the old names would need every copy of the new one
+**Left.** A file whose path a hook has kept is silently missing from a listing whose folder comes from a local or an argument. A name that is drawn in another
+way is not recognised (`tests/known_issues/test_files_from_another_job.py`).
+
+**What was rejected.** A link in place of the old folder: blocks that shared it may have two new ones.
+A stop would refuse jobs that begin a log for each run. Going on under the old names would need every copy of the new one
 replaced, and SQLite refuses to be renamed.
 
 **Test.** `TimedName` and the cases after it in `tests/data/test_extended_files.py`.

@@ -363,3 +363,122 @@ def test_a_longer_heading_of_numbers_takes_the_place_of_no_saved_row(client, tmp
     first = run(client, tmp_path, "NumericHeading", {})
     second = run(client, tmp_path, "NumericHeading", {"steps": 4}, from_job=first.id)
     assert "--variables" in str(second.error) or client.result(second.id) == 4
+
+
+SHORT = """
+class ShortName(TimedFolder):
+    blocks = 1
+    def cache(self, block):
+        while (name := uuid.uuid4().hex[:6]).isdigit(): pass
+        self.folder = Path(f"run_{name}")
+        self.folder.mkdir()
+"""
+
+
+def test_a_folder_that_is_named_by_six_digits_of_a_uuid_keeps_its_files(client, tmp_path):
+    first = run(client, tmp_path, "ShortName", {}, JOBS + SHORT)
+    second = run(client, tmp_path, "ShortName", {"steps": 4}, JOBS + SHORT, from_job=first.id)
+    assert client.result(second.id)[1] == 4
+
+
+MISLED = """
+class LooksUpItsKey(Base):
+    def cache(self, block):
+        self.key, database = str(uuid.uuid4()), sqlite3.connect("run.db", isolation_level=None)
+        database.executescript("create table runs (id primary key, steps); create table done (iteration)")
+        database.execute("insert into runs values (?, ?)", [self.key, self.steps])
+        return database
+    def write(self, block): block.cache.execute("insert into done values (0)")
+    def result(self, block, state): return dict(block.cache.execute("select * from runs")).get(self.key)
+
+class MemberByParameter(Archive):
+    def cache(self, block):
+        (archive := zipfile.ZipFile("run.zip", "w")).writestr(f"for-{self.steps}", "x")
+        return archive
+    def result(self, block, state): return len(block.cache.namelist()) - 1
+
+class SettingElsewhere(Metadata):
+    def cache(self, block): Path("run.json").write_text(json.dumps([int(Path("SETTING").read_text()), 0]))
+"""
+
+
+@pytest.mark.parametrize("name", ["LooksUpItsKey", "MemberByParameter"])
+def test_an_extended_job_is_right_or_stops(client, tmp_path, name):
+    first = run(client, tmp_path, name, {}, JOBS + MISLED)
+    second = run(client, tmp_path, name, {"steps": 4}, JOBS + MISLED, from_job=first.id)
+    assert "--variables" in str(second.error) or [client.result(job.id) for job in (first, second)] == [2, 4]
+
+
+def test_a_new_setting_that_the_build_reads_elsewhere_gets_into_its_file(client, tmp_path):
+    job, source = None, JOBS + MISLED.replace("SETTING", str(setting := tmp_path.with_suffix(".setting")))
+    for value in 9, 100:
+        setting.write_text(str(value))
+        job = run(client, tmp_path, "SettingElsewhere", {}, source, from_job=job and job.id)
+    assert "--variables" in str(job.error) or client.result(job.id) == [100, 2]
+
+
+PACKED = """
+class Packed(Base):
+    def cache(self, block):
+        (file := gzip.open("run.gz", "wb")).write(bytes([self.x, 0]))
+        return file
+    def write(self, block): block.cache.write(b"1")
+    def result(self, block, state): return block.cache.close() or gzip.open("run.gz").read()[0]
+"""
+
+
+def test_a_new_setting_in_an_open_compressed_file_is_not_ignored(client, tmp_path):
+    first = run(client, tmp_path, "Packed", {}, JOBS + PACKED)
+    second = run(client, tmp_path, "Packed", {"steps": 4, "x": 100}, JOBS + PACKED, from_job=first.id)
+    assert second.state == "failed" or client.result(second.id) == 100
+
+
+NAMED = """
+class LoggedPaths(TimedFolder):
+    def write(self, block):
+        super().write(block)
+        with open(f"log{block.index}", "a") as log: print(self.folder / f"part-{block.iteration}", file=log)
+
+class IndexAndLink(TimedFolder):
+    def write(self, block):
+        super().write(block)
+        with open(self.folder / "series.txt", "a") as index: print(f"part-{block.iteration}", file=index)
+        (self.folder / f"to-part-{block.iteration}").symlink_to(f"part-{block.iteration}")
+    def result(self, block, state):
+        names = (self.folder / "series.txt").read_text().split()
+        return self.x, sum((self.folder / f"to-{name}").exists() for name in names)
+
+class FolderInState(TimedFolder):
+    def setup(self, block): return {"out": str(self.folder)}
+    def step(self, block, state):
+        Path(state["out"], f"part-{block.iteration}").touch()
+        return block.iteration + 1 >= self.steps
+    def result(self, block, state): return self.x, len(os.listdir(state["out"]))
+
+class TwoLinesInC(HeadingInC):
+    def cache(self, block):
+        log = super().cache(block)
+        self.libc.fputs(b"%d %d\\n" % (self.x, self.steps), log)
+        return log
+    def result(self, block, state): return [*map(int, Path("log.txt").read_text().split()[1:3])]
+
+class HeadingIfEmpty(Heading):
+    def write(self, block): block.cache.tell() == 0 or super().write(block)
+
+class KeptAndListed(KeptPaths):
+    def result(self, block, state): return os.listdir(self.folder)
+"""
+
+
+@pytest.mark.parametrize("name", ["LoggedPaths", "IndexAndLink", "FolderInState", "TwoLinesInC", "HeadingIfEmpty"])
+def test_an_extended_job_finds_its_files_however_it_has_named_or_headed_them(client, tmp_path, name):
+    first = run(client, tmp_path, name, {}, JOBS + NAMED)
+    second = run(client, tmp_path, name, {"steps": 4, "x": 100}, JOBS + NAMED, from_job=first.id)
+    assert second.state == "completed", second.error
+    assert list(client.result(second.id)) == [100, 4]
+
+
+def test_a_job_stops_if_it_would_list_a_timed_folder_that_lacks_a_file_whose_path_it_has_kept(client, tmp_path):
+    first = run(client, tmp_path, "KeptAndListed", {}, JOBS + NAMED)
+    second = run(client, tmp_path, "KeptAndListed", {"steps": 4}, JOBS + NAMED, from_job=first.id)
+    assert "kept.txt, which this job would list" in str(second.error)

@@ -30,8 +30,9 @@ def test_an_extended_job_finds_its_own_setting_and_the_earlier_steps_in_one_pick
 
 
 KEPT = """
+def names_in(folder): return os.listdir(folder)
 class KeptAndListed(KeptPaths):
-    def result(self, block, state): return os.listdir(self.folder)
+    def result(self, block, state): return names_in(self.folder)
 
 class AllKept(Base):
     blocks = 2
@@ -51,7 +52,7 @@ class AllKept(Base):
 def test_a_file_whose_path_a_hook_has_kept_is_in_the_new_timed_folder(client, tmp_path):
     first = run(client, tmp_path, "KeptAndListed", {}, JOBS + KEPT)
     second = run(client, tmp_path, "KeptAndListed", {"steps": 4}, JOBS + KEPT, from_job=first.id)
-    assert "kept.txt" in client.result(second.id)
+    assert "kept.txt" in (second.error or client.result(second.id))
 
 
 @pytest.mark.xfail(reason="a position that the job has kept would lead to other bytes", strict=True)
@@ -70,72 +71,49 @@ def test_a_job_finds_its_files_both_by_their_kept_paths_and_in_the_new_timed_fol
         assert list(client.result(job.id)) == [x, steps]
 
 
-SHORT = """
-class ShortName(TimedFolder):
+UNSEEN = """
+class WordInC(HeadingInC):
+    def cache(self, block):
+        log = super().cache(block)
+        self.libc.fputs(b"weno\\n" if self.steps > 2 else b"upwind\\n", log)
+        return log
+    def result(self, block, state): return "weno" in Path("log.txt").read_text()
+
+class DrawsAndReads(Metadata):
+    def cache(self, block): Path("run.json").write_text(json.dumps([Path("SETTING").read_text(), np.random.rand()]))
+    def write(self, block): Path("run.json").write_text(Path("run.json").read_text() + " ")
+    def result(self, block, state): return super().result(block, state)[0] == "4"
+"""
+
+
+@pytest.mark.xfail(reason="the difference cannot be told from chance", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(("name", "params"), [("WordInC", {"steps": 4}), ("DrawsAndReads", {})])
+def test_a_new_setting_gets_into_a_file_that_the_steps_also_write(client, tmp_path, name, params):
+    source = JOBS + UNSEEN.replace("SETTING", str(setting := tmp_path.with_suffix(".setting")))
+    setting.write_text("2")
+    first = run(client, tmp_path, name, {}, source)
+    setting.write_text("4")
+    second = run(client, tmp_path, name, params, source, from_job=first.id)
+    assert "--variables" in str(second.error) or client.result(second.id)
+
+
+DRAWN = """
+class DrawnFolder(TimedFolder):
     blocks = 1
     def cache(self, block):
-        self.folder = Path(f"run_{uuid.uuid4().hex[:6]}")
+        self.folder = Path(f"run_{int.from_bytes(os.urandom(8))}")
         self.folder.mkdir()
 """
 
 
-@pytest.mark.xfail(reason="so short a name may come from a parameter", strict=False)
-def test_a_folder_that_is_named_by_six_digits_of_a_uuid_keeps_its_files(client, tmp_path):
-    first = run(client, tmp_path, "ShortName", {}, JOBS + SHORT)
-    second = run(client, tmp_path, "ShortName", {"steps": 4}, JOBS + SHORT, from_job=first.id)
+@pytest.mark.xfail(reason="such a number may come from a parameter", raises=AssertionError, strict=True)
+def test_a_folder_that_is_named_by_a_random_number_keeps_its_files(client, tmp_path):
+    first = run(client, tmp_path, "DrawnFolder", {}, JOBS + DRAWN)
+    second = run(client, tmp_path, "DrawnFolder", {"steps": 4}, JOBS + DRAWN, from_job=first.id)
     assert client.result(second.id)[1] == 4
 
 
-MISLED = """
-class LooksUpItsKey(Base):
-    def cache(self, block):
-        self.key, database = str(uuid.uuid4()), sqlite3.connect("run.db", isolation_level=None)
-        database.executescript("create table runs (id primary key, steps); create table done (iteration)")
-        database.execute("insert into runs values (?, ?)", [self.key, self.steps])
-        return database
-    def write(self, block): block.cache.execute("insert into done values (0)")
-    def result(self, block, state): return dict(block.cache.execute("select * from runs")).get(self.key)
-
-class MemberByParameter(Archive):
-    def cache(self, block):
-        (archive := zipfile.ZipFile("run.zip", "w")).writestr(f"for-{self.steps}", "x")
-        return archive
-    def result(self, block, state): return len(block.cache.namelist()) - 1
-
-class SettingElsewhere(Metadata):
-    def cache(self, block): Path("run.json").write_text(json.dumps([int(Path("SETTING").read_text()), 0]))
-"""
-
-
-@pytest.mark.xfail(reason="the merge takes a wrong guess", raises=AssertionError, strict=True)
-@pytest.mark.parametrize("name", ["LooksUpItsKey", "MemberByParameter"])
-def test_an_extended_job_is_right_or_stops(client, tmp_path, name):
-    first = run(client, tmp_path, name, {}, JOBS + MISLED)
-    second = run(client, tmp_path, name, {"steps": 4}, JOBS + MISLED, from_job=first.id)
-    assert "--variables" in str(second.error) or [client.result(job.id) for job in (first, second)] == [2, 4]
-
-
-@pytest.mark.xfail(reason="a build's record has only some of its inputs", raises=AssertionError, strict=True)
-def test_a_new_setting_that_the_build_reads_elsewhere_gets_into_its_file(client, tmp_path):
-    job, source = None, JOBS + MISLED.replace("SETTING", str(setting := tmp_path.with_suffix(".setting")))
-    for value in 9, 100:
-        setting.write_text(str(value))
-        job = run(client, tmp_path, "SettingElsewhere", {}, source, from_job=job and job.id)
-    assert "--variables" in str(job.error) or client.result(job.id) == [100, 2]
-
-
-PACKED = """
-class Packed(Base):
-    def cache(self, block):
-        (file := gzip.open("run.gz", "wb")).write(bytes([self.x, 0]))
-        return file
-    def write(self, block): block.cache.write(b"1")
-    def result(self, block, state): return block.cache.close() or gzip.open("run.gz").read()[0]
-"""
-
-
-@pytest.mark.xfail(reason="a compressed file that is not text is taken whole", strict=True)
-def test_a_new_setting_in_an_open_compressed_file_is_not_ignored(client, tmp_path):
-    first = run(client, tmp_path, "Packed", {}, JOBS + PACKED)
-    second = run(client, tmp_path, "Packed", {"steps": 4, "x": 100}, JOBS + PACKED, from_job=first.id)
-    assert second.state == "failed" or client.result(second.id) == 100
+@pytest.mark.xfail(reason="a row is known only by its place, so the job asks for `--variables`", strict=True)
+def test_rows_with_no_keys_are_merged(client, tmp_path):
+    first = run(client, tmp_path, "ShiftedRows", {})
+    assert run(client, tmp_path, "ShiftedRows", {"x": 100}, from_job=first.id).state == "completed"

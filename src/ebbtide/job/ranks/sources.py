@@ -19,7 +19,7 @@ Definition = ast.FunctionDef | ast.Lambda
 CLOCKS = re.compile(r"time|time_ns|now|utcnow|today|monotonic|perf_counter|getp?pid|gethostname|mktime|strftime")
 _SEEDERS = re.compile(r"seed|srand\d*|default_rng|Random|RandomState|SeedSequence|PCG64|Philox|MT19937|SFC64")
 OPENERS = re.compile(r"fileno|detach|pipe2?|dup2?|mkstemp|openpty|\w*fd(_\w+)?|CDLL|cdll|dlopen|load_library|FFI")
-_POSITIONS = re.compile(r"l?seek|tell|f?truncate|getsize|st_size")
+POSITIONS = re.compile(r"l?seek|tell|f?truncate|getsize|st_size")
 _WEAK = re.compile(r"weakref|Weak(Set|Method|KeyDictionary|ValueDictionary)")
 _EXTENSIONS = re.compile(r"overload(_\w+)?|intrinsic|lower_\w+|generated_jit")
 
@@ -112,7 +112,7 @@ def can_get_descriptors(modules: Iterable[ModuleType]) -> bool:
 
 def uses_positions(modules: Iterable[ModuleType]) -> bool:
     """Whether the code may ask for a position in a file or for its size, or set one."""
-    return _may_name(_python_files(modules), _POSITIONS)
+    return _may_name(_python_files(modules), POSITIONS)
 
 
 def may_name(modules: Iterable[ModuleType], names: re.Pattern[str]) -> bool:

@@ -11,8 +11,8 @@ from typing import Any
 from ebbtide.job.ranks import sources
 
 _PURE = frozenset(
-    "Path abs allreduce bool ceil cos exp float floor format get int join len max mean min norm perf_counter "  # noqa: SIM905
-    "round sin sqrt std str sum time".split()
+    "Path abs allreduce bool ceil cos exp float floor format get getsize int join len max mean min "  # noqa: SIM905
+    "norm perf_counter round sin sqrt stat std str sum time".split()
 )
 
 

@@ -438,6 +438,14 @@ def parts_of(path: str, to_change: bool = False) -> Iterator[Part | None]:
             Path(path).write_bytes("".join(lines).encode("latin-1"))
 
 
+def keys_in(path: str) -> set[Any]:
+    """The strings in the primary keys of a SQLite database."""
+    with suppress(*ERRORS), parts_of(path) as database:
+        tables = (one for one in (database.parts.values() if database else ()) if isinstance(one, _Table))
+        return {key for table in tables for row in table.rows() for key in table._key_of(row) if type(key) is str}
+    return set()
+
+
 def _document_in(text: bytes) -> Part | None:
     with suppress(ValueError):
         return _from_json(json.loads(text)) if text.startswith((b"{", b"[")) else None

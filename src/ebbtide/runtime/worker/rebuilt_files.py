@@ -9,21 +9,20 @@ import gzip
 import importlib
 import lzma
 import os
-import re
 import shutil
 import sys
 import zipfile
 from contextlib import suppress
 from enum import Enum, auto
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import Any, BinaryIO, NamedTuple
 
 import numpy as np
 from msgspec import structs
 
 from ebbtide.job.ranks import reopening, unseen_access, writers
-from ebbtide.runtime.worker import open_files
-from ebbtide.runtime.worker.built_files import START, Built, is_librarys
+from ebbtide.runtime.worker import headings, open_files
+from ebbtide.runtime.worker.built_files import START, Built, is_librarys, piece_of
 from ebbtide.runtime.worker.carried_files import PIECE_BYTES
 from ebbtide.runtime.worker.file_parts import (
     ERRORS,
@@ -41,8 +40,6 @@ from ebbtide.store.files import StoredFile
 _NPY = b"\x93NUMPY"
 _COMPRESSORS = {b"\x1f\x8b": gzip, b"BZh": bz2, b"\xfd7zXZ": lzma}
 _MOST_HEADING_BYTES = 1 << 16
-# A UUID and the worker's folder count as numbers.
-_NUMBER = rb" *+(?:[0-9a-f]{8}-[-0-9a-f]{27}|/\S+/code\b|[-+]?+\d[\d.]*+(?:[eEdD][-+]?\d+)?+) *+"
 
 
 class Outcome(Enum):
@@ -54,11 +51,18 @@ class Outcome(Enum):
     CONFLICT = auto()
 
 
+class Habits(NamedTuple):
+    """How the job's hooks use files."""
+
+    uses_positions: bool
+    keeps_offsets: bool
+
+
 class Merge:
     """Of the build's file at `path`, whose record is `new`, and a `copy` of the saved one that it may change."""
 
-    def __init__(self, path: str, new: Built | None, copy: str, entry: StoredFile, uses_positions: bool) -> None:
-        self._path, self._copy, self._entry, self._uses_positions = path, copy, entry, uses_positions
+    def __init__(self, path: str, new: Built | None, copy: str, entry: StoredFile, habits: Habits) -> None:
+        self._path, self._copy, self._entry, self._habits = path, copy, entry, habits
         self._base, self._new = Built.of(entry), new
         self.record = self._base  # of the file that comes out
 
@@ -71,10 +75,10 @@ class Merge:
         base, new = self._base, self._new
         if not base or not new or not ((base.outline and new.outline) or (base.pieces and new.pieces)):
             return self._compare() if has_new_params else Outcome.SAVED
-        if not base.is_replaced and writers.descriptors_of(self._path) and (outcome := self._merge_packed()):
+        if not base.is_replaced and writers.descriptors_of(self._path) and (outcome := self._merge_packed(base)):
             return outcome
         if self._are_alike(base, new):
-            return Outcome.MERGED if has_new_params and self._renumber(base, new) else Outcome.SAVED
+            return self._renumber(base, new) if has_new_params else Outcome.SAVED
         if base.is_replaced and not (base.may_be_read or unseen_access.by_compiled_code()):
             return Outcome.SAVED
         self.record = record = structs.replace(base, pieces=dict(new.pieces), outline=new.outline)
@@ -87,7 +91,7 @@ class Merge:
             return outcome
         if is_librarys(self._path) and base.outline:
             return self._fill()
-        if is_plain and self._uses_positions and self._is_stream() and not base.is_replaced:
+        if is_plain and self._habits.uses_positions and self._is_stream() and not base.is_replaced:
             return self._fill()  # the hooks have gone back to the heading
         return self._compare()
 
@@ -121,7 +125,9 @@ class Merge:
     def _splice(self, base: Built, new: Built, places: dict[int, int], record: Built) -> Outcome:
         """Puts this build's pieces in place of the other's."""
         own = _places_in(self._path, new)
-        if self._uses_positions and any(base.pieces[one].size != new.pieces[one].size for one in own.keys() & places):
+        if self._habits.keeps_offsets and any(
+            base.pieces[one].size != new.pieces[one].size for one in own.keys() & places
+        ):
             return Outcome.CONFLICT  # the job may have noted an offset
         record.pieces, reopening.growths[self._path] = {}, []
         with open(self._copy, "rb") as saved, open(self._path, "rb") as built, _anew(self._copy) as merged:
@@ -138,7 +144,7 @@ class Merge:
             shutil.copyfileobj(saved, merged)
         return Outcome.MERGED
 
-    def _renumber(self, base: Built, new: Built) -> bool:
+    def _renumber(self, base: Built, new: Built) -> Outcome:
         """A heading that was in compiled code's buffer is in no record. It is the same text, with any numbers."""
         size, recorded = os.path.getsize(self._path), sum(piece.size for piece in new.pieces.values())
         if (
@@ -147,40 +153,49 @@ class Merge:
             or not recorded < size < _MOST_HEADING_BYTES
             or not self._is_stream()
         ):
-            return False
-        if b"\0" in (heading := Path(self._path).read_bytes()) or not _has_clear_end(heading):
-            return False
+            return Outcome.SAVED
         with open(self._copy, "rb") as saved:
-            old = _with_any_numbers(heading).match(saved.read(PIECE_BYTES))
-            if not old or (self._uses_positions and old.end() != size):
-                return False
-            saved.seek(old.end())
+            heading, start = Path(self._path).read_bytes(), saved.read(PIECE_BYTES)
+            if b"\0" in heading or start.startswith(heading) or not headings.is_like(heading, start):
+                return Outcome.SAVED
+            if (end := headings.end_in(heading, start)) is None or (self._habits.keeps_offsets and end != size):
+                is_rewritten = len(start.splitlines()) <= len(heading.splitlines())  # as after a `rewind`
+                return (
+                    Outcome.SAVED
+                    if is_rewritten or headings.differs_only_in_times(heading, start)
+                    else Outcome.CONFLICT
+                )
+            saved.seek(end)
             with _anew(self._copy) as merged:
                 merged.write(heading)
                 shutil.copyfileobj(saved, merged)
-        return True
+        return Outcome.MERGED
 
-    def _merge_packed(self) -> Outcome | None:
+    def _merge_packed(self, base: Built) -> Outcome | None:
         """If it is a compressed stream or an archive, to which the hooks can only have added."""
         with suppress(OSError, EOFError, zipfile.BadZipFile, lzma.LZMAError):
             if head_of(self._path).startswith(b"PK\x03\x04"):
-                return self._merge_members()
+                return self._merge_members(base)
             for head, module in _COMPRESSORS.items():
                 if head_of(self._path).startswith(head):
                     return self._merge_compressed(module.open)
         return None
 
-    def _merge_members(self) -> Outcome:
+    def _merge_members(self, base: Built) -> Outcome:
+        built_to = base.pieces[START].size if START in _places_in(self._copy, base) else 0
         with zipfile.ZipFile(self._path) as built, zipfile.ZipFile(self._copy) as saved:
             members = [(built, one) for one in built.infolist()]
             own = set(built.namelist())
             for one in saved.infolist():  # a hook may have added another of the same name
-                members += [(saved, one)] * (one.filename not in own)
+                members += [(saved, one)] * (one.filename not in own and one.header_offset >= built_to)
                 own.discard(one.filename)
             with zipfile.ZipFile(draft := f"{self._copy}.draft", "w") as merged:
                 for archive, one in members:
                     with archive.open(one) as source, merged.open(copy.copy(one), "w") as target:
                         shutil.copyfileobj(source, target)
+                starts = [*(one.header_offset for one in merged.infolist()), merged.start_dir]
+            with open(draft, "rb") as file:
+                self.record = structs.replace(base, pieces={START: piece_of(file, 0, starts[len(built.infolist())])})
         os.replace(draft, self._copy)
         return Outcome.MERGED
 
@@ -189,12 +204,12 @@ class Merge:
             heading = built.read(_MOST_HEADING_BYTES)
             if (start := saved.read(PIECE_BYTES)).startswith(heading):
                 return Outcome.SAVED
-            if b"\0" in heading:  # such as a tar file, in which times cannot be told from settings
-                return Outcome.SAVED
-            if built.read(1) or not _has_clear_end(heading) or not (old := _with_any_numbers(heading).match(start)):
+            if b"\0" in heading:
+                return Outcome.SAVED if headings.differs_only_in_times(heading, start) else Outcome.CONFLICT
+            if built.read(1) or (end := headings.end_in(heading, start)) is None:
                 return Outcome.CONFLICT
             with open_stream(draft := f"{self._copy}.draft", "wb") as merged:
-                merged.write(heading + start[old.end() :])
+                merged.write(heading + start[end:])
                 shutil.copyfileobj(saved, merged)
         os.replace(draft, self._copy)
         return Outcome.MERGED
@@ -226,16 +241,6 @@ class Merge:
     def _fill(self) -> Outcome:
         with open(self._copy, "rb") as saved:
             return Outcome.BUILT if _fill_larger(self._path, saved) else Outcome.CONFLICT
-
-
-def _has_clear_end(heading: bytes) -> bool:
-    """A further line with only numbers in it could pass for the first that the steps wrote."""
-    *earlier, last = heading.splitlines() or [b""]
-    return heading.endswith(b"\n") and (not earlier or bool(re.sub(_NUMBER, b"", last).strip(b" ,;\t")))
-
-
-def _with_any_numbers(text: bytes) -> re.Pattern[bytes]:
-    return re.compile(_NUMBER.join(map(re.escape, re.split(_NUMBER, text))))
 
 
 def _places_in(path: str, record: Built) -> dict[int, int]:

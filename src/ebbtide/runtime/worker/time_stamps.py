@@ -7,7 +7,7 @@ from typing import Any
 
 _BEGAN = time.time()
 _OLDEST_S = 3600
-_UUID = re.compile(r"[0-9a-f]{8}-?[0-9a-f]{4}-?4[0-9a-f]{3}-?[89ab][0-9a-f]{3}-?[0-9a-f]{12}")
+UUID = re.compile(r"[0-9a-f]{8}-?[0-9a-f]{4}-?4[0-9a-f]{3}-?[89ab][0-9a-f]{3}-?[0-9a-f]{12}")
 _GAP = "[-_:./ Thm]?"
 _DATES = ("%Y|%m|%d", "%d|%m|%Y", "%m|%d|%Y", "%Y|%b|%d", "%d|%b|%Y")
 _SHORT_DATES = ("%y|%m|%d", "%d|%m|%y", "%m|%d|%y", "%m|%d", "%d|%m", "%b|%d", "%a %b %e")  # only before a time
@@ -41,7 +41,7 @@ def _within(first_minute: int, last_minute: int) -> re.Pattern[str]:
 def without_times(value: Any) -> Any:
     """Nor with a UUID, which differs between equal builds too."""
     if isinstance(value, str):
-        return recent().sub("", _UUID.sub("", value) if draws_uuids else value)
+        return recent().sub("", UUID.sub("", value) if draws_uuids else value)
     return None if isinstance(value, int | float) and _BEGAN - 1 <= value <= time.time() + 1 else value
 
 

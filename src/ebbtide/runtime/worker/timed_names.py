@@ -1,6 +1,7 @@
 """Gives this job's paths to the files of another, if each build makes those paths from the time or by chance.
 
 A file stays where it is if a hook has kept its path in the state, a variable, a link or a text file.
+If a hook will then list the new folder, the user must choose.
 """
 
 import ast
@@ -9,11 +10,16 @@ import re
 import stat
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
+from types import SimpleNamespace
 
 from msgspec import structs
 
-from ebbtide.job.ranks import saving, sources
-from ebbtide.job.ranks.rank import Rank
+from ebbtide.job.api import JobError
+from ebbtide.job.engine.core import HeldBlock
+from ebbtide.job.ranks import file_uses, saving, sources
+from ebbtide.job.spec import ORIGIN_TERM, Variables
+from ebbtide.job.values import loads
 from ebbtide.protocol.files import CarriedFile
 from ebbtide.runtime.worker import time_stamps
 from ebbtide.runtime.worker.inherited_files import is_inherited
@@ -25,20 +31,30 @@ _MOST_SEARCHED_BYTES = 4 << 20  # of each. Their arrays come last.
 _LONGEST_PATH = 4096
 _DATE_AND_TIME = 12  # digits. Fewer may pass for a part of any name.
 _UUID = r"(?<![^\W_])(?=[-\d]*[a-f])[0-9a-f]{8}[-0-9a-f]*(?![^\W_])"  # or its first part
+_SHORT = re.compile(r"[\w.(]*uuid4\(\)(?:\.hex|\))\[:([4-7])\]|[\w.]*token_hex\(([23])\)")
+_CHOICE = "Take the name from a parameter, or leave the file where it is with `submit --from JOB --variables saved`"
 
 
 def renamed(
-    files: list[CarriedFile], ranks: Mapping[int, Rank], used: Mapping[int, list[str]], values: Mapping[int, Saved]
+    files: list[CarriedFile],
+    blocks: Mapping[int, HeldBlock],
+    used: Mapping[int, list[str]],
+    values: Mapping[int, Saved],
+    choice: Variables,
 ) -> list[CarriedFile]:
-    """`used` has the paths that each block's build has opened or made."""
+    """`used` has the paths that each block's build has opened or made. Raises JobError if the user must choose."""
+    ranks = {block: held.rank for block, held in blocks.items()}
     modules = [module for rank in ranks.values() if rank.context for module in rank.context.modules.values()]
     reads_clock = sources.may_name(modules, sources.CLOCKS)
     trees = sources.trees(modules)
     calls = [node for tree in trees for node in ast.walk(tree) if isinstance(node, ast.Call)]
-    drawn = list(_drawn_by(calls))
-    movable = {id(file): file for file in files if is_inherited(file) and not file.entry.is_older}
+    drawn = list(_drawn_by(calls)) + [
+        pattern for tree in trees for node in ast.walk(tree) for pattern in _cut_short(node)
+    ]
+    movable = {id(file): file for file in files if _is_movable(file)}
     linked = _names_in(os.fsdecode(file.data) for file in files if stat.S_ISLNK(file.entry.mode))
-    contents, changes = b"".join(file.data for file in files if b"\0" not in file.data), {}
+    texts = [bytes(file.data) for file in files if stat.S_ISREG(file.entry.mode) and b"\0" not in file.data]
+    changes = defaultdict[int, dict[str, str]](dict)
     for block, rank in ranks.items():
         saved = [file.entry for file in movable.values() if block in file.entry.blocks]
         own, built = (
@@ -48,16 +64,43 @@ def renamed(
         names = _drawn_names(own, built, drawn)
         if reads_clock:
             names |= _timed_names(own, _names_in(rank.texts()), _names_in(os.fsdecode(one.path) for one in saved))
-        if not (names := {old: new for old, new in names.items() if old not in linked}):
+        if not names:
             continue
-        known, kept = own | _names_in(rank.texts()), _texts_in(*values[block]) + contents
-        paths = _new_paths(saved, set(used[block]), names).items()
-        changes[block] = {
-            old: new
-            for old, new in paths
-            if old != new and (os.path.basename(new) in known or os.fsencode(os.path.basename(old)) not in kept)
-        }
+        known, kept = own | _names_in(rank.texts()), _texts_in(*values[block])
+        pinned = names.keys() & (linked | _folders_in(values[block][0], names, file_uses.names_used(modules, ["step"])))
+        view = SimpleNamespace(index=block, count=rank.block.count, cache=blocks[block].cache)
+        listed = list(file_uses.patterns_listed(modules, rank.job, view))
+        for old, new in _new_paths(saved, set(used[block]), names).items():
+            *folders, name = old.split("/")
+            is_named = os.path.basename(new) in known
+            is_kept = (
+                not pinned.isdisjoint(folders)
+                or name in linked & pinned
+                or (not is_named and os.fsencode(name) in kept)
+            )
+            is_listed = old != new and any(map(Path(new).absolute().match, listed))
+            if is_kept and is_listed and choice == "changed":
+                raise JobError(
+                    f"the saved job had kept the path of {old}, which this job would list as {new}. {_CHOICE}"
+                )
+            words = [os.fsencode(one) for one in (name, *names.keys() & folders)]
+            if not is_kept and (is_named or is_listed or not any(all(one in text for one in words) for text in texts)):
+                changes[block][old] = new
     return [one for file in files for one in (_moved(file, changes) if id(file) in movable else [file])]
+
+
+def _is_movable(file: CarriedFile) -> bool:
+    entry = file.entry
+    is_link = entry.seat < 0 and entry.term == ORIGIN_TERM and stat.S_ISLNK(entry.mode)
+    return (is_link or is_inherited(file)) and not entry.is_older
+
+
+def _folders_in(state: memoryview, names: Iterable[str], keys: set[str]) -> set[str]:
+    """The last names of the paths that the state has under these keys."""
+    start = bytes(state[:_MOST_SEARCHED_BYTES])
+    if not any(os.fsencode(name) in start for name in names) or type(entries := loads(state)) is not dict:
+        return set()
+    return {Path(one).name for key, one in entries.items() if key in keys and isinstance(one, str | Path)}
 
 
 def _drawn_by(calls: list[ast.Call]) -> Iterator[tuple[str, str]]:
@@ -67,10 +110,22 @@ def _drawn_by(calls: list[ast.Call]) -> Iterator[tuple[str, str]]:
         yield rf"(?<!\d){os.getpid()}(?!\d)", r"\d+"
     if called & {"uuid1", "uuid4", "token_hex"} and "hexdigest" not in called:
         yield _UUID, _UUID
+    elif "uuid4" in called:  # only a whole one can be told from a hash
+        yield (rf"(?<![^\W_]){time_stamps.UUID.pattern}(?![^\W_])",) * 2
     for call in calls:
         given = {one.arg: getattr(one.value, "value", None) for one in call.keywords}
         if sources.last_name(call.func) in ("mkdtemp", "mkstemp") and "dir" in given:
             yield (rf"(?<=^{re.escape(str(given.get('prefix', 'tmp')))})\w{{8}}",) * 2
+
+
+def _cut_short(node: ast.AST) -> list[tuple[str, str]]:
+    """As `_drawn_by`, for a few hexadecimal digits. With no letter in either job's, they may be a parameter."""
+    if not isinstance(node, ast.Subscript | ast.Call) or sources.names_in(node).isdisjoint(("uuid4", "token_hex")):
+        return []
+    if not (found := _SHORT.fullmatch(ast.unparse(node))):
+        return []
+    digits = rf"(?<![^\W_])[0-9a-f]{{{found[1] or 2 * int(found[2])}}}(?![^\W_])"
+    return [(with_letter := rf"(?=\d*[a-f]){digits}", digits), (digits, with_letter)]
 
 
 def _texts_in(state: memoryview, variables: memoryview | None) -> bytes:

@@ -124,6 +124,7 @@ class WorkingDirectory(Files):
         self._built = BuiltFiles(self._is_as_built, descent.job)
         self.users.before_writing = self._before_writing
         self._others_folders = defaultdict[int, dict[str, StoredFile]](dict)  # by each block that has not used them
+        self._descent = descent
         self._inherited = InheritedFiles(self._scratch, self._built, descent)
         self._inherited_values: dict[int, timed_names.Saved] = {}
         self._left: set[str] = set()  # written by blocks that have left
@@ -578,7 +579,7 @@ class WorkingDirectory(Files):
             return files
         used = {block: self.users.used_by(user) for user, block in self._blocks_by_user(blocks).items()}
         names = {block: [os.fsdecode(self._relative(path)) for path in paths] for block, paths in used.items()}
-        files = timed_names.renamed(files, {block: one.rank for block, one in blocks.items()}, names, saved)
+        files = timed_names.renamed(files, blocks, names, saved, self._descent.choice)
         for file in files:
             if file.entry.name != os.fsdecode(file.entry.path):
                 reopening.new_paths[str(self._start / file.entry.name)] = self._path(file)
@@ -589,7 +590,7 @@ class WorkingDirectory(Files):
         status = _status(path := self._path(file)) if is_inherited(file) and file.share != "name" else None
         if not status or not stat.S_ISREG(status.st_mode) or not self._is_written(path, status):
             return file
-        return self._inherited.join(file, path, _uses_positions({block: one for block, one in blocks.items() if one}))
+        return self._inherited.join(file, path, [one.rank for one in blocks.values() if one])
 
     def _merge(self, file: CarriedFile) -> bool:
         """Returns whether it is a map, and the version that is here now has all that its blocks wrote."""
