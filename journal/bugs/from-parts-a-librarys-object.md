@@ -13,6 +13,7 @@ Release 0.4.0 does the same.
 
 **Open.** A new tester (a model) found that objects in named tuples, in arrays and inside a library's other objects are still parted. Rejoining those
 too was undone: another tester showed that it parted an XML tree's elements from frozensets and iterators that held them, which 0.4.0 runs rightly.
-`tests/known_issues/test_variables.py` has the case.
+It is now done only for a class whose own `__hash__` uses `id`, as that of `uncertainties` does. If a copy of such an object is still held afterwards,
+as by a named tuple, the job stops. Other classes are still parted: `tests/known_issues/test_variables.py` has the case.
 
-**Test.** `test_a_job_that_starts_from_another_does_not_part_a_librarys_object_from_itself` in `tests/ranks/test_holders.py`.
+**Test.** `test_a_job_that_starts_from_another_does_not_part_a_librarys_object_from_itself` in `tests/ranks/test_holders.py`, and the test after it.

@@ -7,9 +7,9 @@ from tests.ranks.test_origins import SETUP
 from tests.upgrade.test_stored_variables import JOBS, WORK_SPACE, resume
 
 
-@pytest.mark.xfail(reason="an array that is passed on may be set anew by the call", strict=True)
+@pytest.mark.xfail(reason="an array that is passed to a library may be set anew by the call", strict=True)
 def test_data_that_a_function_keeps_in_a_scratch_array_is_not_dropped_by_an_upgrade(tmp_path):
-    resume(tmp_path, "Sums", "seen != 1", JOBS.replace("self.work[0] += 1", "np.add(self.work, 1, self.work)"))
+    resume(tmp_path, "Sums", "seen != 1", JOBS.replace("self.work[0] += 1", "np.add.at(self.work, 0, 1)"))
 
 
 @pytest.mark.xfail(reason="the source does not show that no step needs what the old checkpoint lacks", strict=True)
@@ -92,3 +92,24 @@ def test_an_option_that_no_step_needs_does_not_start_a_job_of_0_4_0_again(tmp_pa
 def test_a_job_that_starts_from_another_ignores_no_use_of_a_new_parameter_in_setup(tmp_path, setup):
     found = go_on(tmp_path, SETUP.format(setup), 1, 10)[0]
     assert found == 10 or "--variables" in str(found)
+
+
+@pytest.mark.xfail(reason="the source does not show which file a step reads", strict=True)
+def test_a_file_in_the_cache_that_no_step_reads_does_not_start_an_older_job_again(tmp_path):
+    source = """
+    class Job(Base):
+        def cache(self, block): return open(__file__)
+        def step(self, block, state): open(__file__).read()
+    """
+    assert go_on(tmp_path, source, how="old")[0] == 0
+
+
+@pytest.mark.xfail(reason="the steps may have read its first value, so the job asks for `--variables`", strict=True)
+def test_an_environment_variable_that_each_step_sets_anew_may_start_differently(tmp_path):
+    source = """
+    import os
+    class Job(Base):
+        def __init__(self, x): self.x, os.environ["LEFT"] = x, str(x)
+        def step(self, block, state): state["u"][0] = os.environ["LEFT"] = str(self.x - 1)
+    """
+    assert go_on(tmp_path, source, 1, 10)[0] == 9

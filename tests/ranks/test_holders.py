@@ -86,6 +86,18 @@ def test_a_job_that_starts_from_another_does_not_part_a_librarys_object_from_its
     assert moves.moved(folder, inherits="changed") == moves.plainly(folder)
 
 
+def test_nor_one_in_an_array_if_its_class_is_hashed_by_identity(installed):
+    source = "class Source:\n    def __reduce__(self): return Source, ()\n    def __hash__(self): return id(self)"
+    (installed / "errors.py").write_text(source)
+    body = """
+        def build(self): self.array = np.array([errors.Source()])
+        def start(self, block): self.kept = self.array.copy()
+        def see(self, block): return self.kept[0] is self.array[0]
+    """
+    moves.write_probe(folder := installed.with_name("job"), body, "import errors")
+    assert moves.moved(folder, inherits="changed") == moves.plainly(folder)
+
+
 NOISE = """
 class Noise:
     def __init__(self): self.rng, self.bound = np.random.default_rng(1), functools.cache(self.draw)

@@ -371,6 +371,8 @@ class Job(Base):
         "self.flux = state['v'] * 2; state['v'] += self.flux",
         "seed = int(block.iteration); np.random.seed(seed); state['v'] += np.random.rand()",
         "np.random.seed(block.iteration); state['v'] += np.random.rand()",
+        "seed = min(block.iteration, 3); np.random.seed(seed); state['v'] += np.random.rand()",
+        "for k in range(3): np.random.seed(block.iteration + k); state['v'] += np.random.rand()",
     ],
 )
 def test_work_space_is_no_loss_for_an_old_checkpoint(tmp_path, step):
@@ -406,6 +408,7 @@ def test_a_generator_that_only_setup_seeds_is_no_work_space_if_a_step_draws_unse
     ("cache", "step", "is_lost"),
     [
         ("open(__file__)", "list(zip(range(3), block.cache))", True),
+        ("dict(file=open(__file__), text='ab')", "list(zip(range(3), block.cache['text'])).sort()", False),
         ("iter([1, 2])", "next(block.cache)", True),
         ("dict(file=open(__file__))", "block.cache['file'].readline()", True),
         ("open(__file__)", "block.cache.seek(block.iteration); block.cache.read(1)", False),

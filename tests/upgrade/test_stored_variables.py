@@ -116,6 +116,21 @@ def test_a_scratch_array_is_lost_only_if_it_carries_data(tmp_path):
     resume(tmp_path, "Sums", "seen == 1", WORK_SPACE.replace(".fill(0)", " *= 0"))
 
 
+def test_a_scratch_array_is_followed_into_functions_and_under_its_other_names(tmp_path):
+    passed = JOBS.replace("self.work[0] += 1", "count(self.work)") + "def count(sums): np.add(sums, 1, sums)"
+    resume(tmp_path, "Sums", "'the scratch array self.work' in str(seen)", passed)
+    viewed = JOBS.replace(
+        "): self.work = ebbtide.scratch(1)", ", steps=0): self.work = ebbtide.scratch(1); self.flat = self.work[:]"
+    )
+    resume(
+        tmp_path,
+        "Sums",
+        "seen == 1",
+        viewed.replace("self.work[0] += 1", "self.flat[:] = 0; self.work[0] += 1"),
+        steps=5,
+    )
+
+
 def test_an_option_that_setup_set_in_a_package_is_lost(tmp_path):
     jobs = WORK_SPACE.replace("return {}", "import pandas; pandas.options.display.precision = 3; return {}")
     resume(tmp_path, "Sums", "'did not save pandas.options' in str(seen)", jobs)

@@ -105,7 +105,8 @@ class InheritingRestorer(TrustingRestorer):
         self._place_strays()
         pairs = [(old, (item.first or {}).get(label)) for item, label, _, old in self._unchanged]
         written = (item.obj for key, item in self._built.items.items() if key in self._written)
-        rejoining.rejoin(pairs, (one for one in written if not issubclass(type(one), np.ndarray)), self._built)
+        if (copies := rejoining.rejoin(pairs, written, self._built)) and self._choice != "saved":
+            raise _conflict("a variable", f"would get only a copy of the build's {type(copies[0]).__name__}")
         if self.state is not saved:
             for old, new in zip(state_parts(saved), state_parts(self.state), strict=False):
                 if type(old) is type(new) is np.ndarray and old.shape == new.shape and new.flags.writeable:

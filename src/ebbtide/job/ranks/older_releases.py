@@ -9,16 +9,17 @@ import io
 import re
 import sqlite3
 from collections.abc import Container, Iterable, Iterator
-from types import FunctionType, ModuleType
+from types import FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
 import numpy as np
 
-from ebbtide.job.ranks import derived, objects, sources
-from ebbtide.job.ranks.inventory import CACHE, Inventory, is_scratch
+from ebbtide.job.ranks import derived, objects, older_scratch, sources
+from ebbtide.job.ranks.inventory import CACHE, Inventory
 from ebbtide.job.ranks.losses import LostError
 from ebbtide.job.ranks.passed_variables import Flow
 from ebbtide.job.ranks.saving import ids_in_state, state_parts
+from ebbtide.job.ranks.syntax import syntax_of
 from ebbtide.job.ranks.work_space import WorkSpace
 
 _HOOKS = ("constant", "setup", "step")
@@ -26,7 +27,6 @@ _TAKES_NEXT = re.compile(r"next|__next__|send|islice|read\w*|load\w*|fromfile|fr
 _SETTERS = ("set_option", "set_options", "set_config")
 # Release 0.4.0 saved the settings of these, or they only style pictures.
 _NEED_NO_OPTIONS = ("builtins", "decimal", "logging", "os", "sys", "tempfile", "matplotlib")
-_READERS = ("sum", "mean", "min", "max", "copy", "tolist")
 _MUTATORS = frozenset({"append", "clear", "extend", "fill", "insert", "pop", "remove", "seed", "setdefault", "update"})
 
 
@@ -54,12 +54,27 @@ def read_from_cache(built: Inventory) -> Iterator[str]:
     takes_next = any(map(_TAKES_NEXT.fullmatch, names)) or any(
         isinstance(node, ast.Break) for loop in loops for node in ast.walk(loop)
     )
-    reads_on = (takes_next or "zip" in names) and "seek" not in names
+    takes_next = takes_next or ("zip" in names and not _zips_only_data(built, nodes))
+    reads_on = takes_next and "seek" not in names
     for item in (one for one in built.items.values() if one.path.startswith(CACHE)):
         if issubclass(cls := type(item.obj), io.IOBase):
             yield from [item.path] if reads_on and not (item.obj.closed or item.obj.writable()) else ()
-        elif issubclass(cls, Iterator) and cls is not sqlite3.Cursor and (takes_next or "zip" in names):
+        elif issubclass(cls, Iterator) and cls is not sqlite3.Cursor and takes_next:
             yield item.path
+
+
+def _zips_only_data(built: Inventory, nodes: set[ast.AST]) -> bool:
+    syntax, cache = syntax_of(built.own.values()), built.by_path.get(CACHE)
+    job, block = built.by_path["self"].obj, SimpleNamespace(cache=cache and cache.obj)
+
+    def is_data(node: ast.AST) -> bool:
+        if isinstance(node, ast.List | ast.Tuple) or ast.unparse(node).startswith("range("):
+            return True
+        function = syntax.function_of(node)
+        return type(function and syntax.value_of(node, function, job, block)) in (str, bytes, list, tuple, np.ndarray)
+
+    calls = (syntax.parents[one] for one in nodes if sources.last_name(one) == "zip")
+    return all(isinstance(call, ast.Call) and all(map(is_data, call.args)) for call in calls)
 
 
 def options_from_setup(built: Inventory) -> Iterator[str]:
@@ -119,37 +134,9 @@ def _returns_view(function: sources.Definition) -> bool:
     return any(is_view(one.value) for one in ast.walk(function) if isinstance(one, ast.Return))
 
 
-def scratch_with_data(built: Inventory) -> Iterator[str]:
-    """The scratch arrays that only `setup` fills, or that steps only ever add to. Release 0.4.0 saved none."""
-    trees = sources.trees(built.own.values())
-    once, parents = derived.once_in(tuple(trees)), dict[ast.AST, ast.AST]()
-    for node in once.repeated:
-        parents |= dict.fromkeys(ast.iter_child_nodes(node), node)
-
-    nodes = sources.reached_from("__init__", trees) | sources.reached_from("cache", trees)
-
-    def use_of(node: ast.AST) -> str:
-        while isinstance(parent := parents[node], ast.Subscript) and parent.value is node:
-            node = parent
-        if isinstance(parent, ast.AugAssign) and getattr(parent.value, "value", None) != 0:
-            return "added to" if parent.target is node else "read"
-        is_read = isinstance(parent, ast.BinOp | ast.Compare) or sources.last_name(parent) in _READERS
-        return "read" if is_read else "may be set"
-
-    for item in built.items.values():
-        if is_scratch(item.obj) and "[" not in item.path and (name := derived.name_in(item.path)):
-            uses = {use_of(node) for node in once.repeated if sources.last_name(node) == name}
-            loads = [part for one in nodes if isinstance(one, ast.Tuple | ast.List) for part in one.elts]
-            loads = [one for one in loads if isinstance(getattr(one, "ctx", None), ast.Load)]
-            if any(sources.last_name(one) == name for one in loads):  # so the build may have given it another name
-                continue
-            if uses and "may be set" not in uses and ("added to" in uses or name in once.values):
-                yield item.path
-
-
 def refuse_unsaved(built: Inventory) -> None:
     """Call it once the variables of release 0.4.0 are restored. Raises LostError if the source shows that some lack."""
-    for path in scratch_with_data(built):
+    for path in older_scratch.with_data(built):
         raise not_saved(f"the data in the scratch array {path}")
     for option in options_from_setup(built):
         raise not_saved(option)

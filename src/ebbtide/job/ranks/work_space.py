@@ -5,7 +5,7 @@ Those are the attributes of `self`, and the global generators, that every functi
 
 import ast
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from functools import lru_cache
 
 from ebbtide.job.ranks import derived, sources
@@ -136,13 +136,24 @@ def _seeded_in(nodes: Iterable[ast.AST]) -> set[str]:
     """The generators that a function always seeds, before it calls anything that may draw unseen."""
     found = set()
     for function in (node for node in nodes if isinstance(node, ast.FunctionDef)):
-        for statement in function.body:
+        for statement in _in_order(function.body):
             calls = [ast.unparse(one.func) for one in ast.walk(statement) if isinstance(one, ast.Call)]
             if isinstance(statement, ast.Expr) and calls and (name := _GENERATORS.get(calls[0].removesuffix(".seed"))):
                 found.add(name)
-            elif not all(re.fullmatch(r"(np|numpy|block|time)\..*|print|int|len", one) for one in calls):
+            elif not all(
+                re.fullmatch(r"(np|numpy|block|time)\..*|print|int|len|min|max|abs|float|round|range|\w+\.get", one)
+                for one in calls
+            ):
                 break
     return found
+
+
+def _in_order(body: list[ast.stmt]) -> Iterator[ast.stmt]:
+    """A loop that surely runs comes after its first statement."""
+    for statement in body:
+        if isinstance(statement, ast.For) and re.fullmatch(r"range\([1-9]\d*\)", ast.unparse(statement.iter)):
+            yield from _in_order(statement.body[:1])
+        yield statement
 
 
 def _overwritten_by(call: ast.Call) -> ast.expr | None:
