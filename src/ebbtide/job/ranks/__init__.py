@@ -8,6 +8,7 @@ it. A block that moves is built again on its new worker, and its saved variables
     reimport    the statements of a module that `cloning` repeats for each block
     class_copies, holders      how `cloning` copies classes, and proxies and the like
     construction, effects      how a job object was constructed and what that changed, so that `cloning` can repeat it
+    library_states  how `effects` undoes a change to a frame, or to a library's compiled object
     context     what the blocks of a process take turns with: modules, global generators, environment, loggers
     settings    the streams, loggers and warning filters that a hook has changed
     temporary   the block's temporary folder; `renaming` keeps its name right in text, in the state and in C
@@ -50,6 +51,7 @@ it. A block that moves is built again on its new worker, and its saved variables
     snapshot    proves that the variables have not changed since they were last saved
     memory, frames, sets, structures, readers      shared memory, pandas, sets, ctypes structures, cursors and pipes
     hashed, named_tuples      objects with their own hash, and the classes that `namedtuple` makes in a hook
+    parts       the libraries' objects of which a variable holds a part
     losses      what stands for a variable that could not be carried
     constants   builds a block from its constant, with the variables as the cache hook first saw them
     inheriting, older_releases      restore a block from another job, or from a checkpoint that has no variables

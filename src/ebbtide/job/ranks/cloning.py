@@ -48,6 +48,7 @@ from ebbtide.job.ranks import (
     native,
     objects,
     offered,
+    parts,
     resources,
     rewriting,
     sets,
@@ -135,9 +136,12 @@ class _Copier(pickle.Pickler):
     """Pickles a job once, with the user's code by value. Each load gives a copy.
 
     If `needs_second_pass`, some objects are tied in ways that only a copier which is given this one as `first` keeps.
+    `changed` has the ids of the objects that the constructor has changed.
     """
 
-    def __init__(self, job: Job, extras: Any, has_long_chains: bool, first: "_Copier | None" = None) -> None:
+    def __init__(
+        self, job: Job, extras: Any, changed: set[int], has_long_chains: bool, first: "_Copier | None"
+    ) -> None:
         self._file = io.BytesIO()
         super().__init__(self._file, 5)
         self.own = effects.own_modules(job)
@@ -159,6 +163,7 @@ class _Copier(pickle.Pickler):
         self._owners: dict[int, Any] = first._owners if first else {}
         self._hosts: list[memory.Span] = first._hosts if first else []
         self._made_classes: set[int] = first._made_classes if first else set()
+        self._by_attributes: dict[int, Any] = first._by_attributes if first else {}
         self._memories = memory.Memories(inventory.Inventory({}, "", ""), self._hosts)
         self._texts: set[str] = set()  # that could be names
         self.addresses: set[int] = set()  # that the job holds, as ints or in ctypes pointers
@@ -178,7 +183,10 @@ class _Copier(pickle.Pickler):
         met = [one for _, one in self.memo.copy().values()]
         self._owners, self._hosts = memory.owners_of(self._dicts, met, self.own), self._memories.overlaps(met)
         self._made_classes = offered.classes_made_for(met)
-        self.needs_second_pass = bool(self._owners or self._hosts or self._lists_subclasses or self._made_classes)
+        roots = [job, type(job), extras, *(vars(module)[name] for module, name in copied)]
+        self._by_attributes = parts.owners_of_held_parts(met, roots, self.own, changed)
+        ties = self._owners, self._hosts, self._lists_subclasses, self._made_classes, self._by_attributes
+        self.needs_second_pass = any(ties)
 
     def _named_classes(self) -> list[type]:
         """Those that the user's modules define, less the copies that an earlier run has left."""
@@ -330,6 +338,8 @@ class _Copier(pickle.Pickler):
         cls: Any = type(obj)
         if issubclass(cls, enum.Enum):
             return class_copies.new_member, (cls, _Original(obj)), vars(obj), None, None, objects.fill
+        if id(obj) in self._by_attributes:
+            return objects.by_attributes(obj)
         is_own = cls is logging.Logger or cls.__module__ in self.own or id(cls) in self._made_classes
         return objects.reduce_own(obj) if is_own or offered.cannot_be_unpickled(obj) else objects.reduce_library(obj)
 
@@ -420,12 +430,14 @@ class _Copier(pickle.Pickler):
         return objects.view_of, (root, *layout), attributes, None, None, objects.fill
 
 
-def _copier_of(job: Job, extras: Any) -> _Copier:
-    try:
-        copier = _Copier(job, extras, has_long_chains := False)
-    except RecursionError:
-        copier = _Copier(job, extras, has_long_chains := True)
-    copier = _Copier(job, extras, has_long_chains, copier) if copier.needs_second_pass else copier
+def _copier_of(job: Job, extras: Any, changed: set[int]) -> _Copier:
+    def make(first: _Copier | None) -> _Copier:
+        try:
+            return _Copier(job, extras, changed, False, first)
+        except RecursionError:
+            return _Copier(job, extras, changed, True, first)
+
+    copier = make(first) if (first := make(None)).needs_second_pass else first
     c_copies.find_libraries(copier.modules.values(), copier.libraries)
     return copier
 
@@ -462,9 +474,9 @@ class ClonedRanks(Ranks):
         ]
         fields = {name: vars(caller)[name] for name in ("signals", "loggers", "handlers", "stdout", "stderr")}
         extras = fields, self._record and self._record.arguments, patches
-        copier = _copier_of(job, (*extras, []))
+        copier = _copier_of(job, (*extras, []), changed := {id(obj) for obj, _, _ in changes})
         if callbacks := c_copies.held_callbacks(copier.addresses, copier.buffers().values()):
-            copier = _copier_of(job, (*extras, callbacks))
+            copier = _copier_of(job, (*extras, callbacks), changed)
         self.copier = copier
         caller.modules |= {name: module for name, module in copier.own.items() if module.__name__ in copier.modules}
         for module in sys.modules.copy().values():

@@ -15,8 +15,9 @@ from typing import Any
 import numpy as np
 
 from ebbtide.job.loading.small_packages import is_blocks_file
-from ebbtide.job.ranks import c_copies, inventory, objects, sharing
+from ebbtide.job.ranks import c_copies, inventory, library_states, objects, parts, sharing
 from ebbtide.job.ranks.context import process
+from ebbtide.job.ranks.library_states import State
 from ebbtide.job.ranks.objects import Fingerprint, Kind
 
 Entries = dict[Any, Any]  # as in `objects.entries`. In a difference, `Absent` stands for an entry that is absent
@@ -26,6 +27,10 @@ SWAPPED = (sys, builtins, os.environ, *GENERATORS.values())  # never copied: a b
 
 class Absent:
     """Stands for an entry that an object does not have. Any value, `...` included, may be an entry."""
+
+
+def _is_same(old: Any, new: Any) -> bool:
+    return old.digest == new.digest if type(old) is type(new) is State else inventory.is_same(old, new)
 
 
 def is_users(module: Any) -> bool:
@@ -43,17 +48,22 @@ def read(obj: Any) -> Entries:
         return {"stdout": sys.stdout, "stderr": sys.stderr} if obj is sys else dict(os.environ)
     if obj is builtins:  # those with two underscores, such as `__import__`, belong to the process
         return {name: value for name, value in vars(builtins).copy().items() if name[:2] != "__"}
+    if library_states.has_state(obj):
+        return {(): library_states.read(obj)}
     return {(): objects.bytes_of(obj).tobytes()} if isinstance(obj, np.ndarray) else objects.entries(obj)
 
 
 def difference(old: Entries, new: Entries) -> Entries:
     pairs = ((label, old.get(label, Absent), new.get(label, Absent)) for label in old | new)
-    return {label: now for label, was, now in pairs if not inventory.is_same(was, now)}
+    return {label: now for label, was, now in pairs if not _is_same(was, now)}
 
 
 def write(obj: Any, changes: Entries) -> None:
     if changes and isinstance(obj, np.ndarray):
         objects.bytes_of(obj)[:] = np.frombuffer(changes[()], np.uint8)
+    elif library_states.has_state(obj):
+        if state := changes.get(()):
+            library_states.write(obj, state)
     elif obj is os.environ:
         for name, value in changes.items():
             obj.pop(name, None) if value is Absent else obj.update({name: value})
@@ -76,6 +86,7 @@ def _reach(queue: list[Any], own: Container[str]) -> list[tuple[Any, Entries]]:
     while queue:
         if type(obj := queue.pop()) not in inventory.SCALARS and id(obj) not in seen:
             seen[id(obj)], kind = obj, objects.kind_of(obj, own)
+            kind = Kind.MUTABLE if kind is Kind.OTHER and parts.has_own_way(type(obj)) else kind
             if kind is Kind.ARRAY and objects.is_flat(root := objects.root_of(obj)) and root.flags.owndata:
                 found += [(root, read(root))] if root is obj else []
                 queue.append(root)
@@ -83,6 +94,8 @@ def _reach(queue: list[Any], own: Container[str]) -> list[tuple[Any, Entries]]:
                 found.append((obj, entries := read(obj)))
                 spaces += [entries] if (is_space := isinstance(obj, ModuleType | type)) else []
                 queue += [type(obj), *(() if is_space else entries.values())]
+            elif kind is Kind.OTHER and library_states.has_state(obj):
+                found.append((obj, read(obj)))
             if type(obj) is FunctionType and (module := obj.__globals__.get("__name__", "")) in own:
                 names |= sharing.names_in(obj.__code__)
                 queue.append(sys.modules[module])

@@ -478,13 +478,16 @@ class MovableRank(Rank):
         """Returns the saved variables, and `Saver.is_self_contained`."""
         variables = self._late_modules, files, roots, cache, settings
         try:
-            try:
-                parts = (saver := Saver(self._built, state)).save(*variables)
-            except RecursionError:
-                self._built.has_long_chains = True
-                parts = (saver := Saver(self._built, state)).save(*variables)
-            if saver.needs_second_pass:
-                parts = (saver := Saver(self._built, state, saver.aliases)).save(*variables)
+            while True:
+                try:
+                    parts = (saver := Saver(self._built, state)).save(*variables)
+                    if saver.needs_second_pass:
+                        parts = (saver := Saver(self._built, state, saver.aliases)).save(*variables)
+                    break
+                except RecursionError:
+                    if self._built.has_long_chains:
+                        raise
+                    self._built.has_long_chains = True
         except _PASSING_ERRORS as error:
             writers.note_failure(getattr(error, "errno", 0))
             raise JobError(f"block {self.block.index} cannot save {saver.where}: {error!r}") from error

@@ -60,6 +60,7 @@ from ebbtide.job.ranks import (
 from ebbtide.job.ranks.inventory import SCALARS, Inventory, Item
 from ebbtide.job.ranks.memos import Recomputable, probe_of
 from ebbtide.job.ranks.objects import SMALL_BYTES, Array, Fingerprint, Kind, Lost
+from ebbtide.job.ranks.parts import owners_of_held_parts
 from ebbtide.job.values import Parts
 
 VERSION = 3
@@ -182,9 +183,10 @@ class Aliases:
     by_id: dict[int, Any] = field(default_factory=dict)  # each int that is the `id` of an object
     owners: dict[int, Any] = field(default_factory=dict)  # by id: each dict that is the `__dict__` of an object
     hosts: list[memory.Span] = field(default_factory=list)
+    by_attributes: dict[int, Any] = field(default_factory=dict)  # by id: see `parts`
 
     def __bool__(self) -> bool:
-        return bool(self.by_id or self.owners or self.hosts)
+        return bool(self.by_id or self.owners or self.hosts or self.by_attributes)
 
 
 class Saver(pickle.Pickler):
@@ -283,7 +285,7 @@ class Saver(pickle.Pickler):
         self.dump(("set_recipes", recipes.hashes_in(self._built, changed)))
         self.dump(("end", settings))
         if self._is_first_pass:
-            self._find_aliases()
+            self._find_aliases([*roots, cache, self._state])
         needed = {id(self._addresses.root_of(host.holder)) for host in self.aliases.hosts}
         for key in self._items.keys() - self._ids.keys() - needed if not self.needs_second_pass else ():
             if not self._items[key].path.startswith(inventory.CONSTANT):
@@ -312,12 +314,13 @@ class Saver(pickle.Pickler):
     def needs_second_pass(self) -> bool:
         return self._is_first_pass and bool(self.aliases)
 
-    def _find_aliases(self) -> None:
+    def _find_aliases(self, roots: list[Any]) -> None:
         pickled = (one for _, one in self.memo.copy().values() if type(one) not in (str, tuple))
         met = [*self._state_parts, *(one.obj for one in self._items.values()), *pickled]
         by_id = {id(one): one for one in met if id(one) in self._large_ints} if self._large_ints else {}
         owners = memory.owners_of(self._dicts, met, self._built.own)
-        self.aliases = Aliases(by_id, owners, self._addresses.overlaps(met))
+        by_attributes = owners_of_held_parts(met, [*roots, *map(type, roots)], self._built.own)
+        self.aliases = Aliases(by_id, owners, self._addresses.overlaps(met), by_attributes)
 
     @property
     def is_self_contained(self) -> bool:
@@ -608,7 +611,7 @@ class Saver(pickle.Pickler):
         is_doubted = saves_itself or (kind is Kind.OTHER and objects.is_link(obj))
         is_doubted = is_doubted and kind in (Kind.MUTABLE, Kind.OTHER) and objects.has_only_entries(cls)
         # Its own way may drop some attributes, so that is used only if it must be.
-        by_entries = findable and is_doubted and self._goes_by_entries(obj)
+        by_entries = id(obj) in self.aliases.by_attributes or (findable and is_doubted and self._goes_by_entries(obj))
         if findable and (reduced := objects.by_attributes(obj) if by_entries else objects.reduce(obj)):
             if self._addresses.points_into_another(obj):
                 return self._lose(f"a {cls.__qualname__} whose memory another object uses")

@@ -31,6 +31,7 @@ from ebbtide.job.ranks import frames, hashed, heap, native, objects, pages, reso
 from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.keys import Key
 from ebbtide.job.ranks.objects import Array, Fingerprint, Kind
+from ebbtide.job.ranks.parts import owners_of_held_parts
 from ebbtide.job.ranks.resources import Descriptor
 
 _LEAST_ADDRESS = 1 << 20
@@ -80,6 +81,8 @@ class _Parts(pickle.Pickler):
         dicts = [id(objects.attributes_of(one)) for one in self.copied if self._is_own_object(one)]
         if len(set(dicts) - self._collections) < len(dicts):
             raise _OneBlocksOwn  # one of its parts holds the `__dict__` of another
+        if owners_of_held_parts(self.copied, [value], self._own):
+            raise _OneBlocksOwn  # it holds a library's object, and a part that a copy of that would make anew
         if len(set(self._buffers).difference(self._read, map(id, self.copied))) < len(self._buffers):
             raise _OneBlocksOwn  # something else uses an array's memory
         spans = sorted(heap.span_of(self.apart[at]) for at in self.roots)
