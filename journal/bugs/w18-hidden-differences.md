@@ -31,6 +31,7 @@ A function with no branch skips nothing, so it now runs, and a call on the world
 To go by the communicator alone would let `comm.allreduce(x) if MPI.COMM_WORLD.size > 1 else x` give a wrong sum for a block. So the value of the very expression that asks is now followed
 through the function's variables. The job stops only if that value decides a branch which holds the reduction or a way out, or if it picks the communicator. A condition that touches none of those, such as
 a check of an argument or a default of `None`, no longer excuses a function: two such packages had given 3 for 12. A first version took the `Load` node, which a whole tree shares, for a part of the reduction.
+An independent tester (a model) showed that a function with no branch can be wrong too: `comm.allreduce(x) / MPI.COMM_WORLD.size` was four times too large for a block. A division by the size now stops the job.
 
 The log also said "ebbtide uses MPI" after a package read `comm.size`. mpi4py's property calls `Get_size`, and the guard took its own frame for a second package.
 

@@ -190,6 +190,7 @@ def leaves_early(x):
 def chooses(x):
     comm = MPI.COMM_WORLD if ranks() > 1 else MPI.COMM_SELF
     return comm.allreduce(x)
+def averages(x, comm): return comm.allreduce(x) / MPI.COMM_WORLD.size
 def has_default(x, comm=None):
     if comm is None: comm = MPI.COMM_WORLD
     if x is None: raise ValueError
@@ -203,9 +204,9 @@ def test_a_package_may_have_branches_by_which_the_size_skips_no_reduction(tmp_pa
     assert done.stdout == "(12, 12, 12)\n", done.stderr
 
 
-@pytest.mark.parametrize("function", ["leaves_early", "chooses", "has_default"])
-def test_a_port_stops_however_the_size_reaches_the_branch(tmp_path, monkeypatch, function):
-    done = with_package(tmp_path, monkeypatch, f"return sums.{function}(3)", "run", package=BRANCHES)
+@pytest.mark.parametrize("call", ["leaves_early(3)", "chooses(3)", "has_default(3)", "averages(3, block)"])
+def test_a_port_stops_however_the_size_reaches_the_reduction(tmp_path, monkeypatch, call):
+    done = with_package(tmp_path, monkeypatch, f"return sums.{call}", "run", package=BRANCHES)
     assert done.returncode and "sums combines values over MPI_COMM_WORLD" in done.stderr
 
 

@@ -151,6 +151,16 @@ def test_blocks_may_set_a_packages_option_differently(installed, top, start, see
     assert_right(folder)
 
 
+def test_an_option_moves_though_the_packages_defaults_share_its_list(installed):
+    (installed / "plots.py").write_text("import ctypes\nparams = {'size': [6, 4]}\ndefaults = dict(params)")
+    body = """
+        def start(self, block): plots.params.update(size=[3, block.index])
+        def see(self, block): return plots.params, plots.defaults
+    """
+    moves.write_probe(folder := installed.with_name("job"), body, "import plots")
+    assert moves.moved(folder) == moves.plainly(folder)
+
+
 @pytest.mark.parametrize("kind", ["random.Random", "np.random.default_rng", "np.random.RandomState"])
 def test_each_block_has_its_own_state_of_a_shared_packages_generators(installed, kind):
     package = f"import random, numpy as np\nfixed, free = {kind}(1), random.Random()\nunused = {kind}()"

@@ -145,8 +145,14 @@ def _compares_rank_or_size(test: ast.expr, given: set[str]) -> bool:
     return name not in given and (not isinstance(test.left, ast.Attribute) or name in ("rank", "size"))
 
 
+def _divisor_in(node: ast.AST) -> ast.AST:
+    if isinstance(node, ast.BinOp | ast.AugAssign) and isinstance(node.op, ast.Div | ast.FloorDiv):
+        return node.right if isinstance(node, ast.BinOp) else node.value
+    return ast.Pass()
+
+
 def _skips(function: ast.FunctionDef, sized: set[ast.AST]) -> bool:
-    """Whether the size, and nothing of the caller's, decides if the function combines values, or over what."""
+    """Whether the size, and nothing of the caller's, decides if it combines values, over what, or how it divides."""
     nodes = list(ast.walk(function))
     calls = [part for node in filter(_combines, nodes) for part in ast.walk(node) if isinstance(part, ast.expr)]
     if not calls:
@@ -160,7 +166,8 @@ def _skips(function: ast.FunctionDef, sized: set[ast.AST]) -> bool:
     if not all(_compares_rank_or_size(test, given) for test in tests):
         return False
     skipped = {part for node in deciding if _goes_by(node, sized) for part in ast.walk(node)}
-    return bool(sized.intersection(calls) or skipped & at_stake)
+    divisors = {part for node in nodes for part in ast.walk(_divisor_in(node))}
+    return bool(sized & {*calls, *divisors} or skipped & at_stake)
 
 
 @cache

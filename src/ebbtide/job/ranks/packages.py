@@ -12,6 +12,7 @@ import marshal
 import re
 import sys
 import threading
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from types import CodeType, FunctionType, ModuleType
@@ -25,7 +26,9 @@ from ebbtide.job.ranks.context import Region, process
 Path = tuple[Any, ...]  # a module's name, and then names and keys
 
 REGION = "the options of installed packages"
-_BOOKKEEPING = re.compile(r"^__|init|load|ready|count|cache|pid|lock|dirty|warn|backend|thread|dir|path|regist", re.I)
+_BOOKKEEPING = re.compile(
+    r"^__|init|load|ready|count|cache|pid|lock|dirty|warn|backend|thread|dir(?!ection)|path|regist", re.I
+)
 _SETTERS = re.compile(r"^(set|use|enable|disable)_|^rc|option|config|setting|^update$|^setattr$", re.IGNORECASE)
 _SCALARS = frozenset({type(None), bool, int, float, complex, str})
 _DEPTH, _MOST_ENTRIES = 5, 1000
@@ -33,6 +36,8 @@ _DEPTH, _MOST_ENTRIES = 5, 1000
 _scanned: set[str] = set()
 _noted: set[tuple[int, str]] = set()  # many modules of a package may name one table
 _first: dict[Path, tuple[Any, Any]] = {}  # the holder of each option, and the value that it was first seen with
+_lists: dict[int, list[Any]] = {}  # by id: those that options were first seen with
+_list_uses: Counter[int] = Counter()  # a table of options may share its lists with a table of defaults
 _read_code: set[CodeType] = set()
 _named: set[str] = set()  # what the job's code may set
 _used: set[str] = set()  # all the names in the job's code
@@ -160,6 +165,8 @@ def _note_entry(path: Path, holder: Any, value: Any) -> None:
     if _is_plain(value) and (id(holder), path[-1]) not in _noted:
         _noted.add((id(holder), path[-1]))
         _first[path] = holder, _copy(value)
+        if type(value) is list:
+            _list_uses[id(_lists.setdefault(id(value), value))] += 1
     elif len(path) <= _DEPTH:
         for key, one in _inner(value):
             _note_entry((*path, key), value, one)
@@ -183,7 +190,7 @@ def restore(options: dict[Path, Any]) -> None:
 
 
 def _set(entries: dict[Any, Any], key: str, value: Any) -> None:
-    if type(old := dict.get(entries, key)) is list and type(value) is list:
+    if type(old := dict.get(entries, key)) is list and type(value) is list and _list_uses[id(old)] < 2:
         old[:] = value
     else:
         dict.__setitem__(entries, key, _copy(value))

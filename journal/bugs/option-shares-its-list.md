@@ -1,0 +1,14 @@
+# A package's option went back to its default if it was a list
+
+Status: fixed
+
+**Found by** an independent tester (a model). After `rcParams["figure.figsize"] = (3, 2)` in `setup`, a moved job drew its figure at the default size, with no warning. Numbers and strings moved.
+
+**Cause.** A list was written back in place. Matplotlib's options share their lists with its tables of defaults, so each table's value overwrote the other's.
+Names with `direction` were also left behind, as if they named a folder.
+
+**Fix.** A list that several options were first seen with is replaced, and not written to.
+
+An option that is an object, such as Matplotlib's cycle of colours, is still [state inside a package](w16-habits-that-did-not-move.md).
+
+**Test.** `test_an_option_moves_though_the_packages_defaults_share_its_list` in `tests/ranks/test_process_settings.py`.
