@@ -6,7 +6,7 @@ it. A block that moves is built again on its new worker, and its saved variables
 
     rank        builds blocks from the job's files; `cloning` builds them from a job object, for `ebbtide.run`
     reimport    the statements of a module that `cloning` repeats for each block
-    class_copies, holders      how `cloning` copies classes, and proxies and the like
+    class_copies, holders, queues      how `cloning` copies classes, proxies and the like, and queues
     construction, effects      how a job object was constructed and what that changed, so that `cloning` can repeat it
     library_states  how `effects` undoes a change to a frame, or to a library's compiled object
     context     what the blocks of a process take turns with: modules, global generators, environment, loggers
@@ -43,6 +43,7 @@ it. A block that moves is built again on its new worker, and its saved variables
     module_attributes, packages  what the job sets on a library's module, and the options that it sets in packages
     offered     a package's objects that cannot be copied, such as `mpmath.mp`
     package_generators  the random generators of packages that blocks share
+    pydantic_models  the functions inside a model's validator
     scipy_callbacks  the thread-local variables of SciPy's solvers
     finalizers  frees a block in its own context; `garbage` finalizes a live block's cycles there
     objects     sorts Python objects by how they can be saved; `resources` deals with files, pools and the like

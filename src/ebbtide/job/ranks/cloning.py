@@ -49,6 +49,8 @@ from ebbtide.job.ranks import (
     objects,
     offered,
     parts,
+    pydantic_models,
+    queues,
     resources,
     rewriting,
     sets,
@@ -154,9 +156,11 @@ class _Copier(pickle.Pickler):
         self._unfilled: list[Any] = []  # objects whose attributes follow in a pickle of their own
         self._weakly_held: list[Any] = []  # what keeps these alive may not be copied, so each block keeps them
         self._weak_dicts: list[Any] = []  # that are still to be filled
+        self._models: list[type] = []  # pydantic's, whose tables follow once their classes are whole
         self._names: set[str] = set()
         self._sets: dict[int, Any] = {}
         self._frames: dict[int, Any] = {}
+        self._is_own_queue = functools.cache(functools.partial(queues.is_jobs_alone, own=self.own))
         self._dicts: set[int] = set()
         self._holders: dict[int, Any] = {}  # see `objects.by_shared_attributes`
         self._plain_roots: dict[int, _PlainCopy] = {}
@@ -308,6 +312,8 @@ class _Copier(pickle.Pickler):
             return True
         if offered.name_of(obj) or id(obj) in self._made_classes:
             return id(obj) not in self._made_classes
+        if cls in queues.KINDS:
+            return not self._is_own_queue(obj)
         if cls in (logging.Logger, logging.PlaceHolder):
             return (package := getattr(obj, "name", "").partition(".")[0]) in sys.modules and package not in self.own
         if issubclass(cls, enum.Enum):
@@ -352,8 +358,11 @@ class _Copier(pickle.Pickler):
 
     def _dump_whole(self, value: Any) -> None:
         self.dump(value)
-        while self._unfilled:
-            self.dump(_Entries(obj := self._unfilled.pop(), objects.entries(obj)))
+        while self._unfilled or self._models:
+            if self._unfilled:
+                self.dump(_Entries(obj := self._unfilled.pop(), objects.entries(obj)))
+            else:
+                self.dump(_Entries(model := self._models.pop(0), pydantic_models.tables_of(model)))
 
     def reducer_override(self, obj: Any) -> Any:
         cls = type(obj)
@@ -361,6 +370,8 @@ class _Copier(pickle.Pickler):
             return _new_array, (_Original(obj.obj),)
         if cls is MethodType:
             return _new, (MethodType, obj.__func__, obj.__self__)
+        if cls in queues.KINDS:
+            return cls, (), queues.entries(obj), None, None, queues.fill
         if reduced := holders.reduce(obj):
             if cls in holders.WEAK_DICTS:
                 self._weak_dicts.append(obj)
@@ -402,6 +413,7 @@ class _Copier(pickle.Pickler):
         elif issubclass(cls, type):
             abstracts = _Original(self._registrations.get(id(obj), []))
             made = class_copies.new_class, (_Original(obj), cls, obj.__bases__, abstracts)
+            self._models += [obj] * bool(pydantic_models.tables_of(obj))
         elif cls is CellType:
             made = _new, (CellType,)
         else:

@@ -43,6 +43,7 @@ from xxhash import xxh3_128, xxh3_128_digest
 from ebbtide.job.api import Group, Request
 from ebbtide.job.inputs import Input
 from ebbtide.job.loading.small_packages import is_blocks_file
+from ebbtide.job.ranks import pydantic_models
 from ebbtide.job.ranks.context import memory_at, process
 from ebbtide.job.ranks.losses import Lost as Lost  # saved variables name it here
 from ebbtide.job.ranks.losses import LostError as LostError
@@ -550,7 +551,8 @@ def parts(obj: Any) -> list[Any]:
     if isinstance(obj, np.random.Generator):
         return [obj.bit_generator]
     if isinstance(obj, type):  # the members of an enum are saved by name, so their attributes count as their class's
-        return [*obj.__bases__, *map(vars, vars(obj).get("_member_map_", {}).values())]
+        members = vars(obj).get("_member_map_", {}).values()
+        return [*obj.__bases__, *map(vars, members), *pydantic_models.factories_of(obj)]
     return gc.get_referents(obj)
 
 

@@ -53,6 +53,7 @@ from ebbtide.job.ranks import (
     objects,
     older_releases,
     packages,
+    pydantic_models,
     registries,
     removals,
     renaming,
@@ -879,6 +880,7 @@ def adapt_libraries() -> None:
     late_imports.install()
     SourceFileLoader.source_to_code = _compiling_once(SourceFileLoader.source_to_code)  # type: ignore[method-assign]
     after_import("numba", sharing.adapt_numba)
+    after_import("pydantic.fields", pydantic_models.adapt)
     library_loads.watch()
     module_attributes.install()
 
