@@ -15,9 +15,19 @@ An independent tester (a model) added a decorated function that the job had also
 **Fix.** `job/ranks/holders.py` and `class_copies.py` copy these. A global that still cannot be copied, and holds a function of the job's, is made again by its statement.
 A memo of draws is copied, or else the constructor is repeated to fill it. A `wrapt` wrapper also made a job start again at a move, since it passed for a function in `isinstance`.
 
-**Still open.** An event or a `SimpleQueue` from the import stays shared, since a thread of the import may wait on it. So do the functions inside a pydantic model's compiled validator, and
-the changeable values of enums and context variables. The same trials showed that a variable which holds a part of a library's object is parted from it, on a cluster too, if the
-library's `__reduce__` makes that part anew. Saving all such objects by their attributes had been [tried](w16-habits-that-did-not-move.md), and kept stale hashes.
-For the same reason a constructor's change to such an object is not undone before the constructor is repeated. No fix of that was tried.
+**Later fixes,** of what the same trials showed:
 
-**Tests.** `tests/ranks/test_holders.py`; the open cases are in `tests/known_issues/test_variables.py`.
+| how it showed | cause | fix |
+| --- | --- | --- |
+| Blocks shared an event or a `SimpleQueue` from the import. | `pickle` refuses them. | `queues.py` copies one, unless a library holds it or another thread runs. |
+| A pydantic model's factories read the caller's globals, and it refused a block's own nested model. | They lie in its compiled validator, which was shared. | `pydantic_models.py` copies its tables once its class is whole. |
+| On a cluster, `default_factory=itertools.count().__next__` began again at each move. | Nothing led into the validator, and a restore cannot write to it. | A class leads to its factories, and one that is no function is put in a cell. |
+| The `inverse` of a `bidict` went stale, on a cluster too. | The library's `__reduce__` makes its parts anew. | `parts.py` saves an object by its attributes if its own way drops a part that a variable holds. Saving all such objects so had been [tried](w16-habits-that-did-not-move.md), and kept stale hashes. |
+| A repeated constructor found a cache of `pylru` filled, and added to a global frame, XML tree or `SortedDict` twice. | Only changes to plain objects were undone. | One whose dropped parts have changed is copied by its attributes. `library_states.py` gives a frame or a compiled object its former state. |
+
+**What failed.** A frame's former state was first a plain pickle, which parted the job's objects from the cells that held them. A deep copy of an XML element's state parted it from its `attrib`.
+
+**Still open.** Beside another thread a queue stays shared, since nothing shows what that thread will do with the caller's globals. A part is still parted from an object that is compiled, has a finalizer or its own hash, or has attributes
+that cannot be saved, and so is one that lies deeper than an attribute's items. A change to a compiled object with no `__setstate__` is not undone: a copy in its place would part it from its other holders.
+
+**Tests.** `tests/ranks/test_holders.py` and `test_parts.py`; the open cases are in `tests/known_issues/test_variables.py`.

@@ -45,30 +45,10 @@ def test_a_librarys_cache_may_hold_what_cannot_be_saved(tmp_path):
     assert differences_with_library(tmp_path, "field.seen.setdefault(0, (x for x in ())).gi_running") == []
 
 
-@pytest.mark.xfail(reason="it cannot be copied, and the import's threads may rely on it", strict=True)
-def test_each_block_of_a_run_has_its_own_queue_from_the_import(tmp_path, monkeypatch):
-    monkeypatch.setenv("LOCAL", "1")
-    top = "import queue\nseen = queue.SimpleQueue()"
-    assert differences_with_library(tmp_path, "seen.put(0) or seen.qsize()", top=top) == []
-
-
-@pytest.mark.xfail(reason="the object's own way of saving makes its parts anew", strict=True)
-def test_a_variable_stays_a_part_of_a_librarys_object(tmp_path):
-    init = "self.bag = small.Bag(); self.items = self.bag.items"
-    assert differences_with_library(tmp_path, "self.bag.items.append(0) or len(self.items)", init) == []
-
-
 @pytest.mark.xfail(reason="only variables get the new build's descriptors", raises=AssertionError, strict=True)
 def test_a_descriptor_in_the_state_stays_equal_to_the_builds(tmp_path):
     (tmp_path / "draws.py").write_text(f"{DRAWS}\ndef descriptor_of(file): return file.fileno()")
     assert differences(tmp_path, f"{tmp_path}/draws.py:Draws", {}) == []
-
-
-@pytest.mark.xfail(reason="only changes to objects that are saved by their attributes are undone", strict=True)
-def test_a_run_undoes_what_the_constructor_did_to_a_librarys_object_before_it_repeats_it(tmp_path, monkeypatch):
-    monkeypatch.setenv("LOCAL", "1")
-    init = "self.lock = threading.Lock(); bag.items.append(0)"
-    assert differences_with_library(tmp_path, "bag.items", init, "import threading\nbag = small.Bag()") == []
 
 
 @pytest.mark.xfail(reason="a finalizer may still call the methods of a callback's structure", strict=True)
@@ -90,3 +70,28 @@ def test_an_extended_job_keeps_a_librarys_object_that_lies_in_another_or_in_an_a
     top = "import collections, errors\nPair = collections.namedtuple('Pair', 'a b')"
     moves.write_probe(folder := installed.with_name("job"), body, top)
     assert moves.moved(folder, inherits="changed") == moves.plainly(folder)
+
+
+@pytest.mark.xfail(reason="the other thread may rely on it", strict=True)
+def test_each_block_of_a_run_has_its_own_queue_though_another_thread_runs(tmp_path, monkeypatch):
+    monkeypatch.setenv("LOCAL", "1")
+    top = "import queue, threading\nseen = queue.SimpleQueue()\nthreading.Timer(600, print).start()"
+    assert differences_with_library(tmp_path, "seen.put(0) or seen.qsize()", top=top) == []
+
+
+@pytest.mark.xfail(
+    reason="its attributes may name what its finalizer releases, so it is saved its own way", strict=True
+)
+def test_a_variable_stays_a_part_of_a_librarys_object_that_has_a_finalizer(tmp_path):
+    init, top = "self.bag = small.Bag(); self.items = self.bag.items", "small.Bag.__del__ = lambda _: None"
+    assert differences_with_library(tmp_path, "self.bag.items.append(0) or len(self.items)", init, top) == []
+
+
+@pytest.mark.xfail(reason="nothing can write to it in place", strict=True)
+def test_a_run_undoes_what_the_constructor_did_to_a_compiled_object_that_takes_no_state(tmp_path, monkeypatch):
+    monkeypatch.setenv("LOCAL", "1")
+    init, top = (
+        "self.lock = threading.Lock(); digits.prec += 1",
+        "import decimal, threading\ndigits = decimal.Context()",
+    )
+    assert differences_with_library(tmp_path, "digits.prec", init, top) == []
