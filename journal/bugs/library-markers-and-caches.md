@@ -27,6 +27,7 @@ has been replaced is now saved by its first name.
 | An `LFUCache` failed under `ebbtide.run`, or from `once`. | Its links were copied in their own way, and the `__setstate__` that joins them was skipped. | A copy calls it, if the object holds such a link. |
 | Unlike in 0.4.0, multigrid levels with slots started the job again. | A link was saved by its slots, though its own way drops a factorization. | Its own way is used if a slot cannot be saved, and that way keeps its neighbours. A first version took a trial that ran out of stack for such a slot. |
 | `from mpmath import sin` failed under `ebbtide.run`, and a hook's `self.f = autograd.numpy.tanh` at a move. | These are closures, whose own module does not hold them, so they were copied with the library's insides. | They are looked for in all modules of their package. |
+| Unlike in 0.4.0, a `random.SystemRandom` from the constructor started the job again. | `pickle` refuses it, so it seemed to hide state. | It is known to have none. |
 | A cached sparse factorization started the job again. | It cannot be saved. | A restore computes it again, if the function is pure and the value comes out equal. |
 
 **Cost.** A call of `once` that fills such a cache is made by each block. A move waits for the factorizations that it computes again.

@@ -182,6 +182,7 @@ def in_loop(x, comm):
         if part.size > 0: return int(comm.allreduce(part))
 def announced(x, comm):
     if MPI.COMM_WORLD.Get_size() > 1: print("in parallel")
+    if ranks() > 64: return None
     return comm.allreduce(x)
 def leaves_early(x):
     others = ranks() - 1
@@ -190,6 +191,13 @@ def leaves_early(x):
 def chooses(x):
     comm = MPI.COMM_WORLD if ranks() > 1 else MPI.COMM_SELF
     return comm.allreduce(x)
+class World:
+    def start(self): self.size = MPI.COMM_WORLD.size
+def by_other_names(x):
+    (world := World()).start()
+    total = MPI.COMM_WORLD.allreduce
+    if world.size > 1: x = total(x)
+    return x
 def averages(x, comm): return comm.allreduce(x) / MPI.COMM_WORLD.size
 def has_default(x, comm=None):
     if comm is None: comm = MPI.COMM_WORLD
@@ -204,7 +212,9 @@ def test_a_package_may_have_branches_by_which_the_size_skips_no_reduction(tmp_pa
     assert done.stdout == "(12, 12, 12)\n", done.stderr
 
 
-@pytest.mark.parametrize("call", ["leaves_early(3)", "chooses(3)", "has_default(3)", "averages(3, block)"])
+@pytest.mark.parametrize(
+    "call", ["leaves_early(3)", "chooses(3)", "has_default(3)", "by_other_names(3)", "averages(3, block)"]
+)
 def test_a_port_stops_however_the_size_reaches_the_reduction(tmp_path, monkeypatch, call):
     done = with_package(tmp_path, monkeypatch, f"return sums.{call}", "run", package=BRANCHES)
     assert done.returncode and "sums combines values over MPI_COMM_WORLD" in done.stderr

@@ -224,3 +224,8 @@ def test_an_object_that_a_package_offers_and_cannot_unpickle_is_still_itself(tmp
 def test_such_an_object_moves_if_a_hook_has_taken_it(tmp_path):
     emitted = "vars(self).setdefault('mp', mpmath.mp) is mpmath.mp"
     assert differences_with_library(tmp_path, emitted, top="import mpmath") == []
+
+
+def test_the_systems_generator_has_no_state_to_lose(tmp_path):
+    init = "self.dice = random.SystemRandom()"
+    assert differences_with_library(tmp_path, "self.dice.random() < 1", init, "import random") == []

@@ -49,13 +49,13 @@ def would_skip_reduction(asking: FrameType) -> bool:
     if frames[-1].f_code.co_name == "<module>":
         would_skip = _skips_by_kept_size(frames[-1])
     else:
-        would_skip = _skips_by_value_of(tuple((frame.f_code, frame.f_lasti) for frame in frames))
+        would_skip = _skips_by_value_of(tuple((frame.f_code, frame.f_lasti) for frame in frames), process.current.count)
     packages = {str(frame.f_globals.get("__name__")).partition(".")[0] for frame in frames}
     return would_skip and not any(map(_may_divide_work, packages))
 
 
 @cache
-def _skips_by_value_of(instructions: tuple[tuple[CodeType, int], ...]) -> bool:
+def _skips_by_value_of(instructions: tuple[tuple[CodeType, int], ...], blocks: int) -> bool:
     """Takes the code and the present instruction of each call that waits for the size."""
     functions, asking = [], set[ast.AST]()
     for code, offset in instructions:
@@ -107,24 +107,37 @@ def _conditions(node: ast.AST) -> list[ast.expr]:
     return [node.iter] if isinstance(node, ast.For) else [one.iter for one in getattr(node, "generators", ())]
 
 
+def _bound_in(test: ast.expr) -> int | None:
+    """The whole number with which it compares something."""
+    bound = getattr(test.comparators[0], "value", None) if isinstance(test, ast.Compare) else None
+    return bound if type(bound) is int else None
+
+
 def _goes_by(node: ast.AST, sized: set[ast.AST]) -> bool:
-    return any(part in sized for condition in _conditions(node) for part in ast.walk(condition))
+    """A limit above the number of blocks decides nothing."""
+    conditions = (one for one in _conditions(node) if (_bound_in(one) or 0) <= process.current.count)
+    return any(part in sized for condition in conditions for part in ast.walk(condition))
 
 
 def _targets(node: ast.AST) -> set[ast.AST]:
     return {one for one in ast.walk(node) if isinstance(getattr(one, "ctx", None), ast.Store)}
 
 
+def _variable(node: ast.AST) -> str:
+    """An attribute counts whatever holds it, since `self.size` in one function is `world.size` in the next."""
+    return f".{node.attr}" if isinstance(node, ast.Attribute) else ast.unparse(node)
+
+
 def _sized(functions: list[ast.FunctionDef], reads: set[ast.AST]) -> set[ast.AST]:
     """These reads of the size, and each mention of a variable whose value depends on them."""
     nodes = [node for one in functions for node in ast.walk(one) if not isinstance(node, ast.FunctionDef)]
-    mentions = {node: ast.unparse(node) for node in nodes if isinstance(node, ast.Name | ast.Attribute | ast.Subscript)}
+    mentions = {node: _variable(node) for node in nodes if isinstance(node, ast.Name | ast.Attribute | ast.Subscript)}
     sized, new = set[ast.AST](), reads
     while new:
         sized |= new
         setting = [node for node in nodes if any(sized & {*ast.walk(value)} for value, _ in sources.flows_in(node))]
         setting += [node for node in nodes if _goes_by(node, sized)]
-        names = {ast.unparse(target) for node in setting for target in _targets(node)}
+        names = {_variable(target) for node in setting for target in _targets(node)}
         new = {node for node, name in mentions.items() if name in names and node not in sized}
     return sized
 
@@ -137,9 +150,20 @@ def _combines(node: ast.AST) -> bool:
     return not is_plain or bool(re.search("(?i)comm|world", sources.last_name(node.value)))
 
 
+def _reductions_in(nodes: list[ast.AST]) -> list[ast.AST]:
+    """Takes all of a function. A name for a reduction counts too: a variable, a lambda or an inner function."""
+    called, names = {node.func for node in nodes if isinstance(node, ast.Call)}, set[str]()
+    later = {node for node in nodes if _combines(node) and node not in called}
+    later |= {one for one in nodes[1:] if isinstance(one, sources.Definition) and any(map(_combines, ast.walk(one)))}
+    for node in nodes[1:]:
+        names.update([node.name] if node in later and isinstance(node, ast.FunctionDef) else ())
+        names.update(name for value, name in sources.flows_in(node) if name and later.intersection(ast.walk(value)))
+    return [node for node in nodes if _combines(node) or sources.last_name(node) in names]
+
+
 def _compares_rank_or_size(test: ast.expr, given: set[str]) -> bool:
     """Rather than anything else, such as a flag of the caller's. `given` has the function's parameters."""
-    if not isinstance(test, ast.Compare) or type(getattr(test.comparators[0], "value", None)) is not int:
+    if not isinstance(test, ast.Compare) or _bound_in(test) is None:
         return False
     name = sources.last_name(test.left)
     return name not in given and (not isinstance(test.left, ast.Attribute) or name in ("rank", "size"))
@@ -154,7 +178,7 @@ def _divisor_in(node: ast.AST) -> ast.AST:
 def _skips(function: ast.FunctionDef, sized: set[ast.AST]) -> bool:
     """Whether the size, and nothing of the caller's, decides if it combines values, over what, or how it divides."""
     nodes = list(ast.walk(function))
-    calls = [part for node in filter(_combines, nodes) for part in ast.walk(node) if isinstance(part, ast.expr)]
+    calls = [part for node in _reductions_in(nodes) for part in ast.walk(node) if isinstance(part, ast.expr)]
     if not calls:
         return False
     exits = (node for node in nodes if isinstance(node, ast.Return | ast.Continue | ast.Break))

@@ -82,7 +82,7 @@ _HEAP_TYPE, _IMMUTABLE_TYPE = 1 << 9, 1 << 8
 # Classes that cannot be saved, and whose instances no use changes, or whose changes other modules carry.
 _STATELESS = frozenset(
     "CField CThunkObject CType ContextVar FFI Lib PyCapsule StgDict Struct SuperLU _CDataBase _CTypeDescr _abc_data "  # noqa: SIM905
-    "Encoder Match Scanner flatiter fortran ufunc".split()
+    "Encoder Match Scanner SystemRandom flatiter fortran ufunc".split()
 )
 _SAVING_METHODS = ("__reduce__", "__reduce_ex__", "__getstate__")
 _MAKING_METHODS = ("__reduce__", "__reduce_ex__", "__getnewargs__", "__getnewargs_ex__", "__setstate__")
