@@ -15,6 +15,10 @@ class cached:
     def __call__(self, key):
         return self.seen[key] if key in self.seen else self.seen.setdefault(key, self.__wrapped__(key))
     def __reduce__(self): return self.__qualname__
+class typed(cached):
+    def __call__(self, *args, **named):
+        key = *args, *[MISSING][: len(named)], *named.items(), *map(type, (*named.values(), *args))
+        return self.seen[key] if key in self.seen else self.seen.setdefault(key, self.__wrapped__(*args, **named))
 class method:
     def __init__(self, function): functools.update_wrapper(self, function)
     def __set_name__(self, owner, name): self.owner = owner
@@ -132,6 +136,11 @@ def solver(step): return scipy.sparse.linalg.factorized(scipy.sparse.csc_array(n
 
 def test_a_factorisation_in_a_librarys_memo_is_computed_again(tmp_path):
     assert differences_with_library(tmp_path, "solver(block.iteration % 3)(np.ones(3)).sum()", top=FACTORS) == []
+
+
+def test_its_key_may_have_keywords_and_types(tmp_path):
+    top = FACTORS.replace("cached", "typed")
+    assert differences_with_library(tmp_path, "solver(0)(solver(step=1.5)(np.ones(3))).sum()", top=top) == []
 
 
 def test_it_is_lost_if_it_comes_out_differently(tmp_path):

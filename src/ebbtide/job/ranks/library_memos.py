@@ -4,6 +4,7 @@ Nothing says how a library keeps its table. So a key is taken for the call's arg
 it equals the old one. The table keeps its order and its counts.
 """
 
+from collections import Counter
 from collections.abc import Iterator, Set
 from contextlib import suppress
 from typing import Any, NamedTuple
@@ -29,8 +30,17 @@ def _tables_of(wrapper: Any) -> list[dict[Any, Any]]:
     return [one for one in held if type(one) is dict]
 
 
-def _arguments(key: Any) -> tuple[Any, ...]:
-    return tuple(key) if isinstance(key, tuple) else (key,)
+def _arguments(key: Any) -> tuple[tuple[Any, ...], dict[str, Any]]:
+    """A key may go on with a mark and the pairs of keywords, and end with the type of each value."""
+    whole = tuple(key) if isinstance(key, tuple) else (key,)
+    end = max((at + 1 for at, one in enumerate(whole) if not isinstance(one, type)), default=0)
+    mark = max((at for at, one in enumerate(whole[:end]) if type(one) in (object, type)), default=end)
+    args, pairs = whole[:mark], whole[mark + 1 : end]
+    if all(type(one) is tuple and len(one) == 2 and type(one[0]) is str for one in pairs):
+        types = Counter(map(type, (*args, *dict(pairs).values())))
+        if end == len(whole) or types == Counter(whole[end:]):
+            return args, dict(pairs)
+    return whole, {}
 
 
 def _probe(value: Any) -> bytes:
@@ -51,7 +61,7 @@ def compute_again(function: Any, table: dict[Any, Any], key: Any, probe: bytes) 
     """Leaves the entry lost if the function now gives something else."""
     if before := memos.key_if_pure(function, arguments := _arguments(key)):
         with suppress(Exception):
-            if _probe(value := function(*arguments)) == probe:
+            if _probe(value := function(*arguments[0], **arguments[1])) == probe:
                 table[key] = value
         if not (after := memos.key_if_pure(function, arguments)) or after.exact != before.exact:
             raise LostError(f"{function.__qualname__} is memoised, and changes a variable when it is computed again")
