@@ -5,7 +5,6 @@ variants rest on a tester's report or on reading the code.
 
 | area | variant |
 | --- | --- |
-| packages | A small package beside a Cython module. |
 | files | A library's thread that empties a file elsewhere. An outside reader of a job whose steps run programs. A drawn database that is opened twice. |
 | older jobs | A needless restart over a file in the cache, or over a Cython object with a memory view. |
 | `--from` | Needless stops over an environment variable, or over records with no keys. A timed folder's file that a log or a link names. A heading from C that ends in a number, and one of two lines in a gzip file, which stops the job. |

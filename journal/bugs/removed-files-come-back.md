@@ -28,3 +28,5 @@ The test is `test_a_file_that_a_command_has_made_again_stays_gone_after_its_next
 
 **Test.** `tests/data/test_drawn_operations.py`, `MadeByProgram` and `Consumed` in `tests/data/ordinary_files.py`, and `test_files_elsewhere.py` in
 `tests/data` and `tests/ranks`. What is left is in `tests/known_issues/test_files.py`.
+
+The test of scripts that only name a folder at first passed without its fix: outside a worker every path counts as the worker's own, so nothing matched. A developer (a model) found that by running it on the older code. It now has a control.

@@ -134,6 +134,16 @@ def test_a_job_that_holds_a_netcdf_file_open_moves(tmp_path, monkeypatch):
 cython_module = cython.module
 
 
+@pytest.mark.xfail(reason="its names are compressed, so it may import any package", raises=AssertionError, strict=True)
+def test_each_block_has_its_own_small_package_beside_a_cython_module(tmp_path, monkeypatch, cython_module):
+    (installed := tmp_path / "site-packages").mkdir()
+    (installed / "office.py").write_text("issued = []\ndef take(): return issued.append(0) or len(issued)")
+    monkeypatch.setenv("PYTHONPATH", str(installed), prepend=":")
+    (folder := tmp_path / "job").mkdir()
+    cython.write(folder, cython_module, "None", "office.take()", "import k, office")
+    assert_right_or_stopped(folder)
+
+
 @pytest.mark.xfail(reason="nothing tells what else leads to that memory", strict=True)
 def test_a_changed_cython_view_of_other_memory_moves(tmp_path, cython_module):
     cython.write(tmp_path, cython_module, cython.OF_A_MAP, "block.cache(1)")

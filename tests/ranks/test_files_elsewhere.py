@@ -138,12 +138,16 @@ def test_a_file_that_another_thread_writes_while_a_hook_runs_is_not_the_blocks(t
 @pytest.mark.parametrize(
     "line", ["rm -rf OUT/$(mktemp)", 'ls OUT; rm -rf "$WORK"/*', "mv lib.so OUT", "rm OUT/$name", "echo >> OUT/log"]
 )
-def test_a_script_that_only_names_a_folder_does_not_endanger_its_files(tmp_path, line):
+def test_a_script_that_only_names_a_folder_does_not_endanger_its_files(tmp_path, monkeypatch, line):
+    def endangered(line):
+        (tmp_path / "begin.sh").write_text(line.replace("OUT", str(out)))
+        patterns = scripts.endangered(["sh", "begin.sh"], str(tmp_path), {})
+        return {path for pattern in patterns.items() for path in emptied_files._matches(*pattern)}
+
+    monkeypatch.setattr("ebbtide.job.ranks.removals.is_workers", lambda _: False)  # here it holds for every path
     (out := tmp_path / "out").mkdir()
     (out / "log").touch()
-    (tmp_path / "begin.sh").write_text(line.replace("OUT", str(out)))
-    patterns = scripts.endangered(["sh", "begin.sh"], str(tmp_path), {})
-    assert not [path for pattern in patterns.items() for path in emptied_files._matches(*pattern)]
+    assert endangered("rm -r OUT") and not endangered(line)
 
 
 def test_a_command_that_only_names_a_removed_file_does_not_let_a_rebuild_bring_it_back(tmp_path, monkeypatch):
