@@ -8,6 +8,7 @@ import pytest
 
 from ebbtide.arithmetic.fingerprint import difference
 from ebbtide.arithmetic.kernels import forced_kernels, with_kernels
+from ebbtide.arithmetic.libraries import installed_version
 
 FORCED = {
     "OPENBLAS_CORETYPE": "Nehalem",
@@ -67,3 +68,10 @@ def test_a_worker_ends_before_it_imports_a_library_that_was_installed_after_it_s
     code = f"from ebbtide.arithmetic.libraries import imports; import os; imports.start(); os.mkdir({installed!r})"
     command, environment = [sys.executable, "-c", f"{code}; import pyfftw"], os.environ | {"PYTHONPATH": str(tmp_path)}
     assert subprocess.run(command, cwd=tmp_path, env=environment).returncode == status
+
+
+def test_a_library_may_describe_itself_in_latin_1(tmp_path, monkeypatch):
+    (folder := tmp_path / "numexpr-1.0.egg-info").mkdir()
+    (folder / "PKG-INFO").write_bytes(b"Name: numexpr\nVersion: 1.0\nAuthor: Ren\xe9\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    assert installed_version("numexpr") == "1.0"

@@ -2,6 +2,7 @@
 
 import io
 import os
+from types import SimpleNamespace
 
 import h5py
 import numpy as np
@@ -58,3 +59,13 @@ def test_the_padding_of_records_does_not_pass_for_a_change():
     records = np.zeros(8, np.dtype([("id", "i4"), ("x", "f8")], align=True))
     np.full(records.nbytes, 255, np.uint8)  # NumPy gives this memory to the next array of its size
     assert not read_box(records, (range(8),)).view(np.uint8).any()
+
+
+def test_an_input_whose_filter_is_unknown_is_tried_with_hdf5plugin_and_then_refused_by_name(tmp_path, monkeypatch):
+    with h5py.File(path := tmp_path / "u.h5", "w") as file:
+        dataset = file.create_dataset("u", 1, "f8", compression=300, allow_unknown_filter=True)
+        dataset.id.write_direct_chunk((0,), bytes(8))
+    monkeypatch.setattr(upload, "importlib", SimpleNamespace(import_module=(imported := []).append))
+    with pytest.raises(ClientError, match=r"cannot read the input .*u\.h5"):
+        upload._store(upload._DiscardedObjects(), upload.LargeFiles(None, [InputFile(str(path), "u", ())]))
+    assert imported == ["hdf5plugin"]

@@ -3,6 +3,7 @@
 An import that fails counts as a use: a job that falls back on NumPy computes differently once the library is installed.
 """
 
+import email
 import importlib.metadata
 import os
 import re
@@ -16,9 +17,12 @@ OPTIONAL = {name: name for name in ("scipy", "numba", "llvmlite", "numexpr", "py
 
 
 def installed_version(library: str) -> str | None:
-    with suppress(importlib.metadata.PackageNotFoundError):
+    try:
         return importlib.metadata.version(library)
-    return None
+    except importlib.metadata.PackageNotFoundError:
+        return None
+    except UnicodeDecodeError as error:  # an old package may describe itself in Latin-1
+        return email.message_from_bytes(error.object)["Version"]
 
 
 class ImportWatch:

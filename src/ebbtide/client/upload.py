@@ -1,15 +1,17 @@
 """Uploads what is too large to go inside a submission: the job's inputs, and its files if they are many or large."""
 
+import importlib
 import io
 import zipfile
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import IO, cast
+from typing import IO, Any, cast
 
 import msgspec
 import numpy as np
 from msgspec import Struct, structs
+from numpy.typing import NDArray
 
 from ebbtide.client.errors import ClientError
 from ebbtide.client.objects import objects_to_write
@@ -18,7 +20,7 @@ from ebbtide.job.inputs import InputFile, open_array, read_box
 from ebbtide.job.loading import shipping
 from ebbtide.job.loading.project import Plan
 from ebbtide.job.numerics import describe_dtype
-from ebbtide.job.tiles import slabs, whole
+from ebbtide.job.tiles import Box, slabs, whole
 from ebbtide.protocol import api
 from ebbtide.protocol.data import SKIPPED_UPLOAD, Upload, UploadRequest
 from ebbtide.store.blobs import Buffer, Objects
@@ -137,5 +139,17 @@ def _copy_input(objects: Objects, key: str, source: InputFile) -> StoredInput:
                 writer.write_from(file, array.nbytes)
         else:
             for slab in slabs(shape, dtype.itemsize, whole(shape)):
-                writer.write(read_box(array, slab).reshape(-1).view(np.uint8).data)
+                writer.write(_read_slab(source, array, slab).reshape(-1).view(np.uint8).data)
     return StoredInput(source.names, source.dataset, shape, describe_dtype(dtype), transposed, writer.span)
+
+
+def _read_slab(source: InputFile, array: Any, slab: Box) -> NDArray[Any]:
+    """The job may import `hdf5plugin` for a compression filter, but it has done so in another process."""
+    with suppress(OSError):
+        return read_box(array, slab)
+    with suppress(ImportError):
+        importlib.import_module("hdf5plugin")
+    try:
+        return read_box(array, slab)
+    except OSError as error:
+        raise ClientError(f"cannot read the input {source.path}: {error}") from None
