@@ -47,6 +47,12 @@ def test_each_build_reads_its_options_with_getopt_from_the_start(tmp_path):
     assert_right(tmp_path)
 
 
+def test_a_build_finds_getopt_at_the_first_argument_and_not_within_an_earlier_one(tmp_path):
+    init = 'char *words[] = {"k", "-ab", 0}; n = 1000 * optind, n += getopt(2, words, "ab");'
+    write(tmp_path, f"int n; void init(void) {{ {init} }} double go(int x) {{ return n; }}")
+    assert_right(tmp_path, also_by_run=False)
+
+
 def test_each_block_has_its_own_table_of_hsearch(tmp_path):
     init = 'void init(void) { hcreate(9), hsearch((ENTRY){"u", calloc(1, 8)}, ENTER); }'
     write(tmp_path, init + 'double go(int x) { return *(double *)hsearch((ENTRY){"u"}, FIND)->data += x; }')

@@ -26,7 +26,7 @@ _REAL = thunks.address_of(_strtok)
 
 class Positions(NamedTuple):
     token: int = 0  # an address
-    option: int = 0  # at 0, glibc also forgets the last arguments
+    option: int = 1
 
 
 _positions: weakref.WeakKeyDictionary[Context, Positions] = weakref.WeakKeyDictionary()
@@ -39,6 +39,15 @@ def _token() -> ctypes.c_size_t:
     place, former = c_runtime.word_set_by(lambda: _strtok(text, text), text)
     (word := ctypes.c_size_t.from_address(place)).value = former
     return word
+
+
+@cache
+def _has_begun_options() -> ctypes.c_int:
+    """Unless this is 0, `getopt` goes on within its last argument. glibc keeps it before the pointer into that."""
+    heap.view(text := heap.lasting_memory(4), 3)[:] = b"-ab"
+    _optind.value, arguments = 0, (ctypes.c_void_p * 3)(text, text)
+    place, _ = c_runtime.word_set_by(lambda: libc.getopt(2, arguments, b"ab"), text + 2)
+    return ctypes.c_int.from_address(place - 8)
 
 
 def token() -> int:
@@ -66,7 +75,10 @@ class _Swapped(Region):
         return []
 
     def write(self, image: list[bytes]) -> None:
-        address, _optind.value = _positions.get(process.current, Positions())
+        address, option = _positions.get(process.current, Positions())
+        if option == 1:
+            _has_begun_options().value = 0
+        _optind.value = option
         _set_token(address)
 
 
