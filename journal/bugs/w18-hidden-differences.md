@@ -41,3 +41,5 @@ not keep: of 1,000 sets of eight strings, 359 were walked differently when fille
 before `run` is called. Only starting the user's program again would do, and that would repeat all its other effects.
 Three more ways were weighed, and not written. A subclass of `set` that mirrors each change in a table with the cluster's hashes would miss displays, dict views and libraries' sets, and Numba could not compile it.
 Starting the interpreter again at `import ebbtide` would not serve a notebook or a test. Comparing two fresh processes with different seeds would repeat the job's writes.
+A fourth was written and dropped: `run` sent the job, with its module by value, through `cloudpickle` to a child with the cluster's seed. That passed the test of the order. But 32 of 41 other tests of
+`run` then failed, 11 of them with a wrong answer and no error, since locks, weak references, libraries' state and the record of the constructor do not reach another process.
