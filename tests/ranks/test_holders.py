@@ -1,7 +1,10 @@
 """A block reaches its own data and functions through an object that `pickle` refuses."""
 
+import sys
+
 import pytest
 
+from ebbtide.job.ranks.inventory import Inventory
 from tests.ranks import moves
 from tests.ranks.test_compiled import build
 from tests.ranks.test_library_objects import differences_with_library
@@ -151,3 +154,14 @@ class Agent(pydantic.BaseModel):
 
 def test_the_factories_of_a_pydantic_model_are_the_blocks_own(tmp_path, each_way):
     assert differences_with_library(tmp_path, "repr([one := Agent(place={}), one._luck])", top=MODELS) == []
+
+
+def test_a_factory_keeps_the_path_under_which_earlier_releases_saved_it():
+    import pydantic
+
+    class Model(pydantic.BaseModel):
+        x: float = pydantic.Field(default_factory=lambda: 0.0)
+
+    factory = Model.model_fields["x"].default_factory
+    (built := Inventory({__name__: sys.modules[__name__]}, "", "")).add([("Model", Model), ("deep", [[[factory]]])])
+    assert built.items[id(factory)].path == "deep[0][0][0]"

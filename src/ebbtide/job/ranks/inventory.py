@@ -30,6 +30,7 @@ from ebbtide.job.ranks import (
     native,
     objects,
     pages,
+    pydantic_models,
     resources,
     sets,
     shared_values,
@@ -203,6 +204,7 @@ class Inventory:
         self.items: dict[int, Item] = {}
         self.by_path: dict[str, Item] = {}
         self.by_former_path: dict[str, Item] = {}  # up to format 2, the last of the objects at one path took it
+        self._last: deque[tuple[str, Any]] = deque()  # listed after the rest, which keeps the paths that 0.5.0 gave it
         self._path_uses: Counter[str] = Counter()
         self.native_spans: Callable[[], dict[Any, tuple[int, int]]] = dict  # of the native memory that travels, by name
         self.native_carries: Callable[[str], bool] = lambda _: False  # whether all of an object's C memory travels
@@ -264,8 +266,8 @@ class Inventory:
             return []
         self._can_get_descriptors = sources.can_get_descriptors(self.own.values())
         has_packages = any("-packages/" in str(vars(one).get("__file__")) for one in self.own.values())
-        while queue:
-            path, obj = queue.popleft()
+        while queue or self._last:
+            path, obj = (queue or self._last).popleft()
             met = obj
             if id(obj) not in self.items and (kind := self._kind_of(obj, path)):
                 if kind is Kind.ARRAY:
@@ -402,6 +404,8 @@ class Inventory:
                 item.fields = {name: structures.checksum_of(one) for name, one in structures.fields_of(obj).items()}
             others = [*([] if isinstance(obj, type | FunctionType) else [type(obj)]), *objects.code_parts(obj)]
             held = [*self._note_entries(item, path, objects.entries(obj)), *self._numbered(path, others)]
+            for _ in pydantic_models.factories_of(obj) if isinstance(obj, type) else ():
+                self._last.append(held.pop())
             if path.startswith(CONSTANT):
                 item.kind, item.first = Kind.HANDLE, None
             return held
