@@ -211,3 +211,12 @@ def test_down_says_so_if_its_controller_dies_before_a_job_has_saved(start_cluste
     monkeypatch.setattr(shutdown, "_await_saving", die_in_the_wait)
     shown = CliRunner().invoke(down_command, ["-C", str(cluster.directory)]).output
     assert f"stopped answering before {job}" in shown and "Suspended" not in shown
+
+
+@pytest.mark.parametrize("erase", [False, True])
+def test_a_down_that_has_waited_for_another_says_nothing_false(cluster, monkeypatch, erase):
+    (cluster.directory / "the user's file").touch()
+    down = type(cluster).down
+    monkeypatch.setattr(type(cluster), "down", lambda self, **how: down(self, **how) and down(self, **how))
+    done = CliRunner().invoke(down_command, ["-C", str(cluster.directory), *["--erase"] * erase])
+    assert done.exit_code == 0 and done.stdout.startswith("The cluster is down"), done.exception or done.stdout

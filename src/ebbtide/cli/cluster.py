@@ -123,10 +123,9 @@ def down(erase: bool, now: bool, place: Path | None) -> None:
     cluster = _attach(place)
     outside = deployment.stored_elsewhere(cluster.deployment) if erase else []
     others = deployment.other_users(cluster.directory, cluster.deployment) if erase else []
-    was_up = any(service.running for service in cluster.services())
     stopped: list[str] = []
     with Bar("Stopping") as bar:
-        if now and was_up:
+        if now and any(service.running for service in cluster.services()):
             with contextlib.suppress(ClientError), cluster.client(LEADER_S) as client:
                 stopped = client.teardown(0, save=False).suspended
         outcome = cluster.down(erase=erase, report=bar.show)
@@ -139,7 +138,7 @@ def down(erase: bool, now: bool, place: Path | None) -> None:
             f"Warning: the controller stopped answering before {', '.join(outcome.unconfirmed)} had been seen to save, "
             "so work since the last checkpoint may be lost. After the next `ebbtide up`, run `ebbtide resume --all`."
         )
-    if was_up and not outcome.controller_answered and not erase:
+    if outcome.was_up and not outcome.controller_answered and not erase:
         click.echo("No controller answered, so unfinished jobs go on from their checkpoints at the next `ebbtide up`.")
     if outcome.terminated:
         click.echo(f"Terminated {output.count(len(outcome.terminated), 'machine')} that no controller had released.")

@@ -23,6 +23,7 @@ from ebbtide.cluster.deployment import (
     Deployment,
     erase_command,
     first_port,
+    is_erased,
     is_unfinished,
     plan_deployment,
     read_deployment,
@@ -152,7 +153,7 @@ class Cluster:
         if not self.directory.exists():
             return Shutdown()
         with locked(self.directory):
-            return shut_down(self, erase, report)
+            return Shutdown() if is_erased(self.directory) else shut_down(self, erase, report)
 
     def _leads(self, controller: Service) -> bool:
         health = self.health(controller)

@@ -146,6 +146,10 @@ def is_unfinished(directory: Path) -> bool:
     return (directory / UNFINISHED).exists() and not (directory / RECORD).exists()
 
 
+def is_erased(directory: Path) -> bool:
+    return not any((directory / name).exists() for name in (RECORD, UNFINISHED))
+
+
 def stored_elsewhere(deployment: Deployment) -> list[str]:
     """The places that hold the deployment's data, and that erasing it leaves alone."""
     stores, directory = deployment.config.stores, deployment.directory

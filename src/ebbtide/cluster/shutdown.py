@@ -38,12 +38,13 @@ class Shutdown(Struct):
     unsaved: dict[str, str] = {}  # those that had to stop without saving again, and what each was waiting for
     unconfirmed: list[str] = []  # those that were still saving when the controller stopped answering
     terminated: list[str] = []  # machines that no controller was there to release
+    was_up: bool = False  # a service was running on this host
     controller_answered: bool = False  # if none did, unfinished jobs resume at the next `up`
     elsewhere: list[str] = []  # the services that may run on other hosts, and must be stopped there
 
 
 def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) -> Shutdown:
-    outcome = Shutdown()
+    outcome = Shutdown(was_up=any(service.running for service in cluster.services()))
     left: list[str] = []
     local = cluster.local_services()
     elsewhere = [service for service in cluster.services() if service.manifest.host and service not in local]
