@@ -3,8 +3,10 @@
 import asyncio
 import json
 import os
+import signal
 import sqlite3
 import subprocess
+import sys
 from contextlib import AsyncExitStack, closing
 
 import pytest
@@ -179,3 +181,35 @@ def test_a_copy_needs_only_the_largest_room_though_all_that_it_frees_is_taken(tm
     with closing(sqlite_files.connect(copy)) as database:
         assert list(sqlite_files.rows(database, "records")) == [(b"key", bytes(100_000))]
         assert database.execute("PRAGMA journal_mode").fetchall() == [("wal",)]
+
+
+LEADER = """
+import asyncio, os, signal, sys
+from ebbtide.store.records import SqliteSpec, open_records
+
+async def lead():
+    leadership = await open_records(SqliteSpec(sys.argv[1], standbys=0)).lead("paused")
+    await leadership.commit({f"old/{number}": os.urandom(10_000) for number in range(600)})
+    print(flush=True)
+    signal.raise_signal(signal.SIGSTOP)
+
+asyncio.run(lead())
+"""
+
+
+@may_mount
+async def test_more_paused_leaders_than_standbys_are_replaced_on_a_full_disk(tmp_path):
+    disk, path = SmallDisk(tmp_path, 80), sqlite.create(tmp_path / "records").path
+    async with AsyncExitStack() as stack, asyncio.timeout(60):
+        paused = stack.enter_context(subprocess.Popen([sys.executable, "-c", LEADER, path], stdout=subprocess.PIPE))
+        stack.callback(paused.kill)
+        assert paused.stdout.readline()
+        with open(f"{path}/1.claim") as claim:
+            reader = stack.enter_context(subprocess.Popen(["sleep", "300"], stdin=claim))
+        stack.callback(reader.kill)
+        stack.push_async_callback((records := open_records(SqliteSpec(path, lease_s=0.3))).close)
+        with disk.kept_full():
+            leadership = await records.lead("standby")
+            assert len(await leadership.load("old/")) == 600
+            await leadership.commit({"new": b"record"})
+        assert (paused.wait(), reader.poll()) == (-signal.SIGKILL, None)

@@ -1,16 +1,19 @@
 """Faults in real Garage nodes."""
 
+import asyncio
 import os
 import shutil
 import signal
 import sqlite3
 import time
+import tomllib
 
 import msgspec
 import pytest
 
 from ebbtide.store.blobs import Blobs, BlobsError, MissingBlobError, S3Spec, StoreFullError, open_blobs
 from ebbtide.store.servers.garage import disk_state
+from ebbtide.store.servers.garage.admin import ADMIN_SOCKET, Admin
 from ebbtide.store.servers.ready import member_status
 from ebbtide.transport.authority import Authority
 from tests.small_disk import SmallDisk, may_mount
@@ -163,6 +166,27 @@ def test_the_store_works_without_one_node(garage, fault):
         garage.kill(1)
         garage.start(1)
         garage.ready()
+
+
+def connected_nodes(rig: Rig, number: int) -> int:
+    async def ask():
+        client = Admin(f"/proc/{rig.server_pid(number)}/cwd/{ADMIN_SOCKET}", settings["admin"]["admin_token"])
+        async with client.session:
+            return sum(node.is_up for node in (await client.cluster()).nodes)
+
+    settings = tomllib.loads(rig.members[number].settings.with_name("garage.toml").read_text())
+    return asyncio.run(ask())
+
+
+def test_a_silent_node_is_dropped_and_connected_again(garage):
+    """Garage's own five pings, 15 s apart, take longer than `eventually` waits."""
+    garage.signal(1, signal.SIGSTOP)
+    try:
+        eventually(lambda: connected_nodes(garage, 0) == connected_nodes(garage, 2) == 2, "no request asks node 1")
+        assert writes(through(garage, 0))
+    finally:
+        garage.signal(1, signal.SIGCONT)
+    eventually(lambda: all(connected_nodes(garage, number) == 3 for number in range(3)), "node 1 is back")
 
 
 def test_a_node_that_forgot_is_not_trusted_for_what_its_earlier_process_reported(tmp_path):

@@ -18,7 +18,7 @@ _MFD_CLOEXEC = 1
 _M_ARENA_MAX = -8
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 # The C library has wrapped these only since 2022. Their numbers are the same on x86, Arm, Power and RISC-V.
-_PIDFD_SEND_SIGNAL, _PIDFD_OPEN = 424, 434
+_PIDFD_SEND_SIGNAL, _PIDFD_OPEN, _PIDFD_GETFD = 424, 434, 438
 
 
 def memfd_create(name: str) -> int:
@@ -39,6 +39,21 @@ def pidfd_open(pid: int) -> int:
 
 def pidfd_send_signal(descriptor: int, number: int) -> None:
     _syscall(_PIDFD_SEND_SIGNAL, descriptor, number, 0, 0)
+
+
+def pidfd_getfd(descriptor: int, number: int) -> int:
+    """A copy of another process's descriptor. It needs the right to trace that process, as a parent usually has."""
+    return _syscall(_PIDFD_GETFD, descriptor, number, 0)
+
+
+def lock_holders(prefix: str) -> Iterator[int]:
+    """The processes with an exclusive `flock` on a file, even a deleted one, whose path began so when opened."""
+    for link in glob.glob("/proc/[0-9]*/fd/*"):
+        with suppress(OSError):  # it has just been closed
+            if os.readlink(link).startswith(prefix):
+                facts = Path(link.replace("/fd/", "/fdinfo/")).read_text().split()
+                if "FLOCK" in facts and "WRITE" in facts:
+                    yield int(link.split("/")[2])
 
 
 def use_one_heap() -> None:

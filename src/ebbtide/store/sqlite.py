@@ -12,15 +12,18 @@ A successor claims first and copies afterwards. A leader commits first, and afte
 the highest. So every confirmed write is in the copy, and a late write lands in a file that nobody reads again.
 
 If no process has the previous database open, as after a crash or a restart, the successor needs no copy, and links that
-file under the new name.
+file under the new name. So if the disk has no room for a copy, the last resort is to kill the paused leader.
 """
 
 import asyncio
 import contextlib
 import fcntl
+import logging
 import math
 import os
 import re
+import shutil
+import signal
 import sqlite3
 import time
 import uuid
@@ -30,6 +33,7 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
+from ebbtide.base import linux
 from ebbtide.base.diskspace import Reserve
 from ebbtide.store import disk, sqlite_files
 from ebbtide.store.record_checks import CheckedTerm
@@ -40,8 +44,10 @@ POLL_S = 0.1
 TIDY_S = 1.0  # after a commit, until the log is begun anew and there is room to copy the result
 RESERVE = "reserve"
 RESERVE_BYTES = 4 << 20
+KILL_AFTER_S = 3.0  # a former leader that was only slow has resigned by then
 
 T = TypeVar("T")
+log = logging.getLogger(__name__)
 
 
 def create(path: Path) -> SqliteSpec:
@@ -228,6 +234,8 @@ class _LeaderTerm(CheckedTerm):
         # Delete old claims first, or a disk that stays full would collect one for each failed takeover.
         self._delete_older(keep=".sqlite")
         source = _newest_database(self._folder)
+        if not _has_room_to_copy(source):
+            self._end_former_leader(source)
         self._reserve.spend_on(lambda: sqlite_files.pass_on(source, self._path))
         self._reserve.fill()
         disk.sync(self._folder)
@@ -236,6 +244,19 @@ class _LeaderTerm(CheckedTerm):
         self._reserve.spend_on(lambda: database.execute("SELECT 1 FROM records LIMIT 1").fetchall())  # opens the log
         self._check_highest()
         self._delete_older()
+
+    def _end_former_leader(self, database: Path) -> None:
+        """Finds that process by the lock on its claim, so no other program that reads the database is harmed."""
+        claim, began = _claim_draft_prefix(self._folder.resolve(), int(database.stem)), time.monotonic()
+        while pids := set(linux.lock_holders(claim)) - {os.getpid()}:
+            self._check_highest()
+            if (waited_s := time.monotonic() - began) > 2 * KILL_AFTER_S:
+                raise RecordsError(f"the disk has no room to copy {database}, which process {min(pids)} has open")
+            for pid in pids if waited_s > KILL_AFTER_S else ():
+                log.warning("killing process %d, a silent former leader: there is no room to copy %s", pid, database)
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
+            time.sleep(POLL_S)
 
     def _delete_older(self, keep: str | None = None) -> None:
         for old in self._folder.iterdir():
@@ -280,6 +301,13 @@ class _LeaderTerm(CheckedTerm):
             os.close(self._claim)
 
 
+def _has_room_to_copy(database: Path) -> bool:
+    """Little of the reserve counts: other programs take some as it is freed, and the new leader needs the rest."""
+    size, folder = database.stat().st_size, database.parent
+    reserve = sum(file.stat().st_size for file in folder.glob(RESERVE))
+    return sqlite_files.room_bytes(folder) + shutil.disk_usage(folder).free + reserve // 8 >= size
+
+
 def _numbers(names: Iterable[str], suffix: str) -> set[int]:
     """The leader terms that have a file with this suffix. Other programs' files are passed over."""
     return {int(name.removesuffix(suffix)) for name in names if re.fullmatch(rf"[0-9]+\{suffix}", name)}
@@ -293,9 +321,13 @@ def _newest_database(folder: Path) -> Path:
     return folder / f"{_highest(folder, '.sqlite')}.sqlite"
 
 
+def _claim_draft_prefix(folder: Path, number: int) -> str:
+    return f"{folder}/{number + 1}."  # numbered so that this term's winner does not sweep it away
+
+
 def _claim(folder: Path, number: int) -> int:
     """Create a claim that is locked from its first moment. Raises `FileExistsError` if somebody else has."""
-    draft = folder / f"{number + 1}.{uuid.uuid4().hex}"  # numbered so that this term's winner does not sweep it away
+    draft = Path(_claim_draft_prefix(folder, number) + uuid.uuid4().hex)
     descriptor = os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX)

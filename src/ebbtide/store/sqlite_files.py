@@ -108,6 +108,10 @@ def keep_room_for_copies(database: sqlite3.Connection, path: Path, count: int) -
             Reserve(room, size + size // 8, is_full).fill()
 
 
+def room_bytes(folder: Path) -> int:
+    return max((room.stat().st_size for room in folder.glob(f"{_ROOM_FOR_COPY}*")), default=0)
+
+
 def means_full(folder: Path, error: BaseException) -> bool:
     """SQLite reports an exhausted quota as a failed write, and a lack of inodes as a file that it cannot open."""
     code = getattr(error, "sqlite_errorcode", None)

@@ -72,7 +72,7 @@ class Launcher(Generic[S]):
         self.data = folder / settings.data
         self.accept_loss = accept_loss
         self.status = MemberStatus(False, "starting")
-        self.failed_starts = self.progress = 0
+        self.failed_starts = self.progress = self.server_pid = 0
         self.programs = folder / settings.programs if settings.programs else None
         self._lock = self._lock_folder()
         self.certificates = write_certificates(folder, settings.identity)
@@ -211,6 +211,7 @@ class Launcher(Generic[S]):
             pass_fds=[self._lock],  # so that a successor waits until this server is really gone
             preexec_fn=die_with_parent,
         )
+        self.server_pid = server.pid
 
         async def read_log() -> None:
             assert server.stderr is not None

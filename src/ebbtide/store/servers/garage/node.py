@@ -20,6 +20,7 @@ from ebbtide.store import disk
 from ebbtide.store.blobs import Space
 from ebbtide.store.servers.garage import admin, disk_state, evidence
 from ebbtide.store.servers.garage.admin import Admin, GarageError
+from ebbtide.store.servers.garage.disconnect import disconnect
 from ebbtide.store.servers.garage.disk_state import ObjectRow
 from ebbtide.store.servers.garage.evidence import TABLES, Connections, DiskReport, NodeReport, NodeState, TableSync
 from ebbtide.store.servers.garage.front import NoRoomError, S3Proxy
@@ -76,7 +77,13 @@ class GarageNode(Launcher[GarageSettings]):
         async def has_block(block: str) -> bool:
             return disk_state.has_block(self.data, block)
 
+        async def ping() -> bool:
+            with contextlib.suppress(GarageError):
+                return bool(await self._admin.cluster())
+            return False
+
         return {
+            "ping": ping,
             "report": report,
             "disk": self._disk_report,
             "has-block": has_block,
@@ -348,6 +355,8 @@ class GarageNode(Launcher[GarageSettings]):
             await asyncio.gather(*(self.ask(peer, "look", type(None), SILENT_S) for peer in self.settings.peers))
             (self.data / REFILLING).unlink(missing_ok=True)
             self.note_serving()
+            for peer, other in itertools.permutations(self.settings.others):
+                group.create_task(self._drop_when_silent(peer, other))
             while True:
                 with contextlib.suppress(OSError):
                     (self.data / SERVED).write_text(str(time.time()))
@@ -386,6 +395,27 @@ class GarageNode(Launcher[GarageSettings]):
                         if not cluster.connected(self._ids[peer]) and (peer not in dialling or dialling[peer].done()):
                             dialling[peer] = group.create_task(dial(peer))
                 await asyncio.sleep(1.0 if self.status.ready else 2 * POLL_S)
+
+    async def _drop_when_silent(self, peer: Peer, other: Peer) -> None:
+        """Garage would keep asking a silent node for over a minute, and wait `rpc_timeout_s` each time."""
+        patience_s = self.settings.rpc_timeout_s
+        while True:
+            await asyncio.sleep(1.0)
+            try:
+                await asyncio.wait_for(self.ask(peer, "ping", bool, 2 * patience_s), patience_s)
+            except TimeoutError:
+                with contextlib.suppress(GarageError):
+                    if await self.ask(other, "ping", bool, SILENT_S):
+                        await self._drop(peer)
+
+    async def _drop(self, peer: Peer) -> None:
+        """Leaves this node a quorum. `_keep_connected` dials the dropped node until it answers."""
+        if all(map((await self._admin.cluster()).connected, self.settings.node_ids)):
+            try:
+                disconnect(self.server_pid, peer.peer_port)
+                log.warning("%s is silent, so the connection to it is closed", peer.name)
+            except OSError as error:
+                log.warning("%s is silent, but the connection to it cannot be closed: %s", peer.name, error)
 
     async def _keep_reports_fresh(self) -> None:
         while True:
