@@ -205,6 +205,23 @@ def test_a_throttled_surge_backs_off_and_merges_its_calls() -> None:
     assert len(pool.inventory.machines) == 400
 
 
+def test_a_teardown_looks_for_the_machines_of_a_launch_that_has_just_been_given_up() -> None:
+    pool = Pool()
+    ledger, pool.cloud.account.replies_to_lose = pool.ledger, 1000
+    listed = ledger.listed
+    ledger.listed, ledger.heard = lambda now, _: listed(now, []), lambda *_, **__: False
+    pool.submit("a", SLOTS)
+    pool.until(lambda: pool.cloud.running)
+    del pool.jobs["a"]
+    pool.until(lambda: not ledger.launches)
+    ledger.close(pool.now, "teardown")
+    pool.run(30)
+    assert not ledger.empty(pool.now)
+    ledger.listed = listed
+    pool.until(lambda: ledger.empty(pool.now))
+    assert not pool.cloud.running
+
+
 def test_teardown_leaves_nothing() -> None:
     """Machines are working, draining, booting and in a launch with no reply when the deployment is torn down."""
     pool = Pool()

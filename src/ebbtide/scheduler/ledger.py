@@ -71,6 +71,7 @@ class Ledger:
         self._by_token: Counter[str] = Counter()
         self._called_at: dict[str, float] = {}  # launches whose latest call is unanswered
         self._in_doubt: dict[str, float] = {}  # launches that may have been carried out, and when at the latest
+        self._given_up: list[tuple[Launch, float]] = []  # those that were in doubt lately, for `close` to look for
         self._terminate_at: dict[str, float] = {}
         self._listed_at: dict[str, float] = {}  # when a listing last showed each machine
         self._list_at = self._merge_until = self._stepped_at = self._listening_since = now
@@ -210,6 +211,10 @@ class Ledger:
     def close(self, now: float, reason: str) -> None:
         """Release everything, and launch nothing more."""
         self.closed = reason
+        while self._given_up:
+            launch, at = self._given_up.pop()
+            self.launches[launch.token] = self._dirty[LAUNCHES + launch.token] = launch
+            self._in_doubt[launch.token] = at
         for machine in self.machines:
             self.lost(now, machine, reason)
 
@@ -293,7 +298,10 @@ class Ledger:
             dropped = token not in self._called_at and (self._unwanted or self.errors.rejection(now))
             wait_s = CLOSING_DOUBT_S if self.closed and not self._by_token[token] else lag_s
             if (self.closed or dropped) and now - at > wait_s:
-                self._forget_launch(token)
+                launch = self._forget_launch(token)
+                if launch and not self._by_token[token]:
+                    self._given_up.append((launch, at))
+        self._given_up = [(launch, at) for launch, at in self._given_up if now - at <= CLOSING_DOUBT_S]
 
     def terminated(self, now: float, ids: Iterable[str]) -> None:
         for machine in ids:
