@@ -7,4 +7,3 @@ variants rest on a tester's report or on reading the code.
 | --- | --- |
 | files | A library's thread that empties a file elsewhere. An outside reader of a job whose steps run programs. A drawn database that is opened twice. |
 | older jobs | A needless restart over a Cython object with a memory view. |
-| the pool | A state that grows later and fills the store. `down` after a launch that had been given up. |

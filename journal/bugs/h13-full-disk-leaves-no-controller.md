@@ -1,6 +1,6 @@
 # A full disk left no controller
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model), and admitted in part.
 
@@ -11,9 +11,10 @@ database.
 empty database with a long tail is kept, and the copy overwrites it, so no other program can take that room meanwhile.
 
 **Cost.** `records/` takes the database's size once more for each standby.
+**With no room left,** no further paused leader could be replaced. Reusing its file was rejected, since it may still write there. So was
+truncating it: another program would take the room. The successor now waits 3 s for it to resign, kills it, and needs no copy. It finds the
+process by the lock on its claim. A first version killed it after five failed takeovers, but those had used up the reserve.
 
-**Test.** The last three of `tests/store/test_full_disk.py`.
+The expected failure had all its leaders in one process, so it was replaced by a test with a stopped process and no room at all.
 
-**Left.** Once each standby's room is used, and while another program takes all that is freed, no further paused leader can be replaced.
-Reusing the paused leader's file was rejected, since it may still write there. So was truncating it: that program would take the room.
-`tests/known_issues/test_stores.py` shows it.
+**Test.** `tests/store/test_full_disk.py`.

@@ -34,6 +34,9 @@ without a steady leader it waits for no boot. A reaper that has never reached a 
 call would name them at once, but would buy them if the first call had done nothing. `down` looks as long if it cannot read the
 ledger, which on EC2 adds a minute to a `down` with the record store stopped.
 
+**A launch that had been given up** after 15 s was not looked for. The leader now remembers it for 90 s, and a teardown takes it up again
+(`tests/scheduler/test_ledger.py`). We first kept it in the ledger for that long, where it blocked later launches.
+
 **A frozen EC2 machine** was given 100 s after EC2's status check had noticed it, which itself takes a minute. It now gets 30 s.
 
 **Open.** That check can take longer, and nothing else sees such a machine, since its watchdog is frozen too. A listing can lag for any time, so

@@ -1,14 +1,15 @@
 # A silent Garage node slows requests for about a minute
 
-Status: open
+Status: partly fixed
 
 **Found by** [the tests of a returning node](../garage-returning-node.md).
 
 **Cause.** Garage drops a connection only after several pings have failed, at an interval that has no setting. Until then a request
 that picks that node waits for `rpc_timeout_s`. Nothing is lost.
+**Fix.** Each launcher pings the other nodes. If one is silent for `rpc_timeout_s` while the third answers, the launcher shuts down its own Garage's
+socket to that node, and dials it until it answers. So a sound node that is cut off by mistake is back in a second, and two nodes serve meanwhile.
+Ending a silent Garage instead would help with neither a paused host nor a cut.
 
-**Not tried.** The launcher could shut the socket down from outside. That needs the right to trace Garage, and a mistake would cut
-off a sound node. A launcher could end its own Garage when that is silent for 3 s, but that helps neither a paused host nor a cut, and a busy disk
-could then end two nodes at once.
+**Still open.** Requests that are sent before the cut still wait. A shorter limit would cut off busy nodes. The cut needs the right to trace a child.
 
-**Test.** `tests/known_issues/test_stores.py`.
+**Tests.** `tests/store/test_garage_nodes.py::test_a_silent_node_is_dropped_and_connected_again`, and for the open part `tests/known_issues/test_stores.py`.
