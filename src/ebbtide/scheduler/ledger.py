@@ -213,7 +213,7 @@ class Ledger:
         self.closed = reason
         while self._given_up:
             launch, at = self._given_up.pop()
-            self.launches[launch.token] = self._dirty[LAUNCHES + launch.token] = launch
+            self._record_launch(launch)
             self._in_doubt[launch.token] = at
         for machine in self.machines:
             self.lost(now, machine, reason)
@@ -334,7 +334,7 @@ class Ledger:
         if count and not waiting and now >= self._merge_until and self._rate.ready(now, self.settings):
             self._tokens_made += 1
             launch = Launch(f"{self._stem}-{self._tokens_made}", count, now, plan.launch_reason)
-            self.launches[launch.token] = self._dirty[LAUNCHES + launch.token] = launch
+            self._record_launch(launch)
             self._merge_until = now + MERGE_S
             self._note(now, None, "launch", f"asking for {count} machines: {plan.launch_reason}")
 
@@ -490,6 +490,10 @@ class Ledger:
         if not self._by_token[machine.token]:
             del self._by_token[machine.token]
         self._dirty[MACHINES + machine.id] = None
+
+    def _record_launch(self, launch: Launch) -> None:
+        self.launches[launch.token] = launch
+        self._dirty[LAUNCHES + launch.token] = launch
 
     def _forget_launch(self, token: str) -> Launch | None:
         self._called_at.pop(token, None)
