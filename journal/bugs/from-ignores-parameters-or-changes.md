@@ -31,6 +31,8 @@ copy in the state. A value that the same hooks use, or that needs another of the
 **Later still.** Testers showed values that `setup` stored through a view or a helper, and variables that it would only now set. `fills.py` follows views,
 `out=` and the job's own functions. To take every call as changing its arguments would ask about each array that `setup` prints or saves. Such hashes have
 a further byte, and those of 0.5.0 are compared by its rules. `skipped.py` evaluates a statement of `setup`, and the conditions over it, if they have no effects.
+At first all arguments of a helper counted for whatever it filled, and statements were evaluated among the restored variables. Of twelve jobs that we then wrote,
+five stopped needlessly. Recipes now follow one parameter and one key of a dict, and statements are evaluated in trial builds.
 
 They also showed needless stops. `printed.py` follows each use of a differing value, and passes it if all end in the log. A process id in an environment
 variable is no difference, and nor is a local that has the name of another function's.

@@ -310,6 +310,7 @@ def test_a_process_id_in_an_environment_variable_is_no_new_setting(tmp_path):
 
 SETUP = """
 def fill(array, value): array[1:] = value
+def fill_two(array, other, value): array[1:] = 3; other[1:] = value
 def report(array, value): print(array.sum(), value)
 class Job(Base):
     def __init__(self, x): self.x, self.v, self.force = x, np.zeros(2, np.uint8), 0
@@ -330,6 +331,9 @@ class Job(Base):
         "ctypes.memset(self.v.ctypes.data, X, 2)",
         "fill(self.v, self.x)",
         "self.make(self.x)",
+        "fill_two(np.zeros(2), self.v, X)",
+        "s = dict(u=np.ones(2)); fill(s['u'], X); self.v = s['u'] * 1",
+        "s = dict(u=1); s['u'] = X; self.make(s['u'])",
         "made = np.zeros(2); fill(made, self.x); self.v = made",
     ],
 )
@@ -343,6 +347,9 @@ def test_a_new_value_that_setup_stores_through_a_view_or_a_call_is_a_conflict(tm
         ("self.v = np.ones(2); report(self.v, self.x); last = self.v[1]; last *= self.x", 1),
         ("self.x = block.allreduce(self.x); self.force = block.allreduce(0)", 0),
         ("n = 2; self.v = np.ones(n)", 1),
+        ("fill(self.v, 3); fill(np.zeros(2), self.x)", 3),
+        ("fill_two(self.v, np.zeros(2), self.x)", 3),
+        ("s = dict(u=np.ones(1), x=self.x); s['y'] = self.x; self.make(s['u'][0])", 1),
         ("if self.x > 1: self.force = self.x", 10),
         ("if self.x > 10: self.force = self.x", 0),
         ("self.force = X - 1", 9),
@@ -399,3 +406,16 @@ def test_a_recipe_that_0_5_0_saved_is_compared_by_the_rules_of_that_release():
         == "31cddae81d5c45bd"
         != Recipes(trees, True).of("v").digest.hex()
     )
+
+
+def test_setup_would_not_clear_again_an_array_that_has_become_the_state(tmp_path):
+    source = """
+    class Job(Base):
+        def __init__(self, x): self.u = np.zeros(1); self.all, self.first = self.u[:], 0
+        def setup(self, block):
+            self.u[:] = 0
+            self.first = int(self.all.sum())
+            return {"u": self.u}
+        def step(self, block, state): state["u"] += 1 + self.first
+    """
+    assert go_on(tmp_path, source, 1, 10)[0] == 2

@@ -33,11 +33,11 @@ from ebbtide.job.ranks.inventory import CACHE, SCALARS, Inventory, Item
 from ebbtide.job.ranks.objects import Array, Kind, Lost
 from ebbtide.job.ranks.restoring import TrustingRestorer
 from ebbtide.job.ranks.saving import Keep, state_parts
+from ebbtide.job.ranks.skipped import Trial
 from ebbtide.job.spec import Variables
 
 # Given whether to use the saved job's parameters, a holder's path and a label: see `reworking`. `...` if it cannot.
 WorkOut = Callable[[bool, str, Any], Any]
-Trial = Callable[[bool], Inventory | None]  # a build with the saved job's parameters, or with this one's
 
 _IS_EDITED = "is worked out only once, from code that has been edited since"
 _STARTS_DIFFERENTLY = "starts differently in this one"
@@ -76,7 +76,7 @@ class InheritingRestorer(TrustingRestorer):
         self.reworked: list[str] = []
         self._doubts: list[_Doubt] = []
         self._reordered: set[int] = set()
-        self._choice = choice
+        self._choice, self._has_same_code = choice, True
         self._by_field: set[int] = set()  # the ids of the structures that have been dealt with
         # Those of `taken` that have got another object, and were not changed in place; with their holders and labels.
         self._assigned: dict[str, tuple[Item, Any]] = {}
@@ -179,6 +179,7 @@ class InheritingRestorer(TrustingRestorer):
 
     def settle_derived(self, new_params: list[str], has_same_code: bool, work_out: WorkOut, trial: Trial) -> None:
         """Deals with what hooks work out only once. Release 0.4.0 saved no recipes, so its numbers are tried out."""
+        self._has_same_code = has_same_code
         if self._choice == "saved" or not (self.taken or self._recipes):
             return
         modules = self._built.own.values()
@@ -189,7 +190,7 @@ class InheritingRestorer(TrustingRestorer):
         causes = dict.fromkeys(differing.keys() - edited, "a value that differs in this one")
         influenced = influenced_by(modules, new_params) if new_params else {}
         for name, cause in by_params.items():
-            if name in differing or not recipes.rules_out(old.get(name, b""), modules, name, influenced):
+            if name in differing or not recipes.rules_out(modules, name, influenced):
                 causes[name] = f"the parameter {cause}, which is new"
         changed = set(map(name_in, self.taken))
         may_repeat = cache(lambda name: reworking.may_repeat(name, modules, [*new_params, name], changed))
@@ -228,7 +229,7 @@ class InheritingRestorer(TrustingRestorer):
             return
         block, names = SimpleNamespace(index=index, count=count), set(map(name_in, (*self.taken, *self.reworked)))
         with suppress(RecursionError):
-            for name, value in list(skipped.changes(self._built, lambda: trial(True), block, names)):
+            for name, value in list(skipped.changes(self._built, trial, block, names, self._has_same_code)):
                 if value is ...:
                     raise JobError(
                         f"`setup` would now change self.{name}, but does not run in a job that starts from another. "

@@ -53,7 +53,9 @@ class Recipes:
         self._fills = fills_in(trees) if follows_calls else {}
         self._filled: set[str] = set()  # only once
         self._syntax = syntax_in(trees) if follows_calls else None
-        self._arguments = defaultdict[Key, list[Source]](list)  # what is passed, once, for each parameter
+        self._arguments = defaultdict[Key, dict[ast.stmt, list[Source]]](dict)  # what each call passes for a parameter
+        self._passed_to = defaultdict[Key, list[tuple[ast.stmt, tuple[ast.FunctionDef, str]]]](list)  # to be filled
+        self._fields: dict[ast.AST, str] = {}  # by each value that is assigned to a dict's entry, its key
         self._once = derived.once_in(trees)
         self._in_setup = sources.reached_from("setup", list(trees)) | self._once.nodes
         self._setters = defaultdict[Key, list[Source]](list)
@@ -81,6 +83,9 @@ class Recipes:
                     self._setters[key] += parts if key[0] or node in self._in_setup else ()
                 if node in self._once.nodes and (receiver := _receiver_in(node)):
                     self.receivers[receiver] += parts
+                match node:
+                    case ast.Assign([ast.Subscript(ast.Name(), ast.Constant(str(field)) as index)], value):
+                        self._fields[value] = self._fields[index] = field
                 if function and isinstance(node, ast.stmt):
                     self._list_fills(node, function, parts)
                     self._list_arguments(node, function, inner)
@@ -88,40 +93,78 @@ class Recipes:
 
     def _list_arguments(self, statement: ast.stmt, function: ast.FunctionDef, guards: list[ast.AST]) -> None:
         call = getattr(statement, "value", None)
-        if self._syntax and isinstance(call, ast.Call) and statement in self._once.nodes:
+        if self._syntax and isinstance(call, ast.Call):
             for value, key in self._syntax.arguments_of(call).items():
-                self._arguments[key] += ((function, one) for one in (*guards, value))
+                self._arguments[key][statement] = [(function, one) for one in (*guards, value)]
 
     def _list_fills(self, statement: ast.stmt, function: ast.FunctionDef, parts: list[Source]) -> None:
         filled = self._fills.get(statement, [])
         parts = [*parts, *((function, one) for one in filled[:-1] if isinstance(one, ast.Name))]  # the views
         for node in filled:
             if isinstance(node, ast.Name) and (function, node.id) in self._setters:
-                self._setters[function, node.id] += parts if node.id != "self" else ()
+                key: Key = function, node.id
             elif statement in self._once.nodes and self._once.is_left_alone(name := sources.last_name(node)):
-                self._setters[None, name] += parts
+                key = None, name
                 self._filled.add(name)
+            else:
+                continue
+            if parameter := self._parameter_for(node, statement):
+                self._passed_to[key].append((statement, parameter))
+            elif key[1] != "self" and key not in _set_by(statement, function):
+                self._setters[key] += parts
+
+    def _parameter_for(self, node: ast.AST, statement: ast.stmt) -> tuple[ast.FunctionDef, str] | None:
+        call = getattr(statement, "value", None)
+        given = self._syntax.arguments_of(call) if self._syntax and isinstance(call, ast.Call) else {}
+        return next((key for value, key in given.items() if node in ast.walk(value)), None)
 
     def of(self, name: str) -> Recipe:
         if name not in self._found:
-            parts = [*self._leading_to((None, name), is_called=False), *self.receivers.get(name, ())]
-            seen, names = set[tuple[Key, bool]]([((None, name), False)]), set[str]()
-            given = set[str]()
-            for function, part in parts:  # which grows meanwhile
-                called = {node.func for node in ast.walk(part) if isinstance(node, ast.Call)}
-                for node in ast.walk(part):
-                    is_local = function and isinstance(node, ast.Name) and (function, node.id) in self._setters
-                    key = function if is_local else None, sources.last_name(node)
-                    names.add("" if is_local else _name_of(node))
-                    if key[1] and (key, node in called) not in seen:
-                        seen.add((key, node in called))
-                        parts += self._leading_to(key, node in called)
-                        if key[0] and ((None, key[0].name), True) not in seen and _is_parameter(key[1], key[0]):
-                            parts += self._arguments.get(key, ()) if key[0].name != "__init__" else ()
-                            given.add(key[1])
-            code = [part for _, part in parts]
-            self._found[name] = Recipe(_hash(sorted(set(map(ast.dump, code)))), names, code, given)
+            self._found[name] = self._trace(name)
         return self._found[name]
+
+    def _trace(self, name: str) -> Recipe:
+        """Each part goes with the statement that has passed its function something to fill, if one has."""
+        parts = [(one, None) for one in self.receivers.get(name, ())] + self._sources((None, name), False, None, "")
+        seen, names, given = set[tuple[Any, ...]]([((None, name), False, None, "")]), set[str](), set[str]()
+        for (function, part), caller in parts:  # which grows meanwhile
+            called = {node.func for node in ast.walk(part) if isinstance(node, ast.Call)}
+            fields = {vars(node)["value"]: _field_of(node) for node in ast.walk(part) if _field_of(node)}
+            for node in ast.walk(part):
+                is_local = function and isinstance(node, ast.Name) and (function, node.id) in self._setters
+                key = function if is_local else None, sources.last_name(node)
+                names.add("" if is_local else _name_of(node))
+                its_caller, field = (caller, fields.get(node, "")) if is_local and self._syntax else (None, "")
+                if not key[1] or (use := (key, node in called, its_caller, field)) in seen:
+                    continue
+                seen.add(use)
+                parts += self._sources(*use)
+                if (
+                    key[0]
+                    and _is_parameter(key[1], key[0])
+                    and (caller or ((None, key[0].name), True, None, "") not in seen)
+                ):
+                    calls = self._arguments.get(key, {})
+                    wanted = [one for one in calls if (one is caller if caller else self._is_once(one, key[0]))]
+                    parts += (((home, _narrowed(value, field)), None) for one in wanted for home, value in calls[one])
+                    given.update(() if wanted else [key[1]])
+        code = [part for (_, part), _ in parts]
+        return Recipe(_hash(sorted(set(map(ast.dump, code)))), names, code, given)
+
+    def _is_once(self, call: ast.stmt, function: ast.FunctionDef) -> bool:
+        return call in self._once.nodes and function.name != "__init__"
+
+    def _sources(
+        self, key: Key, is_called: bool, caller: ast.stmt | None, field: str
+    ) -> list[tuple[Source, ast.stmt | None]]:
+        """Of a local dict, only one `field` may be wanted."""
+        parts = (
+            one for one in self._leading_to(key, is_called) if not field or self._fields.get(one[1], field) == field
+        )
+        found = [((home, part if part in self._fields else _narrowed(part, field)), caller) for home, part in parts]
+        for statement, (callee, name) in self._passed_to.get(key, ()):
+            found.append(((callee, _narrowed(ast.Name(name), field)), statement))
+        return found
 
     def _leading_to(self, key: Key, is_called: bool) -> list[Source]:
         found = list(self._setters.get(key, ()))
@@ -177,11 +220,12 @@ class Reading:
         if not self.digest(self._values - (after - before) | (before - after)).startswith(saved):
             return False
         differing = {one.partition("=")[0] for one in before ^ after}.union(influenced) - {""}
-        nodes = [node for part in self._recipe.parts for node in ast.walk(part)]
+        syntax = syntax_of(new.own.values())
+        nodes = [node for part in self._recipe.parts for node in ast.walk(part) if node in syntax.parents]
         if any(_COPIES_RECORD.fullmatch(sources.last_name(one)) or _unpacks(one) for one in nodes):
             return False
         reads = [one for one in nodes if not derived.changed_by(one) and derived.name_in(_name_of(one)) in differing]
-        return bool(reads) and all(map(Printed(syntax_of(new.own.values())).is_only_printed, reads))
+        return bool(reads) and all(map(Printed(syntax).is_only_printed, reads))
 
 
 def differing_from(saved: dict[str, bytes], built: Inventory) -> dict[str, Reading]:
@@ -195,12 +239,31 @@ def differing_from(saved: dict[str, bytes], built: Inventory) -> dict[str, Readi
     return found
 
 
-def rules_out(saved: bytes, modules: Collection[ModuleType], name: str, influenced: Collection[str]) -> bool:
-    """Whether the variable's recipe, which has not changed, reads none of these. A local may have such a name too."""
-    if len(saved) <= _OLDER_BYTES or not (recipes := recipes_of(modules)).has(name):
+def rules_out(modules: Collection[ModuleType], name: str, influenced: Collection[str]) -> bool:
+    """Whether the variable's recipe reads none of these. A local may have such a name too."""
+    if not (recipes := recipes_of(modules)).has(name):
         return False
     recipe = recipes.of(name)
     return ({*map(derived.name_in, recipe.names), *recipe.given}).isdisjoint(influenced)
+
+
+def _field_of(node: ast.AST) -> str:
+    match node:
+        case ast.Subscript(ast.Name(), ast.Constant(str(field))):
+            return field
+    return ""
+
+
+def _narrowed(value: ast.AST, field: str) -> ast.AST:
+    """The part of a dict's expression that gives this field, if it is plain to see."""
+    match value:
+        case ast.Name() if field:
+            return ast.Subscript(value, ast.Constant(field))
+        case ast.Dict(keys, values) if field and all(isinstance(key, ast.Constant) for key in keys):
+            return ast.Tuple([one for key, one in zip(keys, values, strict=True) if vars(key)["value"] == field])
+        case ast.Call(ast.Name("dict"), [], named) if field and all(one.arg for one in named):
+            return ast.Tuple([one.value for one in named if one.arg == field])
+    return value
 
 
 def _is_parameter(name: str, function: ast.FunctionDef) -> bool:

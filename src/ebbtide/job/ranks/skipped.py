@@ -3,6 +3,7 @@
 import ast
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -10,6 +11,8 @@ import numpy as np
 from ebbtide.job.ranks import derived, inventory, reworking, sources
 from ebbtide.job.ranks.inventory import Inventory
 from ebbtide.job.ranks.syntax import method_of, syntax_in, syntax_of
+
+Trial = Callable[[bool], Inventory | None]  # a new build with the saved job's parameters, or with this one's
 
 _SET_ANY_NAME = ("setattr", "vars", "__dict__")
 
@@ -66,8 +69,8 @@ class _Setup:
         return ...
 
 
-def changes(built: Inventory, former: Callable[[], Inventory | None], block: Any, taken: set[str]) -> Iterator[Change]:
-    """`former` gives a build with the saved job's parameters. `taken` are the names of what that job had changed."""
+def changes(built: Inventory, trial: Trial, block: Any, taken: set[str], has_same_code: bool) -> Iterator[Change]:
+    """`taken` are the names of what the saved job had changed."""
     once = derived.once_in(trees := tuple(sources.trees(built.own.values())))
     unknown = taken | once.renewed | once.refilled | once.fills.keys() | once.statements.keys()
 
@@ -84,14 +87,18 @@ def changes(built: Inventory, former: Callable[[], Inventory | None], block: Any
             case [(ast.Assign([target]) | ast.AugAssign(target)) as statement]:
                 if ast.unparse(target).partition("[")[0] != f"self.{name}" or is_set_elsewhere(name, target):
                     continue
-                here = _Setup(built, block, unknown - {name})
-                if here.runs(statement) is not True or (is_changed := here.changes(statement, target)) is False:
+                setup_of = partial(_Setup, block=block, unknown=unknown - {name})
+                if (live := setup_of(built)).runs(statement) is not True or live.changes(statement, target) is False:
                     continue
-                value = here.value_of(statement.value, statement)
-                is_whole = type(statement) is ast.Assign and isinstance(target, ast.Attribute)
-                if is_changed is True and is_whole and inventory.is_setting(value):
-                    yield Change(name, ... if once.passes_on(name, statement) else value)
-                elif other := former():
-                    there = _Setup(other, block, unknown - {name})
-                    if (there.changes(statement, target) if is_changed is True else there.runs(statement)) is False:
-                        yield Change(name, ...)
+                if not (new := trial(False)) or not (former := trial(True)):
+                    continue
+                here, there = setup_of(new), setup_of(former)  # in the block itself, the steps' changes show
+                if (is_changed := here.changes(statement, target)) is ...:
+                    yield from [Change(name, ...)] * (there.runs(statement) is False)
+                elif is_changed:
+                    value = here.value_of(statement.value, statement)
+                    is_plain = inventory.is_setting(value) and inventory.is_setting(here.value_of(target, statement))
+                    is_plain &= type(statement) is ast.Assign and isinstance(target, ast.Attribute)
+                    reads_data = any(isinstance(one, ast.Call | ast.Subscript) for one in ast.walk(statement))
+                    if there.changes(statement, target) is False or (is_plain and not (has_same_code or reads_data)):
+                        yield Change(name, value if is_plain and not once.passes_on(name, statement) else ...)

@@ -6,6 +6,7 @@ If a hook will then list the new folder, the user must choose.
 
 import ast
 import os
+import pickle
 import re
 import stat
 from collections import defaultdict
@@ -73,12 +74,9 @@ def renamed(
         for old, new in _new_paths(saved, set(used[block]), names).items():
             *folders, name = old.split("/")
             is_named = os.path.basename(new) in known
-            is_kept = (
-                not pinned.isdisjoint(folders)
-                or name in linked & pinned
-                or (not is_named and os.fsencode(name) in kept)
-            )
             is_listed = old != new and any(map(Path(new).absolute().match, listed))
+            is_in_values = not is_named and (_has_path(kept, old) if is_listed else os.fsencode(name) in kept)
+            is_kept = is_in_values or not pinned.isdisjoint(folders) or name in linked & pinned
             if is_kept and is_listed and choice == "changed":
                 raise JobError(
                     f"the saved job had kept the path of {old}, which this job would list as {new}. {_CHOICE}"
@@ -131,6 +129,14 @@ def _cut_short(node: ast.AST) -> list[tuple[str, str]]:
 def _texts_in(state: memoryview, variables: memoryview | None) -> bytes:
     pickles = saving.unpack(variables)[0] if variables else b""
     return bytes(state[:_MOST_SEARCHED_BYTES]) + bytes(pickles[:_MOST_SEARCHED_BYTES])
+
+
+def _has_path(values: bytes, path: str) -> bool:
+    """And not merely the file's last name. A `Path` is pickled name by name, each after its length."""
+    *_, folder, name = os.fsencode(f"/{path}").split(b"/")
+    return os.path.join(folder, name) in values or (
+        b"pathlib" in values and pickle.SHORT_BINUNICODE + bytes([len(name)]) + name in values
+    )
 
 
 def _names_in(paths: Iterable[str]) -> set[str]:
