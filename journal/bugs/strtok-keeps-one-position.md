@@ -15,6 +15,9 @@ its options with `getopt` saw none in a worker's second build. All blocks used t
 **What lost.** As a static variable, that position would be followed into memory that others have since been given. And a call of `once` that parses a text would
 count as having an effect, and be made by each block.
 
+The first fix started `optind` at 0, at which glibc forgets the last arguments. An independent tester (a model) showed that a library may read it first. It now starts at 1,
+and glibc's own flag is cleared.
+
 **Cost.** A job whose library calls one of these takes the slower switch between blocks, as it does for any static variable.
 
 **Test.** `tests/ranks/test_c_library_state.py`.

@@ -23,3 +23,6 @@ variables adds a call into Python to each parallel region.
 (`tests/known_issues/test_compiled_code_and_processes.py`). To swap it in place is what happened to the static pool, which hung: a thread keeps its
 place in the work on its own stack. A stop at any change would refuse every pool that keeps nothing, and those are right today. A private copy of the
 library for each block would work only for ctypes, and would leave threads behind at every move.
+
+A last trial swapped in place only those held allocations that hold no pointer. It mended the expected failure, but broke two pools that are right today: one with a
+`std::deque` of tasks counted as lost, and one that counts its rounds in a vector hung. It was not kept.

@@ -59,14 +59,16 @@ The nodes of a `std::map` or `std::set` count as such buffers, if each points to
 | After 50,000 frees, or a `realloc`, a restore wrote through a dangling pointer into another's memory. | With bounded memory, a freed address must be used again at some time. | The table shows that the job freed it. If only such pointers lead to an allocation that the job has not made, a change to it counts as lost. At first that restarted jobs with a `std::string`, so libstdc++'s own calls are entered too. |
 | After 4 million addresses, a hidden pointer's memory stayed behind. | A full list passed for a whole one. | The build's memory counts as lost. A load stops the job, since blocks would share it. The test lowers the limit. |
 | A table that is sorted by address went unnoticed in any library with threads. | Nothing said which allocations the threads had made. | The table has a bit for that, and its clock is atomic. The others get the plain check of their order. |
-| Threads that append their objects to a list, or sort them by address, gave them each other's changes. | Only the order was compared. | Each has a digest of all its contents and of what it leads to. Two that have changed places count as lost, as does a table of eight or more that is sorted in both builds. |
-| Handles from a pool of Python's threads started the job again, where 0.4.0 had moved them. | The same. | They move if every digest agrees, and no table is sorted by address. Unlike the rule that was undone, this masks only pointers that are followed, and reads every byte. |
+| Threads that append their objects to a list, or sort them by address, gave them each other's changes. | Only the order was compared. | Each has a digest of all its contents and of what it leads to. Two that have changed places count as lost. |
+| That fix restarted OpenMP jobs, as an independent tester (a model) found. | Threads leave their work space in any order. And a table of eight or more that was sorted in both builds counted as lost, though a thread may be overtaken between `malloc` and the clock. | A swap is accepted if the restore overwrites all that differs. The rule for tables was deleted. |
+| `ebbtide.run` spoilt a short text from `strdup` in one run of 20, as the same tester found. | It lay over the lower bytes of an old pointer, and was moved as one. | libc's own calls of `malloc` clear their memory too, in a build or a load. |
+| Handles from a pool of Python's threads started the job again, where 0.4.0 had moved them. | The same. | They move if every digest agrees, and either all differ or no table is sorted by address. Unlike the rule that was undone, this masks only pointers that are followed, and reads every byte. |
 
 A build with such threads hashes its C memory once, and its checkpoints grow by 24 bytes an allocation. The code for AArch64 was run only in an emulator.
 
 **Still open.** `tests/known_issues/test_compiled_code_and_processes.py` shows these.
 
-- Objects from a library's threads that each build lists in another order, if only something outside them tells them apart. Such a build looks like one in
+- Objects from a library's threads that each build lists in another order, if only something outside them, or something that the steps change, tells them apart. Such a build looks like one in
   which each thread allocates its work space.
 - A needless restart, if one thread makes the same objects in another order in each build, or if memory from `strdup` changes at a freed address.
 - A hidden pointer from the import that precedes `ebbtide.run`. That may precede the import of Ebbtide too.

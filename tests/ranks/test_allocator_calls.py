@@ -401,3 +401,30 @@ def test_memory_is_not_taken_for_whole_if_its_allocations_are_too_many_to_list(t
     lowers += "vars(calls)['MOST_ALLOCATIONS'] = calls._watching[0].allocations_left = 100"
     moves.write_probe(tmp_path, CALLS, LOADS + lowers)
     assert "more allocations than can be watched" in (found := moves.moved(tmp_path)) and found.startswith(outcome)
+
+
+def test_work_space_that_threads_have_used_in_another_order_is_no_loss(tmp_path):
+    write_shuffled(tmp_path)
+    source = """
+        long **work[2], first, steps;
+        static void job(void) { for (int i = 0; i < 2; i++) *(*(work[i] = malloc(8)) = malloc(16)) = 1 + (i ^ first); }
+        void init(int odd) { pthread_t it; first = odd, pthread_create(&it, 0, (void *)job, 0), pthread_join(it, 0); }
+        double go(int x) { return **work[0] = **work[1] = 10 + ++steps; }
+    """
+    build(tmp_path, HEADS + source)
+    assert moves.moved(tmp_path) == moves.plainly(tmp_path)
+
+
+def test_a_short_text_from_strdup_does_not_lie_over_an_old_pointer(tmp_path):
+    source = """
+        static long seen, *volatile last;
+        static char *volatile text = "k";
+        void init(void) {
+            for (int i = 0; i < 60000; i++) seen |= (last = (long *)strdup(text))[2], last[2] = 1, free(last);
+            last = 0;
+        }
+        double go(int x) { return seen; }
+    """
+    build(tmp_path, f"{HEADS}#include <string.h>\n{source}")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert moves.moved(tmp_path) == [["0.0"] * moves.STEPS] * moves.BLOCKS

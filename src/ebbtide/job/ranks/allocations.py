@@ -435,7 +435,20 @@ class Allocations:
             reordering.Pair(one, holder, Built(places[one], *old[one]), Built(places_here[here], *new[here]))
             for one, (holder, here) in matches.items()
         ]
-        swapped = reordering.swapped(pairs, (one[1] for one in old), (one[1] for one in new))
+        twins, changed = {one[1]: at for at, one in enumerate(new)}, _changed_words(saved)
+        links: dict[int, list[int]] = {}
+        for pointer in self.pointers:
+            links.setdefault(pointer.holder, []).append(pointer.word)
+
+        def is_overwritten(pair: reordering.Pair) -> bool:
+            """The allocation here that has the saved one's digest shows how that was built."""
+            here, twin = matches[pair.number][1], twins[pair.saved.digest]
+            size = min(self._sizes[here], self._sizes[twin])
+            differs = words_of(self.first[here][:size]) != words_of(self.first[twin][:size])
+            known = np.append(changed.get(pair.number, []), links.get(here, []))
+            return bool(np.isin(np.flatnonzero(differs), known).all())
+
+        swapped = reordering.swapped(pairs, (one[1] for one in old), (one[1] for one in new), is_overwritten)
         yield from (one for one in swapped if one.number in written)
         yield from reordering.reordered(pairs, written, are_comparable)
 
@@ -542,6 +555,13 @@ def _left_behind(by_holder: Mapping[int, list[Pointer]], matched: Iterable[int])
         seen |= new
         found += [(first, one) for one in new]
     return found[count:]
+
+
+def _changed_words(saved: Saved) -> dict[int, NDArray[np.intp]]:
+    """Their places in each allocation."""
+    bounds, places = np.cumsum([0, *saved["sizes"][saved["changed"]]]) // 8, patches.places_of(saved["patch"])
+    parts = np.split(places, np.searchsorted(places, bounds[1:]))
+    return {number: parts[at] - bounds[at] for at, number in enumerate(saved["changed"].tolist())}
 
 
 def _written(saved: Saved) -> set[int]:

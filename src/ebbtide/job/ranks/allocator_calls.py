@@ -222,6 +222,7 @@ def _exports() -> list[tuple[int, int]]:
 @contextmanager
 def exported() -> Iterator[None]:
     """A library that is loaded meanwhile is linked to the thunks, so that even its constructors' calls are seen."""
+    _clear_in_libc()
     former = [(place, word_at(place)) for place, _ in _exports()]
     heap.overwrite(_exports())
     try:
@@ -250,6 +251,15 @@ def keep_for_good(sizes: Mapping[int, int]) -> None:
 
 
 @cache
+def _clear_in_libc() -> None:
+    """A short text from `strdup` would overwrite only the lower bytes of an old pointer, and pass for one."""
+    path, base = heap.library_at(thunks.address_of(libc.strdup))
+    if thunks.ARE_SUPPORTED:
+        slots = elf.Elf(Path(path).read_bytes()).imports(with_own=True).get("malloc", ())
+        heap.divert(base, slots, thunks.clearing_malloc())
+
+
+@cache
 def _add_cpp_runtime(path: str, base: int) -> None:
     """It allocates and frees for the job's strings and streams."""
     imports = elf.Elf(Path(path).read_bytes()).imports(with_own=True)
@@ -263,6 +273,7 @@ def _add_cpp_runtime(path: str, base: int) -> None:
 def add_library(path: str, base: int, imports: Mapping[str, list[int]]) -> None:
     _own_code[path] = [(low, high) for low, high, modes, name in heap.mappings() if name == path and "x" in modes]
     library = fortran.open_loaded(path)  # and so it stays loaded
+    _clear_in_libc()
     if any(map(_ALLOCATES.match, imports.keys() - _RECIPES.keys())):
         _unwatched.append(path)
     if thunks.has_threads(imports):

@@ -5,15 +5,13 @@ allocate in no order, so their objects are also compared by what the two builds 
 """
 
 from collections import Counter
-from collections.abc import Container, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
 from xxhash import xxh3_64_intdigest
 
 from ebbtide.job.ranks import heap, own_memory
-
-_FEWEST_SORTED = 8  # fewer may be in the order of their addresses by chance
 
 
 class Built(NamedTuple):
@@ -51,13 +49,23 @@ def digests(contents: Iterable[bytes], pointers: Sequence[tuple[int, ...]], hold
     return [one % (1 << 63) for one in deep]
 
 
-def swapped(pairs: list[Pair], saved: Iterable[int], here: Iterable[int]) -> Iterator[Pair]:
-    """Those that have changed places with others, and all that they hold. It takes all digests of the two builds."""
-    counts, found = Counter(saved), set[int]()
+def swapped(
+    pairs: list[Pair], saved: Iterable[int], here: Iterable[int], is_overwritten: Callable[[Pair], bool]
+) -> Iterator[Pair]:
+    """Those that have changed places with others, and all that they hold. It takes all digests of the two builds.
+
+    That does no harm if the restore overwrites all that differs, as it does in the work space of threads.
+    """
+    counts = Counter(saved)
     counts.subtract(here)
-    for one in pairs:  # a holder comes before what it holds
+    found, holders = set[int](), set[int]()
+    for one in reversed(pairs):  # a holder comes before what it holds
         old, new = one.saved.digest, one.here.digest
-        if one.holder in found or (old != new and counts[old] == counts[new] == 0):
+        if old != new and counts[old] == counts[new] == 0 and (one.number in holders or not is_overwritten(one)):
+            found.add(one.number)
+            holders.add(one.holder)
+    for one in pairs:
+        if one.number in found or one.holder in found:
             found.add(one.number)
             yield one
 
@@ -71,10 +79,11 @@ def reordered(pairs: list[Pair], written: Container[int], are_comparable: bool) 
     for kind in filter(_is_reordered, kinds.values()):
         if not any(one.saved.is_from_thread or one.here.is_from_thread for one in kind):
             is_explained = False
-        elif own_memory.threaded:  # whose memory may hold their ids, times and locks
-            is_explained = not are_comparable or _longest_sorted(kind) < _FEWEST_SORTED
+        elif own_memory.threaded:  # whose memory may hold their ids, times and locks, so only `swapped` tells
+            is_explained = True
         else:
-            is_explained = are_alike and not _longest_sorted(kind)
+            are_distinct = len({one.here.digest for one in kind}) == len(kind)
+            is_explained = are_alike and (are_distinct or not _has_sorted_table(kind))
         if not is_explained:
             yield kind[0]
 
@@ -84,12 +93,12 @@ def _is_reordered(pairs: list[Pair]) -> bool:
     return any(first[1] > second[1] for first, second in pairwise(places))
 
 
-def _longest_sorted(kind: list[Pair]) -> int:
-    """The length of the longest table of them that is reordered, and sorted by address in both builds."""
+def _has_sorted_table(kind: list[Pair]) -> bool:
+    """Whether a table of them is reordered, and sorted by address in both builds."""
     tables: dict[int, list[Pair]] = {}
     for one in kind:
         tables.setdefault(max(one.holder, -1), []).append(one)
-    return max((len(one) for one in (kind, *tables.values()) if _is_sorted(one) and _is_reordered(one)), default=0)
+    return any(_is_sorted(one) and _is_reordered(one) for one in (kind, *tables.values()))
 
 
 def _is_sorted(table: list[Pair]) -> bool:
