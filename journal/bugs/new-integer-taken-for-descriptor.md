@@ -1,6 +1,6 @@
 # An unseeded small integer could be taken for a file descriptor
 
-Status: partly fixed
+Status: fixed
 
 **Admitted** in the manual. A drawn number that equalled an open descriptor in two builds was replaced by the second.
 
@@ -14,5 +14,6 @@ Status: partly fixed
 give descriptors and from those that draw. A number that only a draw leads to is kept. If both or neither lead to it, the block counts as lost. The
 two tests after the one above show this. The expected failure before them drew nothing: it read a real descriptor's number from `/dev/fd`.
 
-**Still open.** A second reader (a model) ran that expected failure again, and it still differs from a plain process, with no warning: the variable gets
-the new build's number, and its copy in `state` does not. It is back in `tests/known_issues/test_variables.py`. No fix was tried.
+A second reader (a model) then showed that the variable got the new build's number, and its copy in `state` did not. An entry of the state now gets
+the new number too, if it has the old one and the source assigns that variable to it. One that the source fills from `fileno` or `mkstemp` counts as lost.
+The last two tests of that file show this.

@@ -12,6 +12,9 @@ rejected: a build's own log may well be shorter the second time.
 
 **Left.** A path that a script works out, and what a compiled program or a library's thread does. A seccomp listener would see those, but needs a
 process that outlives every child, and would stop `sudo`. Landlock would make scripts fail that are right today. Neither was written.
-An independent tester (a model) found the reverse too: a script that removes `$t/*.dat`, for a folder that it works out, needlessly starts again a job whose steps remove their own `.dat` files.
+
+**A later fault.** An independent tester (a model) found that a job started again if its steps removed their own old files there. The script's patterns were
+blamed, wrongly. Each block saved the sizes of all its worker's files, though the others ran on and removed theirs. It now saves its own, and a worker forgets
+those of a block that has left. The test is in `tests/data/test_files_elsewhere.py`.
 
 **Test.** `tests/ranks/test_files_elsewhere.py`. What is left is in `tests/known_issues/test_files.py`.

@@ -1,7 +1,7 @@
 """Jobs whose blocks all open one file."""
 
 import ctypes
-import logging
+import logging.handlers
 import os
 import shutil
 import sqlite3
@@ -403,3 +403,36 @@ class CopiesTheBest(Writes):
             Path(f"own-{block.index}").write_text(str(block.index))
         if (block.iteration, block.index) in ((2, BLOCKS - 1), (3, 0)):
             getattr(shutil, self.how)(f"own-{block.index}", "best")
+
+
+class RotatesALogElsewhere(Writes):
+    def cache(self, block):
+        handler = logging.handlers.RotatingFileHandler(f"{self.until}-{block.index}", maxBytes=1, backupCount=1)
+        time.sleep(0.1)
+        return handler
+
+    def write(self, block, state):
+        block.cache.maxBytes = block.iteration % 2
+        block.cache.emit(logging.makeLogRecord({"msg": block.iteration}))
+        assert Path(block.cache.baseFilename).read_text().split()[-1] == str(block.iteration)
+
+
+class WritesWithinItsFile(Writes):
+    """Its cache hook closes what its constructor has opened, so a later stream gets one of those numbers."""
+
+    def __init__(self, until, how=""):
+        super().__init__(until, how)
+        self.inputs = [open(__file__) for _ in range(8)]  # noqa: SIM115
+
+    def cache(self, block):
+        while self.inputs:
+            self.inputs.pop().close()
+
+    def setup(self, block):
+        self.rows = open(f"rows-{block.index}", "w+b", 0)  # noqa: SIM115
+        self.rows.truncate(1 << 16)
+        return {}
+
+    def write(self, block, state):
+        assert self.rows.tell() == block.iteration
+        self.rows.write(b"x")

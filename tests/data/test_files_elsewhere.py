@@ -3,7 +3,7 @@
 import pytest
 
 from tests.conftest import eventually, globbed
-from tests.data.common_files import BLOCKS, ConsumesElsewhere, RemakesElsewhere
+from tests.data.common_files import BLOCKS, ConsumesElsewhere, RemakesElsewhere, RotatesALogElsewhere, RotatesElsewhere
 from tests.data.test_files_of_all_blocks import run
 
 
@@ -22,3 +22,11 @@ def test_a_hook_does_not_find_a_removed_file_while_its_block_is_built_again(shar
 @pytest.mark.parametrize("maker", ["a program", "h5py", "another block"])
 def test_a_file_that_the_steps_make_again_is_neither_hidden_nor_removed(shared_cluster, tmp_path, maker):
     run(shared_cluster, tmp_path, RemakesElsewhere, maker, (4, 1, 3))
+
+
+def test_a_block_that_moves_does_not_write_on_in_a_log_that_it_has_rotated(shared_cluster, tmp_path):
+    run(shared_cluster, tmp_path, RotatesALogElsewhere, "", (3, 2, 3, 1))
+
+
+def test_a_job_may_remove_its_old_files_elsewhere_though_a_script_removes_others_like_them(shared_cluster, tmp_path):
+    run(shared_cluster, tmp_path, RotatesElsewhere, "", (3, 1))

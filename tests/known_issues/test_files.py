@@ -10,7 +10,6 @@ from tests.data.common_files import (
     ConsumesElsewhere,
     DrawnInConstructor,
     OneLogAndALibrary,
-    RotatesElsewhere,
 )
 from tests.data.shared_maps import ClearsInItsBuild
 from tests.data.test_files_of_all_blocks import run
@@ -55,11 +54,6 @@ def test_a_file_whose_name_a_discarded_build_has_drawn_is_not_fetched(shared_clu
 def test_a_database_with_a_drawn_name_and_a_factory_moves(shared_cluster, tmp_path):
     option = "factory=sqlite3.Connection"
     databases.test_a_move_starts_the_job_again_only_if_it_has_a_factory(shared_cluster, tmp_path, option, rollbacks=0)
-
-
-@pytest.mark.xfail(reason="a script's unknown folder may be any that it names", raises=AssertionError, strict=False)
-def test_a_job_may_remove_its_old_files_elsewhere_though_a_script_removes_others_like_them(shared_cluster, tmp_path):
-    run(shared_cluster, tmp_path, RotatesElsewhere, "", (3, 1))
 
 
 @pytest.mark.xfail(reason="it looks as if each worker had filled the other's half", raises=AssertionError, strict=True)

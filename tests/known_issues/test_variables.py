@@ -4,7 +4,7 @@ import pytest
 
 from ebbtide.job.check import check
 from tests.ranks import moves
-from tests.ranks.test_generated import DRAWS, differences
+from tests.ranks.test_generated import differences
 from tests.ranks.test_leaving import REGISTERS, come_and_go
 from tests.ranks.test_library_objects import differences_with_library
 from tests.ranks.test_process_settings import installed  # noqa: F401
@@ -43,12 +43,6 @@ def test_a_change_to_a_large_unsavable_object_from_once_is_the_blocks_own(tmp_pa
 @pytest.mark.xfail(reason="nothing shows that a library's cache may be emptied", strict=True)
 def test_a_librarys_cache_may_hold_what_cannot_be_saved(tmp_path):
     assert differences_with_library(tmp_path, "field.seen.setdefault(0, (x for x in ())).gi_running") == []
-
-
-@pytest.mark.xfail(reason="only variables get the new build's descriptors", raises=AssertionError, strict=True)
-def test_a_descriptor_in_the_state_stays_equal_to_the_builds(tmp_path):
-    (tmp_path / "draws.py").write_text(f"{DRAWS}\ndef descriptor_of(file): return file.fileno()")
-    assert differences(tmp_path, f"{tmp_path}/draws.py:Draws", {}) == []
 
 
 @pytest.mark.xfail(reason="a finalizer may still call the methods of a callback's structure", strict=True)

@@ -1,10 +1,11 @@
 """What a rebuild makes, finds or has a script clear outside the worker's folder."""
 
+import posix
 import shutil
 
 import pytest
 
-from ebbtide.job.ranks import emptied_files, remade, scripts
+from ebbtide.job.ranks import emptied_files, remade, removals, rewriting, scripts
 from tests.ranks import moves
 
 
@@ -185,3 +186,40 @@ def test_a_file_that_a_command_has_made_again_stays_gone_after_its_next_removal(
     remade.mark([str(task)])
     built.sweep()
     assert not task.exists()
+
+
+def test_a_restore_leaves_a_removed_file_that_another_block_has_made_since(tmp_path):
+    build = removals.Removals(f"{tmp_path}/work/", lambda _: False, again=True)
+    build.creates(str(task := tmp_path / "task"))
+    task.touch()
+    build.note_built()
+    task.write_text("of the next step")
+    build.remove_again([str(task)])
+    assert task.exists()
+
+
+def test_a_command_may_write_in_a_rebuilds_file_where_it_has_made_one_before(tmp_path, monkeypatch):
+    monkeypatch.setattr(remade, "gone_names", set())
+    (task := tmp_path / "1").write_text("1")
+    built = remade.BuiltElsewhere([str(task)])
+    for is_rebuilt in (False, True):
+        task.unlink()
+        built.sweep()
+        built.note_command(f"printf 2 > {task}")
+        if is_rebuilt:
+            task.touch()
+            remade.mark_needed(str(task))
+        task.write_text("2")
+        assert not built.hides(str(task))
+
+
+def test_a_rebuild_does_not_mark_a_file_that_a_hook_makes_just_before_it(tmp_path, monkeypatch):
+    def hook_is_first(*args):
+        task.write_text("of a hook")
+        return posix.open(*args)
+
+    monkeypatch.setattr(removals, "is_workers", lambda _: False)
+    monkeypatch.setattr(rewriting, "_real_os_open", hook_is_first)
+    with removals.Removals(f"{tmp_path}/work/", lambda _: False, again=True).in_force():
+        rewriting.open_for_build(task := tmp_path / "task", rewriting.flags_of("w"))
+    assert task.read_text() == "of a hook" and not remade.is_needed(task.stat())

@@ -214,3 +214,14 @@ def test_views_of_a_librarys_static_array_stay_views_and_the_saved_state_is_the_
     in_process(tmp_path, f"assert [values.loads(one[1])['u'][1] for one in {saved}.values()] == [2, 4]")
     monkeypatch.setenv("LOCAL", "1")
     assert differences(tmp_path, f"{tmp_path}/views.py:Views", {}) == []
+
+
+def test_a_descriptor_in_the_state_stays_equal_to_the_builds(tmp_path):
+    (tmp_path / "draws.py").write_text(f"{DRAWS}\ndef descriptor_of(file): return file.fileno()")
+    assert differences(tmp_path, f"{tmp_path}/draws.py:Draws", {}) == []
+
+
+def test_a_descriptor_that_only_the_state_holds_counts_as_lost(tmp_path):
+    (tmp_path / "draws.py").write_text(DRAWS.replace('"number": self.number', '"number": self.file.fileno()'))
+    (found,) = differences(tmp_path, f"{tmp_path}/draws.py:Draws", {})
+    assert found.startswith("lost: ") and "'number' in the state" in found

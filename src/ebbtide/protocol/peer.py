@@ -335,6 +335,7 @@ class Prefetch(_Message, frozen=True):
     handoff_id: int
     block: int
     state_bytes: int = 0
+    may_build: bool = True  # before the block itself comes
 
 
 class Move(_Message, frozen=True):

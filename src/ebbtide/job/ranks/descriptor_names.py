@@ -2,14 +2,17 @@
 
 import ast
 import re
+from collections import defaultdict
 from collections.abc import Iterator, Mapping
-from types import ModuleType
+from functools import lru_cache
+from types import ModuleType, SimpleNamespace
 from typing import Any
 
 from ebbtide.job.ranks import sources
 from ebbtide.job.ranks.losses import LostError
 
 _DRAWS = re.compile(r"u?random|secrets|uuid\d?|rand\w*|default_rng|Random\w*|integers|choices?|sample|shuffle|rvs")
+GIVERS = re.compile("fileno|mkstemp")  # the calls that give nothing but descriptors
 _EVERYWHERE = {"self", "cls", "block"}
 
 
@@ -26,6 +29,42 @@ def is_descriptor(path: str, modules: Mapping[str, ModuleType], has_drawn: bool)
                 return name in opened
             break
     raise LostError(f"{path} differs in each build, and may be a file descriptor or a number that was drawn")
+
+
+def renew_in_state(state: Any, renewed: Mapping[tuple[Any, int], int], modules: Mapping[str, ModuleType]) -> None:
+    """Changes the entries that are copies of variables which have got other numbers. Raises LostError for any other.
+
+    `renewed` has each new number by its variable's name and old number.
+    """
+    sources_of = _given_names(tuple(sources.trees(modules.values())))
+    values = [state]
+    for value in values:  # which grows meanwhile
+        entries = vars(value) if type(value) is SimpleNamespace else value if type(value) is dict else {}
+        values += value if type(value) in (list, tuple) else entries.values()
+        for key, number in entries.items():
+            names = sources_of.get(key, ()) if type(number) is int and number > 2 else ()
+            if new := {renewed[name, number] for name in names if (name, number) in renewed}:
+                entries[key] = new.pop()
+            elif any(name.endswith("()") and GIVERS.fullmatch(name[:-2]) for name in names):
+                raise LostError(f"{key!r} in the state is the number of a file descriptor. Keep the file instead")
+
+
+@lru_cache(maxsize=8)
+def _given_names(trees: tuple[ast.Module, ...]) -> dict[Any, set[str]]:
+    """By key or name: the variables that the source assigns to it as they are, and the calls, as `name()`."""
+    found = defaultdict[Any, set[str]](set)
+    for node in (node for tree in trees for node in ast.walk(tree)):
+        flows: list[tuple[ast.AST, Any]] = [*sources.flows_in(node)]
+        if isinstance(node, ast.Dict):
+            flows += ((one, getattr(key, "value", "")) for key, one in zip(node.keys, node.values, strict=True))
+        elif isinstance(node, ast.Assign):
+            flows += ((node.value, getattr(getattr(one, "slice", None), "value", "")) for one in node.targets)
+        for value, key in flows:
+            found[key].add(
+                f"{sources.last_name(value.func)}()" if isinstance(value, ast.Call) else sources.last_name(value)
+            )
+    found.pop("", None)
+    return dict(found)
 
 
 def _reached(first: re.Pattern[str], flows: list[tuple[set[str], set[str]]]) -> set[str]:

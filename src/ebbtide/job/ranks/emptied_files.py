@@ -19,6 +19,7 @@ from typing import Any
 from ebbtide.job.loading.user_code import callers_frame
 from ebbtide.job.process.position import tracker
 from ebbtide.job.ranks import removals
+from ebbtide.job.ranks.context import process
 
 STARTS = frozenset({"subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"})
 _CHANGES = frozenset({"os.remove", "os.rename", "os.truncate"})
@@ -27,6 +28,7 @@ _SLACK_NS = 2_000_000_000  # by which another worker of the same attempt may hav
 
 not_the_jobs = ["/dev/", "/proc/"]  # and the checkpoint store's folder, which threads write while hooks run
 _sizes: dict[str, int] = {}
+_writers: dict[str, set[int]] = {}  # the blocks that have written each of those
 _shrunk: list[str] = []
 _is_explained = [False]  # a hook has started a program since the sizes were read
 _patterns: dict[str, bool] = {}  # as `scripts.endangered` gives them
@@ -66,6 +68,7 @@ def _is_jobs_thread() -> bool:
 def add(path: str, empties: bool = False) -> None:
     """A file that is written anew time and again has no size to keep."""
     if path and not removals.is_workers(path) and not path.startswith(tuple(not_the_jobs)):
+        _writers[path] = {process.current.index, *(_writers.get(path, ()) if path in _sizes else ())}
         _sizes[path] = -1 if empties and path in _sizes else _sizes.get(path, 0)
         if len(_sizes) > _MOST_FILES:
             del _sizes[next(iter(_sizes))]
@@ -100,8 +103,8 @@ def search() -> None:
                 _grown.setdefault(path, size)
 
 
-def look() -> dict[str, int]:
-    """Call it between rounds. Returns the sizes."""
+def look() -> None:
+    """Call it between rounds."""
     for path, before in list(_sizes.items()):
         if before >= 0:
             now = _size(path)
@@ -115,7 +118,24 @@ def look() -> dict[str, int]:
         if _grown[path] < before and _sizes.get(path, 0) >= 0:
             _shrunk[:] = [path]
     _is_explained[0] = False
-    return _grown | _sizes
+    for path in [*_writers]:
+        if path not in _sizes:
+            del _writers[path]
+
+
+def sizes_for(block: int) -> dict[str, int]:
+    """Not of the files that only other blocks write, since those run on and may remove them."""
+    look()
+    return {path: size for path, size in (_grown | _sizes).items() if block in _writers.get(path, [block])}
+
+
+def forget(block: int) -> None:
+    """It has left, and may remove its files from another worker."""
+    for path, blocks in [*_writers.items()]:
+        blocks.discard(block)
+        if not blocks:
+            _sizes.pop(path, None)
+            _grown.pop(path, None)
 
 
 def loss_at_move() -> str | None:

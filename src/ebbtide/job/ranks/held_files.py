@@ -190,16 +190,19 @@ class HeldFiles:
         self, saved: bytes, handles: Mapping[str, Any], folders: Mapping[str, str], is_own: Callable[[str], bool]
     ) -> None:
         """Does what the hooks had done. `is_own` tells that a file holds nothing but what this build has written."""
-        if self._has_followed or not saved:
+        if self._has_followed:
             return
         self._has_followed = True
-        closed, places, contents, old_folders, loss = pickle.loads(saved)
+        if not (saved or any(map(_is_replaced, self._held))):
+            return
+        closed, places, contents, old_folders, loss = pickle.loads(saved) if saved else ([], {}, {}, {}, "")
         if loss:
             raise LostError(loss)
         self._close([handles[path] for path in self._open.intersection(closed) & handles.keys()])
         self._closed.update(closed)
         places = dict(renaming.Renaming(old_folders, folders).in_state(list(places.items())))
-        matches, by_inode = self._matches(places), dict[int, tuple[Place, bool]]()
+        matches, replaced = self._matches(places), filter(_is_replaced, self._held)
+        by_inode: dict[int, tuple[Place, bool]] = {one.status.st_ino: (one.name, False) for one in replaced}
         for key, (place, name_stays) in places.items():
             is_on_other_host = isinstance(place, str) and not (removals.is_workers(place) or os.path.exists(place))
             if (one := matches.get(key)) and place != one.name and not is_on_other_host:
@@ -332,6 +335,13 @@ def _head(one: _Held) -> bytes:
     with writers.own_work(), suppress(OSError):  # it was opened with O_DIRECT
         return os.pread(one.descriptor, 100, 0)
     return b""
+
+
+def _is_replaced(one: _Held) -> bool:
+    """Whether the block has put another file under its name, while it ran on elsewhere after this build."""
+    if removals.is_workers(one.name) or not one.is_open or one.flags == os.O_RDONLY:
+        return False
+    return removals.version_of(one.name)[:1] not in ((), (one.status.st_ino,))
 
 
 def _is_working_file(path: str) -> bool:

@@ -185,6 +185,11 @@ class Rank:
     def check_result(self) -> None:
         """Its last hook has run. Raises LostError if that has needed what such a checkpoint lacked."""
 
+    @property
+    def may_be_built_ahead(self) -> bool:
+        """Whether another worker may build the block while it still runs here."""
+        return True
+
     def close(self) -> None:
         """The block has been saved, and is about to leave."""
 
@@ -294,7 +299,15 @@ class MovableRank(Rank):
 
     @property
     def descriptors(self) -> set[int]:
-        return self._built.descriptors
+        return {descriptor for descriptor, inode in self._inodes.items() if writers.inode_of(descriptor) == inode}
+
+    def _note_descriptors(self, own: set[int]) -> None:
+        """They may just have been closed, or have come to stand for other files."""
+        self._inodes = {one: inode for one in own if (inode := writers.inode_of(one)) is not None}
+
+    @property
+    def may_be_built_ahead(self) -> bool:
+        return not self.removals.elsewhere.is_in_use
 
     def texts(self) -> set[str]:
         values = (one for item in self._built.items.values() for one in (item.obj, *(item.first or {}).values()))
@@ -307,6 +320,7 @@ class MovableRank(Rank):
             before, self._slices = linux.open_descriptors(), self._slices + 1
             rewrites = self.rewrites.in_force() if self.again else nullcontext()
             self.removals.has_given_way = self._slices > self._stages
+            own = self.descriptors
             with (
                 writers.around_build(),
                 resources.reproducible_memory(),
@@ -317,7 +331,7 @@ class MovableRank(Rank):
             ):
                 yield
             self._built.descriptors |= (opened := linux.open_descriptors() - before)
-            self._inodes |= {descriptor: writers.inode_of(descriptor) for descriptor in opened}
+            self._note_descriptors(own | opened)
 
         self._stages += 1
         sqlite_locks.take_again()
@@ -340,8 +354,10 @@ class MovableRank(Rank):
             mpi_memory.unlink_shared_memory()
 
     def _end_build(self) -> None:
+        own = self.descriptors
         self.rewrites.close()
         self.removals.close()
+        self._note_descriptors(own)
         self._ranks.destroyed += self.removals.destroyed()
 
     def make_cache(self, constant: Any) -> Any:
@@ -459,7 +475,7 @@ class MovableRank(Rank):
             "elsewhere": self.removals.elsewhere.save(),
             "built_files": self.removals.local_names(),
             "changed_files": self.removals.changed_since(),
-            "sizes": dict(emptied_files.look()),
+            "sizes": emptied_files.sizes_for(self.block.index),
             "removed": self.removals.removed_since(),
             "packages": (options := packages.changes()),
             "options_as_built": [
@@ -530,7 +546,9 @@ class MovableRank(Rank):
         saved = saving.held_files_in(data)
         try:
             with self.entered(), writers.own_work():
+                own = self.descriptors
                 self._held_files.follow(saved, self._handles(), self._built.folders, is_own)
+                self._note_descriptors(own)
         except (OSError, losses.LostError) as error:
             text = f"block {self.block.index} could not be restored: {error}"
             raise JobError(text) from losses.LostError(text)
@@ -718,8 +736,9 @@ class MovableRank(Rank):
                     resources.close(resource)
             fortran.units_of(self.context).close()
         self.removals.elsewhere.close()
+        emptied_files.forget(self.block.index)
         registries.forget(self.context)
-        writers.abandon([one for one, inode in self._inodes.items() if writers.inode_of(one) == inode])
+        writers.abandon(self.descriptors)
         temporary.remove(self._saved_files)
 
 

@@ -6,14 +6,16 @@ removes a marked file if it has seen that file go. While the rebuild still needs
 mark, and the owner only hides it from its hooks.
 """
 
+import fcntl
 import os
 import posix
 import re
 import stat
+import threading
 import time
 import weakref
-from collections.abc import Iterable, Mapping
-from contextlib import suppress
+from collections.abc import Container, Iterable, Iterator, Mapping
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from typing import Any
 
 from ebbtide.job.ranks import unflushed
@@ -22,6 +24,9 @@ _MARK_NS, _STEP_NS = 271_828, 1_000_000
 _AHEAD_NS = 86_400 * 10**9  # a time of access that lies in the future outlasts reads and writes
 _MARKING_S = 0.25  # for which a block waits for a file that has just been made to get its mark
 _POLL_S = 0.002
+_TURN_S = 2.0  # for which a worker waits for its turn
+_flock = fcntl.flock  # before it is guarded
+_in_turn = threading.local()
 gone_names: set[str] = set()  # the last parts of the paths that have ever been gone
 _running: "weakref.WeakSet[BuiltElsewhere]" = weakref.WeakSet()
 
@@ -41,6 +46,31 @@ def is_needed(status: os.stat_result) -> bool:
     return status.st_atime_ns % _STEP_NS == _MARK_NS and status.st_atime_ns > status.st_ctime_ns
 
 
+def is_remade(status: os.stat_result | None) -> bool:
+    return status is not None and (is_marked(status) or is_needed(status))
+
+
+@contextmanager
+def turn(path: str, kind: int = fcntl.LOCK_EX) -> Iterator[None]:
+    """Keeps the host's other workers from making, marking or removing it meanwhile, unless one of them is stuck."""
+    with ExitStack() as stack:
+        if not vars(_in_turn):
+            _in_turn.path, deadline = path, time.monotonic() + _TURN_S
+            stack.callback(vars(_in_turn).clear)
+            with suppress(OSError, ValueError):  # the folder is absent, or cannot be read or locked
+                stack.callback(posix.close, folder := posix.open(os.path.dirname(path), os.O_DIRECTORY))
+                while not _has_locked(folder, kind) and time.monotonic() < deadline:
+                    time.sleep(_POLL_S)
+        yield
+
+
+def _has_locked(folder: int, kind: int) -> bool:
+    with suppress(BlockingIOError):
+        _flock(folder, kind | fcntl.LOCK_NB)
+        return True
+    return False
+
+
 def _with_mark(time_ns: int) -> int:
     return time_ns + (_MARK_NS - time_ns) % _STEP_NS
 
@@ -57,16 +87,23 @@ def mark_needed(path: str) -> None:
     _set_times(path, needed=True, marked=False)
 
 
-def mark(paths: Iterable[str]) -> None:
+def mark(paths: Iterable[str], if_needed: Container[str] = ()) -> None:
+    """A hook has taken over one of `if_needed` that has lost its first mark."""
     for path in paths:
-        _set_times(path, needed=False, marked=True)
+        if status_of(path):
+            with turn(path):
+                if (status := status_of(path)) and (path not in if_needed or is_needed(status)):
+                    _set_times(path, needed=False, marked=True)
 
 
 def take(path: str, for_good: bool = False) -> bool:
     """Keeps it from being removed. Returns whether a rebuild had made it."""
-    if is_remade := bool((status := status_of(path)) and (is_marked(status) or is_needed(status))):
-        _set_times(path, needed=not for_good, marked=False)
-    return is_remade
+    if is_remade(status_of(path)):
+        with turn(path):
+            if is_remade(status_of(path)):
+                _set_times(path, needed=not for_good, marked=False)
+                return True
+    return False
 
 
 def _size(status: os.stat_result) -> int | None:
@@ -74,8 +111,9 @@ def _size(status: os.stat_result) -> int | None:
 
 
 def _remove(path: str) -> None:
-    with suppress(OSError):  # another block was first, or the folder has come to hold something
-        (posix.rmdir if stat.S_ISDIR(posix.lstat(path).st_mode) else posix.unlink)(path)
+    with turn(path), suppress(OSError):  # another block was first, or the folder has come to hold something
+        if is_remade(status := posix.lstat(path)) or stat.S_ISDIR(status.st_mode):  # emptying that clears its mark
+            (posix.rmdir if stat.S_ISDIR(status.st_mode) else posix.unlink)(path)
 
 
 class BuiltElsewhere:
@@ -91,6 +129,19 @@ class BuiltElsewhere:
         self._back: set[str] = set()  # gone, and then there with no mark
         self._named: set[str] = set()  # gone, and then named by a command, which may make it again
         self._left_alone: set[str] = set()
+        self._made_again: set[str] = set()  # by hooks, after they had gone
+
+    def __contains__(self, path: str) -> bool:
+        return path in self._sizes or path in self._left_alone
+
+    @property
+    def is_in_use(self) -> bool:
+        """Whether hooks remove and make its paths in turn, so that a rebuild could meet them in one file."""
+        return bool(self._made_again or self._left_alone or self._back)
+
+    def _is_expected(self, path: str) -> bool:
+        """Whether a command has been given its name, and it has come back before. It may write in a rebuild's file."""
+        return path in self._named and path in self._made_again
 
     def save(self) -> tuple[dict[str, int | None], list[str], list[str]]:
         self.sweep()
@@ -122,13 +173,16 @@ class BuiltElsewhere:
         self._sizes.pop(path, None)
 
     def _note_made(self, path: str) -> None:
-        self._gone.pop(path, None)
+        if self._gone.pop(path, None) is not None:
+            self._made_again.add(path)
         self._named.discard(path)
 
     def sweep(self) -> None:
         for path, status in [(path, status_of(path)) for path in sorted(self._sizes, reverse=True)]:
             if status is None:
                 self._leave_alone(path) if path in self._back else self._note_gone(path, 0)
+            elif self._is_expected(path):
+                self.hides(path)
             elif self._gone.get(path, status.st_mtime_ns) == status.st_mtime_ns or is_needed(status):
                 continue
             elif self._is_left_over(path, status):
@@ -159,6 +213,10 @@ class BuiltElsewhere:
                 return True
             if status.st_mtime_ns == former_ns:
                 return False
+            if self._is_expected(path):
+                take(path, for_good=True)
+                self._note_made(path)
+                return False
             has_grown = self._has_grown(path, status)
             if not has_grown and (self._is_left_over(path, status) or is_needed(status)):
                 self._back.discard(path)
@@ -182,7 +240,6 @@ class BuiltElsewhere:
         if path in self._sizes:
             if status_of(path) and self.hides(path):
                 self.note_removal(path, with_contents=self._sizes.get(path) is None)
-            take(path, for_good=True)
             self._note_made(path)
 
     def note_command(self, command: str) -> None:
@@ -208,6 +265,16 @@ def note_removal(path: str) -> None:
 def note_creation(path: str) -> None:
     for one in followed():
         one.note_creation(path)
+    take(path, for_good=True)
+
+
+@contextmanager
+def creating(path: str) -> Iterator[bool]:
+    """A hook opens it. Yields whether it must be made at once, since a rebuild might else be first."""
+    is_built = any(path in one for one in followed())
+    with turn(path, fcntl.LOCK_EX if is_remade(status_of(path)) else fcntl.LOCK_SH) if is_built else nullcontext():
+        note_creation(path)
+        yield is_built and not status_of(path)
 
 
 def note_command(words: Iterable[Any]) -> None:

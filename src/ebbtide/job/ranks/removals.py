@@ -183,6 +183,11 @@ class Removals:
             self._announced.add(self.making)
             self.making = ""
 
+    def note_found(self) -> None:
+        """What it was about to make is there after all."""
+        self.made.discard(self.making)
+        self.making = ""
+
     def makes_folder(self, path: str) -> bool:
         """Returns whether to make it. A block that comes back finds the folders that it made here before."""
         if self._is_local(path) and not os.path.lexists(path):
@@ -346,8 +351,7 @@ class Removals:
             with writers.own_work():
                 opened = writers.open_descriptors("").items()
                 writers.flush([one for one, path in opened if path in new and not path.endswith(COMPRESSED)])
-                taken_over = {one for one in self._announced if (now := status_of(one)) and not remade.is_needed(now)}
-                remade.mark(new - taken_over)
+                remade.mark(new, if_needed=self._announced)
         return paths
 
     def note_built(self) -> None:
@@ -369,8 +373,20 @@ class Removals:
 
     def remove_again(self, names: list[str]) -> None:
         for path in (os.path.join(self._folder, name) for name in reversed(names)):
-            if path in self.made and (not self._is_local(path) or version_of(path) == self._built.get(path)):
-                _libc.remove(os.fsencode(path))
+            with remade.turn(path):
+                if path in self.made and self._is_as_made(path):
+                    _libc.remove(os.fsencode(path))
+
+    def _is_as_made(self, path: str) -> bool:
+        """Elsewhere, a block that is already in its next step may have put its own file there."""
+        if version_of(path) == self._built.get(path):
+            return True
+        if self._is_local(path) or not (status := status_of(path)):
+            return False
+        with suppress(OSError):  # it has just gone
+            is_librarys = stat.S_ISREG(status.st_mode) and reopening.is_database_or_hdf5(path)  # closing writes to it
+            return is_librarys or remade.is_remade(status)
+        return False
 
     def close(self) -> None:
         """The build has ended."""

@@ -29,6 +29,7 @@ from ebbtide.job.ranks import (
     readers,
     resources,
     sets,
+    sources,
     temporary,
 )
 from ebbtide.job.ranks.inventory import Inventory, Item
@@ -56,6 +57,7 @@ class Restorer(pickle.Unpickler):
         self._written: set[int] = set()  # the ids of the build's objects that have been given their saved contents
         self._filled: set[int] = set()  # the same, of arrays
         self._shifts: dict[int, int] = {}  # by the id of an array: how far its views lie from where they were
+        self._renewed: dict[tuple[Any, int], int] = {}  # descriptors, by their variables' names and saved numbers
         self.losses: list[Lost] = []
 
     def restore(self, import_modules: Callable[[list[str]], None]) -> Any:
@@ -70,6 +72,8 @@ class Restorer(pickle.Unpickler):
         for item in self._built.items.values() if self.version < 3 else ():
             if type(item.obj) is memos.Memo:
                 item.obj.upgrade_keys()
+        if self._renewed or sources.may_name(self._built.own.values(), descriptor_names.GIVERS):
+            descriptor_names.renew_in_state(self.state, self._renewed, self._built.own)
         self.memo.clear()  # it refers to this restorer, and would keep the block's memory until a collection
         return record[1]
 
@@ -327,6 +331,13 @@ class Restorer(pickle.Unpickler):
             if type(value) is KeepIfLocal:
                 if item and label in item.kept and self._was_drawn(item, label, value.value, old.get(label)):
                     item.kept.discard(label)
+                if (
+                    item
+                    and label in item.kept
+                    and type(value.value) is type(old.get(label)) is int
+                    and old[label] in self._built.descriptors
+                ):
+                    self._renewed[label, value.value] = old[label]
                 value = Keep if item and label in item.kept else value.value
             elif item and type(value) in (int, tuple):
                 item.kept.discard(label)  # it was no descriptor in the last build, so it is one here only by chance

@@ -144,8 +144,19 @@ def open_for_build(path: Any, flags: int, mode: int = 0o666) -> int | None:
         return None
     if flags & _WRITES:
         unshare(path)
-    if flags & os.O_CREAT and remade.followed() and not removals.current():
-        remade.note_creation(removals.name_of(path))
+    build = removals.current()
+    if not (flags & os.O_CREAT and (build.again if build else remade.followed())):
+        return _open(path, flags, mode)
+    if removals.is_workers(name := removals.name_of(path)):
+        return _open(path, flags, mode)
+    if build:
+        with remade.turn(name):
+            return _open(path, flags, mode)
+    with remade.creating(name) as must_be_made:
+        return _real_os_open(path, flags, mode) if must_be_made else _open(path, flags, mode)
+
+
+def _open(path: Any, flags: int, mode: int) -> int | None:
     removals.refuse_hidden(path)
     if (
         flags & os.O_CREAT
@@ -160,8 +171,14 @@ def open_for_build(path: Any, flags: int, mode: int = 0o666) -> int | None:
         rewrites.protect(path, only_maps=True)
     if not flags & os.O_EXCL and (rewrites := current()) and rewrites.concerns(path, flags):
         return rewrites.open(path, flags, mode)
+    if flags & os.O_CREAT and build and not (build.making or os.path.lexists(path)):  # it may have just been removed
+        build.creates(removals.name_of(path))
     if flags & os.O_CREAT and build and build.making:
-        descriptor = _real_os_open(path, flags, mode)
+        try:
+            descriptor = _real_os_open(path, flags | os.O_EXCL, mode)
+        except FileExistsError:  # a program or another host has just made it
+            build.note_found()
+            return _open(path, flags, mode)
         build.note_made()
         return descriptor
     return None

@@ -74,11 +74,8 @@ class Migration:
             parts = values.dump_parts(held.constant)
             # The constant takes the channel that the state will take, which opens that channel in good time.
             size = self._sizes.get(block, 0) + held.rank.saved_bytes
-            self._out.append(
-                SendPayload(
-                    task, Prefetch(order.handoff_id, block, size), parts, max(size_of(parts), size) > BULK_BYTES
-                )
-            )
+            head = Prefetch(order.handoff_id, block, size, held.rank.may_be_built_ahead)
+            self._out.append(SendPayload(task, head, parts, max(size_of(parts), size) > BULK_BYTES))
         self._answer_if_ready()
 
     def connected(self, task: int) -> None:
@@ -97,7 +94,7 @@ class Migration:
             return
         began = self._clock()
         try:
-            built: HeldBlock | memoryview = self._engine.build(head.block, values.loads_apart(body))
+            built = self._engine.build(head.block, values.loads_apart(body)) if head.may_build else body
         except JobError as error:
             if not isinstance(error.__cause__, OSError):
                 self._fail(error)
