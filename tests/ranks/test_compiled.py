@@ -408,3 +408,18 @@ def test_the_address_of_a_bit_generators_state_leads_to_the_blocks_own(tmp_path)
     top = "bits = np.random.PCG64(5)\ndraw, address = bits.ctypes.next_double, bits.ctypes.state_address"
     moves.write_probe(tmp_path, "def see(self, block): return draw(address)", top)
     assert_right(tmp_path)
+
+
+def test_bytes_into_which_c_keeps_a_pointer_outlast_a_restore(tmp_path):
+    build(tmp_path, "char *u[3]; void put(int at, char *text) { u[at] = text; } int go(int at) { return *u[at]; }")
+    body = """
+        def build(self):
+            self.short, self.long = b"s" * len("two"), os.urandom(8).join([b"l" * 99999] * 2)
+            self.many = [b"m%d" % at for at in range(999)]
+            for at, text in enumerate((self.short, self.long, self.many[5])): library.put(at, text)
+        def see(self, block):
+            self.many[0], others = b"%d" % block.iteration, [b"?" * size for size in (2, 3, 200006) for _ in range(99)]
+            return [library.go(at) for at in range(3)]
+    """
+    moves.write_probe(tmp_path, body, "library = ctypes.CDLL('./libk.so')")
+    assert_right(tmp_path, also_by_run=False)

@@ -213,6 +213,7 @@ class Inventory:
         self.has_drawn = False  # the constructor has drawn unseeded numbers
         self._counted: list[tuple[str, bytes]] = []  # in `_builds`
         self._can_get_descriptors = True
+        self._texts: list[str | bytes] = []  # C may keep pointers into them, and a restore replaces them with copies
         self.descriptors: set[int] = set()  # that the build has opened
         self.pointers: dict[str, int] = {}  # the addresses that it has left in variables, by path
         self.numbers: dict[str, tuple[int, bool]] = {}  # each int that it has made, and whether `_is_local`, by path
@@ -232,6 +233,12 @@ class Inventory:
         inventory.descriptors, inventory.has_long_chains = self.descriptors, self.has_long_chains
         inventory.has_drawn = self.has_drawn
         return inventory
+
+    def release_texts(self, is_pointed_into: Callable[[int, int], bool]) -> None:
+        """Lets the large ones die when the job drops them, unless its compiled code points into them."""
+        self._texts = [
+            one for one in self._texts if len(one) <= SMALL_BYTES or is_pointed_into(id(one), one.__sizeof__())
+        ]
 
     def origin_of(self, value: Any) -> bytes | None:
         """As `Item.origin`, for anything that the build has left in a variable."""
@@ -269,6 +276,10 @@ class Inventory:
         while queue or self._last:
             path, obj = (queue or self._last).popleft()
             met = obj
+            if type(obj) in (str, bytes):
+                self._texts.append(obj)
+            elif is_long(obj) and id(obj) not in self.items:
+                self._texts += [one for one in members_of(obj) if type(one) is bytes]
             if id(obj) not in self.items and (kind := self._kind_of(obj, path)):
                 if kind is Kind.ARRAY:
                     queue += self._numbered(path, objects.parts(obj))

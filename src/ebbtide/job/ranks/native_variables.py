@@ -98,6 +98,16 @@ class NativeVariables:
     def restore_positions(self, saved: Any, inherits: Any) -> None:
         c_positions.restore(saved, dict if inherits else self.spans)  # another job's strings may differ
 
+    def points_into(self, start: int, size: int) -> bool:
+        low, high = np.searchsorted(self._addresses, np.array([start, start + size], np.uint64))
+        return bool(low < high)
+
+    @cached_property
+    def _addresses(self) -> heap.Words:
+        """Those that the build has left in C memory, in order."""
+        held = [value for first in self._built.first for _, value in heap.candidates_in(first)]
+        return np.sort(np.array([*self._built.values, *held], np.uint64))
+
     def carries(self, path: str) -> bool:
         return path in self._whole_objects
 

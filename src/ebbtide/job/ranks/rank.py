@@ -401,6 +401,7 @@ class MovableRank(Rank):
             context.capture()
             arrays = {item.path: item.obj for item in built.items.values() if isinstance(item.obj, np.ndarray)}
             self._native = NativeVariables(context, built.pointers, built.arrays(), arrays, self._allocator_calls)
+            built.release_texts(self._native.points_into)
             built.native_spans, built.native_carries = self._native.spans, self._native.carries
             self._first_c_settings = c_settings.read()
             self._first_environ, self._first_generators = context.environ, self._generators()
