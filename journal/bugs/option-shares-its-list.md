@@ -7,7 +7,8 @@ Status: fixed
 **Cause.** A list was written back in place. Matplotlib's options share their lists with its tables of defaults, so each table's value overwrote the other's.
 Names with `direction` were also left behind, as if they named a folder.
 
-**Fix.** A list that several options were first seen with is replaced, and not written to.
+**Fix.** A list that several options were first seen with is replaced, and not written to. An independent tester (a model) showed that this
+parted two tables if the job edits their list in place. So they hold it again whenever their values agree.
 
 An option that is an object, such as Matplotlib's cycle of colours, is still [state inside a package](w16-habits-that-did-not-move.md).
 

@@ -27,6 +27,7 @@ A memo of draws is copied, or else the constructor is repeated to fill it. A `wr
 
 **What failed.** A frame's former state was first a plain pickle, which parted the job's objects from the cells that held them. A deep copy of an XML element's state parted it from its `attrib`.
 A model's factories at first gave what they lead to a shorter path, so a checkpoint of 0.5.0 lost it. They are now listed last.
+An independent tester (a model) found that the copy of a model which is built at its first use overflowed the stack. Such a model is now built before it is copied.
 
 **Still open.** Beside another thread a queue stays shared, since nothing shows what that thread will do with the caller's globals. A part is still parted from an object that is compiled, has a finalizer or its own hash, or has attributes
 that cannot be saved, and so is one that lies deeper than an attribute's items. A change to a compiled object with no `__setstate__` is not undone: a copy in its place would part it from its other holders.

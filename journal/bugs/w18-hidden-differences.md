@@ -33,6 +33,7 @@ through the function's variables. The job stops only if that value decides a bra
 a check of an argument or a default of `None`, no longer excuses a function: two such packages had given 3 for 12. A first version took the `Load` node, which a whole tree shares, for a part of the reduction.
 An independent tester (a model) showed that a function with no branch can be wrong too: `comm.allreduce(x) / MPI.COMM_WORLD.size` was four times too large for a block. A division by the size now stops the job.
 Another showed that following the value had turned two stops into wrong sums: the size was kept as `self.size` and tested as `env.size`, or the reduction was called by another name. Both are now followed, and a limit above the number of blocks is ignored.
+That at first took an argument's `x.size` in a divisor for the world's.
 
 The log also said "ebbtide uses MPI" after a package read `comm.size`. mpi4py's property calls `Get_size`, and the guard took its own frame for a second package.
 

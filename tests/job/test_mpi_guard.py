@@ -198,6 +198,9 @@ def by_other_names(x):
     total = MPI.COMM_WORLD.allreduce
     if world.size > 1: x = total(x)
     return x
+def per_item(x, comm):
+    World().start()
+    return int(comm.allreduce(x) / x.size)
 def averages(x, comm): return comm.allreduce(x) / MPI.COMM_WORLD.size
 def has_default(x, comm=None):
     if comm is None: comm = MPI.COMM_WORLD
@@ -223,3 +226,8 @@ def test_a_port_stops_however_the_size_reaches_the_reduction(tmp_path, monkeypat
 def test_only_the_package_that_reads_the_size_is_named(tmp_path, monkeypatch):
     done = with_package(tmp_path, monkeypatch, "return sums.ranks()", "run", package=BRANCHES)
     assert "sums uses MPI" in done.stderr and done.stderr.count("uses MPI") == 1
+
+
+def test_an_arrays_size_is_not_taken_for_the_worlds(tmp_path, monkeypatch):
+    done = with_package(tmp_path, monkeypatch, "return sums.per_item(np.int64(3), block)", "run", package=BRANCHES)
+    assert done.stdout == "12\n", done.stderr

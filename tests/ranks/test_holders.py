@@ -145,7 +145,7 @@ MODELS = """
 import itertools, pydantic
 class Place(pydantic.BaseModel):
     x: float = pydantic.Field(default_factory=lambda: rng.normal())
-class Agent(pydantic.BaseModel):
+class Agent(pydantic.BaseModel, defer_build=True):
     place: Place
     number: int = pydantic.Field(default_factory=itertools.count().__next__)
     _luck: float = pydantic.PrivateAttr(default_factory=np.random.default_rng(2).random)

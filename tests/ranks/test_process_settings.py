@@ -151,10 +151,15 @@ def test_blocks_may_set_a_packages_option_differently(installed, top, start, see
     assert_right(folder)
 
 
-def test_an_option_moves_though_the_packages_defaults_share_its_list(installed):
+@pytest.mark.parametrize(
+    "change",
+    [".update(size=[3, block.index])", ".update(); plots.params['size'][0] = block.index"],
+    ids=["set", "edited"],
+)
+def test_an_option_moves_though_the_packages_defaults_share_its_list(installed, change):
     (installed / "plots.py").write_text("import ctypes\nparams = {'size': [6, 4]}\ndefaults = dict(params)")
-    body = """
-        def start(self, block): plots.params.update(size=[3, block.index])
+    body = f"""
+        def start(self, block): plots.params{change}
         def see(self, block): return plots.params, plots.defaults
     """
     moves.write_probe(folder := installed.with_name("job"), body, "import plots")

@@ -191,6 +191,8 @@ def _skips(function: ast.FunctionDef, sized: set[ast.AST]) -> bool:
         return False
     skipped = {part for node in deciding if _goes_by(node, sized) for part in ast.walk(node)}
     divisors = {part for node in nodes for part in ast.walk(_divisor_in(node))}
+    data = {name for name in given if not re.search("(?i)self|comm|world", name)}  # whose `size` is an array's
+    divisors -= {node for node in divisors if isinstance(node, ast.Attribute) and sources.last_name(node.value) in data}
     return bool(sized & {*calls, *divisors} or skipped & at_stake)
 
 

@@ -12,7 +12,6 @@ import marshal
 import re
 import sys
 import threading
-from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from types import CodeType, FunctionType, ModuleType
@@ -36,8 +35,8 @@ _DEPTH, _MOST_ENTRIES = 5, 1000
 _scanned: set[str] = set()
 _noted: set[tuple[int, str]] = set()  # many modules of a package may name one table
 _first: dict[Path, tuple[Any, Any]] = {}  # the holder of each option, and the value that it was first seen with
-_lists: dict[int, list[Any]] = {}  # by id: those that options were first seen with
-_list_uses: Counter[int] = Counter()  # a table of options may share its lists with a table of defaults
+_lists: dict[Path, list[Any]] = {}  # the list that each such option was first seen with
+_list_holders: dict[int, list[Path]] = {}  # by its id. A table of options may share its lists with one of defaults
 _read_code: set[CodeType] = set()
 _named: set[str] = set()  # what the job's code may set
 _used: set[str] = set()  # all the names in the job's code
@@ -55,7 +54,7 @@ class _Options(Region):
         wanted = marshal.loads(image[0]) if image else {}
         for path in changes(_swapped).keys() | (wanted.keys() & _swapped.keys()):
             holder, first = _swapped[path]
-            _set(_entries(holder), path[-1], wanted.get(path, first))
+            _set(_entries(holder), path, wanted.get(path, first))
 
 
 def _names_set_by(code: CodeType) -> Iterator[str]:
@@ -84,7 +83,8 @@ def note_code(code: CodeType) -> None:
 def _swap_named() -> None:
     holders = {id(holder) for path, (holder, _) in _first.items() if path[-1].strip("_").lower() in _named}
     holders.update(key for key, methods in _public.items() if not _used.isdisjoint(methods))
-    found = {path: one for path, one in _first.items() if id(one[0]) in holders and path not in _swapped}
+    named = [path for path, one in _first.items() if id(one[0]) in holders]
+    found = {path: _first[path] for one in named for path in _tied_to(one) if path not in _swapped}
     _swapped.update(
         {path: (holder, _copy(dict.get(_entries(holder), path[-1]))) for path, (holder, _) in found.items()}
     )
@@ -166,7 +166,8 @@ def _note_entry(path: Path, holder: Any, value: Any) -> None:
         _noted.add((id(holder), path[-1]))
         _first[path] = holder, _copy(value)
         if type(value) is list:
-            _list_uses[id(_lists.setdefault(id(value), value))] += 1
+            _lists[path] = value
+            _list_holders.setdefault(id(value), []).append(path)
     elif len(path) <= _DEPTH:
         for key, one in _inner(value):
             _note_entry((*path, key), value, one)
@@ -186,11 +187,22 @@ def restore(options: dict[Path, Any]) -> None:
         note(module.partition(".")[0])
         for key in keys:
             entries = _entries(dict.get(entries, key))
-        _set(entries, last, value)
+        _set(entries, (module, *keys, last), value)
 
 
-def _set(entries: dict[Any, Any], key: str, value: Any) -> None:
-    if type(old := dict.get(entries, key)) is list and type(value) is list and _list_uses[id(old)] < 2:
+def _tied_to(path: Path) -> list[Path]:
+    """This option, and those that began with the same list."""
+    return _list_holders[id(_lists[path])] if path in _lists else [path]
+
+
+def _set(entries: dict[Any, Any], path: Path, value: Any) -> None:
+    """Options that began with one list hold it again whenever their values agree."""
+    tied = [(_entries(_first[one][0]), one[-1]) for one in _tied_to(path) if one != path]
+    if type(old := dict.get(entries, path[-1])) is list and type(value) is list and not tied:
         old[:] = value
+    elif tied and type(value) is list and all(dict.get(*place) == value for place in tied):
+        _lists[path][:] = value
+        for table, key in (*tied, (entries, path[-1])):
+            dict.__setitem__(table, key, _lists[path])
     else:
-        dict.__setitem__(entries, key, _copy(value))
+        dict.__setitem__(entries, path[-1], _copy(value))
