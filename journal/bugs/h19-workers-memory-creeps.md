@@ -27,3 +27,6 @@ leaves would end this, but a kernel or a library's object from `once` may still 
 
 An independent tester (a model) found two more, now mended. The caches of `typing` held a block's classes, and are emptied with the others. A call of `once` whose inputs
 differ in each build left a value at each move, and now only the last 16 that no other block has used are kept.
+
+A last trial also gave Numba's environments empty globals. The module still stayed alive, and a `vectorize` that had lost its function could compile no new type for
+another holder. It was not kept.

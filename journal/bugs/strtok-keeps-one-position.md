@@ -18,6 +18,7 @@ count as having an effect, and be made by each block.
 The first fix started `optind` at 0, at which glibc forgets the last arguments. An independent tester (a model) showed that a library may read it first. It now starts at 1,
 and glibc's own flag is cleared.
 
-**Cost.** A job whose library calls one of these takes the slower switch between blocks, as it does for any static variable.
+**Cost.** A job whose library calls one of these takes the slower switch between blocks, as it does for any static variable. One whose step leaves a new table of
+`hsearch` starts again at a move, even if that is work space (`tests/known_issues/test_compiled_code_and_processes.py`).
 
 **Test.** `tests/ranks/test_c_library_state.py`.

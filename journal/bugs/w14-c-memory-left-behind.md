@@ -71,7 +71,7 @@ A build with such threads hashes its C memory once, and its checkpoints grow by 
 - Objects from a library's threads that each build lists in another order, if only something outside them, or something that the steps change, tells them apart. Such a build looks like one in
   which each thread allocates its work space.
 - A needless restart, if one thread makes the same objects in another order in each build, or if memory from `strdup` changes at a freed address.
-- A hidden pointer from the import that precedes `ebbtide.run`. That may precede the import of Ebbtide too.
+- A hidden pointer, or a short text over an old one, from the import that precedes `ebbtide.run`. That may precede the import of Ebbtide too.
 - An offset pointer from a load that equals the start of what `strdup`, a string or another library has made in it, or of a container that is too large to
   swap. To leave such pointers alone would share that memory.
 - Linked work space that a step allocates, such as a `std::unordered_map`, counts as lost, as state would. For a pybind11 object 0.4.0 did not look, and so moved it.

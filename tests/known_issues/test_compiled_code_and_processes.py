@@ -201,3 +201,20 @@ def test_an_object_of_a_subclass_of_a_compiled_class_may_change_its_attributes(t
 def test_a_change_to_a_librarys_large_c_memory_from_once_is_the_blocks_own(tmp_path, monkeypatch):
     monkeypatch.setattr(opaque, "PLAN", opaque.PLAN.replace("calloc(9, 8)", "calloc(1 << 20, 8)"))
     assert_right_or_stopped(opaque.write(tmp_path, monkeypatch, added=1))
+
+
+@pytest.mark.xfail(reason="it counts as a static variable that holds a new address", strict=True)
+def test_each_step_may_make_the_table_of_hsearch_anew(tmp_path):
+    go = 'double go(int x) { hdestroy(), hcreate(9); return !hsearch((ENTRY){"u"}, ENTER); }'
+    build(tmp_path, f"#include <search.h>\nvoid init(void) {{}} {go}")
+    moves.write_probe(tmp_path, CALLS, LOADS)
+    assert moves.moved(tmp_path) == moves.plainly(tmp_path)
+
+
+@pytest.mark.xfail(reason="what the caller's import allocates is not cleared", strict=True)
+def test_a_run_keeps_a_short_text_that_the_import_has_written_over_an_old_pointer(tmp_path):
+    init = 'void init(void) { *(u = malloc(8)) = (char *)malloc(1 << 18) + (1 << 17), strcpy((char *)u, "k"); }'
+    build(tmp_path, f"{HEADS}#include <string.h>\nchar **u; {init} double go(int x) {{ return *(short *)u; }}")
+    top = f"{LOADS}(library := load('./libk.so')).init()"
+    moves.write_probe(tmp_path, "def see(self, block): return library.go(0)", top)
+    assert moves.by_run(tmp_path) == [moves.plainly(tmp_path)] * 2
