@@ -31,5 +31,6 @@ An independent tester (a model) found that the copy of a model which is built at
 
 **Still open.** Beside another thread a queue stays shared, since nothing shows what that thread will do with the caller's globals. A part is still parted from an object that is compiled, has a finalizer or its own hash, or has attributes
 that cannot be saved, and so is one that lies deeper than an attribute's items. A change to a compiled object with no `__setstate__` is not undone: a copy in its place would part it from its other holders.
+Matplotlib advances a counter whenever a figure is pickled, so an attribute that leads to one seems to have been changed by the caller, and is kept. To make it again would drop a real change.
 
 **Tests.** `tests/ranks/test_holders.py` and `test_parts.py`; the open cases are in `tests/known_issues/test_variables.py`.

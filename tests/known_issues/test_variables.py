@@ -89,3 +89,11 @@ def test_a_run_undoes_what_the_constructor_did_to_a_compiled_object_that_takes_n
         "import decimal, threading\ndigits = decimal.Context()",
     )
     assert differences_with_library(tmp_path, "digits.prec", init, top) == []
+
+
+@pytest.mark.xfail(reason="it seems that the caller has changed it since", strict=True)
+def test_a_repeated_constructor_sets_an_attribute_that_pickles_differently_each_time(tmp_path, monkeypatch):
+    monkeypatch.setenv("LOCAL", "1")
+    top = "import threading, uuid\nlines = []\nclass Line:\n    def __getstate__(self): return {'key': uuid.uuid4()}"
+    init = "self.lock, self.line = threading.Lock(), Line(); lines.append(self.line)"
+    assert differences_with_library(tmp_path, "lines[0] is self.line", init, top) == []
