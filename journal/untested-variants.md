@@ -5,5 +5,4 @@ variants rest on a tester's report or on reading the code.
 
 | area | variant |
 | --- | --- |
-| files | A library's thread that empties a file elsewhere. An outside reader of a job whose steps run programs. A drawn database that is opened twice. |
 | older jobs | A needless restart over a Cython object with a memory view. |

@@ -21,7 +21,12 @@ That missed a map whose cells were all cleared, which silently got its filling b
 cells. So versions of a map that hooks have opened clash if they add up to one repeated value: a move starts the job again, and a fetch gives each version,
 as before maps of hooks were merged.
 
-**Still open.** That last rule leaves out maps that builds open. If the builds clear all of a filled map, a fetch silently gives the filling. No fix was tried for that.
+That left out maps that builds fill and clear. Their versions now clash if both began with filling in cells that were written later, and one began with a
+byte that the other lacks, and that nobody has written since.
+
+**Still open.** If each worker has one block and nothing writes the map after the builds, the files are those of a job whose builds each wrote the filling to other cells,
+so no rule on their contents can tell the two apart. To take the base from before the clearing would need a watch on NumPy's assignments, and would make
+builds that write a common column clash. That was not written.
 
 **Cost.** A map of up to 16 MiB that is open when `setup` ends has stamps, of twice its size, in each checkpoint and move.
 

@@ -142,6 +142,12 @@ class OneLogAndAProgram(OneLog):
         os.system("true")
 
 
+class OneLogAndProgramsInSteps(OneLog):
+    def write(self, block, state):
+        os.system("true")
+        super().write(block, state)
+
+
 class OneLogAndALibrary(OneLog):
     def cache(self, block):
         ctypes.CDLL("libm.so.6")

@@ -77,3 +77,14 @@ class ClearsInItsBuild(ClearsItsCell):
 
     def setup(self, block):
         return {"column": np.zeros(1)}
+
+
+class TwoDrawnMaps(ClearsInItsBuild):
+    def cache(self, block):
+        return [np.memmap(os.urandom(8).hex(), int, "w+", shape=1) for _ in range(2)]
+
+    def step(self, block, state):
+        for stride, count in enumerate(block.cache, 1):
+            assert count[0] == stride * block.iteration
+            count[0] += stride
+        return super().step(block, state)

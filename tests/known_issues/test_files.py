@@ -1,8 +1,17 @@
 """What still goes wrong with a job's files."""
 
+import os
+import shutil
+from contextlib import suppress
+
+import h5py
 import numpy as np
 import pytest
 
+from ebbtide.job.ranks import remade
+from ebbtide.runtime.worker import file_copies
+from ebbtide.store import stamps
+from ebbtide.store.files import StoredFile
 from tests.conftest import found_under
 from tests.data import test_drawn_databases as databases
 from tests.data import test_shared_maps as maps
@@ -10,19 +19,21 @@ from tests.data.common_files import (
     ConsumesElsewhere,
     DrawnInConstructor,
     OneLogAndALibrary,
+    OneLogAndProgramsInSteps,
 )
-from tests.data.shared_maps import ClearsInItsBuild
 from tests.data.test_files_of_all_blocks import run
 from tests.ranks import moves
 from tests.ranks import test_files_elsewhere as elsewhere
+from tests.ranks.test_compiled import build
 
 
 @pytest.mark.xfail(reason="the kernel does not say who has read a file", strict=False)
-def test_another_program_may_read_the_log_of_a_job_that_loads_compiled_code(shared_cluster, tmp_path):
+@pytest.mark.parametrize("kind", [OneLogAndALibrary, OneLogAndProgramsInSteps])
+def test_another_program_may_read_the_log_of_a_job_that_runs_other_code(shared_cluster, tmp_path, kind):
     def read_logs():
         assert [path.read_text() for path in found_under(shared_cluster.directory, "appended")]
 
-    run(shared_cluster, tmp_path, OneLogAndALibrary, "", (3, *[read_logs] * 5))
+    run(shared_cluster, tmp_path, kind, "", (3, *[read_logs] * 5))
 
 
 @pytest.mark.xfail(reason="stamps would triple the cost of each large map", raises=AssertionError, strict=True)
@@ -63,6 +74,63 @@ def test_a_filled_map_that_the_blocks_clear_wholly_is_fetched_as_one_file(shared
 
 
 @pytest.mark.xfail(reason="a build's zeros look like cells that it has not written", raises=AssertionError, strict=True)
-def test_a_filled_map_that_the_builds_clear_wholly_keeps_its_zeros(shared_cluster, tmp_path):
-    files, _, _ = maps.run(shared_cluster, tmp_path, "filled, all cleared", 2, (), ClearsInItsBuild)
-    assert all(any(not np.load(path)[:, block].any() for path in files) for block in range(maps.BLOCKS))
+def test_a_filled_map_keeps_the_zeros_of_builds_that_each_have_a_worker():
+    bases = [np.array(cells, stamps.BYTE) for cells in ([0, 7], [7, 0])]
+    with suppress(stamps.ClashError):
+        assert not stamps.merged(stamps.Piece(base, (base != 0).astype(stamps.STAMP)) for base in bases).contents.any()
+
+
+@pytest.mark.xfail(reason="the openings of a library with threads are not diverted", raises=AssertionError, strict=True)
+def test_a_librarys_thread_does_not_empty_what_that_library_writes_elsewhere(tmp_path):
+    body = """
+        def build(self): self.library = ctypes.CDLL("./libk.so")
+        def cache(self, block): self.library.begin(bytes(self.own))
+        def see(self, block): return self.library.add(bytes(self.own)) - block.iteration
+    """
+    source = """
+        #include <fstream>
+        #include <thread>
+        extern "C" void begin(char *path) { std::thread([path] { std::ofstream emptied(path); }).join(); }
+        extern "C" int add(char *path) { return std::ofstream(path, std::ios::app | std::ios::ate).put(1).tellp(); }
+    """
+    build(folder := elsewhere.probe(tmp_path, body), source, language="c++")
+    assert str(outcome := moves.moved(folder)).startswith("lost: ") or outcome == elsewhere.always(1)
+
+
+@pytest.mark.xfail(reason="the mark may be that of a live writer", raises=AssertionError, strict=True)
+def test_a_job_resumes_with_an_hdf5_file_elsewhere_that_is_marked_as_open(tmp_path):
+    def leave_open():
+        with h5py.File(path := tmp_path / "out/0", "a", libver="latest") as file:
+            file.flush()
+            shutil.copy(path, tmp_path / "open")
+        (tmp_path / "open").replace(path)
+
+    body = """
+        def cache(self, block):
+            import h5py
+            return h5py.File(self.own, "a", libver="latest")
+        def see(self, block): pass
+    """
+    assert "h5clear" not in moves.moved(elsewhere.probe(tmp_path, body), between=leave_open)
+
+
+@pytest.mark.xfail(reason="a rebuild's mark lies in the nanoseconds of a time", raises=AssertionError, strict=True)
+def test_a_removed_file_stays_so_on_a_file_system_with_coarse_times(tmp_path, monkeypatch):
+    monkeypatch.setattr(remade, "gone_names", set())
+    (task := tmp_path / "task").touch()
+    built = remade.BuiltElsewhere([str(task)])
+    task.unlink()
+    built.sweep()
+    task.touch()
+    remade.mark([str(task)])
+    os.utime(task, ns=(0, task.stat().st_mtime_ns // 1000 * 1000))
+    built.sweep()
+    assert not task.exists()
+
+
+@pytest.mark.xfail(reason="a worker cannot call a checkpoint off", raises=AssertionError, strict=True)
+def test_blocks_need_not_wait_for_the_store_if_their_disk_has_no_room_for_a_copy(tmp_path, monkeypatch):
+    monkeypatch.setattr(file_copies, "SPARE_DISK_BYTES", shutil.disk_usage(tmp_path).total)
+    (field := tmp_path / "field").write_bytes(os.urandom(file_copies.MEMORY_BYTES + 1))
+    source = file_copies.Source(str(field), StoredFile("field", 0, 0, 0, "", []), file_copies.version_of(field.stat()))
+    assert not file_copies.FileCopier(tmp_path).copy([source]).needs_originals

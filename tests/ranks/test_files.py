@@ -351,3 +351,17 @@ def test_a_flush_that_fails_as_the_position_of_a_c_stream_is_saved_is_not_forgot
         writers.refuse_failed_flush()
     """
     assert "No space left" in subprocess.run([sys.executable, "-c", script], capture_output=True, text=True).stderr
+
+
+@pytest.mark.parametrize("prefixes", ["aa", "ab"])
+def test_two_connections_under_drawn_names_are_a_loss(tmp_path, prefixes):
+    body = f"""
+        def build(self):
+            name = os.urandom(4).hex() + ".db"
+            self.steps, self.other = (sqlite3.connect(one + name, isolation_level=None) for one in {prefixes!r})
+            self.steps.execute("create table steps(i)")
+            self.other.execute("create table other(i)")
+        def see(self, block): return self.steps.execute("insert into steps values(1)").lastrowid
+    """
+    moves.write_probe(tmp_path, body, "import sqlite3")
+    assert "opens a database of another name" in moves.moved(tmp_path)

@@ -20,6 +20,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+from weakref import WeakValueDictionary
 
 from ebbtide.job.ranks import objects, pages, removals, renaming, reopening, room, sqlite_settings, writers
 from ebbtide.job.ranks.losses import LostError
@@ -53,6 +54,9 @@ class _Held:
     @property
     def flags(self) -> int:
         return fcntl.fcntl(self.descriptor, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND)
+
+
+_holders: WeakValueDictionary[int, _Held] = WeakValueDictionary()  # the last build's file under each descriptor
 
 
 def place_of(descriptor: int) -> Place:
@@ -129,6 +133,10 @@ class HeldFiles:
                 if is_file and name not in writers.opened_for_all:
                     name = place if isinstance(place := place_of(descriptor), str) else name
                     self._held.append(_Held(descriptor, name, status, variables.get(descriptor), status.st_nlink > 0))
+        for one in self._held:  # a new file often gets both the number and the inode of one that is closed and removed
+            if (former := _holders.get(one.descriptor)) and former.descriptor == one.descriptor:
+                former.descriptor = -1
+            _holders[one.descriptor] = one
         self._mapped = writers.mapped("") if self._held else set()
         heads = {one.name: _head(one) for one in self._held if one.flags == os.O_RDWR}
         self._databases = {name: head for name, head in heads.items() if head.startswith(reopening.DATABASE_OR_HDF5)}
@@ -176,14 +184,18 @@ class HeldFiles:
         return bool(one.variable or is_data) and one.flags != os.O_RDONLY
 
     def _matches(self, saved: Collection[Key]) -> dict[Key, _Held]:
-        """A file that no variable holds, and that has another name now, is known by its suffix."""
+        """A file that no variable holds, and that has another name now, is known by its suffix and its order."""
         found = self._by_key()
         old = [key for key in saved if key not in found and not isinstance(key, str)]
         new = [one for key, one in found.items() if key not in saved and not one.variable and self._may_be_drawn(one)]
         for key in old:
-            alike = [one for one in new if Path(one.name).suffix == Path(key[0]).suffix]
-            if len(alike) == 1 == sum(Path(other[0]).suffix == Path(key[0]).suffix for other in old):
-                found[key] = alike[0]
+            alike = [one for one in new if _kind_of(one.name) == _kind_of(key[0])]
+            peers = [other for other in old if _kind_of(other[0]) == _kind_of(key[0])]
+            has_database = any(map(self._is_sqlite, alike))  # of which only those that have changed are saved
+            if len(alike) == len(peers) and (len(alike) == 1 or not has_database):
+                found[key] = alike[peers.index(key)]
+            elif has_database and not is_temporary(key[0]):
+                raise _drawn_database(key)
         return found
 
     def follow(
@@ -208,8 +220,8 @@ class HeldFiles:
             if (one := matches.get(key)) and place != one.name and not is_on_other_host:
                 if not self._is_sqlite(one) or key[0] == one.name:
                     by_inode[one.status.st_ino] = place, name_stays
-                elif not self._reconnect(one, place, is_own) and _is_working_file(one.name):
-                    raise LostError(f"each build opens a database of another name than {os.path.basename(key[0])}")
+                elif not self._reconnect(one, place, is_own) and not is_temporary(one.name):
+                    raise _drawn_database(key)
         moves = [
             (one, *by_inode[one.status.st_ino]) for one in self._by_key().values() if one.status.st_ino in by_inode
         ]
@@ -344,8 +356,12 @@ def _is_replaced(one: _Held) -> bool:
     return removals.version_of(one.name)[:1] not in ((), (one.status.st_ino,))
 
 
-def _is_working_file(path: str) -> bool:
-    return removals.is_workers(path) and not is_temporary(path)
+def _drawn_database(key: Key) -> LostError:
+    return LostError(f"each build opens a database of another name than {os.path.basename(key[0])}")
+
+
+def _kind_of(name: str) -> tuple[str, bool]:
+    return Path(name).suffix, is_temporary(name)
 
 
 def _is_map_alone(one: _Held) -> bool:
