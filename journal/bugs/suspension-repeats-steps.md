@@ -13,6 +13,9 @@ the job has run past the checkpoint, and if so the controller waits for the next
 
 A stop that cannot wait for a step's end still goes back to the last checkpoint, as a crash does, and as the manual says.
 
+**Two faults of the first fix,** found by an independent tester (a model). Job code that hung in the copy escaped `stall_s`; held workers are now
+probed. And a job whose steps outlast `suspend_s` could never be suspended; it now stops at a checkpoint that it has run past, as before.
+
 **Cost.** Links are version 6. A job does no work while it is being suspended, which in a store outage lasts until that is called off. Stopping
 a job with long steps can take 5 s longer.
 

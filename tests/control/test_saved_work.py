@@ -9,6 +9,7 @@ from ebbtide.control.core import checkpoint_search
 from ebbtide.control.core.commands import ConflictError, InvalidError
 from ebbtide.control.core.outbox import Adopt
 from ebbtide.job.spec import CheckpointRef, JobSpec, Limits
+from ebbtide.model.load import Load
 from ebbtide.protocol import api
 from ebbtide.protocol.control import Broken
 from ebbtide.store.blobs import StoreFullError
@@ -336,6 +337,20 @@ def test_a_stop_waits_for_a_checkpoint_that_the_job_has_not_run_past(world: Worl
         assert job.record.state == "suspending"
         job.record_checkpoint(world.now, CheckpointRef(iteration, 1, f"jobs/{job.id}/x", "sum"), runs_on=runs_on)
     assert job.is_stopped
+
+
+@pytest.mark.parametrize("is_known_to_be_slow", [False, True])
+def test_a_job_whose_step_outlasts_a_suspension_stops_at_the_checkpoint_before(world: World, is_known_to_be_slow):
+    job = world.core.jobs[world.start()]
+    world.coordinator(job.id).saves = False
+    world.run(3)
+    job.stop(world.now, "request")
+    if is_known_to_be_slow:
+        job.sizing.load = Load(iterations=1, wall_s=1000.0)
+    job.record_checkpoint(world.now, CheckpointRef(9, 1, f"jobs/{job.id}/x", "sum"), runs_on=True)
+    assert job.is_stopped == is_known_to_be_slow
+    world.run(302)
+    assert (job.record.state, job.record.saved) == ("suspended", 9)
 
 
 def test_a_broken_job_that_waits_for_the_store_uses_up_no_limit(world: World) -> None:

@@ -4,6 +4,7 @@ import pytest
 
 from ebbtide.runtime.coordinator.core import HOLD_S
 from tests.runtime.stage import Stage
+from tests.runtime.test_files import writing
 from tests.sim.tangle import Tangle
 
 
@@ -50,3 +51,15 @@ def test_suspensions_that_are_called_off_at_any_moment_leave_right_checkpoints(s
         elif draw.random() < 0.02:
             stage.begin_term(3)
     stage.finish_right()
+
+
+@pytest.mark.parametrize("hangs", [False, True])
+def test_a_worker_that_hangs_in_its_copy_is_a_stall_and_a_slow_upload_is_not(hangs):
+    stage, workers = writing(100_000, 0, upload_s=10_000.0)
+    stage.run_to(1)
+    ask(stage, True)
+    assert stage.run(until=lambda: stage.notes("copied"))
+    if hangs:
+        workers[0].on_message = lambda *_: None
+    assert stage.run(stage.spec.stall_s + 10, until=lambda: stage.term == 2) == hangs
+    assert stage.notes("held") and all("stall_s" in note["cause"] for note in stage.notes("broken"))

@@ -109,6 +109,7 @@ class Job:
         self.room_wait: str | None = None  # why the checkpoint store's room keeps it queued
         self._ignores_room = False  # its owner has ended that wait
         self._inherited_attempt = record.term if record.term_began_at is not None else None  # from an earlier leader
+        self._saved_while_stopping = False  # but it had run past that checkpoint
         self._expected_bytes = 0  # of its first checkpoint
         # The rest describes the current attempt, and is cleared when the attempt ends.
         self.phase: Phase | None = None
@@ -513,7 +514,7 @@ class Job:
         """Takes a stored checkpoint, if it is of this attempt and newer than the last. A final one completes the job.
 
         The attempt number and the checkpoints are in one record, so an earlier attempt can never wind the job back.
-        If the job `runs_on` beyond this checkpoint, a stop waits for the next.
+        If the job `runs_on` beyond this checkpoint, a stop waits for the next, if that can come in time.
         """
         record, newest = self.record, self.resume_point
         # The runtime runs its user's code, so it may neither point at another job's data nor swell the record.
@@ -540,10 +541,10 @@ class Job:
                 record.finished_at = min(now, record.term_began_at + running_s)
             self._end(now, Event.COMPLETE)
         elif record.state == "suspending" and ref.iteration >= record.suspend_from and self.search.is_current(now):
-            if not runs_on:
+            if not runs_on or self._has_longer_steps_than_a_stop:
                 self._finish_stop(now, "suspended")
             elif record.stop_cause in (None, "request"):  # it has saved, so its time starts again
-                record.suspending_at = now
+                record.suspending_at, self._saved_while_stopping = now, True
 
     def update_load(self, now: float, load: Load) -> None:
         """Runs the job's policy if it is due. For a job that has just completed, records whether it was late."""
@@ -916,10 +917,16 @@ class Job:
         waited_s = now - (self._trouble_since or now)
         return self.phase == "finishing" and means_full(self.save_trouble) and waited_s > self.context.tuning.suspend_s
 
+    @property
+    def _has_longer_steps_than_a_stop(self) -> bool:
+        load, context = self.sizing.load, self.context
+        return load is not None and load.wall_s / context.speed > load.iterations * context.tuning.suspend_s > 0
+
     def _check_stop(self, now: float) -> None:
         """Ends a suspending job's wait for a checkpoint, if there is nothing to save or the time is up.
 
-        A suspension on request is then called off. Any other stop goes ahead, from the last checkpoint.
+        A suspension on request that has saved nothing is then called off. Any other stop goes ahead, from the last
+        checkpoint.
         """
         record, patience_s = self.record, self.context.tuning.suspend_s
         on_request = record.stop_cause in (None, "request")
@@ -933,7 +940,7 @@ class Job:
         skips_search = record.stop_cause == "cancel" and (self.search.found_store_down or self.search.is_slow(now))
         if is_saved and self.search.is_current(now):
             self._finish_stop(now, "suspended")
-        elif is_overdue and on_request and record.stop_by is None:
+        elif is_overdue and on_request and record.stop_by is None and not self._saved_while_stopping:
             self._call_off_stop(now, f"the suspension is called off, since nothing was saved in {patience_s:g} s")
         elif must_stop and (skips_search or self.search.may_end_attempt(now, record.term, self.resume_point)):
             self._finish_stop(now, "suspended without saving again")
@@ -971,6 +978,7 @@ class Job:
             self.sizing.recommendation = self.sizing.resize_reason = None
         if record.state != "suspending":
             record.suspending_at = record.stop_by = None
+            self._saved_while_stopping = False
             if record.state != "suspended":
                 record.stop_cause = None
         self.save()

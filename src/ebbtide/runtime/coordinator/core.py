@@ -430,7 +430,10 @@ class Coordinator:
     def _check_progress(self, now: float) -> None:
         current, iteration = self.rounds.current, self.rounds.iteration
         controller_away = now - self._directive_heard_at > CONTROLLER_AWAY_S
-        if current is None and (self.phase != "starting" or self.checkpointer.trouble or controller_away):
+        if is_held := self._held_at == iteration:
+            self._watchdog.rests(members := self.reconfig.layout.members)
+            self._out.append(Send(members, peer.Probe(self._watchdog.probe_id, iteration, serving=False)))
+        elif current is None and (self.phase == "finishing" or self.checkpointer.trouble or controller_away):
             self._watchdog.next_round()  # a new attempt would not end a wait for the store or the controller
         if self.phase == "starting" and self._directive and self._directive.loading:
             self._watchdog.awaits_store(now)
@@ -442,6 +445,8 @@ class Coordinator:
         if isinstance(finding, Deadlock):
             waits = "\n  ".join(finding.waits)
             self.failed = f"deadlock in {when(iteration)}: the blocks' calls do not match\n  {waits}"
+        elif isinstance(finding, Stall) and is_held:
+            self.broken = Broken(f"its blocks were not copied in {self._stall_s:g} s (the job's stall_s)", blame="job")
         elif isinstance(finding, Stall):
             self.broken = Broken(finding.cause, blame=finding.blame)
             if self.phase == "starting" and (assignment := self.reconfig.assignment):

@@ -89,6 +89,13 @@ class Watchdog:
     def next_round(self) -> None:
         self._round_s = self._excused_s = self._stalled_s = 0.0
 
+    def rests(self, members: list[int]) -> None:
+        """The job is held between two rounds. It stalls only if a member stops answering, as in a copy that hangs."""
+        self._silence.present_s = self._sleep.present_s = 0.0
+        if self._listening.keys() >= set(members):
+            self._listening.clear()
+            self.next_round()
+
     def excuse(self) -> None:
         """The wait so far does not count towards a stall. It still counts towards being `overdue`."""
         self._round_s, self._stalled_s, self._excused_s = 0.0, 0.0, self._excused_s + self._round_s
