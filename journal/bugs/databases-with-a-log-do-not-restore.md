@@ -15,3 +15,6 @@ connection by name missed later rows. In the second case, the log counted as a f
 **Fix.** A temporary database is restored into its file, and gets its first name back. The log of an open database is left to SQLite.
 
 **Test.** `tests/data/test_databases_with_logs.py`.
+
+**A later fault.** A temporary database that its build had removed was given back a name that it never had, so the job started again. An independent tester (a model)
+found this, and `test_a_temporary_database_that_its_build_has_removed_moves` shows it.

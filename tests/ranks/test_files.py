@@ -365,3 +365,15 @@ def test_two_connections_under_drawn_names_are_a_loss(tmp_path, prefixes):
     """
     moves.write_probe(tmp_path, body, "import sqlite3")
     assert "opens a database of another name" in moves.moved(tmp_path)
+
+
+def test_a_temporary_database_that_its_build_has_removed_moves(tmp_path):
+    body = """
+        def build(self):
+            self.database = sqlite3.connect(path := tempfile.mktemp(), isolation_level=None)
+            self.database.executescript("pragma journal_mode=memory; create table steps(i)")
+            os.remove(path)
+        def see(self, block): return self.database.execute("insert into steps values(1)").lastrowid
+    """
+    moves.write_probe(tmp_path, body, "import sqlite3, tempfile")
+    assert moves.moved(tmp_path) == moves.plainly(tmp_path)

@@ -180,7 +180,7 @@ class HeldFiles:
         if one.name.endswith("-shm") and one.name[:-4] in self._databases:
             return False
         if is_temporary(one.name):
-            return self._is_sqlite(one)
+            return self._is_sqlite(one) and one.had_name
         return bool(one.variable or is_data) and one.flags != os.O_RDONLY
 
     def _matches(self, saved: Collection[Key]) -> dict[Key, _Held]:
