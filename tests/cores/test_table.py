@@ -138,6 +138,20 @@ async def test_a_suspension_in_a_wait_does_not_come_off_the_time_computed():
     assert held_s >= 0.05 and waited_s >= 1.0
 
 
+async def test_a_suspension_just_after_a_block_has_ended_does_not_come_off_its_time():
+    table = CoreTable(Cores.create(1, None), History("worker"))
+    turns = Turns(table, "job", speed=1)
+    turns.prioritise(Priority(10, 0), 1.0)
+    assert turns.take(time.perf_counter())
+    time.sleep(0.05)
+    ended = time.perf_counter()
+    time.sleep(0.5)
+    table.suspended_s[1] += 0.5
+    turns.keeps(ended)
+    held_s, waited_s, *_ = turns.account(0)
+    assert held_s >= 0.05 and waited_s >= 0.5
+
+
 async def test_a_priority_that_arrives_as_a_core_is_granted_does_not_move_the_start_of_the_turn():
     cores = Cores.create(1, None)
     other, table = (CoreTable(cores, History("worker")) for _ in range(2))

@@ -110,7 +110,7 @@ class Turns:
         if self._busy_since and not self._idle_since:
             self._idle_since, self._turns = now, self._turns + 1
             if not self.whole:
-                self._count_stops()
+                self._count_stops(now)
                 table.charge(place, now)
         if self._core is None or self.whole:
             return self._core is not None and not table.crowded[0]
@@ -144,14 +144,15 @@ class Turns:
     def _begin_span(self, now: float) -> None:
         self._busy_since, self._suspended_before_s = now, self._table.suspended_s[self._place]
 
-    def _count_stops(self) -> None:
+    def _count_stops(self, now: float) -> None:
+        """Counts the suspensions up to `now`. One that came after `now` was read is no part of the span."""
         before_s, self._suspended_before_s = self._suspended_before_s, self._table.suspended_s[self._place]
-        self._stopped_s += self._suspended_before_s - before_s
+        self._stopped_s += max(self._suspended_before_s - before_s - (perf_counter() - now), 0.0)
 
     def _end_span(self, now: float) -> None:
         if self._busy_since:
             if not self._idle_since:
-                self._count_stops()
+                self._count_stops(now)
             self._spans.append((round(self._busy_since, 6), round(min(now, (self._idle_since or now) + GRACE_S), 6)))
         self._busy_since = self._idle_since = 0.0
 
