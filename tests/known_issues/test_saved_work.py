@@ -1,0 +1,45 @@
+"""Known issues with keeping and reading what jobs have saved."""
+
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+
+from ebbtide.control.core import records
+from ebbtide.control.core.owner import OWNER, OwnerRecord
+from ebbtide.control.shell.ownership import Ownership
+from ebbtide.store.blobs import BlobsError
+from ebbtide.store.records import EtcdSpec, RecordsError
+from tests.control.test_archive import archive, ended, listed
+from tests.control.test_lost_catalogue import lose_catalogue, take_away
+from tests.control.world import World
+
+
+@pytest.mark.xfail(reason="nothing scrubs the store", raises=AssertionError, strict=True)
+def test_a_lost_second_copy_is_written_again():
+    archive(world := World(), job := ended(world))
+    copies = take_away(world, [key for key in world.blobs.objects if key.endswith(".copy")])
+    with world.restoring(job):
+        assert copies.keys() <= world.blobs.objects.keys()
+
+
+@pytest.mark.xfail(reason="only the catalogue said whose they are", raises=AssertionError, strict=True)
+def test_an_old_cluster_that_had_lost_its_catalogue_takes_no_jobs_of_another():
+    ours, theirs = World(), World()
+    theirs.key()  # so that the jobs' ids differ
+    for world in ours, theirs:
+        archive(world, ended(world))
+    own = listed(ours)
+    ours.store[OWNER] = records.encode(OwnerRecord("upgraded", ("",)))
+    ours.take_over()
+    ours.blobs.objects |= theirs.blobs.objects
+    lose_catalogue(ours)
+    assert listed(ours) == own
+
+
+@pytest.mark.xfail(reason="it looks like a new cluster's", raises=pytest.fail.Exception, strict=True)
+async def test_an_empty_etcd_is_not_believed_while_the_checkpoint_store_is_down():
+    settings = SimpleNamespace(deployment="ours", records=EtcdSpec([], "", "", ""))
+    ownership = Ownership(settings, mock.Mock(**{"get.side_effect": BlobsError("down")}), mock.Mock(), False)
+    with pytest.raises(RecordsError):
+        await ownership.load(mock.AsyncMock(**{"load.return_value": {}}))
