@@ -13,4 +13,4 @@ it can be read. Fetching files follows the same rule. What an earlier checkpoint
 
 **Test.** `tests/data/test_true_reports.py`.
 
-**Left.** Nothing keeps a checkpoint for a reader, so over a slow line the job must be suspended first.
+**Left.** Nothing keeps a checkpoint for a reader, so over a slow line the job must be suspended first. The manual says so.

@@ -13,6 +13,7 @@ and copies the old arrays into an HDF5 or `.npy` file that only has more room. O
 whether the steps or the parameters made the difference. `new` does what 0.4.0 did.
 Databases, the headings of logs, and builds that differ only by edited code came [later](from-and-files-that-builds-fill.md).
 
-**Left.** A writable map of over 16 MiB that one block has to itself has no stamps, so it counts as changed, and replaces the new build's.
+A writable map of over 16 MiB that one block has to itself has no stamps, so it counts as changed. We had listed that it replaces the
+new build's. That no longer reproduces, with a new parameter or with edited code.
 
 **Test.** `tests/data/test_files_from_another_job.py`.

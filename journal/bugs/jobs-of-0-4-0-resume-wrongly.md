@@ -36,7 +36,8 @@ the build, and follows it into the job's functions.
 **Still open.** A `scratch` array that is passed to a library's function looks the same whether it carries data or not. Nor is there a trace of hidden memory
 that only `setup` changed, or of a file whose name was lost and which the job only tests for. Only starting every older job again would cover these.
 The rules also start some sound jobs again, as for an option that no step needs. Exempting display options was tried, and gave a wrong answer.
-A checkpoint of a job with an unchanged Cython object that has a memory view starts it again too.
+A checkpoint of a job with an unchanged Cython object that has a memory view starts it again too. We ran that: 0.4.0 itself saves the view
+as lost, says so in the log, and leaves no sign of whether it had changed. So that restart is needed.
 
 **Cost.** A job in doubt starts again even if it would have been right, and under `--from` it stops. Each rebuild of a block with a cache hook
 hashes its constant twice.

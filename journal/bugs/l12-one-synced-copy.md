@@ -1,6 +1,6 @@
 # Garage could confirm an object with one copy synced, and a damaged archive copy stayed damaged
 
-Status: fixed
+Status: partly fixed
 
 **Found by** reasoning; the journal admitted both.
 
@@ -15,3 +15,4 @@ archived job or a page that cannot be read is written again from the second.
 `test_a_lost_copy_is_written_again_when_it_is_read`.
 
 **Left.** Nothing scrubs the store, so damage to a second copy is not seen. A checkpoint's objects are not rewritten.
+No fix was tried. `tests/known_issues/test_saved_work.py` shows it.

@@ -1,6 +1,6 @@
 # An unmounted store passed for a new one
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model). Jobs that were confirmed meanwhile vanished when the volume came back.
 
@@ -15,3 +15,4 @@ load; it now waits too. Another cluster's records, and an etcd that has lost eve
 `test_a_cluster_that_was_configured_and_never_started_gets_its_records`.
 
 **Left.** An emptied etcd is believed if its launchers' folders are new as well, and the checkpoint store is down at that moment.
+No fix was tried. `tests/known_issues/test_saved_work.py` shows it.

@@ -15,5 +15,6 @@ remembers it and looks for it every 2 s. If it comes back before the job has pas
 
 **Later.** A job failed if both copies of its code stayed missing for 30 s. A longer wait on its machines would be billed, so it now gives them up,
 and the controller looks for the code as it does for a checkpoint. Code that is lost for good looks the same: `status` names it, and the job can be
-cancelled or be the start of another. This also mends a find of a later tester: on an older copy of the store, a newer job failed, was archived there, and
+cancelled or be the start of another. At first only the zip was awaited, and a tester's job failed for its large files.
+This also mends a find of a later tester: on an older copy of the store, a newer job failed, was archived there, and
 was gone once the right store was back. `test_a_job_waits_with_no_machine_for_code_that_is_missing_for_ten_minutes` shows it.

@@ -1,6 +1,6 @@
 # Clusters that shared a folder took each other's jobs
 
-Status: fixed
+Status: partly fixed
 
 **Found by** independent testers (models): with two clusters on one folder, and with a new cluster after `down --erase`.
 
@@ -16,3 +16,4 @@ Jobs that 0.4.0 or earlier archived name no owner, so the first leader stores a 
 `test_a_lost_catalogue_is_rebuilt_without_the_jobs_of_another_old_cluster_in_the_same_store` shows it.
 
 **Left.** A cluster whose catalogue is lost already when it is upgraded takes all such jobs.
+No fix was tried. `tests/known_issues/test_saved_work.py` shows it.

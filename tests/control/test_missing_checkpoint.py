@@ -1,14 +1,18 @@
 """A checkpoint that is missing for a while is given up, and taken up again once it is back."""
 
+import io
 import os
+import zipfile
 
-from msgspec import structs
+from msgspec import msgpack, structs
 
+from ebbtide.control.core.store_requests import FindCode
+from ebbtide.control.store_io import perform
 from ebbtide.job import values
 from ebbtide.protocol.control import Broken
-from ebbtide.store.bundle import explain_damage
+from ebbtide.store.bundle import INDEX_MEMBER, BundleIndex, explain_damage, means_missing
 from ebbtide.store.checkpoint import CheckpointStore, Draft, Piece, is_all_there
-from ebbtide.store.chunks import CHUNK_BYTES
+from ebbtide.store.chunks import CHUNK_BYTES, put_chunked
 from tests.control.test_attempts import recovered
 from tests.sim.tasks import MemoryBlobs
 
@@ -88,3 +92,15 @@ def test_a_job_waits_with_no_machine_for_code_that_is_missing_for_ten_minutes(wo
     assert "waits for its code" in world.status(id).reason and not world.tasks(id) and world.status(id).term == 2
     world.blobs.put(key, [b"code"])
     world.until(lambda: recovered(world, id, 2), 120)
+
+
+def test_code_is_not_back_until_its_large_files_are():
+    blobs, away, code = MemoryBlobs(), MemoryBlobs(), io.BytesIO()
+    span = structs.replace(put_chunked(away, "code.zip.files/files", [b"large"]), key="files")
+    with zipfile.ZipFile(code, "w") as archive:
+        archive.writestr(INDEX_MEMBER, msgpack.encode(BundleIndex([], span)))
+    blobs.put("code.zip", [code.getvalue()])
+    request = FindCode("j", "code.zip", values.checksum([code.getvalue()]))
+    assert means_missing(explain_damage("code.zip", perform(blobs, request).error))
+    blobs.objects |= away.objects
+    assert perform(blobs, request) is None

@@ -49,7 +49,7 @@ def fetch(launch: LaunchSpec, network: Network, folder: Path) -> None:
             archive = SpanFile(store.chunk_reader(), beside(launch.code_key, files))
             shipping.unpack(io.BufferedReader(archive, READ_AHEAD_BYTES), staging)
     except DamagedError as error:
-        raise JobError(f"the job's files are damaged: {error}") from None
+        raise JobError(explain_damage(launch.code_key, str(error))) from None
     except OSError as error:
         shutil.rmtree(staging, ignore_errors=True)  # or each try would take more of a disk that is nearly full
         if error.errno in _FAULTS_OF_A_BUNDLE:

@@ -12,10 +12,10 @@ from ebbtide.control.core.outbox import Adopt, Discard, StoreRequest
 from ebbtide.control.core.store_reach import ProbeStore
 from ebbtide.store import markers
 from ebbtide.store.blobs import Blobs, BlobsError
-from ebbtide.store.bundle import delete_bundle, explain_damage, means_missing
+from ebbtide.store.bundle import check_bundle, delete_bundle, explain_damage, means_missing
 from ebbtide.store.checkpoint import CheckpointStore, is_all_there
 from ebbtide.store.origin import origin_folder
-from ebbtide.store.redundancy import DamagedError, get_checked, undoing_writes
+from ebbtide.store.redundancy import DamagedError, undoing_writes
 
 
 def perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool] = lambda: True) -> requests.Outcome:
@@ -44,7 +44,7 @@ def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool
             return ref if is_all_there(blobs, ref) else None
         case requests.FindCode(_, key, checksum):
             try:
-                get_checked(blobs, key, checksum)
+                check_bundle(blobs, key, checksum)
             except DamagedError as error:
                 if means_missing(explain_damage(key, str(error))):
                     raise

@@ -5,7 +5,9 @@ relative to the bundle's key. The same files therefore always give the same bund
 is recognised.
 """
 
+import io
 import re
+import zipfile
 from pathlib import Path
 from typing import Any
 
@@ -13,7 +15,8 @@ import msgspec
 from msgspec import Struct, structs
 
 from ebbtide.store.blobs import COPY_SUFFIX, Blobs
-from ebbtide.store.chunks import Span
+from ebbtide.store.chunks import ChunkReader, Span
+from ebbtide.store.redundancy import get_checked
 
 FORMAT = 1
 INDEX_MEMBER = ".ebbtide-catalog"
@@ -39,7 +42,7 @@ class BundleIndex(Struct, frozen=True):
     format: int = FORMAT
 
 
-def read_bundle_index(folder: Path) -> BundleIndex:
+def read_bundle_index(folder: Path | zipfile.Path) -> BundleIndex:
     """The index of the bundle that is unpacked in `folder`. It is empty if the job has no large files."""
     if not (folder / INDEX_MEMBER).exists():
         return BundleIndex()
@@ -53,12 +56,24 @@ def read_bundle_index(folder: Path) -> BundleIndex:
 
 def explain_damage(key: str, trouble: str) -> str:
     """`trouble` is the text of the `DamagedError` from reading the bundle."""
+    if trouble.startswith(key + FILES_SUFFIX):
+        return f"the job's files are damaged: {trouble}"
     return f"the job's code, {key},{trouble.removeprefix(key)}"
 
 
 def means_missing(error: str) -> bool:
     """Whether it is from `explain_damage`, and the store may only be incomplete for a while."""
-    return bool(re.match(r"the job's code, \S+ is missing", error))
+    return bool(re.match(r"the job's (code,|files are damaged:) \S+ is missing", error))
+
+
+def check_bundle(blobs: Blobs, key: str, checksum: str) -> None:
+    """Raises `DamagedError` if a part is missing. Of the large files, it reads only what parity must rebuild."""
+    archive = io.BytesIO(get_checked(blobs, key, checksum))
+    index = read_bundle_index(zipfile.Path(archive)) if zipfile.is_zipfile(archive) else BundleIndex()
+    sizes, spans = blobs.sizes(key + FILES_SUFFIX), filter(None, (index.files, *(one.span for one in index.inputs)))
+    for chunk in (chunk for span in spans for chunk in beside(key, span).by_chunk()):
+        if not chunk.objects().items() <= sizes.items():
+            ChunkReader(blobs).read(chunk)
 
 
 def delete_bundle(blobs: Blobs, key: str) -> None:
