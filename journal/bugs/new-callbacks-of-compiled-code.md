@@ -28,5 +28,8 @@ A library's other threads cannot call Python, so one that printed while another 
 
 A block that writes lines to a locked unit that was never opened is lent one on a file in memory. Its text is passed on once the lock is free.
 
+A new flush at the end of `ebbtide.run` then turned the stop by name into a hang, as the suite showed: it waited for the unit that the failed block had locked. It now
+leaves Fortran's units to the process's exit.
+
 **Still open.** Any other statement on a shared file stops the job by name (`tests/known_issues/test_compiled_code_and_processes.py`). A read needs the unit's
 position, and an opened unit may have settings that a lent one lacks.

@@ -52,12 +52,15 @@ def settle(folder: str | os.PathLike[str], final: bool) -> None:
 
 @contextmanager
 def flushing_new_files() -> Iterator[None]:
-    """For blocks in a process that goes on. Python's exit would not flush a stream that only their contexts hold."""
+    """For blocks in a process that goes on. Python's exit would not flush a stream that only their contexts hold.
+
+    Fortran's units are left to its exit, since a block that has failed within a statement keeps one locked for good.
+    """
     before = open_descriptors("").items()
     try:
         yield
     finally:
-        flush([descriptor for descriptor, _ in open_descriptors("").items() - before])
+        flush([descriptor for descriptor, _ in open_descriptors("").items() - before], with_units=False)
 
 
 def open_descriptors(folder: str | os.PathLike[str]) -> dict[int, str]:
@@ -125,7 +128,7 @@ def descriptors_of(path: str) -> list[int]:
     return [one for one, name in open_descriptors(os.path.dirname(path)).items() if name == path]
 
 
-def flush(descriptors: Collection[int], close: bool = False) -> None:
+def flush(descriptors: Collection[int], close: bool = False, with_units: bool = True) -> None:
     """Writes out what Python, h5py, C and GNU Fortran hold in buffers for these descriptors."""
     if not descriptors:
         return
@@ -145,7 +148,8 @@ def flush(descriptors: Collection[int], close: bool = False) -> None:
         for file in [*h5py.h5f.get_obj_ids(types=h5py.h5f.OBJ_FILE), *hdf5_files(descriptors)]:
             if file.valid:
                 h5py.File(file).close() if close else h5py.h5f.flush(file)
-    for library in set(re.findall(rb"(/.*/libgfortran[^/ \n]*)\n", Path("/proc/self/maps").read_bytes())):
+    mappings = Path("/proc/self/maps").read_bytes() if with_units else b""
+    for library in set(re.findall(rb"(/.*/libgfortran[^/ \n]*)\n", mappings)):
         flush_units = ctypes.CDLL(os.fsdecode(library), use_errno=True)._gfortran_flush_i4
         ctypes.set_errno(0)
         flush_units(None)  # which returns nothing
