@@ -19,7 +19,6 @@ A memo of draws is copied, or else the constructor is repeated to fill it. A `wr
 
 | how it showed | cause | fix |
 | --- | --- | --- |
-| Blocks shared an event or a `SimpleQueue` from the import. | `pickle` refuses them. | `queues.py` copies one, unless a library holds it or another thread runs. |
 | A pydantic model's factories read the caller's globals, and it refused a block's own nested model. | They lie in its compiled validator, which was shared. | `pydantic_models.py` copies its tables once its class is whole. |
 | On a cluster, `default_factory=itertools.count().__next__` began again at each move. | Nothing led into the validator, and a restore cannot write to it. | A class leads to its factories, and one that is no function is put in a cell. |
 | The `inverse` of a `bidict` went stale, on a cluster too. | The library's `__reduce__` makes its parts anew. | `parts.py` saves an object by its attributes if its own way drops a part that a variable holds. Saving all such objects so had been [tried](w16-habits-that-did-not-move.md), and kept stale hashes. |
@@ -29,7 +28,8 @@ A memo of draws is copied, or else the constructor is repeated to fill it. A `wr
 A model's factories at first gave what they lead to a shorter path, so a checkpoint of 0.5.0 lost it. They are now listed last.
 An independent tester (a model) found that the copy of a model which is built at its first use overflowed the stack. Such a model is now built before it is copied.
 
-**Still open.** Beside another thread a queue stays shared, since nothing shows what that thread will do with the caller's globals. A part is still parted from an object that is compiled, has a finalizer or its own hash, or has attributes
+**Still open.** An event or a `SimpleQueue` stays shared. Copying one that no library held, while no other thread ran, was written and undone. The manual of 0.5.0 says that they are shared,
+and a caller who collected from the blocks through one silently got nothing, as two tests in `tests/job/test_engine.py` do. A part is still parted from an object that is compiled, has a finalizer or its own hash, or has attributes
 that cannot be saved, and so is one that lies deeper than an attribute's items. A change to a compiled object with no `__setstate__` is not undone: a copy in its place would part it from its other holders.
 Matplotlib advances a counter whenever a figure is pickled, so an attribute that leads to one seems to have been changed by the caller, and is kept. To make it again would drop a real change.
 

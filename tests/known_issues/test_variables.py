@@ -66,10 +66,10 @@ def test_an_extended_job_keeps_a_librarys_object_that_lies_in_another_or_in_an_a
     assert moves.moved(folder, inherits="changed") == moves.plainly(folder)
 
 
-@pytest.mark.xfail(reason="the other thread may rely on it", strict=True)
-def test_each_block_of_a_run_has_its_own_queue_though_another_thread_runs(tmp_path, monkeypatch):
+@pytest.mark.xfail(reason="it cannot be copied, and the caller or a thread may rely on it", strict=True)
+def test_each_block_of_a_run_has_its_own_queue_from_the_import(tmp_path, monkeypatch):
     monkeypatch.setenv("LOCAL", "1")
-    top = "import queue, threading\nseen = queue.SimpleQueue()\nthreading.Timer(600, print).start()"
+    top = "import queue, threading\nseen = queue.SimpleQueue()"
     assert differences_with_library(tmp_path, "seen.put(0) or seen.qsize()", top=top) == []
 
 

@@ -116,31 +116,6 @@ def test_a_run_keeps_the_draws_that_the_constructor_has_memoised(tmp_path, monke
     assert differences_with_library(tmp_path, f"self.noise.{memo}(block.iteration % 3)", init, TOP + NOISE) == []
 
 
-QUEUE = "import logging.handlers, queue, threading\nseen, done = queue.SimpleQueue(), threading.Event()\n"
-
-
-def test_each_block_of_a_run_has_its_own_queue_and_event_from_the_import(tmp_path, monkeypatch):
-    monkeypatch.setenv("LOCAL", "1")
-    init, emitted = (
-        "self.lock = threading.Lock(); seen.put(0)",
-        "[seen.put(0), seen.qsize(), done.is_set(), done.set()]",
-    )
-    assert differences_with_library(tmp_path, emitted, init, QUEUE) == []
-
-
-@pytest.mark.parametrize(
-    ("made", "asks"),
-    [
-        ("logging.root.addHandler(logging.handlers.QueueHandler(seen))", "logging.error('')"),
-        ("threading.Thread(target=lambda: [seen.put(done.wait()) for _ in range(12)]).start()", "done.set()"),
-    ],
-    ids=["handler", "thread"],
-)
-def test_unless_something_that_they_share_uses_them(tmp_path, monkeypatch, made, asks):
-    monkeypatch.setenv("LOCAL", "1")
-    assert differences_with_library(tmp_path, f"{asks} or bool(seen.get(timeout=60))", top=QUEUE + made) == []
-
-
 MODELS = """
 import itertools, pydantic
 class Place(pydantic.BaseModel):

@@ -6,7 +6,7 @@ it. A block that moves is built again on its new worker, and its saved variables
 
     rank        builds blocks from the job's files; `cloning` builds them from a job object, for `ebbtide.run`
     reimport    the statements of a module that `cloning` repeats for each block
-    class_copies, holders, queues      how `cloning` copies classes, proxies and the like, and queues
+    class_copies, holders      how `cloning` copies classes, and proxies and the like
     construction, effects      how a job object was constructed and what that changed, so that `cloning` can repeat it
     library_states  how `effects` undoes a change to a frame, or to a library's compiled object
     context     what the blocks of a process take turns with: modules, global generators, environment, loggers

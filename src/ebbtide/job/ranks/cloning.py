@@ -50,7 +50,6 @@ from ebbtide.job.ranks import (
     offered,
     parts,
     pydantic_models,
-    queues,
     resources,
     rewriting,
     sets,
@@ -160,7 +159,6 @@ class _Copier(pickle.Pickler):
         self._names: set[str] = set()
         self._sets: dict[int, Any] = {}
         self._frames: dict[int, Any] = {}
-        self._is_own_queue = functools.cache(functools.partial(queues.is_jobs_alone, own=self.own))
         self._dicts: set[int] = set()
         self._holders: dict[int, Any] = {}  # see `objects.by_shared_attributes`
         self._plain_roots: dict[int, _PlainCopy] = {}
@@ -312,8 +310,6 @@ class _Copier(pickle.Pickler):
             return True
         if offered.name_of(obj) or id(obj) in self._made_classes:
             return id(obj) not in self._made_classes
-        if cls in queues.KINDS:
-            return not self._is_own_queue(obj)
         if cls in (logging.Logger, logging.PlaceHolder):
             return (package := getattr(obj, "name", "").partition(".")[0]) in sys.modules and package not in self.own
         if issubclass(cls, enum.Enum):
@@ -370,8 +366,6 @@ class _Copier(pickle.Pickler):
             return _new_array, (_Original(obj.obj),)
         if cls is MethodType:
             return _new, (MethodType, obj.__func__, obj.__self__)
-        if cls in queues.KINDS:
-            return cls, (), queues.entries(obj), None, None, queues.fill
         if reduced := holders.reduce(obj):
             if cls in holders.WEAK_DICTS:
                 self._weak_dicts.append(obj)

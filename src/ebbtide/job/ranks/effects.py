@@ -15,7 +15,7 @@ from typing import Any
 import numpy as np
 
 from ebbtide.job.loading.small_packages import is_blocks_file
-from ebbtide.job.ranks import c_copies, inventory, library_states, objects, parts, queues, sharing
+from ebbtide.job.ranks import c_copies, inventory, library_states, objects, parts, sharing
 from ebbtide.job.ranks.context import process
 from ebbtide.job.ranks.library_states import State
 from ebbtide.job.ranks.objects import Fingerprint, Kind
@@ -48,8 +48,6 @@ def read(obj: Any) -> Entries:
         return {"stdout": sys.stdout, "stderr": sys.stderr} if obj is sys else dict(os.environ)
     if obj is builtins:  # those with two underscores, such as `__import__`, belong to the process
         return {name: value for name, value in vars(builtins).copy().items() if name[:2] != "__"}
-    if type(obj) in queues.KINDS:
-        return queues.entries(obj)
     if library_states.has_state(obj):
         return {(): library_states.read(obj)}
     return {(): objects.bytes_of(obj).tobytes()} if isinstance(obj, np.ndarray) else objects.entries(obj)
@@ -74,7 +72,7 @@ def write(obj: Any, changes: Entries) -> None:
             process.note_builtin(name)  # so that the caller gets its own back
         old = read(obj)
         kept = {label: value for label, value in (old | changes).items() if value is not Absent}
-        queues.fill(obj, kept) if type(obj) in queues.KINDS else objects.assign(obj, old, kept)
+        objects.assign(obj, old, kept)
 
 
 def _handler_lists() -> list[list[logging.Handler]]:
@@ -96,7 +94,7 @@ def _reach(queue: list[Any], own: Container[str]) -> list[tuple[Any, Entries]]:
                 found.append((obj, entries := read(obj)))
                 spaces += [entries] if (is_space := isinstance(obj, ModuleType | type)) else []
                 queue += [type(obj), *(() if is_space else entries.values())]
-            elif type(obj) in queues.KINDS or (kind is Kind.OTHER and library_states.has_state(obj)):
+            elif kind is Kind.OTHER and library_states.has_state(obj):
                 found.append((obj, read(obj)))
             if type(obj) is FunctionType and (module := obj.__globals__.get("__name__", "")) in own:
                 names |= sharing.names_in(obj.__code__)
