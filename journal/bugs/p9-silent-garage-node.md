@@ -10,6 +10,9 @@ that picks that node waits for `rpc_timeout_s`. Nothing is lost.
 socket to that node, and dials it until it answers. So a sound node that is cut off by mistake is back in a second, and two nodes serve meanwhile.
 Ending a silent Garage instead would help with neither a paused host nor a cut.
 
+**A fault of the first fix,** found by an independent tester (a model): a sound Garage whose launcher was paused was cut off every 6 s, and each
+listing then waited for that launcher. The socket itself must now have an unanswered request (`tests/store/test_garage_disconnect.py`).
+
 **Still open.** Requests that are sent before the cut still wait. A shorter limit would cut off busy nodes. The cut needs the right to trace a child.
 
 **Tests.** `tests/store/test_garage_nodes.py::test_a_silent_node_is_dropped_and_connected_again`, and for the open part `tests/known_issues/test_stores.py`.

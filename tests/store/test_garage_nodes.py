@@ -7,6 +7,7 @@ import signal
 import sqlite3
 import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import pytest
@@ -182,6 +183,8 @@ def test_a_silent_node_is_dropped_and_connected_again(garage):
     """Garage's own five pings, 15 s apart, take longer than `eventually` waits."""
     garage.signal(1, signal.SIGSTOP)
     try:
+        with ThreadPoolExecutor() as threads:  # leaves each with a request that is not answered
+            threads.map(writes, [through(garage, 0), through(garage, 2)])
         eventually(lambda: connected_nodes(garage, 0) == connected_nodes(garage, 2) == 2, "no request asks node 1")
         assert writes(through(garage, 0))
     finally:

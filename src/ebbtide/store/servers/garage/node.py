@@ -409,11 +409,11 @@ class GarageNode(Launcher[GarageSettings]):
                         await self._drop(peer)
 
     async def _drop(self, peer: Peer) -> None:
-        """Leaves this node a quorum. `_keep_connected` dials the dropped node until it answers."""
+        """Keeps a quorum, and a Garage whose launcher alone is silent. `_keep_connected` dials the node again."""
         if all(map((await self._admin.cluster()).connected, self.settings.node_ids)):
             try:
-                disconnect(self.server_pid, peer.peer_port)
-                log.warning("%s is silent, so the connection to it is closed", peer.name)
+                if await asyncio.to_thread(disconnect, self.server_pid, peer.peer_port, self.settings.rpc_timeout_s):
+                    log.warning("%s is silent, so the connection to it is closed", peer.name)
             except OSError as error:
                 log.warning("%s is silent, but the connection to it cannot be closed: %s", peer.name, error)
 
