@@ -26,6 +26,8 @@ from ebbtide.store.redundancy import DamagedError, original, read_document
 INDEX_SUFFIX = ".index"
 ABOVE = "_parent"  # stands for ".." in the name of a file that lies above the working directory
 EMPTIED = "emptied"  # among what an empty file supersedes, if a hook has taken contents out of it
+FROM_SETUP = "from setup"  # among what a version or removal supersedes, if it stems from a file that `setup` left
+AS_SET_UP = "as set up"  # and this too, until anything writes that file
 
 # How the blocks have written a file since their builds: not at all, each time anew, within it, or at its end.
 Writing = Literal["built", "whole", "in_place", "appended"]
@@ -42,7 +44,7 @@ class StoredFile(Struct, frozen=True):
     spans: list[Span]  # of its segments, in order
     path: bytes = b""  # as the job knows it, relative to the working directory
     mode: int = stat.S_IFREG | 0o644
-    blocks: list[int] = []  # those that have used it, and get it back at a restore
+    blocks: list[int] = []  # those that have used it, and get it back at a restore; a log goes to the first
     stray: bool = False  # only a build that never ran as a block has used it
     by_build: bool = False  # nothing is known to have written it but the job's import, constructor or cache
     is_vital: bool = False  # its blocks use it in ways that cannot be watched, so they cannot go on without it
@@ -72,7 +74,12 @@ class StoredFile(Struct, frozen=True):
     def removes(self, other: "StoredFile") -> bool:
         """Whether this removal covers another worker's version of the path, to which no hook has added anything."""
         is_copy = other.checksum in self.supersedes and other.written_ns <= self.modified_ns
-        return other.stray or other.writing == "built" or is_copy
+        is_earlier = FROM_SETUP in self.supersedes and AS_SET_UP in other.supersedes
+        return other.stray or other.writing == "built" or is_copy or is_earlier
+
+    @property
+    def has_copies(self) -> bool:
+        return bool({*self.supersedes} - {EMPTIED, FROM_SETUP, AS_SET_UP})
 
     @property
     def written_ns(self) -> int:

@@ -55,6 +55,11 @@ class Tracker:
         """Whether a round is running, and not a build or a restore between rounds."""
         return self.in_job and ACTIVITIES[self.words[_ACTIVITY]] not in ("load", "cache")
 
+    @property
+    def iteration(self) -> int:
+        """Of the hook that is running. It is -1 in `setup`."""
+        return self.words[_ITERATION]
+
     def record_in(self, memory: memoryview) -> None:
         self.words = memory.cast("q")
 

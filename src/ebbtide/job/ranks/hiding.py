@@ -8,6 +8,8 @@ from typing import Any
 
 from ebbtide.job.ranks import remade, removals
 
+on_found: Callable[[Any], None] | None = None  # is told of each path that is looked for and is there
+
 
 class _Entries(AbstractContextManager["_Entries"], Iterator[Any]):
     """As `os.scandir` returns them."""
@@ -29,11 +31,16 @@ def _status(real: Callable[..., Any], path: Any, **options: Any) -> Any:
     status = real(path, **options)
     if remade.gone_names:
         removals.refuse_hidden(path, options.get("dir_fd"))
+    if on_found:
+        on_found(path)
     return status
 
 
 def _access(real: Callable[..., Any], path: Any, mode: int, **options: Any) -> Any:
-    return real(path, mode, **options) and not removals.is_hidden(path, options.get("dir_fd"))
+    is_found = real(path, mode, **options) and not removals.is_hidden(path, options.get("dir_fd"))
+    if is_found and on_found:
+        on_found(path)
+    return is_found
 
 
 def _shown(folder: Any, entries: Any) -> list[Any]:

@@ -6,6 +6,7 @@ copies.py            copies blocks for a checkpoint; spool.py stores large outpu
 workdir.py           the job's files; file_users.py finds their blocks, and open_files.py flushes them
 file_events.py       the kernel's reports of which of them are opened
 missed_files.py      notices that a block reads one of which it has left a part on another worker
+appenders.py         finds the one block that appends to a file which others use too
 map_stamps.py        merges the versions of one that blocks on several workers write through a memory map
 built_files.py       records what the builds put in each; file_parts.py sees a file as a tree of parts
 inherited_files.py   takes the files of another job; rebuilt_files.py merges one with what the new build has written

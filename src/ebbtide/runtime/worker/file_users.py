@@ -26,7 +26,7 @@ from ebbtide.base.other_writers import may_have_writer
 from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.process.position import tracker
-from ebbtide.job.ranks import absences, removals, sharing, sqlite_locks, unseen_access, writers
+from ebbtide.job.ranks import absences, hiding, removals, sharing, sqlite_locks, unseen_access, writers
 from ebbtide.job.ranks.background import is_building
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.emptied_files import STARTS
@@ -58,6 +58,7 @@ class _Use:
     inferred: set[int] = field(default_factory=set)  # those that were running when the kernel reported an opening
     writers: set[int] = field(default_factory=set)  # those that have written it since their builds
     readers: set[int] = field(default_factory=set)  # and those that have read it since
+    finders: set[int] = field(default_factory=set)  # those whose `setup` has found it there, as it still is
     writing: Writing = "built"
     emptied_by: int | None = None  # if no other user has written to it since
     size: int | None = None  # when the kernel last reported a write
@@ -117,7 +118,7 @@ class FileUsers:
                 self.ask_kernel()
 
         sys.addaudithook(on_event)
-        writers.own_work = self._own_work
+        writers.own_work, hiding.on_found = self._own_work, self._on_found
         after_import("h5py", _audit_hdf5)
 
     def number(self, context: Context | None) -> int:
@@ -140,11 +141,18 @@ class FileUsers:
         users = self.of(path)
         if not users or path in self._held_open or users.isdisjoint((use := self._uses[path]).writers):
             return users
-        return users & (use.writers | use.readers | self.missed.users.get(path, set()))
+        return users & (use.writers | use.readers | use.finders | self.missed.users.get(path, set()))
 
     def writing(self, path: str) -> Writing:
         """As far as its openings show."""
         return self._uses[path].writing if path in self._uses else "built"
+
+    def written_whole(self) -> set[str]:
+        return {path for path, use in self._uses.items() if use.writing == "whole"}
+
+    @property
+    def may_have_programs(self) -> bool:
+        return self._may_have_children
 
     def used_by(self, user: int) -> list[str]:
         return [path for path, use in self._uses.items() if user in use.certain or user in use.inferred]
@@ -236,6 +244,20 @@ class FileUsers:
                 )
         return self.missed.loss()
 
+    def _on_found(self, name: object) -> None:
+        """A `setup` that finds another block's file might have made it otherwise, so it needs the file as much."""
+        if self._is_own_work or threading.get_ident() != process.thread or (user := self._running()) is None:
+            return
+        if tracker.iteration >= 0:
+            hiding.on_found = None
+            return
+        use = self._uses.get(path := self._within(name) or "")
+        if use and use.writing == "whole" and self.of(path) and user not in use.finders and _is_called_by_user():
+            use.finders.add(user)
+
+    def share_with_finders(self, path: str) -> None:
+        self.share(path, self._uses[path].finders)
+
     def _on_listing(self, folder: object) -> None:
         if self.doubts_all and self._running() is not None and not _is_within_librarys_import():
             self._listed.add(self._within("." if folder is None else folder) or "")
@@ -243,6 +265,11 @@ class FileUsers:
     def forget(self, path: str) -> None:
         self._uses.pop(path, None)
         self.missed.users.pop(path, None)
+
+    def forget_writing(self, path: str) -> None:
+        """What hooks had written has left with its block, and a build now writes the file anew."""
+        if use := self._uses.get(path):
+            use.writing, use.emptied_by = "built", None
 
     def ask_kernel(self) -> None:
         if self._has_asked_kernel:
@@ -318,6 +345,7 @@ class FileUsers:
         is_builds = is_building() or (self._is_ending_build and not (os.path.isfile(path) and may_have_writer(path)))
         if not (is_builds or use.is_seen) and user in self.of(path):
             use.writers.add(user)
+            use.finders.clear()
             if before is not None and before != use.size:
                 use.only_grows &= before < (use.size or 0)
                 use.writing = "appended" if use.only_grows else "whole"
@@ -423,6 +451,7 @@ class FileUsers:
             if not flags & (os.O_TRUNC | os.O_EXCL):
                 self.miss(path, [*self._numbers.values()])
         use.writers.add(user)
+        use.finders.clear()
         if not use.is_seen and self._events:
             use.is_seen = True
             self._seen.append(use)

@@ -3,6 +3,7 @@
 import fcntl
 import os
 import sqlite3
+import stat
 import sys
 from collections import defaultdict
 from collections.abc import Container, Iterator, Mapping
@@ -68,6 +69,12 @@ def is_compressed(path: str) -> bool:
     return path.endswith(_COMPRESSED_SUFFIXES) or _begins_with(path, _COMPRESSED)
 
 
+def is_plain(path: str, status: os.stat_result) -> bool:
+    """Whether it can be emptied, and its writers could then go on."""
+    is_file = stat.S_ISREG(status.st_mode) and status.st_nlink == 1 and bool(status.st_mode & stat.S_IWUSR)
+    return is_file and not (is_stateful(path) or path in writers.opened_for_all or _begins_with(path, _SQLITE))
+
+
 def is_databases_own(path: str, status: os.stat_result) -> bool:
     """Whether SQLite keeps it beside a database, and it holds no data."""
     name, _, suffix = path.rpartition("-")
@@ -87,6 +94,7 @@ class Survey:
             for descriptor, path in descriptors.items()
             if _flags(descriptor) & os.O_APPEND or path in writers.opened_for_all or _begins_with(path, _SQLITE)
         }
+        self.appenders: dict[str, int] = {}  # the block with which each log goes, though others use it too
         self.positions: defaultdict[str, dict[int, list[int]]] = defaultdict(dict)
         for (path, block), bare in _of_compiled_code(descriptors, built).items():
             self.positions[path][block] = [os.lseek(descriptor, 0, os.SEEK_CUR) for descriptor in bare]

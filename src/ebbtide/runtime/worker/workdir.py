@@ -41,13 +41,14 @@ from ebbtide.job.ranks.sources import uses_positions
 from ebbtide.job.spec import ORIGIN_TERM
 from ebbtide.protocol.files import CarriedFile, Share, folders_by_name
 from ebbtide.runtime.worker import missed_files, open_files, timed_names
+from ebbtide.runtime.worker.appenders import Appenders
 from ebbtide.runtime.worker.built_files import BuiltFiles
 from ebbtide.runtime.worker.carried_files import Packer, Unpacker, remove
 from ebbtide.runtime.worker.file_copies import FileCopier, FileCopy, Source, checksum_of, older_checksum_of, version_of
 from ebbtide.runtime.worker.file_users import FileUsers
 from ebbtide.runtime.worker.inherited_files import Descent, InheritedFiles, is_inherited
 from ebbtide.runtime.worker.map_stamps import MapStamps
-from ebbtide.store.files import ABOVE, EMPTIED, StoredFile, Writing
+from ebbtide.store.files import ABOVE, AS_SET_UP, EMPTIED, FROM_SETUP, StoredFile, Writing
 
 # Within a worker's own folder. The shipped files lie some levels down, so that `../results` is stored too.
 WALKED_FOLDER = "work"
@@ -133,6 +134,8 @@ class WorkingDirectory(Files):
         self._copied: defaultdict[str, set[str]] = defaultdict(set)  # the checksums that a file had when it was copied
         self._copied_ns: dict[str, int] = {}  # and the latest of its times
         self._replaced_ns: dict[str, int] = {}  # when a hook last began each file anew, or gave another its name
+        self._as_set_up: dict[str, Identity] = {}  # the closed files that `setup` has written whole, as it left them
+        self._appenders = Appenders()
         self._had_contents: set[str] = set()  # when a hook opened them to write
         self._behind: defaultdict[int, dict[str, Identity]] = defaultdict(dict)  # by block: its own, and still here
         self._renamed: dict[str, int | None] = {}  # the inodes of arriving builds' open files, by their new names
@@ -164,12 +167,22 @@ class WorkingDirectory(Files):
         if unused.pop(folder, None) and not os.path.lexists(folder):
             with writers.own_work(), suppress(OSError):  # a file has the name of a folder above it
                 os.makedirs(folder)
+        if flags & os.O_APPEND:
+            (self._appenders.note_start if is_building() else self._appenders.add)(path, user)
         if not is_building():
+            self._as_set_up.pop(path, None)
             if flags & os.O_TRUNC:
                 self._replaced_ns[path] = time.time_ns()
             if path not in self._had_contents and (status := _status(path)) and status.st_size:
                 self._had_contents.add(path)
+        elif flags & os.O_TRUNC and self._is_given(path) and path not in self._opened():
+            self.users.forget_writing(path)
         self._built.note_writing(path, user, flags)
+
+    def _is_given(self, path: str) -> bool:
+        """Whether it is still as its block has left it, and has no other name."""
+        status = _status(path) if path in self._given else None
+        return status is not None and status.st_nlink == 1 and _identity(status) == self._given[path]
 
     def _is_as_built(self, path: str) -> bool:
         """Stores through an earlier build's map leave no trace."""
@@ -205,6 +218,13 @@ class WorkingDirectory(Files):
     def note_set_up(self) -> None:
         with writers.own_work():
             self._maps.note_set_up()
+            paths = self.users.written_whole()
+            for path in paths and paths - self._opened():
+                if (status := _status(path)) and stat.S_ISREG(status.st_mode):
+                    self._as_set_up[path] = _identity(status)
+                    self._copied[path].add(FROM_SETUP)  # other workers may have written the same name
+                    absences.expected.add(path)
+                    self.users.share_with_finders(path)
 
     def note_move(self) -> None:
         self._look_elsewhere()
@@ -288,7 +308,16 @@ class WorkingDirectory(Files):
             elif not (stat.S_ISDIR(status.st_mode) or self.users.of(path) or path in self._left):
                 self.users.ask_kernel()
                 self.users.share(path, blocks, is_written=True)
+            elif len(users := self.users.sharers(path) & blocks.keys()) > 1 and self._may_go_whole(path, survey, held):
+                only = self._appenders.only_one(path, {user: descriptors[blocks[user]] for user in users})
+                if only is not None and not self.users.missed.has(path, only) and open_files.is_plain(path, status):
+                    survey.appenders[path] = blocks[only]
         return survey
+
+    def _may_go_whole(self, path: str, survey: open_files.Survey, held: Held) -> bool:
+        """Whether it is a log whose length may matter to the job, and to which no program may be adding."""
+        is_log = self._writing(path, survey) == "appended" and path not in survey.torn
+        return is_log and not self.users.may_have_programs and _uses_positions(held)
 
     def _describe(self, path: str, status: os.stat_result, survey: open_files.Survey) -> StoredFile:
         users, missing = self.users.sharers(path), self.users.missed.users.get(path, ())
@@ -297,8 +326,8 @@ class WorkingDirectory(Files):
         by_build, writing = bool(users) and self.users.writing(path) == "built", self._writing(path, survey)
         is_emptied = not status.st_size and path in self._had_contents and writing in ("whole", "in_place")
         return structs.replace(
-            self._entry(path, status),
-            blocks=blocks,
+            entry := self._entry(path, status),
+            blocks=sorted(blocks, key=lambda block: block != survey.appenders.get(path)),
             built=b"" if writing == "built" else self._built.encode(path, self.users.may_be_read(path)),
             stray=(self.users.is_certain(path) or by_build) and not (blocks or is_open or path in self._left),
             by_build=by_build,
@@ -309,7 +338,7 @@ class WorkingDirectory(Files):
             is_torn=path in survey.torn,
             by_once=path in rewriting.left_open_by_once or (path in survey.opened and path in writers.opened_for_all),
             missed_by=sorted(survey.blocks[user] for user in missing if user in survey.blocks),
-            supersedes=sorted({*self._copied.get(path, ()), *[EMPTIED] * is_emptied}),
+            supersedes=sorted({*entry.supersedes, *self._copied.get(path, ()), *[EMPTIED] * is_emptied}),
             positions=survey.positions.get(path, {}),
             linked_to=self._first_names.get(status.st_ino, b""),
         )
@@ -353,7 +382,7 @@ class WorkingDirectory(Files):
                 entry = entries.get(path) or self._describe(path, status, survey)
                 for block in entry.blocks:
                     by_block[block].append((path, structs.replace(entry, modified_ns=status.st_mtime_ns)))
-            taken = self._take(by_block, leaving, self._blocks_by_user({**staying, **leaving}))
+            taken = self._take(by_block, leaving, survey)
         for block, files in taken.items():
             files += folders_by_name([*folders, *self._others_folders.pop(block, {}).values()], [block])
         for entry in gone.values():
@@ -363,12 +392,14 @@ class WorkingDirectory(Files):
         return taken
 
     def _take(
-        self, by_block: Mapping[int, list[tuple[str, StoredFile]]], leaving: Held, remaining: dict[int, int]
+        self, by_block: Mapping[int, list[tuple[str, StoredFile]]], leaving: Held, survey: open_files.Survey
     ) -> dict[int, list[CarriedFile]]:
         unfinished, packer, taken = open_files.must_be_found(self._root), Packer(self._scratch), {}
+        remaining, handed_over = dict(survey.blocks), set[str]()
         for block, one in leaving.items():
             remaining.pop(user := self.users.number(one.rank.context), None)
             self.users.remove(user)
+            self._appenders.remove(user)
             staying, taken[block] = set(remaining.values()), list[CarriedFile]()
             for path, entry in by_block.get(block, ()):
                 share: Share = "own" if staying.isdisjoint(entry.blocks) else "copy"
@@ -377,6 +408,11 @@ class WorkingDirectory(Files):
                     if entry.writing == "built":
                         continue
                     share = "name" if entry.writing == "appended" or path in unfinished else "copy"
+                if share == "name" and survey.appenders.get(path) == block:
+                    handed_over.add(path)
+                    taken[block].append(self._hand_over(path, CarriedFile(entry).for_blocks([block]), packer))
+                    continue
+                share = "name" if path in handed_over else share
                 entry, stamps = self._with_stamps(path, entry, share)
                 taken[block] += (packer.take(CarriedFile(one), place, remove=False) for place, one in stamps)
                 self._maps.note_sent(path)
@@ -389,6 +425,15 @@ class WorkingDirectory(Files):
                     if remaining.keys().isdisjoint(self.users.of(path)):
                         absences.left_behind.setdefault(block, {})[path] = removals.version_of(path)
         return taken
+
+    def _hand_over(self, path: str, file: CarriedFile, packer: Packer) -> CarriedFile:
+        """A log goes with the one block that writes it. Its other users keep an empty file, which they miss."""
+        file = packer.take(file, path, remove=False)
+        os.truncate(path, 0)
+        self._had_contents.discard(path)
+        self._built.records.pop(path, None)
+        self.users.miss(path, self.users.of(path))
+        return file
 
     def _pick_up(self, path: str, file: CarriedFile, packer: Packer, is_used: bool) -> CarriedFile:
         entry = file.entry
@@ -496,6 +541,7 @@ class WorkingDirectory(Files):
         """An entry for each path that hooks have removed, and that would otherwise come back. `blocks` is by user."""
         found = {}
         for path in sorted(absences.removed()):
+            self._note_removed(path)
             self.users.share(path, (), is_written=True)
             removers = self.users.removers.get(path, set()) & blocks.keys()
             users = self.users.of(path) | removers if removers else blocks
@@ -504,8 +550,13 @@ class WorkingDirectory(Files):
             found[path] = structs.replace(entry, blocks=its, by_build=True, supersedes=copies)
         return {path: entry for path, entry in found.items() if entry.blocks}
 
+    def _note_removed(self, path: str) -> None:
+        """The next file of this name is newer than the removal, even if a rename brings an old one back."""
+        self._replaced_ns[path] = self._copied_ns.get(path, 0) + 1
+        self._as_set_up.pop(path, None)
+
     def _note_copied(self, path: str, entry: StoredFile) -> None:
-        self._copied[path].update({*entry.supersedes} - {EMPTIED})
+        self._copied[path].update({*entry.supersedes} - {EMPTIED, AS_SET_UP})
         self._copied_ns[path] = max(entry.written_ns, self._copied_ns.get(path, 0))
         absences.expected.add(path)
 
@@ -543,7 +594,9 @@ class WorkingDirectory(Files):
             self._note_arrival(file, numbers)
         for file in gone:
             self.users.removers[self._path(file)].update(numbers[block] for block in file.entry.blocks)
-            self._note_copied(self._path(file), file.entry)
+            self._note_copied(path := self._path(file), file.entry)
+            if not os.path.lexists(path):
+                self._note_removed(path)
         self._link(placed)
         done, survey = set(map(id, placed)), self._survey({}, {**held, **arrived}, set())
         merged = {id(file) for file in placed if file.entry.stamps in self._stamps}
@@ -559,6 +612,8 @@ class WorkingDirectory(Files):
             {block: one.rank.descriptors for block, one in arrived.items()},
             {(self._path(file), block): at for file in files for block, at in file.entry.positions.items()},
         )
+        for path, user in itertools.product(survey.appended & set(map(self._path, files)), numbers.values()):
+            self._appenders.note_start(path, user)
         for file in placed:
             if (path := self._path(file)) in unsure and os.path.getsize(path):
                 shutil.copy2(path, self._place_aside(file.entry))  # its writer may begin again at the start
@@ -628,6 +683,11 @@ class WorkingDirectory(Files):
         self.users.add(path, [numbers[block] for block in entry.blocks], "built" if entry.by_build else entry.writing)
         if entry.writing != "built":
             self._as_built.note_changed(path)
+            if AS_SET_UP not in entry.supersedes:
+                self._as_set_up.pop(path, None)
+        for block in entry.blocks[:1] if entry.writing == "appended" else ():
+            if block not in entry.missed_by:
+                self._appenders.add(path, numbers[block])
         if entry.by_once and path not in writers.opened_for_all:
             rewriting.left_open_by_once.add(path)
         if entry.supersedes:
@@ -695,7 +755,8 @@ class WorkingDirectory(Files):
                     continue
                 is_builds = self.users.is_certain(path) or self.users.writing(path) == "built"
                 if (path in self._left or not is_builds) and self._renamed.get(path) != status.st_ino:
-                    shutil.copy2(path, self._place_aside(self._entry(path, status)))
+                    writing: Writing = "built" if self._is_as_built(path) else "whole"
+                    shutil.copy2(path, self._place_aside(structs.replace(self._entry(path, status), writing=writing)))
             with suppress(NotADirectoryError, IsADirectoryError, FileExistsError):  # a file and a folder of one name
                 self._write(file, is_last_use)
                 placed.append(file)
@@ -724,9 +785,12 @@ class WorkingDirectory(Files):
                 self._write(file)
                 return file
             may_compare = "appended" not in (here, entry.writing) or not (size and status.st_size)
+            may_compare |= size > status.st_size and self._as_set_up.get(path) == _identity(status)
             if may_compare and not self._is_cut(file, status, here) and self._unpacker.agrees_with(file, path):
                 if size > status.st_size:
                     self._write(file)
+                elif size == status.st_size and entry.writing != "built":  # it stands for the newer of the two
+                    self._replaced_ns[path] = max(entry.written_ns, self._replaced_ns.get(path, 0))
                 return file
             if _checksum(path) in entry.supersedes and entry.written_ns > self._entry(path, status).written_ns:
                 self._write(file)
@@ -752,10 +816,12 @@ class WorkingDirectory(Files):
         self._unpacker.write(path := self._path(file), file, is_last_use)
         if stamps := self._stamps.get(file.entry.stamps):
             with self._unpacker.open(stamps) as opened:
-                self._maps.adopt(path, opened, stamps.entry, has_copies=bool(file.entry.supersedes))
+                self._maps.adopt(path, opened, stamps.entry, has_copies=file.entry.has_copies)
         elif file.entry.is_vital or path in self._maps:
             self._maps.forget(path)
         self._replaced_ns[path] = file.entry.mode_ns
+        if AS_SET_UP in file.entry.supersedes:
+            self._as_set_up[path] = _identity(os.lstat(path))
         (self._had_contents.add if EMPTIED in file.entry.supersedes else self._had_contents.discard)(path)
         self._left.discard(path)
         self._given.pop(path, None)
@@ -768,7 +834,8 @@ class WorkingDirectory(Files):
     def _place_aside(self, entry: StoredFile) -> str:
         place = str(self._scratch / f"aside-{next(self._numbers)}")
         kept = StoredFile(entry.name, 0, 0, entry.modified_ns, "", [], entry.path, entry.mode, mode_ns=entry.mode_ns)
-        self._aside[place], self._had_files = structs.replace(kept, supersedes=entry.supersedes), True
+        writing: Writing = "built" if entry.writing == "built" else "whole"
+        self._aside[place], self._had_files = structs.replace(kept, supersedes=entry.supersedes, writing=writing), True
         return place
 
     def _blocks_by_user(self, held: Held) -> dict[int, int]:
@@ -801,7 +868,8 @@ class WorkingDirectory(Files):
 
     def _entry(self, path: str, status: os.stat_result) -> StoredFile:
         entry = self._named(path, status.st_mode, status.st_mtime_ns)
-        return structs.replace(entry, mode_ns=self._replaced_ns.get(path, 0))
+        marks = [AS_SET_UP] if self._as_set_up.get(path) == _identity(status) else []
+        return structs.replace(entry, mode_ns=self._replaced_ns.get(path, 0), supersedes=marks)
 
     def _named(self, path: str, mode: int, modified_ns: int) -> StoredFile:
         relative = self._relative(path)

@@ -1,0 +1,78 @@
+"""Jobs in which all blocks come across a file at the start, and one goes on with it."""
+
+import os
+from pathlib import Path
+
+from tests.data.common_files import BLOCKS, Writes
+
+LAST = BLOCKS - 1
+
+
+class OneAppends(Writes):
+    def cache(self, block):
+        return open("held", "ab", 0)
+
+    def setup(self, block):
+        Path("reopened").write_text("heading")
+        return {}
+
+    def write(self, block, state):
+        if block.index == LAST:
+            with open("reopened", "ab", 0) as reopened:
+                for file, start in ((block.cache, 0), (reopened, len("heading"))):
+                    file.write(b"x")
+                    assert file.tell() == start + block.iteration + 1, file.name
+
+
+class MakesItsMeshOnce(Writes):
+    def setup(self, block):
+        if not os.path.exists("mesh"):
+            Path("mesh").write_text("mesh")
+        return {}
+
+    def write(self, block, state):
+        pass
+
+    def result(self, block, state):
+        assert Path("mesh").read_text() == "mesh"
+
+
+class OneRemoves(Writes):
+    def setup(self, block):
+        for name in ("pending", "rewritten"):
+            Path(name).write_text("same")
+        return {}
+
+    def write(self, block, state):
+        if (block.index, block.iteration) == (LAST, 0):
+            os.remove("pending")
+            os.remove("rewritten")
+        if (block.index, block.iteration) == (0, 1):
+            Path("rewritten").write_text("same")
+        assert block.index != LAST or not os.path.exists("pending")
+
+
+class PutsBack(Writes):
+    """Its files have other names while the file `how` exists."""
+
+    def setup(self, block):
+        os.makedirs("folder", exist_ok=True)
+        for name in ("mesh", "folder/mesh"):
+            Path(name).write_text("mesh")
+        return {"is_away": False}
+
+    def write(self, block, state):
+        if block.index == LAST and os.path.exists(self.how) != state["is_away"]:
+            state["is_away"] = not state["is_away"]
+            for name in ("mesh", "folder"):
+                os.rename(name, f"{name}.off") if state["is_away"] else os.rename(f"{name}.off", name)
+
+
+class WritesEarly(Writes):
+    def cache(self, block):
+        for index in range(BLOCKS):
+            Path(f"status-{index}").write_text("waiting")
+
+    def write(self, block, state):
+        if block.iteration == 0:
+            Path(f"status-{block.index}").write_text("begun")
