@@ -146,3 +146,9 @@ def test_files_are_carried_and_compared(checked):
     assert report.ok and not report.advice
     report = checked("np.seen.append(1); open('count', 'w').write(str(len(np.seen)))")
     assert report.advice == ["the moved run leaves other contents in the file count."]
+
+
+def test_it_warns_of_a_file_that_one_block_reads_from_another(checked):
+    reads = "pathlib.Path(f'{block.index}.part').touch(), block.Barrier(), block.index or open('3.part').read()"
+    (advice,) = checked("pass", reads).advice
+    assert advice.startswith("block 0 reads the file 3.part, which block 3 has written.")

@@ -22,7 +22,7 @@ from msgspec import Struct, structs
 
 from ebbtide.job import local, values
 from ebbtide.job.api import JobError
-from ebbtide.job.check import files
+from ebbtide.job.check import files, shared_files
 from ebbtide.job.check.advice import advise
 from ebbtide.job.engine.collectives import when
 from ebbtide.job.engine.core import Engine, HeldBlock, Stage
@@ -126,6 +126,8 @@ class _Run:
             files.carry(segment.former_folder, segment.shipped, folder)
         self.folder = folder
         self.advice, blocks = advise(ranks.job), range(segment.blocks)
+        if segment.expected is None:
+            shared_files.watch(folder, self.advice)
         workers = range(min(WORKERS, segment.blocks))
         shares = [blocks] if segment.expected is None else [blocks[one :: len(workers)][::-1] for one in workers][::-1]
         self._engines = {Engine(ranks, time.perf_counter): share for share in shares}

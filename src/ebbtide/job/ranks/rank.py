@@ -39,6 +39,7 @@ from ebbtide.job.ranks import (
     draws,
     emptied_files,
     exclusive,
+    exits,
     finalizers,
     fortran,
     heap,
@@ -778,7 +779,7 @@ class ProgramRanks(Ranks):
         self.first_context = process.start(swap_all=False)
         adapt_libraries()
         resources.wrap_open()
-        registries.watch()
+        exits.watch()
         emptied_files.began_ns()
         exclusive.begin()
         rewriting.note_shipped(self.folder)

@@ -26,7 +26,7 @@ from ebbtide.base.other_writers import may_have_writer
 from ebbtide.job.loading.import_hooks import after_import
 from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.process.position import tracker
-from ebbtide.job.ranks import absences, hiding, removals, sharing, sqlite_locks, unseen_access, writers
+from ebbtide.job.ranks import absences, hdf5_openings, hiding, removals, sharing, sqlite_locks, unseen_access, writers
 from ebbtide.job.ranks.background import is_building
 from ebbtide.job.ranks.context import Context, process
 from ebbtide.job.ranks.emptied_files import STARTS
@@ -39,7 +39,7 @@ _RENAMES = frozenset({"os.rename", "os.link", "os.symlink"})  # the second argum
 _REMOVALS = frozenset({"os.remove", "os.rmdir"})
 _CHANGES = frozenset({"os.truncate", "os.chmod", "os.utime"})
 _LISTINGS = frozenset({"os.listdir", "os.scandir"})
-_HDF5 = "ebbtide.open_hdf5"
+_HDF5 = hdf5_openings.EVENT
 _EVENTS = frozenset({"open", _HDF5, "sqlite3.connect", "mmap.__new__", "os.mkdir"}) | _RENAMES | _REMOVALS | _CHANGES
 _LOADS = frozenset({"ctypes.dlopen", "import"})
 _THREADS = frozenset({"_thread.start_new_thread", "_thread.start_joinable_thread"})
@@ -119,7 +119,7 @@ class FileUsers:
 
         sys.addaudithook(on_event)
         writers.own_work, hiding.on_found = self._own_work, self._on_found
-        after_import("h5py", _audit_hdf5)
+        after_import("h5py", hdf5_openings.audit)
 
     def number(self, context: Context | None) -> int:
         if context is None:
@@ -532,14 +532,3 @@ def _may_open_files(event: str, args: tuple[Any, ...]) -> bool:
     if event == "import":
         return args[0] in _WRITING_MODULES or (bool(args[1]) and is_users_file(args[1]))
     return not args[0] or "/" not in (name := os.fsdecode(args[0])) or is_users_file(os.path.abspath(name))
-
-
-def _audit_hdf5(h5py: Any) -> None:
-    """HDF5 opens its files in C, so Python raises no event of its own."""
-    initialize = h5py.File.__init__
-
-    def open_file(file: Any, name: Any, mode: str = "r", *args: Any, **options: Any) -> None:
-        sys.audit(_HDF5, name, mode, os.O_RDONLY if mode == "r" else _ADDS if mode in ("a", "r+") else _REPLACES)
-        initialize(file, name, mode, *args, **options)
-
-    h5py.File.__init__ = open_file
