@@ -1,6 +1,7 @@
 """Jobs in which all blocks come across a file at the start, and one goes on with it."""
 
 import os
+import time
 from pathlib import Path
 
 from tests.data.common_files import BLOCKS, Writes
@@ -76,3 +77,19 @@ class WritesEarly(Writes):
     def write(self, block, state):
         if block.iteration == 0:
             Path(f"status-{block.index}").write_text("begun")
+
+
+class MergesParts(Writes):
+    def write(self, block, state):
+        Path(f"part-{block.index}").write_text(str(block.index))
+
+    def result(self, block, state):
+        if block.index == 0:
+            Path("whole").write_text("".join(part.read_text() for part in sorted(Path().glob("part-*"))))
+
+
+class MakesAStampedTable(Writes):
+    def write(self, block, state):
+        if not os.path.exists("table"):
+            Path("table").write_text(f"made at {time.time_ns()}: 1 2 3")
+        assert Path("table").read_text().endswith("1 2 3")
