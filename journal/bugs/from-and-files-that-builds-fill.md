@@ -36,7 +36,8 @@ A zip file drops the members that lie within the old build's piece. Equal code a
 random numbers. A heading that ends in numbers is replaced if no later line is like that, and otherwise stops the job. A size that is only printed or compared
 with zero no longer stops it.
 
-**Left.** A job that draws keeps a setting that its build read from outside.
+**Left.** A tester showed that a process id, a UUID or a folder in a compressed heading stopped sound jobs, so such a heading is taken whole again.
+A job that draws keeps a setting that its build read from outside.
 A pickle that both jobs change stops the job. So does a larger HDF5 dataset in a file with references, and a heading of another length
 if the job may have kept a position. 0.4.0 kept the old heading, which suits a job that never reads it, but that cannot be known. A heading in the buffer of C or Fortran is in no record, and is replaced only if
 it differs in nothing but numbers. A large file that many builds change in place has no record, and is compared as before.

@@ -16,7 +16,8 @@ and that `Re10000` passed for a UUID. There are no links now, and the patterns a
 
 **Later.** Leaving every file whose last name was in any text or link broke jobs with a log, an index or a link in the folder, as another tester showed.
 Links now move with their folder. A text holds a file back only if it has the folder's name too, and no hook lists the new folder. If a hook lists it and has
-kept the old path, the job stops. `job/ranks/file_uses.py` evaluates the listing's argument. A folder that the steps take from the state stays whole.
+kept the old path, the job stops. `job/ranks/file_uses.py` evaluates the listing's argument. A folder that the steps take from the state stays whole,
+unless they only print it or use the build's too; a tester showed that we had missed those.
 A few digits of a UUID are recognised where the source cuts them off.
 
 **Left.** A file whose path a hook has kept is silently missing from a listing whose folder comes from a local or an argument. A name that is drawn in another

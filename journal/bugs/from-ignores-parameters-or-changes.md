@@ -37,6 +37,10 @@ five stopped needlessly. Recipes now follow one parameter and one key of a dict,
 They also showed needless stops. `printed.py` follows each use of a differing value, and passes it if all end in the log. A process id in an environment
 variable is no difference, and nor is a local that has the name of another function's.
 
+A new tester (a model) then broke each of these: with a dict's key that `setdefault` or a closure made from another, a record that was read whole beside a
+printed value, a log in a file, and a variable that a callback had cleared. Each rule now gives up in such a case. Fills that were matched by name stopped
+sound jobs, so trial builds must now show a difference.
+
 **Left.** A library's function is not taken to change its arguments, but for a few of NumPy's and ctypes's. A statement that needs locals, a loop or the state is not evaluated.
 A stale value that the steps can read still stops the job, even if the answer ignores it. No rule can pass the two cases that a tester gave: a list whose
 first item names the step count, and an environment variable that begins at it. With `notes` for `notes[1:]` in `result`, the same checkpoint gives a wrong answer.

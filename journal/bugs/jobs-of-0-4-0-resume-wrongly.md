@@ -31,7 +31,7 @@ after the restore, and a listing of a folder that the steps write in, if the ear
 Independent testers (models) found that our first rules restarted sound jobs too: for a local named like an import, or an array
 that is cleared under another name. The rules are narrower now, and hold under `--from` as well.
 A later tester found more: a seed that is set in a loop or after `min`, and `zip` beside a cached file. `older_scratch.py` now takes an array's other names from
-the build, and follows it into the job's functions.
+the build, and follows it into the job's functions. At first a view of a part counted, and a tester's job that cleared only a ghost cell resumed wrongly.
 
 **Still open.** A `scratch` array that is passed to a library's function looks the same whether it carries data or not. Nor is there a trace of hidden memory
 that only `setup` changed, or of a file whose name was lost and which the job only tests for. Only starting every older job again would cover these.

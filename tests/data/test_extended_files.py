@@ -448,12 +448,19 @@ class IndexAndLink(TimedFolder):
         names = (self.folder / "series.txt").read_text().split()
         return self.x, sum((self.folder / f"to-{name}").exists() for name in names)
 
-class FolderInState(TimedFolder):
-    def setup(self, block): return {"out": str(self.folder)}
+class FolderInState(Base):
+    def cache(self, block):
+        self.first_folder = f"run_{time.time_ns()}"
+        os.mkdir(self.first_folder)
+    def setup(self, block): return {"out": self.first_folder}
     def step(self, block, state):
         Path(state["out"], f"part-{block.iteration}").touch()
         return block.iteration + 1 >= self.steps
     def result(self, block, state): return self.x, len(os.listdir(state["out"]))
+
+class FolderOnRecord(TimedFolder):
+    def setup(self, block): return {"folder": str(self.folder)}
+    def result(self, block, state): return self.x, sum((self.folder / f"part-{i}").exists() for i in range(9))
 
 class TwoLinesInC(HeadingInC):
     def cache(self, block):
@@ -470,10 +477,13 @@ class KeptAndListed(KeptPaths):
 """
 
 
-@pytest.mark.parametrize("name", ["LoggedPaths", "IndexAndLink", "FolderInState", "TwoLinesInC", "HeadingIfEmpty"])
+@pytest.mark.parametrize(
+    "name", ["LoggedPaths", "IndexAndLink", "FolderInState", "FolderOnRecord", "TwoLinesInC", "HeadingIfEmpty"]
+)
 def test_an_extended_job_finds_its_files_however_it_has_named_or_headed_them(client, tmp_path, name):
-    first = run(client, tmp_path, name, {}, JOBS + NAMED)
-    second = run(client, tmp_path, name, {"steps": 4, "x": 100}, JOBS + NAMED, from_job=first.id)
+    source = JOBS + NAMED
+    first = run(client, tmp_path, name, {}, source)
+    second = run(client, tmp_path, name, {"steps": 4, "x": 100}, source, from_job=first.id)
     assert second.state == "completed", second.error
     assert list(client.result(second.id)) == [100, 4]
 

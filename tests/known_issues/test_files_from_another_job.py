@@ -79,6 +79,13 @@ class WordInC(HeadingInC):
         return log
     def result(self, block, state): return "weno" in Path("log.txt").read_text()
 
+class PackedWithPid(Base):
+    def cache(self, block):
+        (file := gzip.open("run.gz", "wb")).write(bytes([self.steps, 0]) + b"%d" % os.getpid())
+        return file
+    def write(self, block): block.cache.write(b"1")
+    def result(self, block, state): return block.cache.close() or gzip.open("run.gz").read()[0] == 4
+
 class DrawsAndReads(Metadata):
     def cache(self, block): Path("run.json").write_text(json.dumps([Path("SETTING").read_text(), np.random.rand()]))
     def write(self, block): Path("run.json").write_text(Path("run.json").read_text() + " ")
@@ -87,7 +94,9 @@ class DrawsAndReads(Metadata):
 
 
 @pytest.mark.xfail(reason="the difference cannot be told from chance", raises=AssertionError, strict=True)
-@pytest.mark.parametrize(("name", "params"), [("WordInC", {"steps": 4}), ("DrawsAndReads", {})])
+@pytest.mark.parametrize(
+    ("name", "params"), [("WordInC", {"steps": 4}), ("PackedWithPid", {"steps": 4}), ("DrawsAndReads", {})]
+)
 def test_a_new_setting_gets_into_a_file_that_the_steps_also_write(client, tmp_path, name, params):
     source = JOBS + UNSEEN.replace("SETTING", str(setting := tmp_path.with_suffix(".setting")))
     setting.write_text("2")

@@ -331,6 +331,7 @@ class Job(Base):
         "ctypes.memset(self.v.ctypes.data, X, 2)",
         "fill(self.v, self.x)",
         "self.make(self.x)",
+        "s = dict(b=self.x); s.setdefault('a', s['b']); self.v = np.full(2, s['a'])",
         "fill_two(np.zeros(2), self.v, X)",
         "s = dict(u=np.ones(2)); fill(s['u'], X); self.v = s['u'] * 1",
         "s = dict(u=1); s['u'] = X; self.make(s['u'])",
@@ -347,6 +348,7 @@ def test_a_new_value_that_setup_stores_through_a_view_or_a_call_is_a_conflict(tm
         ("self.v = np.ones(2); report(self.v, self.x); last = self.v[1]; last *= self.x", 1),
         ("self.x = block.allreduce(self.x); self.force = block.allreduce(0)", 0),
         ("n = 2; self.v = np.ones(n)", 1),
+        ("force = self.x; print(fill_two(self.v, np.zeros(2), force)); np.add(self.v, self.force, out=self.v)", 3),
         ("fill(self.v, 3); fill(np.zeros(2), self.x)", 3),
         ("fill_two(self.v, np.zeros(2), self.x)", 3),
         ("s = dict(u=np.ones(1), x=self.x); s['y'] = self.x; self.make(s['u'][0])", 1),
@@ -392,6 +394,7 @@ def test_a_new_parameter_that_a_solver_only_prints_is_no_conflict(tmp_path):
         "if i % self.every == 0: print(i); self.u += 1",
         "if i % self.every == 0: print(np.random.rand())",
         "n = self.last; self.u += n",
+        "import logging; logging.basicConfig(filename=__file__ + '.log'); logging.warning(self.last)",
         "self.u += vars(self)['last']",
     ],
 )
@@ -419,3 +422,21 @@ def test_setup_would_not_clear_again_an_array_that_has_become_the_state(tmp_path
         def step(self, block, state): state["u"] += 1 + self.first
     """
     assert go_on(tmp_path, source, 1, 10)[0] == 2
+
+
+def test_a_printed_value_does_not_excuse_a_record_that_is_read_whole(tmp_path):
+    source = SOLVER.format("").replace("self.last = last", "self.text = repr(options)")
+    assert "self.solver had changed" in str(go_on(tmp_path, source, 1, 10)[0])
+
+
+def test_setup_would_not_set_again_what_a_callback_has_cleared(tmp_path):
+    source = """
+    class Job(Base):
+        def __init__(self): self.clear(); self.hooks, self.edit = [self.clear], X
+        def clear(self): self.kick = 0
+        def setup(self, block):
+            self.kick = 100
+            return super().setup(block)
+        def step(self, block, state): state["u"] += self.kick; self.hooks[0]()
+    """
+    assert go_on(tmp_path, source, 1, 10)[0] == 100

@@ -129,6 +129,8 @@ def test_a_scratch_array_is_followed_into_functions_and_under_its_other_names(tm
         viewed.replace("self.work[0] += 1", "self.flat[:] = 0; self.work[0] += 1"),
         steps=5,
     )
+    partly = viewed.replace("self.work[:]", "self.work[1:]").replace("+= 1;", "+= 1; self.flat[:] = 0;")
+    resume(tmp_path, "Sums", "'the scratch array self.work' in str(seen)", partly, steps=5)
 
 
 def test_an_option_that_setup_set_in_a_package_is_lost(tmp_path):

@@ -95,12 +95,12 @@ def once_in(trees: tuple[ast.Module, ...]) -> Once:
     return Once(list(trees))
 
 
-def derived_once(modules: Collection[ModuleType], params: Iterable[str]) -> dict[str, str]:
+def derived_once(modules: Collection[ModuleType], params: Iterable[str], in_place: bool = False) -> dict[str, str]:
     """By the name of each such variable, one of the `params` that its value may depend on."""
     causes, once = influenced_by(modules, params), once_in(tuple(sources.trees(modules)))
     return {
         name: causes[cause]
-        for name, values in (*once.values.items(), *once.fills.items())
+        for name, values in (once.fills if in_place else once.values).items()
         for value in values
         for cause in sorted(_used_in(value) & causes.keys())
     }

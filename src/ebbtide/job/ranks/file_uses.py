@@ -8,7 +8,7 @@ from pathlib import PurePath
 from types import ModuleType
 from typing import Any
 
-from ebbtide.job.ranks import sources
+from ebbtide.job.ranks import derived, sources
 from ebbtide.job.ranks.printed import Printed
 from ebbtide.job.ranks.syntax import Syntax, syntax_of
 
@@ -24,6 +24,19 @@ def names_used(modules: Collection[ModuleType], hooks: Collection[str] = _LATER_
     nodes = [one for one in _still_to_run(modules, hooks) if isinstance(getattr(one, "ctx", None), ast.Load)]
     keys = (one.slice for one in nodes if isinstance(one, ast.Subscript))
     return {*map(sources.last_name, nodes), *(str(one.value) for one in keys if isinstance(one, ast.Constant))}
+
+
+def keys_used_by_steps(modules: Collection[ModuleType], keys: Collection[str]) -> set[str]:
+    """Those of these keys of the state whose values the steps do more with than print."""
+    syntax = syntax_of(modules)
+    reads = (
+        one for one in _still_to_run(modules, ["step"]) if type(one) is ast.Subscript and type(one.ctx) is ast.Load
+    )
+    keyed = ((one, key) for one in reads if (key := getattr(one.slice, "value", None)) in keys)
+    printed = {
+        node for one in syntax.nodes if isinstance(one, ast.Expr) and derived.is_remark(one) for node in ast.walk(one)
+    }
+    return {str(key) for one, key in keyed if one not in printed}
 
 
 def patterns_listed(modules: Collection[ModuleType], job: Any, block: Any) -> Iterator[str]:

@@ -193,6 +193,11 @@ class InheritingRestorer(TrustingRestorer):
             if name in differing or not recipes.rules_out(modules, name, influenced):
                 causes[name] = f"the parameter {cause}, which is new"
         changed = set(map(name_in, self.taken))
+        for name, cause in derived_once(modules, new_params, in_place=True).items() if new_params else ():
+            if name in changed and (before := trial(True)) and (after := trial(False)):  # an older recipe misses these
+                reading = recipes.Reading(self._built, recipes.recipes_of(modules), name)
+                if reading.differs_between(before, after):
+                    causes[name] = f"the parameter {cause}, which is new"
         may_repeat = cache(lambda name: reworking.may_repeat(name, modules, [*new_params, name], changed))
         holders = {item.path for item, _ in self._assigned.values() if type(item.obj) is not dict}
         holders |= recipes.compiled_names(self._built)

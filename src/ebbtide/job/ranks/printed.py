@@ -11,6 +11,7 @@ from ebbtide.job.ranks.syntax import Syntax
 
 _LOGS = ("print", "debug", "info", "warning")
 _READ_ANY_NAME = re.compile(r"(get|has)attr|attrgetter|vars|locals|globals|eval|exec|getmembers|\w*pickle|dill|joblib")
+_LOG_TO_FILE = re.compile(r"\w*FileHandler|(file|dict)Config|redirect_std\w+|dup2")
 _HANDLE_ANY_NAME = re.compile(r"__(dict|setattr|getattribute|getstate|reduce\w*)__")
 
 
@@ -21,6 +22,7 @@ class Printed:
         self._syntax, self._seen = syntax, set[ast.AST]()
         names = {sources.last_name(node) or getattr(node, "name", "") or "" for node in syntax.nodes}
         self._is_plain = not any(_READ_ANY_NAME.fullmatch(one) or _HANDLE_ANY_NAME.fullmatch(one) for one in names)
+        self._is_plain &= not any(map(_LOG_TO_FILE.fullmatch, names)) and not any(map(_redirects, syntax.nodes))
 
     def is_only_printed(self, node: ast.AST) -> bool:
         """Of the value of an expression."""
@@ -94,6 +96,16 @@ class Printed:
 
     def _are_printed(self, uses: list[ast.AST]) -> bool:
         return all(self.is_only_printed(one) for one in uses if isinstance(vars(one)["ctx"], ast.Load))
+
+
+def _redirects(node: ast.AST) -> bool:
+    """Whether it sends what is printed or logged to a file, which the job could read."""
+    match node:
+        case ast.Call(called, given, named) if (name := sources.last_name(called)) in ("basicConfig", "StreamHandler"):
+            return any(one.arg == "filename" for one in named) or (name == "StreamHandler" and bool(given or named))
+        case ast.Attribute(_, "stdout" | "stderr", ast.Store()):
+            return True
+    return False
 
 
 def _targets_of(statement: ast.AST) -> list[ast.expr]:

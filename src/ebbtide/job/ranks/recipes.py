@@ -92,10 +92,13 @@ class Recipes:
                 self._list(node, function, inner)
 
     def _list_arguments(self, statement: ast.stmt, function: ast.FunctionDef, guards: list[ast.AST]) -> None:
-        call = getattr(statement, "value", None)
-        if self._syntax and isinstance(call, ast.Call):
-            for value, key in self._syntax.arguments_of(call).items():
-                self._arguments[key][statement] = [(function, one) for one in (*guards, value)]
+        for value, key in self._passed_in(statement):
+            self._arguments[key].setdefault(statement, []).extend((function, one) for one in (*guards, value))
+
+    def _passed_in(self, statement: ast.stmt) -> Iterator[tuple[ast.AST, tuple[ast.FunctionDef, str]]]:
+        for call in ast.walk(getattr(statement, "value", None) or ast.Pass()):
+            if self._syntax and isinstance(call, ast.Call):
+                yield from self._syntax.arguments_of(call).items()
 
     def _list_fills(self, statement: ast.stmt, function: ast.FunctionDef, parts: list[Source]) -> None:
         filled = self._fills.get(statement, [])
@@ -114,9 +117,7 @@ class Recipes:
                 self._setters[key] += parts
 
     def _parameter_for(self, node: ast.AST, statement: ast.stmt) -> tuple[ast.FunctionDef, str] | None:
-        call = getattr(statement, "value", None)
-        given = self._syntax.arguments_of(call) if self._syntax and isinstance(call, ast.Call) else {}
-        return next((key for value, key in given.items() if node in ast.walk(value)), None)
+        return next((key for value, key in self._passed_in(statement) if node in ast.walk(value)), None)
 
     def of(self, name: str) -> Recipe:
         if name not in self._found:
@@ -135,6 +136,8 @@ class Recipes:
                 key = function if is_local else None, sources.last_name(node)
                 names.add("" if is_local else _name_of(node))
                 its_caller, field = (caller, fields.get(node, "")) if is_local and self._syntax else (None, "")
+                if field and self._syntax and key[0] and not self._syntax.is_local_taken_apart(key[0], key[1]):
+                    field = ""
                 if not key[1] or (use := (key, node in called, its_caller, field)) in seen:
                     continue
                 seen.add(use)
@@ -211,6 +214,9 @@ class Reading:
     def digest(self, values: set[str] | None = None) -> bytes:
         return self._recipe.digest + _hash(sorted(self._values if values is None else values)) + _FOLLOWS_CALLS
 
+    def differs_between(self, former: Inventory, new: Inventory) -> bool:
+        return _values(former, self._names) != _values(new, self._names)
+
     def differs_only_in_log(self, saved: bytes, former: Inventory, new: Inventory, influenced: Collection[str]) -> bool:
         """Whether the parameters explain all that differs from the `saved` hash, and are only printed.
 
@@ -224,8 +230,17 @@ class Reading:
         nodes = [node for part in self._recipe.parts for node in ast.walk(part) if node in syntax.parents]
         if any(_COPIES_RECORD.fullmatch(sources.last_name(one)) or _unpacks(one) for one in nodes):
             return False
+        records = _differing_records(former, new)
+        if not all(syntax.is_only_taken_apart(one) for one in nodes if sources.last_name(one) in records):
+            return False
         reads = [one for one in nodes if not derived.changed_by(one) and derived.name_in(_name_of(one)) in differing]
         return bool(reads) and all(map(Printed(syntax).is_only_printed, reads))
+
+
+def _differing_records(former: Inventory, new: Inventory) -> set[str]:
+    """The names of the objects that hold something else in one build than in the other."""
+    pairs = ((path, item, former.by_path.get(path)) for path, item in new.by_path.items())
+    return {derived.name_in(path) for path, item, other in pairs if not other or other.origin != item.origin} - {"self"}
 
 
 def differing_from(saved: dict[str, bytes], built: Inventory) -> dict[str, Reading]:

@@ -10,7 +10,7 @@ import numpy as np
 
 from ebbtide.job.ranks import derived, inventory, reworking, sources
 from ebbtide.job.ranks.inventory import Inventory
-from ebbtide.job.ranks.syntax import method_of, syntax_in, syntax_of
+from ebbtide.job.ranks.syntax import Syntax, method_of, syntax_in, syntax_of
 
 Trial = Callable[[bool], Inventory | None]  # a new build with the saved job's parameters, or with this one's
 
@@ -69,6 +69,16 @@ class _Setup:
         return ...
 
 
+def _only_constructing(syntax: Syntax) -> set[ast.AST]:
+    """All parts of the constructors, and of the functions that nothing names but their calls there."""
+    nodes = {node for one in syntax.definitions.get("__init__", ()) for node in ast.walk(one)}
+    called = {one.func for one in nodes if isinstance(one, ast.Call)}
+    names = set(map(sources.last_name, called)) - {sources.last_name(one) for one in syntax.nodes if one not in called}
+    return nodes.union(
+        *(ast.walk(one) for name in names for one in syntax.definitions.get(name, ()) if type(one) is ast.FunctionDef)
+    )
+
+
 def changes(built: Inventory, trial: Trial, block: Any, taken: set[str], has_same_code: bool) -> Iterator[Change]:
     """`taken` are the names of what the saved job had changed."""
     once = derived.once_in(trees := tuple(sources.trees(built.own.values())))
@@ -76,7 +86,7 @@ def changes(built: Inventory, trial: Trial, block: Any, taken: set[str], has_sam
 
     def is_set_elsewhere(name: str, target: ast.AST) -> bool:
         """A step may have set it back, in code that no name leads to."""
-        others = set(syntax_in(trees).nodes) - sources.reached_from("__init__", list(trees)) - {target}
+        others = set(syntax_in(trees).nodes) - _only_constructing(syntax_in(trees)) - {target}
         return any(
             (derived.changed_by(one) == name and type(one) is not ast.Name) or sources.last_name(one) in _SET_ANY_NAME
             for one in others

@@ -36,6 +36,8 @@ class Syntax:
 
     def arguments_of(self, call: ast.Call) -> dict[ast.AST, tuple[ast.FunctionDef, str]]:
         """The function and parameter that get each argument, if just one function or class has the name called."""
+        if sources.last_name(getattr(call.func, "value", call)) in ("np", "numpy", "linalg", "math"):
+            return {}
         found: list[ast.stmt] = [*self.definitions.get(sources.last_name(call.func), ())]
         if len(found) == 1 and isinstance(found[0], ast.ClassDef):
             found = [one for one in found[0].body if getattr(one, "name", "") == "__init__"]
@@ -49,6 +51,25 @@ class Syntax:
         names += (one.arg for one in function.args.kwonlyargs)
         given |= {one.value: one.arg for one in call.keywords if one.arg in names}
         return {value: (function, name) for value, name in given.items()}
+
+    def is_only_taken_apart(self, node: ast.AST, seen: frozenset[ast.AST] = frozenset()) -> bool:
+        """Whether this mention of a record leads only to fields that the source names."""
+        match parent := next(one for one in self.ancestors(node) if not isinstance(one, ast.keyword)):
+            case ast.Subscript(_, ast.Constant()):
+                return True
+            case ast.Attribute():
+                return getattr(self.parents[parent], "func", None) is not parent
+            case ast.Return():
+                return getattr(self.function_of(node), "name", "") == "setup"
+            case ast.Call() if node in (given := self.arguments_of(parent)) and node not in seen:
+                return self.is_local_taken_apart(*given[node], seen | {node})
+        return isinstance(getattr(node, "ctx", None), ast.Store)
+
+    def is_local_taken_apart(
+        self, function: ast.FunctionDef, name: str, seen: frozenset[ast.AST] = frozenset()
+    ) -> bool:
+        mentions = (one for one in ast.walk(function) if getattr(one, "id", "") == name)
+        return all(self.function_of(one) is function and self.is_only_taken_apart(one, seen) for one in mentions)
 
     def is_pure(self, expression: ast.AST) -> bool:
         """Whether it only reads and computes."""

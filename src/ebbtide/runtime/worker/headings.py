@@ -1,6 +1,7 @@
 """Finds the other job's heading in a stream of which there is no record, by its likeness to this build's."""
 
 import io
+import os
 import re
 import struct
 import tarfile
@@ -36,10 +37,20 @@ def _with_any_numbers(text: bytes) -> re.Pattern[bytes]:
     return re.compile(_NUMBER.join(map(re.escape, re.split(_NUMBER, text))))
 
 
+def may_differ_by_chance(heading: bytes, saved: bytes) -> bool:
+    """Whether it has something of this process's in it, whose old value cannot be told from an old setting."""
+    pid = os.getpid()
+    marks = [os.getcwdb(), os.uname().nodename.encode(), b"%d" % pid, pid.to_bytes(2 if pid < 1 << 16 else 4, "little")]
+    marks += ((time.time_ns() // 2**40 - before).to_bytes(3, "little") for before in range(4))  # its last hour
+    has_mark = any(mark in heading for mark in marks) or time_stamps.UUID.search(heading.decode("latin-1"))
+    return bool(has_mark) or differs_only_in_times(heading, saved)
+
+
 def differs_only_in_times(heading: bytes, saved: bytes) -> bool:
     """Of a heading that is not text."""
     if heading[257:262] == b"ustar":
-        return (members := _members_in(heading)) == _members_in(saved)[: len(members)]
+        pairs = zip(_members_in(heading), _members_in(saved), strict=False)
+        return all(new == old or time_stamps.recent().search(ascii(new)) for new, old in pairs)
     masked, now = bytearray(heading), time.time()
     for form in _CLOCK_FORMATS:
         for at in range(min(len(heading), len(saved)) - form.size + 1):

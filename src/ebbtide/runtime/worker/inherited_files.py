@@ -17,6 +17,7 @@ from ebbtide.job.api import JobError
 from ebbtide.job.ranks import file_uses, objects, sources, writers
 from ebbtide.job.ranks.patches import CHOICE
 from ebbtide.job.ranks.rank import Rank
+from ebbtide.job.ranks.syntax import syntax_of
 from ebbtide.job.spec import ORIGIN_TERM, Variables
 from ebbtide.protocol.control import LaunchSpec
 from ebbtide.protocol.files import CarriedFile
@@ -27,6 +28,7 @@ from ebbtide.runtime.worker.file_copies import checksum_of
 from ebbtide.runtime.worker.file_parts import SQLITE, head_of, keys_in
 from ebbtide.runtime.worker.rebuilt_files import Habits, Merge, Outcome
 
+_MATCHES_ROWS = re.compile(r"(?i)\b(where|join|references|group by|distinct|select \*)")
 _DRAWS = re.compile(r"u?[rR]and(om\w*|n|int)?|default_rng|rvs|sample|secrets")
 
 
@@ -122,6 +124,9 @@ def _drawn_keys(path: str, ranks: Collection[Rank]) -> set[str]:
     if not time_stamps.draws_uuids or head_of(path) != SQLITE:
         return set()
     modules = _modules_of(ranks)
+    texts = (getattr(node, "value", None) for node in syntax_of(modules).nodes)
+    if not any(type(text) is str and _MATCHES_ROWS.search(text) for text in texts):
+        return set()
     holders, used = (*modules, *(rank.job for rank in ranks)), file_uses.names_used(modules)
     named = [(name, one) for holder in holders for name, one in objects.entries(holder).items() if type(one) is str]
     unused = {one for _, one in named} - {one for name, one in named if name in used}

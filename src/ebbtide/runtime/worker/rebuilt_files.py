@@ -205,7 +205,7 @@ class Merge:
             if (start := saved.read(PIECE_BYTES)).startswith(heading):
                 return Outcome.SAVED
             if b"\0" in heading:
-                return Outcome.SAVED if headings.differs_only_in_times(heading, start) else Outcome.CONFLICT
+                return Outcome.SAVED if headings.may_differ_by_chance(heading, start) else Outcome.CONFLICT
             if built.read(1) or (end := headings.end_in(heading, start)) is None:
                 return Outcome.CONFLICT
             with open_stream(draft := f"{self._copy}.draft", "wb") as merged:

@@ -12,13 +12,13 @@ import stat
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
-from types import SimpleNamespace
+from types import ModuleType, SimpleNamespace
 
 from msgspec import structs
 
 from ebbtide.job.api import JobError
 from ebbtide.job.engine.core import HeldBlock
-from ebbtide.job.ranks import file_uses, saving, sources
+from ebbtide.job.ranks import file_uses, objects, saving, sources
 from ebbtide.job.spec import ORIGIN_TERM, Variables
 from ebbtide.job.values import loads
 from ebbtide.protocol.files import CarriedFile
@@ -68,7 +68,7 @@ def renamed(
         if not names:
             continue
         known, kept = own | _names_in(rank.texts()), _texts_in(*values[block])
-        pinned = names.keys() & (linked | _folders_in(values[block][0], names, file_uses.names_used(modules, ["step"])))
+        pinned = names.keys() & (linked | _folders_in(values[block][0], names, blocks[block], modules))
         view = SimpleNamespace(index=block, count=rank.block.count, cache=blocks[block].cache)
         listed = list(file_uses.patterns_listed(modules, rank.job, view))
         for old, new in _new_paths(saved, set(used[block]), names).items():
@@ -93,12 +93,21 @@ def _is_movable(file: CarriedFile) -> bool:
     return (is_link or is_inherited(file)) and not entry.is_older
 
 
-def _folders_in(state: memoryview, names: Iterable[str], keys: set[str]) -> set[str]:
-    """The last names of the paths that the state has under these keys."""
+def _folders_in(state: memoryview, names: Mapping[str, str], held: HeldBlock, modules: list[ModuleType]) -> set[str]:
+    """The old `names` that the steps take from the state, unless they also take the new ones from the build."""
     start = bytes(state[:_MOST_SEARCHED_BYTES])
     if not any(os.fsencode(name) in start for name in names) or type(entries := loads(state)) is not dict:
         return set()
-    return {Path(one).name for key, one in entries.items() if key in keys and isinstance(one, str | Path)}
+    olds = {key: Path(one).name for key, one in entries.items() if isinstance(one, str | Path)}
+    used = file_uses.names_used(modules, ["step"])
+    spaces = {"cache": held.cache}, *map(objects.entries, (held.rank.job, *modules))
+    found = {id(one): one for space in spaces for name, one in space.items() if name in used}
+    for value in (values := [*found.values()]):  # which grows meanwhile
+        is_record = type(value) in (dict, list) or objects.has_only_attributes(value)
+        inside = value if issubclass(type(value), tuple) else objects.entries(value).values() if is_record else ()
+        values += (found.setdefault(id(one), one) for one in inside if id(one) not in found)
+    built = _names_in(str(one) for one in values if issubclass(type(one), str | Path))
+    return {olds[key] for key in file_uses.keys_used_by_steps(modules, olds) if names.get(olds[key]) not in built}
 
 
 def _drawn_by(calls: list[ast.Call]) -> Iterator[tuple[str, str]]:
