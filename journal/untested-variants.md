@@ -5,4 +5,3 @@ variants rest on a tester's report or on reading the code.
 
 | area | variant |
 | --- | --- |
-| older jobs | A needless restart over a Cython object with a memory view. |
