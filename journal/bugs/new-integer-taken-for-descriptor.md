@@ -16,4 +16,4 @@ two tests after the one above show this. The expected failure before them drew n
 
 A second reader (a model) then showed that the variable got the new build's number, and its copy in `state` did not. An entry of the state now gets
 the new number too, if it has the old one and the source assigns that variable to it. One that the source fills from `fileno` or `mkstemp` counts as lost.
-The last two tests of that file show this.
+At first a local variable of the same name counted too, as an independent tester (a model) showed. The tests are at the end of that file.

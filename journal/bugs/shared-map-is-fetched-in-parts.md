@@ -21,12 +21,9 @@ That missed a map whose cells were all cleared, which silently got its filling b
 cells. So versions of a map that hooks have opened clash if they add up to one repeated value: a move starts the job again, and a fetch gives each version,
 as before maps of hooks were merged.
 
-That left out maps that builds fill and clear. Their versions now clash if both began with filling in cells that were written later, and one began with a
-byte that the other lacks, and that nobody has written since.
-
-**Still open.** If each worker has one block and nothing writes the map after the builds, the files are those of a job whose builds each wrote the filling to other cells,
-so no rule on their contents can tell the two apart. To take the base from before the clearing would need a watch on NumPy's assignments, and would make
-builds that write a common column clash. That was not written.
+**Still open.** That last rule leaves out maps that builds open. If builds clear cells of a filled map, a fetch silently gives the filling. A rule was tried, by which
+versions clashed if both began with filling in cells that were written later, and only one had some other byte. An independent tester (a model) showed that it split
+maps with a common status column, which had been whole, so it was undone. With one block a worker, no rule on contents can tell the two kinds of job apart.
 
 **Cost.** A map of up to 16 MiB that is open when `setup` ends has stamps, of twice its size, in each checkpoint and move.
 

@@ -5,7 +5,7 @@ import pytest
 
 from ebbtide.store import stamps
 from tests.conftest import eventually
-from tests.data.shared_maps import BLOCKS, ROWS, ClearsInItsBuild, ClearsItsCell, Columns, ReadsItsCells, TwoDrawnMaps
+from tests.data.shared_maps import BLOCKS, ROWS, ClearsItsCell, Columns, ReadsItsCells, TwoDrawnMaps
 from tests.data.test_drawn_files import SUSPEND, disturb
 
 MOVES = (3, 2, SUSPEND, 4, 1, 3)
@@ -91,11 +91,6 @@ def test_a_whole_piece_of_filling_clashes_with_zeros():
     filled = np.full(stamps.PIECE_BYTES // 8, np.nan)
     with pytest.raises(stamps.ClashError):
         stamps.merged([written_by_hooks(filled), written_by_hooks(np.zeros_like(filled))])
-
-
-def test_a_filled_map_that_the_builds_clear_wholly_keeps_its_zeros(shared_cluster, tmp_path):
-    files, _, _ = run(shared_cluster, tmp_path, "filled, all cleared", 2, (), ClearsInItsBuild)
-    assert all(any(not np.load(path)[:, block].any() for path in files) for block in range(BLOCKS))
 
 
 def test_two_maps_under_drawn_names_keep_their_contents(shared_cluster, tmp_path):

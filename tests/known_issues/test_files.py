@@ -2,7 +2,6 @@
 
 import os
 import shutil
-from contextlib import suppress
 
 import h5py
 import numpy as np
@@ -10,7 +9,6 @@ import pytest
 
 from ebbtide.job.ranks import remade
 from ebbtide.runtime.worker import file_copies
-from ebbtide.store import stamps
 from ebbtide.store.files import StoredFile
 from tests.conftest import found_under
 from tests.data import test_drawn_databases as databases
@@ -21,6 +19,7 @@ from tests.data.common_files import (
     OneLogAndALibrary,
     OneLogAndProgramsInSteps,
 )
+from tests.data.shared_maps import ClearsInItsBuild
 from tests.data.test_files_of_all_blocks import run
 from tests.ranks import moves
 from tests.ranks import test_files_elsewhere as elsewhere
@@ -71,13 +70,6 @@ def test_a_database_with_a_drawn_name_and_a_factory_moves(shared_cluster, tmp_pa
 def test_a_filled_map_that_the_blocks_clear_wholly_is_fetched_as_one_file(shared_cluster, tmp_path):
     files, _, _ = maps.run(shared_cluster, tmp_path, "filled, all cleared", 2, (), maps.ClearsItsCell)
     assert len(files) == 1
-
-
-@pytest.mark.xfail(reason="a build's zeros look like cells that it has not written", raises=AssertionError, strict=True)
-def test_a_filled_map_keeps_the_zeros_of_builds_that_each_have_a_worker():
-    bases = [np.array(cells, stamps.BYTE) for cells in ([0, 7], [7, 0])]
-    with suppress(stamps.ClashError):
-        assert not stamps.merged(stamps.Piece(base, (base != 0).astype(stamps.STAMP)) for base in bases).contents.any()
 
 
 @pytest.mark.xfail(reason="the openings of a library with threads are not diverted", raises=AssertionError, strict=True)
@@ -134,3 +126,24 @@ def test_blocks_need_not_wait_for_the_store_if_their_disk_has_no_room_for_a_copy
     (field := tmp_path / "field").write_bytes(os.urandom(file_copies.MEMORY_BYTES + 1))
     source = file_copies.Source(str(field), StoredFile("field", 0, 0, 0, "", []), file_copies.version_of(field.stat()))
     assert not file_copies.FileCopier(tmp_path).copy([source]).needs_originals
+
+
+@pytest.mark.xfail(reason="a build's zeros look like cells that it has not written", raises=AssertionError, strict=True)
+def test_a_filled_map_that_the_builds_clear_wholly_keeps_its_zeros(shared_cluster, tmp_path):
+    files, _, _ = maps.run(shared_cluster, tmp_path, "filled, all cleared", 2, (), ClearsInItsBuild)
+    assert all(any(not np.load(path)[:, block].any() for path in files) for block in range(maps.BLOCKS))
+
+
+@pytest.mark.xfail(reason="the order in which they were made is not seen", raises=AssertionError, strict=True)
+def test_two_maps_that_a_program_makes_under_drawn_names_keep_their_contents(tmp_path):
+    body = """
+        def build(self):
+            names = [os.urandom(8).hex() for _ in range(2)]
+            os.system("truncate -s 8 " + " ".join(names))
+            self.maps = [np.memmap(name, int, "r+") for name in names]
+        def see(self, block):
+            self.maps[0][0] += 1
+            return self.maps[0].tolist()
+    """
+    moves.write_probe(tmp_path, body)
+    assert str(outcome := moves.moved(tmp_path)).startswith("lost: ") or outcome == moves.plainly(tmp_path)

@@ -370,10 +370,22 @@ def test_two_connections_under_drawn_names_are_a_loss(tmp_path, prefixes):
 def test_a_temporary_database_that_its_build_has_removed_moves(tmp_path):
     body = """
         def build(self):
-            self.database = sqlite3.connect(path := tempfile.mktemp(), isolation_level=None)
+            self.database = sqlite3.connect(path := tempfile.gettempdir() + "/db", isolation_level=None)
             self.database.executescript("pragma journal_mode=memory; create table steps(i)")
             os.remove(path)
         def see(self, block): return self.database.execute("insert into steps values(1)").lastrowid
     """
     moves.write_probe(tmp_path, body, "import sqlite3, tempfile")
+    assert moves.moved(tmp_path) == moves.plainly(tmp_path)
+
+
+def test_two_drawn_databases_with_logs_move_if_hooks_only_read_them(tmp_path):
+    body = """
+        def build(self):
+            self.tables = [sqlite3.connect(os.urandom(4).hex() + ".db") for _ in range(2)]
+            for at, one in enumerate(self.tables):
+                one.executescript(f"pragma journal_mode=wal; create table t as select {at}")
+        def see(self, block): return [one.execute("select * from t").fetchall() for one in self.tables]
+    """
+    moves.write_probe(tmp_path, body, "import sqlite3")
     assert moves.moved(tmp_path) == moves.plainly(tmp_path)

@@ -225,3 +225,9 @@ def test_a_descriptor_that_only_the_state_holds_counts_as_lost(tmp_path):
     (tmp_path / "draws.py").write_text(DRAWS.replace('"number": self.number', '"number": self.file.fileno()'))
     (found,) = differences(tmp_path, f"{tmp_path}/draws.py:Draws", {})
     assert found.startswith("lost: ") and "'number' in the state" in found
+
+
+def test_a_number_in_the_state_may_have_the_name_of_a_local_descriptor(tmp_path):
+    source = DRAWS.replace('"number": self.number', '"number": 7, "fd": 7').replace("self.number ==", "7 ==")
+    (tmp_path / "draws.py").write_text(f"{source}\ndef sync(file): os.fsync(fd := file.fileno())")
+    assert differences(tmp_path, f"{tmp_path}/draws.py:Draws", {}) == []

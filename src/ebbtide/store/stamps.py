@@ -73,9 +73,7 @@ def merged(versions: Iterable[Piece]) -> Piece:
             raise ClashError
         by_build &= one.by_build
         if origins.isdisjoint(one.origins) and (
-            _are_filled_apart(stamps, one.stamps)
-            or _are_built_apart(stamps, one.stamps)
-            or (not by_build and _add_up_to_filling(Piece(contents, stamps), one))
+            _are_filled_apart(stamps, one.stamps) or (not by_build and _add_up_to_filling(Piece(contents, stamps), one))
         ):
             raise ClashError
         origins |= one.origins
@@ -91,12 +89,6 @@ def _are_filled_apart(one: NDArray[Any], other: NDArray[Any]) -> bool:
     earlier, later = np.minimum(one, other) // 2, np.maximum(one, other) // 2
     times = earlier[earlier != 0]
     return len(times) > _HEADER_BYTES and bool(np.isin(later[earlier == 0], np.flatnonzero(np.bincount(times))).any())
-
-
-def _are_built_apart(one: NDArray[Any], other: NDArray[Any]) -> bool:
-    """Whether both bases fill cells that blocks write, and a byte that only one has may be cleared in the other."""
-    later = np.maximum(one, other)
-    return bool(((later == 1) & (one != other)).any() and ((one & other & 1 == 1) & (later > 1)).any())
 
 
 def _add_up_to_filling(one: Piece, other: Piece) -> bool:

@@ -51,20 +51,27 @@ def renew_in_state(state: Any, renewed: Mapping[tuple[Any, int], int], modules: 
 
 @lru_cache(maxsize=8)
 def _given_names(trees: tuple[ast.Module, ...]) -> dict[Any, set[str]]:
-    """By key or name: the variables that the source assigns to it as they are, and the calls, as `name()`."""
+    """By key: the variables that the source assigns to it as they are, and the calls, as `name()`."""
     found = defaultdict[Any, set[str]](set)
     for node in (node for tree in trees for node in ast.walk(tree)):
-        flows: list[tuple[ast.AST, Any]] = [*sources.flows_in(node)]
+        flows: list[tuple[ast.AST, Any]] = [*sources.flows_in(node)] if isinstance(node, ast.keyword) else []
         if isinstance(node, ast.Dict):
             flows += ((one, getattr(key, "value", "")) for key, one in zip(node.keys, node.values, strict=True))
         elif isinstance(node, ast.Assign):
-            flows += ((node.value, getattr(getattr(one, "slice", None), "value", "")) for one in node.targets)
+            flows += ((node.value, _key_of(one)) for one in node.targets)
         for value, key in flows:
             found[key].add(
                 f"{sources.last_name(value.func)}()" if isinstance(value, ast.Call) else sources.last_name(value)
             )
     found.pop("", None)
     return dict(found)
+
+
+def _key_of(target: ast.expr) -> Any:
+    """Empty if it cannot be an entry of the state."""
+    if isinstance(target, ast.Attribute):
+        return "" if sources.last_name(target.value) in _EVERYWHERE else target.attr
+    return getattr(getattr(target, "slice", None), "value", "")
 
 
 def _reached(first: re.Pattern[str], flows: list[tuple[set[str], set[str]]]) -> set[str]:

@@ -30,6 +30,7 @@ Key = str | tuple[str, int]  # the variable that holds the file, or else its fir
 Place = str | int  # a file's name, or its inode if it has none
 
 _STREAMS: Any = (io.IOBase, tempfile._TemporaryFileWrapper)
+_COMMITS = slice(8, 12)  # where the index of a write-ahead log counts them: https://sqlite.org/walformat.html
 unnamed: dict[int, str] = {}  # by its saved inode: a path to each file with no name that the current restore has made
 
 
@@ -111,9 +112,12 @@ def _is_closed(handle: Any) -> bool:
 
 
 class HeldFiles:
-    """One block's. `descriptors` are those that its build has opened, and `handles` are by variable."""
+    """One block's. `descriptors` are those that its build has opened, and `handles` are by variable.
 
-    def __init__(self, descriptors: Collection[int], handles: Mapping[str, Any]) -> None:
+    `order` numbers the files as the build has made them. Unlike their descriptors, that is the same in each build.
+    """
+
+    def __init__(self, descriptors: Collection[int], handles: Mapping[str, Any], order: Mapping[str, int]) -> None:
         shared = {_descriptor_of(one) for one in objects.shared.values()}
         variables = {_descriptor_of(one): path for path, one in sorted(handles.items(), reverse=True)}
         self._open = {path for path, one in handles.items() if _descriptor_of(one) not in (None, *shared)}
@@ -133,12 +137,15 @@ class HeldFiles:
                 if is_file and name not in writers.opened_for_all:
                     name = place if isinstance(place := place_of(descriptor), str) else name
                     self._held.append(_Held(descriptor, name, status, variables.get(descriptor), status.st_nlink > 0))
+        self._order = order
+        self._held.sort(key=lambda one: order.get(one.name, len(order)))
         for one in self._held:  # a new file often gets both the number and the inode of one that is closed and removed
             if (former := _holders.get(one.descriptor)) and former.descriptor == one.descriptor:
                 former.descriptor = -1
             _holders[one.descriptor] = one
         self._mapped = writers.mapped("") if self._held else set()
         heads = {one.name: _head(one) for one in self._held if one.flags == os.O_RDWR}
+        self._commits = {name: head[_COMMITS] for name, head in heads.items() if name.endswith("-shm")}
         self._databases = {name: head for name, head in heads.items() if head.startswith(reopening.DATABASE_OR_HDF5)}
 
     def _by_key(self) -> dict[Key, _Held]:
@@ -154,11 +161,12 @@ class HeldFiles:
         self._closed |= {path for path in self._open & handles.keys() if _is_closed(handles[path])}
         self._closed |= {one.variable for one in self._held if one.variable} - self._by_key().keys() - handles.keys()
         places, contents = dict[Key, tuple[Place, bool]](), dict[int, bytes]()
+        idle = self._idle_databases()
         for key, one in self._by_key().items():
             place = place_of(one.descriptor)
             has_moved = place != one.name and (one.had_name or _is_map_alone(one))
             is_table = self._is_sqlite(one) and _head(one) == self._databases[one.name]
-            is_table = is_table and not os.path.exists(f"{one.name}-wal")
+            is_table = one.name in idle or (is_table and not os.path.exists(f"{one.name}-wal"))
             if has_moved or (self._may_be_drawn(one) and not is_table):
                 places[key] = place, place != one.name and os.path.lexists(one.name)
                 if isinstance(place, int):
@@ -170,6 +178,13 @@ class HeldFiles:
         if not (places or self._closed or self._loss):
             return b""
         return pickle.dumps((sorted(self._closed), places, contents, renaming.hidden(folders), self._loss))
+
+    def _idle_databases(self) -> set[str]:
+        """Those with a write-ahead log to which nothing was committed since the build. A lone one moves anyway."""
+        if not self._commits or sum(map(self._is_sqlite, self._held)) < 2:
+            return set()
+        indexes = (one for one in self._held if one.name in self._commits and one.is_open)
+        return {one.name.removesuffix("-shm") for one in indexes if _head(one)[_COMMITS] == self._commits[one.name]}
 
     def _is_sqlite(self, one: _Held) -> bool:
         return not one.variable and one.name in self._databases and not writers.hdf5_files([one.descriptor])
@@ -192,7 +207,8 @@ class HeldFiles:
             alike = [one for one in new if _kind_of(one.name) == _kind_of(key[0])]
             peers = [other for other in old if _kind_of(other[0]) == _kind_of(key[0])]
             has_database = any(map(self._is_sqlite, alike))  # of which only those that have changed are saved
-            if len(alike) == len(peers) and (len(alike) == 1 or not has_database):
+            is_ordered = all(one.name in self._order for one in alike)
+            if len(alike) == len(peers) and (len(alike) == 1 or (is_ordered and not has_database)):
                 found[key] = alike[peers.index(key)]
             elif has_database and not is_temporary(key[0]):
                 raise _drawn_database(key)

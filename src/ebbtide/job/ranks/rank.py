@@ -410,7 +410,7 @@ class MovableRank(Rank):
             self._late_modules: list[str] = []
             self._first_files = temporary.checksums(context.temporary)
             self._handle_settings = HandleSettings(handles := self._handles())
-            self._held_files = held_files.HeldFiles(self.descriptors, handles)
+            self._held_files = held_files.HeldFiles(self.descriptors, handles, self.removals.order)
             self._list_resources()
 
     def _list_import(self) -> list[Item]:

@@ -102,6 +102,7 @@ class Removals:
     def __init__(self, folder: str, is_as_shipped: Callable[[str], bool], again: bool) -> None:
         self.made: set[str] = set()
         self.written: set[str] = set()  # outside the temporary folder, whether or not they were there before
+        self.order: dict[str, int] = {}  # in which it was first seen to write those
         self.spared: set[str] = set()  # all that the build was told are gone
         self.changed: set[str] = set()  # see `changed_since`
         self.replaces: Callable[[str, str], bool] = lambda *_: True  # whether to rename a file over one that must stay
@@ -162,6 +163,7 @@ class Removals:
         is_first, self.making = path not in self.written, ""
         if self._is_local(path) or (path and not is_temporary(path)):
             self.written.add(path)
+            self.order.setdefault(path, len(self.order))
         is_hidden = path in self._gone
         self._gone.discard(path)
         if path and not os.path.lexists(path):
