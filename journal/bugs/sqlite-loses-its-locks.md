@@ -14,6 +14,7 @@ database is reached through the job's own connection.
 
 That left a gap while a checkpoint copied the database, and the locks of an open transaction were never taken again. Now a lock of the open file
 description, which no closing drops, covers each of the job's locks for as long as Ebbtide reads its files. To hold one for good would keep SQLite
-from folding its log in when it closes.
+from folding its log in when it closes. The suite under load showed just that for an arriving block's database, which was covered through a descriptor that
+SQLite had kept from a checkpoint's connection. It is now left out by its inode.
 
 **Test.** `test_a_database_keeps_its_locks`, and `tests/data/test_databases_with_logs.py`.

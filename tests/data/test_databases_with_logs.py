@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from ebbtide.job.ranks import sqlite_locks
+from ebbtide.job.ranks import sqlite_locks, writers
 from tests.data.test_drawn_files import SUSPEND, disturb
 from tests.data.test_files_in_checkpoints import save_again
 
@@ -95,3 +95,14 @@ def test_a_temporary_database_stays_the_file_of_its_name(shared_cluster, tmp_pat
         "other = sqlite3.connect(self.path); ((count,),) = other.execute('select count(*) from steps'); other.close()"
     )
     run(shared_cluster, tmp_path, path, f"{count}; assert count == block.iteration + 1", [3, SUSPEND])
+
+
+def test_an_arriving_blocks_database_can_be_closed_though_a_checkpoint_has_opened_it_too(tmp_path):
+    database = sqlite3.connect(path := tmp_path / "steps.db")
+    database.executescript("pragma journal_mode=wal; create table steps(i)")
+    own = writers.open_descriptors(tmp_path)
+    with sqlite_locks.connection_to(str(path)):
+        pass
+    with sqlite_locks.logs_kept(but=own):
+        database.close()
+    assert [*tmp_path.iterdir()] == [path]

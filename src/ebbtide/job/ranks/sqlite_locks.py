@@ -9,7 +9,7 @@ import os
 import re
 import sqlite3
 import struct
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, closing, contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -68,9 +68,10 @@ def kept(folder: str | Path) -> AbstractContextManager[None]:
     return _bridged(_held_in(folder))
 
 
-def logs_kept(but: Container[int] = ()) -> AbstractContextManager[None]:
+def logs_kept(but: Iterable[int] = ()) -> AbstractContextManager[None]:
     """Keeps only the locks that protect write-ahead logs, so the databases can be used meanwhile."""
-    return _bridged(lock for lock in _of_logs() if lock.descriptor not in but)
+    inodes = set(map(writers.inode_of, but))  # SQLite also keeps the descriptors of connections that are closed
+    return _bridged(lock for lock in _of_logs() if writers.inode_of(lock.descriptor) not in inodes)
 
 
 def take_again() -> None:
