@@ -1,6 +1,6 @@
 # Output that `atexit` or `__del__` wrote was lost on a cluster
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model). A history that an `atexit` handler saved was missing from the fetch, and so were the last rows
 that a recorder flushed in `__del__`. `ebbtide.run` and MPI gave both.
@@ -13,3 +13,7 @@ that its variables hold. A handler that a hook registers is kept among its modul
 Calling them straight after each block's own `result` would let them communicate, but one could then close what `once` shares with a block that has yet to run.
 
 **Test.** `tests/data/test_output_at_exit.py`.
+
+**Left.** A worker also finalizes the objects of a block that has left it. Their files are closed by then, but a `__del__` that opens its file
+writes the pending rows there, and the block writes them again later. This was found while testing the fix, and no fix was tried: finalizers that free
+compiled code's memory must still run. `tests/known_issues/test_files_between_blocks.py` shows it.

@@ -1,6 +1,7 @@
-"""A job that leaves the last of its output to the end of its process."""
+"""Jobs that leave the last of their output to the end of the process."""
 
 import atexit
+import gc
 from pathlib import Path
 
 from tests.data.common_files import Writes
@@ -39,3 +40,21 @@ class WritesAtExit(Writes):
 
     def save(self):
         note(self.name, self.steps)
+
+
+class Farewell:
+    def __init__(self, name):
+        self.name = name
+
+    def __del__(self):
+        note(self.name, "end")
+
+
+class OpensAFileAtItsEnd(Writes):
+    def setup(self, block):
+        self.farewell = Farewell(f"end-{block.index}")
+        return {}
+
+    def write(self, block, state):
+        if block.index == 0:
+            gc.collect()
