@@ -8,7 +8,8 @@ Status: fixed
 Names with `direction` were also left behind, as if they named a folder.
 
 **Fix.** A list that several options were first seen with is replaced, and not written to. An independent tester (a model) showed that this
-parted two tables if the job edits their list in place. So they hold it again whenever their values agree.
+parted two tables if the job edits their list in place. Joining them again whenever their values agreed was wrong too, as another tester (a model) showed with a job that had parted them.
+Now the list is written in place if all its holders get the same value, and nothing is joined.
 
 An option that is an object, such as Matplotlib's cycle of colours, is still [state inside a package](w16-habits-that-did-not-move.md).
 

@@ -143,6 +143,12 @@ def test_its_key_may_have_keywords_and_types(tmp_path):
     assert differences_with_library(tmp_path, "solver(0)(solver(step=1.5)(np.ones(3))).sum()", top=top) == []
 
 
+def test_a_type_at_the_end_of_its_key_may_be_an_argument(tmp_path):
+    top = FACTORS.replace("solver(step)", "solver(step, kind)")
+    init = "self.fill = lambda *key: solver.seen.setdefault(key, solver.__wrapped__(*key))"
+    assert differences_with_library(tmp_path, "self.fill(0.5, float)(np.ones(3)).sum()", init, top) == []
+
+
 def test_it_is_lost_if_it_comes_out_differently(tmp_path):
     (found,) = differences_with_library(tmp_path, "[solver(0)(np.ones(3)).sum(), SHIFT.append(1)]", top=FACTORS)
     assert found.startswith("lost: ") and "SuperLU" in found

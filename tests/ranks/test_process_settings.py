@@ -166,6 +166,16 @@ def test_an_option_moves_though_the_packages_defaults_share_its_list(installed, 
     assert moves.moved(folder) == moves.plainly(folder)
 
 
+def test_options_that_the_job_has_parted_stay_so(installed):
+    (installed / "plots.py").write_text("import ctypes\nparams = {'size': [6, 4]}\ndefaults = dict(params)")
+    body = """
+        def start(self, block): plots.params.update(size=[6, 4])
+        def see(self, block): return plots.params['size'].append(block.index), plots.params, plots.defaults
+    """
+    moves.write_probe(folder := installed.with_name("job"), body, "import plots")
+    assert moves.moved(folder) == moves.plainly(folder)
+
+
 @pytest.mark.parametrize("kind", ["random.Random", "np.random.default_rng", "np.random.RandomState"])
 def test_each_block_has_its_own_state_of_a_shared_packages_generators(installed, kind):
     package = f"import random, numpy as np\nfixed, free = {kind}(1), random.Random()\nunused = {kind}()"

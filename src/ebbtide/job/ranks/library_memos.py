@@ -30,17 +30,17 @@ def _tables_of(wrapper: Any) -> list[dict[Any, Any]]:
     return [one for one in held if type(one) is dict]
 
 
-def _arguments(key: Any) -> tuple[tuple[Any, ...], dict[str, Any]]:
-    """A key may go on with a mark and the pairs of keywords, and end with the type of each value."""
+def _calls(key: Any) -> list[tuple[tuple[Any, ...], dict[str, Any]]]:
+    """Those that a key may stand for. After the arguments may come a mark, keywords, and the types of all."""
     whole = tuple(key) if isinstance(key, tuple) else (key,)
     end = max((at + 1 for at, one in enumerate(whole) if not isinstance(one, type)), default=0)
     mark = max((at for at, one in enumerate(whole[:end]) if type(one) in (object, type)), default=end)
     args, pairs = whole[:mark], whole[mark + 1 : end]
     if all(type(one) is tuple and len(one) == 2 and type(one[0]) is str for one in pairs):
         types = Counter(map(type, (*args, *dict(pairs).values())))
-        if end == len(whole) or types == Counter(whole[end:]):
-            return args, dict(pairs)
-    return whole, {}
+        if mark < len(whole) and (end == len(whole) or types == Counter(whole[end:])):
+            return [(whole, {}), (args, dict(pairs))]
+    return [(whole, {})]
 
 
 def _probe(value: Any) -> bytes:
@@ -53,15 +53,18 @@ def entries_with(lost: Set[int], wrapper: Any) -> Iterator[tuple[Entry, Set[int]
     for table in _tables_of(wrapper) if function else ():
         for key, value in table.items():
             held = lost & Fingerprint([value], process.current.modules).memo.copy().keys()
-            if held and memos.key_if_pure(function, _arguments(key)):
+            if held and any(memos.key_if_pure(function, call) for call in _calls(key)):
                 yield Entry(function, table, key, _probe(value)), held
 
 
 def compute_again(function: Any, table: dict[Any, Any], key: Any, probe: bytes) -> None:
     """Leaves the entry lost if the function now gives something else."""
-    if before := memos.key_if_pure(function, arguments := _arguments(key)):
-        with suppress(Exception):
-            if _probe(value := function(*arguments[0], **arguments[1])) == probe:
-                table[key] = value
-        if not (after := memos.key_if_pure(function, arguments)) or after.exact != before.exact:
-            raise LostError(f"{function.__qualname__} is memoised, and changes a variable when it is computed again")
+    lost = table.get(key)
+    for call in _calls(key):
+        if table.get(key) is lost and (before := memos.key_if_pure(function, call)):
+            with suppress(Exception):
+                if _probe(value := function(*call[0], **call[1])) == probe:
+                    table[key] = value
+            if not (after := memos.key_if_pure(function, call)) or after.exact != before.exact:
+                name = function.__qualname__
+                raise LostError(f"{name} is memoised, and changes a variable when it is computed again")

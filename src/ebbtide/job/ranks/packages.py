@@ -52,9 +52,9 @@ class _Options(Region):
 
     def write(self, image: list[bytes]) -> None:
         wanted = marshal.loads(image[0]) if image else {}
-        for path in changes(_swapped).keys() | (wanted.keys() & _swapped.keys()):
-            holder, first = _swapped[path]
-            _set(_entries(holder), path, wanted.get(path, first))
+        paths = changes(_swapped).keys() | (wanted.keys() & _swapped.keys())
+        for path in (values := {path: wanted.get(path, _swapped[path][1]) for path in paths}):
+            _set(_entries(_swapped[path][0]), path, values)
 
 
 def _names_set_by(code: CodeType) -> Iterator[str]:
@@ -182,12 +182,12 @@ def changes(options: dict[Path, tuple[Any, Any]] = _first) -> dict[Path, Any]:
 
 
 def restore(options: dict[Path, Any]) -> None:
-    for (module, *keys, last), value in options.items():
+    for module, *keys, last in options:
         entries = _entries(importlib.import_module(module))
         note(module.partition(".")[0])
         for key in keys:
             entries = _entries(dict.get(entries, key))
-        _set(entries, (module, *keys, last), value)
+        _set(entries, (module, *keys, last), options)
 
 
 def _tied_to(path: Path) -> list[Path]:
@@ -195,14 +195,11 @@ def _tied_to(path: Path) -> list[Path]:
     return _list_holders[id(_lists[path])] if path in _lists else [path]
 
 
-def _set(entries: dict[Any, Any], path: Path, value: Any) -> None:
-    """Options that began with one list hold it again whenever their values agree."""
-    tied = [(_entries(_first[one][0]), one[-1]) for one in _tied_to(path) if one != path]
-    if type(old := dict.get(entries, path[-1])) is list and type(value) is list and not tied:
+def _set(entries: dict[Any, Any], path: Path, values: dict[Path, Any]) -> None:
+    """A list is written in place, unless another option holds it and is not to get the same value."""
+    old, value = dict.get(entries, path[-1]), values[path]
+    holders = (one for one in _list_holders.get(id(old), ()) if dict.get(_entries(_first[one][0]), one[-1]) is old)
+    if type(old) is list and type(value) is list and all(values.get(one) == value for one in holders):
         old[:] = value
-    elif tied and type(value) is list and all(dict.get(*place) == value for place in tied):
-        _lists[path][:] = value
-        for table, key in (*tied, (entries, path[-1])):
-            dict.__setitem__(table, key, _lists[path])
     else:
         dict.__setitem__(entries, path[-1], _copy(value))
