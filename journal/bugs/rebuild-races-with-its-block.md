@@ -12,9 +12,10 @@ rebuild's text, or did not find its own file. A rotated log got a moved block's 
 | A command wrote into the rebuild's file, which stayed hidden. | A path that a command names, and that has come back before, is not hidden. |
 | A program cannot be made to take turns. | A block whose hooks have made such a path again is built only once it has stopped. |
 | The rebuild had opened a log that the block then rotated. | Its descriptor is given the file that has the name now. |
+| Another block's new log could get both the descriptor and the inode of a rotated one, which then seemed renamed. | A handler's file is followed only while the handler holds that descriptor. |
 
 Which of the first two the suite met is not known.
 
 **Cost.** A move of such a block pauses the job for its build.
 
-**Test.** The last three tests of `tests/ranks/test_files_elsewhere.py`, and `RotatesALogElsewhere`. The lock has no test of its own.
+**Test.** The last four tests of `tests/ranks/test_files_elsewhere.py`, and `RotatesALogElsewhere`. The lock has no test of its own.

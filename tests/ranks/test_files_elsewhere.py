@@ -1,11 +1,12 @@
 """What a rebuild makes, finds or has a script clear outside the worker's folder."""
 
+import logging
 import posix
 import shutil
 
 import pytest
 
-from ebbtide.job.ranks import emptied_files, remade, removals, rewriting, scripts
+from ebbtide.job.ranks import emptied_files, held_files, remade, removals, rewriting, scripts
 from tests.ranks import moves
 
 
@@ -223,3 +224,12 @@ def test_a_rebuild_does_not_mark_a_file_that_a_hook_makes_just_before_it(tmp_pat
     with removals.Removals(f"{tmp_path}/work/", lambda _: False, again=True).in_force():
         rewriting.open_for_build(task := tmp_path / "task", rewriting.flags_of("w"))
     assert task.read_text() == "of a hook" and not remade.is_needed(task.stat())
+
+
+def test_a_rotated_log_is_not_taken_for_the_file_that_has_got_its_descriptor_and_inode(tmp_path):
+    first = logging.FileHandler(log := tmp_path / "log")
+    held = held_files.HeldFiles([first.stream.fileno()], {"log": first}, {})
+    log.rename(tmp_path / "of another block")
+    with first.setStream(log.open("a")):  # so the old stream stands for that block's
+        assert not held.save({"log": first}, {})
+    first.close()

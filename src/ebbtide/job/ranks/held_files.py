@@ -18,6 +18,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
+from logging.handlers import BaseRotatingHandler
 from pathlib import Path
 from typing import Any
 from weakref import WeakValueDictionary
@@ -85,6 +86,13 @@ def _descriptor_of(handle: Any) -> int | None:
     return None
 
 
+def _log_elsewhere(handle: Any) -> str:
+    """The path of a rotating handler's file there. Its block may have rotated it while this build ran."""
+    if not issubclass(type(handle), BaseRotatingHandler):
+        return ""
+    return "" if removals.is_workers(path := os.path.realpath(handle.baseFilename)) else path
+
+
 def _is_hdf5(handle: Any) -> bool:
     return "h5py" in sys.modules and issubclass(type(handle), sys.modules["h5py"].File)
 
@@ -136,6 +144,7 @@ class HeldFiles:
                 is_file = stat.S_ISREG(status.st_mode) and not name.startswith(("/memfd:", "/dev/", "/proc/"))
                 if is_file and name not in writers.opened_for_all:
                     name = place if isinstance(place := place_of(descriptor), str) else name
+                    name = _log_elsewhere(handles.get(variables.get(descriptor, ""))) or name
                     self._held.append(_Held(descriptor, name, status, variables.get(descriptor), status.st_nlink > 0))
         self._order = order
         self._held.sort(key=lambda one: order.get(one.name, len(order)))
@@ -158,6 +167,12 @@ class HeldFiles:
         return {key: one for key, one in found.items() if one.is_open and key not in self._closed}
 
     def save(self, handles: Mapping[str, Any], folders: Mapping[str, str]) -> bytes:
+        for (
+            one
+        ) in self._held:  # another block's new log may have got both the descriptor and the inode of a rotated one
+            handle = handles.get(one.variable or "")
+            if issubclass(type(handle), logging.FileHandler) and _descriptor_of(handle) != one.descriptor:
+                one.descriptor = -1
         self._closed |= {path for path in self._open & handles.keys() if _is_closed(handles[path])}
         self._closed |= {one.variable for one in self._held if one.variable} - self._by_key().keys() - handles.keys()
         places, contents = dict[Key, tuple[Place, bool]](), dict[int, bytes]()
