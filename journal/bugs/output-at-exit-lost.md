@@ -1,19 +1,20 @@
-# Output that `atexit` or `__del__` wrote was lost on a cluster
+# Output that `atexit` or `__del__` writes is lost on a cluster
 
-Status: partly fixed
+Status: open
 
 **Found by** an independent tester (a model). A history that an `atexit` handler saved was missing from the fetch, and so were the last rows
-that a recorder flushed in `__del__`. `ebbtide.run` and MPI gave both.
+that a recorder flushed in `__del__`. `ebbtide.run` gave both. 0.4.0 loses them too.
 
-**Cause.** A worker stores its files before its process ends. A handler that `setup` had registered did not move either.
+**Cause.** A worker stores its files before its process ends. A handler that `setup` has registered does not move either.
+A worker also finalizes the objects of a block that has left it, so a `__del__` that opens its file writes rows there which the block writes again later.
 
-**Fix.** Once a worker's blocks have run `result`, it calls each one's handlers, and then the finalizers of the objects of the job's own classes
-that its variables hold. A handler that a hook registers is kept among its module's globals, and so moves. As in Python, a handler's error is only printed.
+**Tried, and undone.** After `result`, a worker called each block's handlers, and the finalizers of the job's own objects. A hook's handlers moved among
+its module's globals. Both cases came out right through moves, a resume and a crash. But two independent testers (models) broke jobs that had been right:
 
-Calling them straight after each block's own `result` would let them communicate, but one could then close what `once` shares with a block that has yet to run.
+- `atexit.register(MPI.Finalize)` ran once for each block, which ended the worker and failed the job.
+- A `__del__` that joins its daemon thread hung the job. Python never calls it, since the thread holds the object.
+- After a move, the rebuild's handlers ran on objects as they were built, and wrote over the real output. One that `setup` had unregistered removed it.
 
-**Test.** `tests/data/test_output_at_exit.py`.
+That is worse than the bug. A fix must move the build's handlers as variables too, and must not let a handler cost the result.
 
-**Left.** A worker also finalizes the objects of a block that has left it. Their files are closed by then, but a `__del__` that opens its file
-writes the pending rows there, and the block writes them again later. This was found while testing the fix, and no fix was tried: finalizers that free
-compiled code's memory must still run. `tests/known_issues/test_files_between_blocks.py` shows it.
+**Test.** `tests/known_issues/test_output_at_exit.py`.

@@ -27,7 +27,7 @@ from ebbtide.job.engine.rendezvous import RendezvousMessage
 from ebbtide.job.frozen import thawed
 from ebbtide.job.output import ArrayPart, Emitted
 from ebbtide.job.process.position import BLOCK, tracker
-from ebbtide.job.ranks import c_settings, constants, exits, losses, mpi_memory
+from ebbtide.job.ranks import c_settings, constants, losses, mpi_memory
 from ebbtide.job.ranks.rank import Rank, Ranks
 from ebbtide.job.spec import Variables
 from ebbtide.job.values import Parts, dump_state, dumps
@@ -308,18 +308,6 @@ class Engine:
         if index in self._absent:
             self._absent.remove(index)
             heappush(self.shared.ready, (-1, self.shared.fibers[index].slot))  # its neighbours have been waiting
-
-    def exit_blocks(self) -> None:
-        """Once all have their results, as if each one's process ended. They can no longer communicate."""
-        for index, held in self.held.items():
-            if context := (rank := held.rank).context:
-                rank.block._fiber = None  # type: ignore[assignment]
-                tracker.enter(Stage.RESULT.value, self.iteration, index)
-                try:
-                    with rank.entered():
-                        rank.contextvars.copy().run(exits.end, context, [rank.job, held.cache])
-                finally:
-                    tracker.leave()
 
     def loss_behind(self, error: JobError) -> str | None:
         """What a move or a restore has lost, if that may have caused the error."""

@@ -66,7 +66,7 @@ it. A block that moves is built again on its new worker, and its saved variables
     passed_variables  follows a variable through the source, to tell whether such a checkpoint has missed a change
     draws, global_generator      the seeds that a build has drawn; the bit generator behind NumPy's global functions
     descriptor_names  whether a number is a descriptor or a draw; `registries` forgets a block in `atexit` and ctypes
-    exits       calls its `atexit` handlers and finalizers at the job's end; `hdf5_openings` reports what h5py opens
+    hdf5_openings  reports what h5py opens
     late_imports, sources      modules that a hook imports; what the user's source says about seeds and descriptors
     sharing     work that the blocks of a process can share unnoticed, under the exact keys of `keys`
     shared_values, pages      what each block gets of a value of `once`, and the pages that equal arrays share

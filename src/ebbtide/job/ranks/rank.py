@@ -39,7 +39,6 @@ from ebbtide.job.ranks import (
     draws,
     emptied_files,
     exclusive,
-    exits,
     finalizers,
     fortran,
     heap,
@@ -779,7 +778,7 @@ class ProgramRanks(Ranks):
         self.first_context = process.start(swap_all=False)
         adapt_libraries()
         resources.wrap_open()
-        exits.watch()
+        registries.watch()
         emptied_files.began_ns()
         exclusive.begin()
         rewriting.note_shipped(self.folder)

@@ -1,18 +1,38 @@
 """Takes a block that leaves out of the tables of `atexit` and ctypes, which would keep its globals for good."""
 
+import atexit
 import ctypes
 import sys
+import weakref
+from collections.abc import Callable
+from functools import cache
 from types import FunctionType
 from typing import Any
 
-from ebbtide.job.ranks import exits, finalizers, objects
-from ebbtide.job.ranks.context import Context
+from ebbtide.job.loading.user_code import is_users_file
+from ebbtide.job.ranks import finalizers, objects
+from ebbtide.job.ranks.context import Context, process
 
 _CODE = (FunctionType, property, classmethod, staticmethod)
 
+_handlers: weakref.WeakKeyDictionary[Context, list[Callable[..., Any]]] = weakref.WeakKeyDictionary()
+
+
+@cache
+def watch() -> None:
+    real = atexit.register
+
+    def register(function: Any, /, *args: Any, **options: Any) -> Any:
+        if process.current.index >= 0 and is_users_file(sys._getframe(1).f_code.co_filename):
+            _handlers.setdefault(process.current, []).append(function)
+        return real(function, *args, **options)
+
+    vars(atexit)["register"] = register
+
 
 def forget(context: Context) -> None:
-    exits.take_handlers(context)
+    for function in _handlers.pop(context, ()):
+        atexit.unregister(function)
     values = [value for module in context.modules.values() for value in vars(module).values()]
     own = {id(one) for one in values if issubclass(type(one), type) and one.__module__ in context.modules}
 

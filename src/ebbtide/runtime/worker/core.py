@@ -377,8 +377,6 @@ class Worker:
             raise JobError(loss)
         if self.iteration == peer.SETUP:
             self._host.files.note_set_up()
-        if self._final:
-            self.engine.exit_blocks()
         self._host.round_ended()
         engine, traffic = self.engine, self.traffic
         traffic.end()
