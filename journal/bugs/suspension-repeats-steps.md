@@ -20,7 +20,8 @@ probed. And a job whose steps outlast `suspend_s` could never be suspended; it n
 a job with long steps can take 5 s longer.
 
 **Changed tests.** `test_a_job_iterates_on_while_its_files_wait_for_the_store` forced its checkpoint by a suspension, which it now calls off.
-`test_every_request_ends_granted_queued_or_refused_with_a_reason` now waits for its cancellation. The audit's `keeps-running` excuses a held boundary.
+`test_every_request_ends_granted_queued_or_refused_with_a_reason` now waits for its cancellation. The audit's `keeps-running` leaves out the time
+in which the controller was stopping the job. It first excused any held boundary, which a second reader found too loose.
 
 **Tests.** `test_a_suspension_repeats_no_step` in `tests/data/test_files_of_all_blocks.py`, `tests/runtime/test_suspending.py`, and
 `tests/control/test_saved_work.py::test_a_stop_waits_for_a_checkpoint_that_the_job_has_not_run_past`.

@@ -332,6 +332,22 @@ def a_job_waits_for_a_machine(h):
     delay(h, refused["t"], 60.0)
 
 
+@caught_by("keeps-running")
+def a_job_stays_held_after_its_suspension_is_called_off(h):
+    a_job_is_held(h, stopping_s=10.0)
+
+
+def a_job_is_held(h, stopping_s):
+    at = next(event for event in h.all("cloud", "launch") if not event["machines"])["t"]
+    h.drop_file(h.first("injector", "open"))
+    delay(h, at, 60.0)
+    for event in h.all("coordinator", "iteration"):
+        h.put_after(event, event | {"e": "held", "iteration": event["iteration"] + 1})
+    line = h.first("controller", "assignment")
+    for begins, t in (False, at - 60 + stopping_s), (True, at - 60):
+        h.put_after(line, {"e": "stopping", "t": t, "job": line["job"], "begins": begins})
+
+
 @caught_by("same-bits")
 def a_rollback_recomputes_other_bits(h):
     again = h.first("coordinator", "offer", term=2)
@@ -426,6 +442,12 @@ def test_the_real_history_is_clean_and_tries_every_check(forgery):
     verdict = audit(forgery.write())
     assert verdict.ok, verdict.complaints
     assert [check.name for check in verdict.checks if not check.facts] == []
+
+
+def test_a_job_may_stand_still_while_it_is_being_suspended(forgery):
+    a_job_is_held(forgery, stopping_s=60.0)
+    (check,) = (check for check in audit(forgery.write()).checks if check.name == "keeps-running")
+    assert check.facts and not check.broken
 
 
 def test_every_check_has_a_forgery():

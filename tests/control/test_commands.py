@@ -74,7 +74,7 @@ def test_every_request_ends_granted_queued_or_refused_with_a_reason(world: World
     assert "the cloud refused" in status.request.reason
     assert "the cloud refused" in views.explanation(world.core, world.now, world.core.jobs[job], []).not_growing
     world.commands.cancel(world.now, world.key(), job)
-    world.until(lambda: world.status(job).state == "cancelled")
+    world.until(lambda: world.status(job).state == "cancelled", 6)
     assert world.scale(job, 16, "starved").state == "refused"
     assert "has ended" in world.scale(job, 2).reason
 

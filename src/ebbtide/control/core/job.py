@@ -972,7 +972,10 @@ class Job:
     def _move(self, event: Event) -> None:
         """Makes every change of state. Raises `lifecycle.TransitionError` if the table does not allow it."""
         record = self.record
+        was_stopping = record.state == "suspending"
         record.state = lifecycle.next_state(record.state, event)
+        if was_stopping != (record.state == "suspending"):
+            self._outbox.note("stopping", job=self.id, begins=not was_stopping)
         self.room_wait = None
         if record.state == "queued":  # it is admitted as a new job is, and not by what its policy last wished for
             self.sizing.recommendation = self.sizing.resize_reason = None

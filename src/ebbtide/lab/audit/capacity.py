@@ -1,6 +1,7 @@
 """Promise 5: when capacity runs out, a job keeps running at its current size, and with the cores that it has."""
 
 from bisect import bisect_left, bisect_right
+from itertools import pairwise
 from statistics import median
 
 from .attempts import Attempt
@@ -54,6 +55,13 @@ def refusals(clouds: list[Event]) -> list[float]:
     return sorted(event["t"] for event in clouds if event["e"] == "launch" and len(event["machines"]) < event["count"])
 
 
+def _stopping_s(record: JobRecord, since: float, until: float) -> float:
+    """The part of this time in which the controller was stopping the job, which then stands still."""
+    lines = [event for event in record.events if event["e"] == "stopping"]
+    spans = [(first["t"], last["t"]) for first, last in pairwise([*lines, {"t": until}]) if first["begins"]]
+    return float(sum(max(0.0, min(end, until) - max(start, since)) for start, end in spans))
+
+
 def judge_attempt(
     checks: Checks, attempt: Attempt, record: JobRecord, refused: list[float], injected: list[Event], end: float
 ) -> None:
@@ -65,11 +73,10 @@ def judge_attempt(
     final = any(event["final"] for event in attempt.lines_of["offer"])
     ends.append(ends[-1] if final else max(ends[-1], record.closed.get(attempt.number, end)))
     allowed_s = max(STALL_S, STALL_ITERATIONS * median(event["wall_s"] for event in iterations))
-    held = {event["iteration"] for event in attempt.lines_of["held"]}  # for a suspension
     for at in refused[bisect_right(refused, ends[0]) : bisect_left(refused, ends[-1])]:
         place = bisect_left(ends, at)
         since, until = ends[place - 1], ends[place]
-        stalled = until - since > allowed_s and iterations[place - 1]["iteration"] + 1 not in held
+        stalled = (over_s := until - since - allowed_s) > 0 and over_s > _stopping_s(record, since, until)
         if not (stalled and any(since - allowed_s <= fault["at"] <= until for fault in injected)):
             checks["keeps-running"].expect(
                 not stalled, "%s stood still for %.0f s while the cloud had no machines", attempt, until - since
