@@ -33,7 +33,7 @@ has been replaced is now saved by its first name.
 **Cost.** A call of `once` that fills such a cache is made by each block. A move waits for the factorizations that it computes again.
 
 **Still open.** A cache that holds anything else that cannot be saved makes the job start again, where 0.4.0 emptied it. That stays, since emptying it can change the answer:
-the job may have changed the value, and a library's hidden state cannot be compared with a new one's. Keys with keywords or types are now read too, after the plain reading has been tried: an independent tester (a model) showed that `lu(0.5, float)` looks like a key with types. A method's cache is not, since no call that reads the whole job object can be shown to be pure.
+the job may have changed the value, and a library's hidden state cannot be compared with a new one's. Keys with keywords or types are now read too, after the plain reading has been tried: an independent tester (a model) showed that `lu(0.5, float)` looks like a key with types. With `typed=True` that call still starts the job again. A method's cache is not, since no call that reads the whole job object can be shown to be pure.
 
 **`from mpmath import mp`** made `ebbtide.run` fail, as in 0.4.0, since mpmath's constants pickle but cannot be unpickled. An independent tester (a model) saw `--from` fail too, over mpmath's memos,
 which start as other blocks have left them. A hook that took `mpmath.pi` started the job again at a move. A copy would be wrong, since `mpmath.sin` reads the original. So `job/ranks/offered.py` keeps by name

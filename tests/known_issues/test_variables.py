@@ -6,7 +6,7 @@ from ebbtide.job.check import check
 from tests.ranks import moves
 from tests.ranks.test_generated import differences
 from tests.ranks.test_leaving import REGISTERS, come_and_go
-from tests.ranks.test_library_objects import differences_with_library
+from tests.ranks.test_library_objects import FACTORS, differences_with_library
 from tests.ranks.test_process_settings import installed  # noqa: F401
 
 JOB = """
@@ -97,3 +97,20 @@ def test_a_repeated_constructor_sets_an_attribute_that_pickles_differently_each_
     top = "import threading, uuid\nlines = []\nclass Line:\n    def __getstate__(self): return {'key': uuid.uuid4()}"
     init = "self.lock, self.line = threading.Lock(), Line(); lines.append(self.line)"
     assert differences_with_library(tmp_path, "lines[0] is self.line", init, top) == []
+
+
+@pytest.mark.xfail(reason="a block has its own values of options, but not its own ties between them", strict=True)
+def test_two_options_keep_their_one_list_though_another_block_has_parted_them(installed):  # noqa: F811
+    (installed / "plots.py").write_text("import ctypes\nparams = {'size': [6, 4]}\ndefaults = dict(params)")
+    body = """
+        def start(self, block): block.index or plots.params.update(size=[3, 2])
+        def see(self, block): return plots.params['size'].append(0), plots.defaults
+    """
+    moves.write_probe(folder := installed.with_name("job"), body, "import plots")
+    assert moves.by_run(folder) == [moves.plainly(folder)] * 2
+
+
+@pytest.mark.xfail(reason="the argument is taken for one of the types that end the key", strict=True)
+def test_a_factorisation_is_computed_again_if_a_key_with_types_has_a_type_as_its_last_argument(tmp_path):
+    top = FACTORS.replace("cached", "typed").replace("solver(step)", "solver(step, kind)")
+    assert differences_with_library(tmp_path, "solver(4, float)(np.ones(3)).sum()", top=top) == []
