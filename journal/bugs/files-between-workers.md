@@ -10,6 +10,9 @@ another worker has removed a file, and the size of a log counts only a part if s
 A table that each worker makes when it is missing may differ in a time stamp, as `.mat` and `.gz` files do. A block that reads the other version after
 a move starts the job again, where 0.4.0 went on.
 
+Another tester (a model) found that a fetch gives two workers' parts of one log only once if their bytes are equal, since it takes them for copies.
+No fix of that was tried.
+
 **Tried.** `check` now warns if a step or `result` reads, through Python or h5py, a file that another block's has written. It cannot fail the job,
 since one that makes the file where it is missing is right.
 

@@ -93,3 +93,9 @@ class MakesAStampedTable(Writes):
         if not os.path.exists("table"):
             Path("table").write_text(f"made at {time.time_ns()}: 1 2 3")
         assert Path("table").read_text().endswith("1 2 3")
+
+
+class AppendsAlike(Writes):
+    def write(self, block, state):
+        with open("log", "a") as file:
+            print(block.iteration, file=file)
