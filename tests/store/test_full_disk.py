@@ -213,3 +213,23 @@ async def test_more_paused_leaders_than_standbys_are_replaced_on_a_full_disk(tmp
             assert len(await leadership.load("old/")) == 600
             await leadership.commit({"new": b"record"})
         assert (paused.wait(), reader.poll()) == (-signal.SIGKILL, None)
+
+
+@may_mount
+async def test_two_paused_leaders_are_replaced_on_a_full_disk_with_room_for_one_standby(tmp_path):
+    disk, path = SmallDisk(tmp_path, 80), sqlite.create(tmp_path / "records").path
+    first = LEADER.replace("standbys=0", "standbys=1, lease_s=0.3")
+    first = first.replace("    print", "    await leadership._run(leadership._tidy)\n    print")
+
+    def pause(code):
+        paused = stack.enter_context(subprocess.Popen([sys.executable, "-c", code, path], stdout=subprocess.PIPE))
+        stack.callback(paused.kill)
+        assert paused.stdout.readline()
+
+    async with AsyncExitStack() as stack, asyncio.timeout(60):
+        pause(first)
+        stack.push_async_callback((records := open_records(SqliteSpec(path, lease_s=0.3, standbys=1))).close)
+        with disk.kept_full():
+            pause(first.replace("range(600)", "range(0)"))
+            leadership = await records.lead("standby")
+            assert len(await leadership.load("old/")) == 600
