@@ -14,7 +14,8 @@ rebuild's text, or did not find its own file. A rotated log got a moved block's 
 | The rebuild had opened a log that the block then rotated. | Its descriptor is given the file that has the name now. |
 | Another block's new log could get both the descriptor and the inode of a rotated one, which then seemed renamed. | A handler's file is followed only while the handler holds that descriptor. |
 
-Which of the first two the suite met is not known.
+Which of the first two the suite met is not known. Beside busy loops, the test whose program makes the file failed 3 times in 32 before the fix, and never in 32 after it.
+The last row comes from reading, after the test of rotation had lost a record once in 53 such runs. It has since passed 96, which is too few to prove that cause.
 
 **Cost.** A move of such a block pauses the job for its build.
 
