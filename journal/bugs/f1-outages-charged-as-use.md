@@ -1,6 +1,6 @@
 # Outages were charged as time and cost, and jobs vanished from `cost`
 
-Status: fixed
+Status: partly fixed
 
 **Found by** independent testers (models). After 40 s with the whole cluster off, a job that had run for 2 s was suspended at its limit of
 40. The bill grew for as long as a cluster was down. After `cost_period_s` was raised, a job had no line.
@@ -21,5 +21,9 @@ Such a machine now counts as unheard since its launch (`tests/scheduler/test_led
 
 **Test.** `tests/control/test_outages.py`, and `test_the_cloud_says_how_long_ago_a_machine_ended` in `tests/cloud/test_contract.py`.
 
-**Left.** EC2's end times were tried only against moto. A job that dies in an outage is not charged for the time after its last checkpoint.
+**Left.** A job that dies in an outage is not charged for the time after its last checkpoint.
+
+**Limits.** EC2's end times were tried only against moto.
 If the wall clock steps forward while everything is off, jobs and keys expire as if that time had passed; nothing can tell the two apart.
+
+No fix of what is left was tried. `tests/known_issues/test_controller.py` shows it.

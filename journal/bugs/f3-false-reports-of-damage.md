@@ -1,6 +1,6 @@
 # Sound data was called damaged, and damaged data absent
 
-Status: fixed
+Status: partly fixed
 
 **Found by** independent testers (models). A slow fetch from a running job ended in "damaged beyond repair". An array that was lost with the
 last manifest had "never been saved".
@@ -14,3 +14,5 @@ it can be read. Fetching files follows the same rule. What an earlier checkpoint
 **Test.** `tests/data/test_true_reports.py`.
 
 **Left.** Nothing keeps a checkpoint for a reader, so over a slow line the job must be suspended first. The manual says so.
+
+No fix of what is left was tried. `tests/known_issues/test_client.py` shows it.

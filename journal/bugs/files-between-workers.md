@@ -20,3 +20,5 @@ No code was written for the cluster. The right answer needs a file system that t
 A worker cannot stop the job either: a listing that lacks other workers' files looks like that of a block which lists its own.
 
 **Test.** `tests/known_issues/test_files_between_blocks.py`, and the last test of `tests/job/test_check.py`.
+
+An independent tester (a model) found that a block's own `fort.21` does not come with it, so the job starts again. The cause was not traced, and no fix was tried.

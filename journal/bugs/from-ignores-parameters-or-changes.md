@@ -48,3 +48,7 @@ first item names the step count, and an environment variable that begins at it. 
 `tests/known_issues/test_upgrade.py` shows what is left.
 
 **Test.** `tests/ranks/test_origins.py`, and `test_a_new_seed_is_a_conflict_for_a_job_that_starts_from_one`.
+
+An independent tester (a model) found two more, at which no fix was tried. A variable that both `cache` and `setup` set silently keeps its old value.
+A new parameter that turns on `self.began = time.time()` in `setup` stops the job, which went on before skipped assignments were looked for.
+A third lead, a parameter that passes through a dataclass, was no bug: its sum of 176 is four steps with the old value and six with the new.

@@ -1,6 +1,6 @@
 # A correct job failed at a move or a save
 
-Status: fixed
+Status: partly fixed
 
 **Found by** independent testers (models), and admitted in the manual: a variable that cannot be saved, a changed Numba global, 500 linked objects,
 a function from `lambdify`, a pint quantity.
@@ -15,3 +15,6 @@ made is saved by its attributes. What `vectorize` and `jitclass` froze is checke
 
 **Test.** `tests/control/test_replays.py`, `tests/faults/test_lost_variables.py`, `tests/ranks/test_generated.py`, and `test_what_cannot_travel_starts_the_job_again_at_one_size_with_its_name_and_the_fix`
 in `tests/ranks/test_like_a_rank.py`.
+
+**Left.** An independent tester (a model) found sound jobs that start again and keep one size, over a profiler, a triangulation, or a pointer that each step sets.
+0.4.0 moved the first two. No fix of what is left was tried. `tests/known_issues/test_restarts.py` shows it.

@@ -1,6 +1,6 @@
 # A job started again at a resume if its constructor removed its HDF5 file, opened it with "w-", or created a group in one opened with "a"
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model).
 
@@ -16,3 +16,5 @@ and datasets that it finds unchanged. A worker's first build, which passes for b
 The resume fails with HDF5's own message, which names `h5clear`. Clearing the mark could let in a second writer where locks are off.
 
 **Test.** "libraries that know their files" and `test_an_hdf5_file_elsewhere_keeps_its_attributes_through_moves`, in `tests/data/test_drawn_files.py`.
+
+`tests/known_issues/test_files.py` shows what is left.

@@ -1,6 +1,6 @@
 # Jobs that 0.4.0 had saved went on to wrong answers
 
-Status: fixed, but for what neither the checkpoint, the source nor a new build shows
+Status: partly fixed
 
 **Found by** an independent tester (a model), and by resuming each job of `tests/ranks/habits.py` from variables that 0.4.0 had saved.
 

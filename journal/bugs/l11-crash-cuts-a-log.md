@@ -1,6 +1,6 @@
 # A leader's crash cut a log to 8 KiB
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model), who cancelled an archived job and killed the leader. The documents admitted it for running
 jobs.
@@ -18,3 +18,5 @@ followed. `logs` waits for that commit.
 **Test.** `tests/control/test_logs.py`.
 
 **Left.** A crash can lose up to a minute of lines that nobody has read; and on a full disk, lines that were read.
+
+No fix of what is left was tried. `tests/known_issues/test_controller.py` shows it.

@@ -1,6 +1,6 @@
 # Saving into an HDF5 file lost what another program wrote
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model); the manual admitted the part about hard links.
 
@@ -17,3 +17,5 @@ the lease throughout would have stalled the other program for as long as the sav
 **Left.** On a file system with no leases, a writer that takes no lock and writes nothing during the save cannot be seen.
 
 **Test.** `tests/data/test_other_writers.py`.
+
+No fix of what is left was tried. `tests/known_issues/test_client.py` shows it.

@@ -15,3 +15,6 @@ Now the list is written in place if all its holders get the same value, and noth
 An option that is an object, such as Matplotlib's cycle of colours, is still [state inside a package](w16-habits-that-did-not-move.md).
 
 **Test.** `test_an_option_moves_though_the_packages_defaults_share_its_list` in `tests/ranks/test_process_settings.py`.
+
+An independent tester (a model) found that blocks also share an option's list if the job changes it through a global of the package. No fix of that was tried.
+`tests/known_issues/test_variables.py` shows it.

@@ -1,6 +1,6 @@
 # `tail` on a log in a worker's folder started the job again
 
-Status: fixed for jobs that have no program running and load no unknown compiled code
+Status: partly fixed
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # Limits on time and cost lapsed while no controller ran
 
-Status: fixed
+Status: partly fixed
 
 **Found by** reading: the manual admitted it. A job that diverged kept its machines for the whole outage.
 
@@ -13,3 +13,5 @@ would have needed a new state in the coordinator, and frees no machine sooner.
 **Test.** `tests/sim/test_scenarios.py::test_with_no_controller_a_job_keeps_its_machines_only_until_its_limit`.
 
 **Left.** The job runs on for the 90 s of the lease, and for as long as other jobs keep all of its machines on.
+
+No fix of what is left was tried. `tests/known_issues/test_controller.py` shows it.

@@ -1,6 +1,6 @@
 # A rebuild and its running block met in a file outside the working directory
 
-Status: fixed, except for what [programs do and see](removed-files-come-back.md) while a new worker runs the constructor
+Status: partly fixed
 
 **Found by** the suite under load, and by an independent tester (a model). The steps made and removed a file that the build writes too. One read the
 rebuild's text, or did not find its own file. A rotated log got a moved block's records.

@@ -1,6 +1,6 @@
 # Files that a job had removed came back after a move or a resume
 
-Status: fixed, except for what programs see outside the working directory while a build runs
+Status: partly fixed
 
 **Found by** an independent tester (a model). A generator of file operations found the variants.
 

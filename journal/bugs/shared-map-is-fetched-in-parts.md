@@ -1,6 +1,6 @@
 # A memory map that several workers filled was fetched in parts
 
-Status: fixed, except for some maps that each worker first fills
+Status: partly fixed
 
 **Found by** a script of an independent tester (a model). After `--from` on two or three workers the result was right, but the fetched `m.bin` differed from
 that of a run on one worker, and `m.seat-1.bin` lay beside it.

@@ -1,6 +1,6 @@
 # The blocks of a worker shared the state of `strtok`, `getopt` and `hsearch`
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model), for `strtok`. The others were found by looking for the same mistake.
 

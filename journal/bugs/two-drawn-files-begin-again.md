@@ -1,6 +1,6 @@
 # Two databases or maps under drawn names began again at each move
 
-Status: fixed, except for maps whose files Python does not make
+Status: partly fixed
 
 **Found by** a developer (a model), who wrote a test for a database that is opened twice. The README said that such a job starts again. It lost its rows, with no warning.
 

@@ -80,3 +80,5 @@ A build with such threads hashes its C memory once, and its checkpoints grow by 
 **What failed.** Keeping the list of allocations once frees went unwatched made correct jobs count as lost, as an independent tester (a model) found.
 The first version crashed or lost its jobs in a quarter of the drawn layouts. The words that `malloc` adds to an
 allocation held old pointers, and a false header led into a guard page.
+
+An independent tester (a model) found that a job starts again if its steps add to a static `std::set`. No fix of that was tried (`tests/known_issues/test_restarts.py`).

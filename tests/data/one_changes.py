@@ -1,5 +1,6 @@
 """Jobs in which all blocks come across a file at the start, and one goes on with it."""
 
+import ctypes
 import os
 import time
 from pathlib import Path
@@ -99,3 +100,14 @@ class AppendsAlike(Writes):
     def write(self, block, state):
         with open("log", "a") as file:
             print(block.iteration, file=file)
+
+
+class CallsFortran(Writes):
+    """`how` is the library's path."""
+
+    def cache(self, block):
+        return ctypes.CDLL(self.how)
+
+    def write(self, block, state):
+        total = ctypes.CFUNCTYPE(ctypes.c_double)(lambda: block.allreduce(1.0))
+        block.cache.go_(total, ctypes.byref(ctypes.c_int(block.index)))

@@ -2,8 +2,9 @@
 
 import pytest
 
-from tests.data.one_changes import AppendsAlike, MakesAStampedTable, MergesParts
+from tests.data.one_changes import AppendsAlike, CallsFortran, MakesAStampedTable, MergesParts
 from tests.data.test_files_of_all_blocks import run
+from tests.ranks.test_compiled import build
 
 
 @pytest.mark.xfail(reason="no file passes between workers within a hook", raises=AssertionError, strict=True)
@@ -21,3 +22,9 @@ def test_a_job_goes_on_with_another_workers_version_of_a_table(shared_cluster, t
 def test_equal_parts_of_a_log_are_both_fetched(shared_cluster, tmp_path):
     files, names = run(shared_cluster, tmp_path, AppendsAlike, "", ())
     assert sum(len(path.read_text().split()) for path in files) == len(names)
+
+
+@pytest.mark.xfail(reason="the file does not come with its block", raises=AssertionError, strict=False)
+def test_a_block_moves_with_the_file_of_a_fortran_unit_that_it_never_opened(shared_cluster, tmp_path):
+    build(tmp_path, "subroutine go(f, k)\nreal(8), external :: f\nwrite(20 + k, *) f()\nend", language="f95")
+    run(shared_cluster, tmp_path, CallsFortran, str(tmp_path / "libk.so"), (3,))

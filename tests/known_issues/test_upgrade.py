@@ -113,3 +113,16 @@ def test_an_environment_variable_that_each_step_sets_anew_may_start_differently(
         def step(self, block, state): state["u"][0] = os.environ["LEFT"] = str(self.x - 1)
     """
     assert go_on(tmp_path, source, 1, 10)[0] == 9
+
+
+@pytest.mark.xfail(reason="`setup` is not run, and its source does not show the change", strict=True)
+def test_a_new_parameter_reaches_a_variable_that_both_the_cache_hook_and_setup_set(tmp_path):
+    source = SETUP.format("self.force = self.x") + "    def cache(self, block): self.force = 1"
+    found = go_on(tmp_path, source, 1, 10)[0]
+    assert found == 10 or "--variables" in str(found)
+
+
+@pytest.mark.xfail(reason="the call is not repeated, so the job asks for `--variables`", strict=True)
+def test_a_new_parameter_may_start_a_timer_in_setup(tmp_path):
+    source = SETUP.format("if self.x > 1: self.began = time.time()") + "import time"
+    assert go_on(tmp_path, source, 1, 10)[0] == 0

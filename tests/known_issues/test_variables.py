@@ -114,3 +114,12 @@ def test_two_options_keep_their_one_list_though_another_block_has_parted_them(in
 def test_a_factorisation_is_computed_again_if_a_key_with_types_has_a_type_as_its_last_argument(tmp_path):
     top = FACTORS.replace("cached", "typed").replace("solver(step)", "solver(step, kind)")
     assert differences_with_library(tmp_path, "solver(4, float)(np.ones(3)).sum()", top=top) == []
+
+
+@pytest.mark.xfail(reason="the list is the block's own only as an option", strict=True)
+def test_an_option_follows_a_list_that_is_also_a_global_of_its_package(installed):  # noqa: F811
+    options = "STAGES = ['smooth']\nconfig = {'stages': STAGES}\ndef run(): return len(config['stages'])"
+    (installed / "plots.py").write_text(f"import socket\n{options}")
+    body = "def see(self, block): return plots.STAGES.append('a'), plots.run()"
+    moves.write_probe(folder := installed.with_name("job"), body, "import plots")
+    assert moves.by_run(folder) == [moves.plainly(folder)] * 2
