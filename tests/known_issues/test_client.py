@@ -1,10 +1,13 @@
-"""Known issues with shipping a job and fetching its data."""
+"""Known issues with starting a cluster, submitting a job and fetching its data."""
 
 import errno
+import json
 from unittest import mock
 
+import numpy as np
 import pytest
 
+from ebbtide.cluster import ClusterError, up
 from ebbtide.job.check import check
 from tests.conftest import eventually
 from tests.data import test_other_writers as writers
@@ -44,3 +47,17 @@ def test_an_empty_folder_is_shipped_if_it_is_included(tmp_path):
     (tmp_path / "out").mkdir()
     (tmp_path / "job.py").write_text(JOB)
     assert check(f"{tmp_path}/job.py:Job", include=[f"{tmp_path}/out"]).ok
+
+
+@pytest.mark.xfail(reason="only Python's own integers are taken", strict=True)
+def test_the_number_of_workers_may_be_an_integer_of_numpy(cluster):
+    with cluster.client() as client:
+        assert client.submit(reports.Field, {"iterations": 1}, workers=np.int64(1)).id
+
+
+@pytest.mark.xfail(reason="`up` does not ask which release is running", raises=pytest.fail.Exception, strict=True)
+def test_up_refuses_a_cluster_that_still_runs_on_the_settings_of_an_earlier_release(cluster):
+    file = cluster.service("controller-0").folder / "settings.json"
+    file.write_text(json.dumps(json.loads(file.read_text()) | {"format": 2}))
+    with pytest.raises(ClusterError):
+        up(cluster.config)
