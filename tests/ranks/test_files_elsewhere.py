@@ -1,5 +1,6 @@
 """What a rebuild makes, finds or has a script clear outside the worker's folder."""
 
+import io
 import logging
 import posix
 import shutil
@@ -216,7 +217,8 @@ def test_a_command_may_write_in_a_rebuilds_file_where_it_has_made_one_before(tmp
 
 def test_a_rebuild_does_not_mark_a_file_that_a_hook_makes_just_before_it(tmp_path, monkeypatch):
     def hook_is_first(*args):
-        task.write_text("of a hook")
+        with io.FileIO(task, "w") as file:  # once any test has run a job, `open` leads back here
+            file.write(b"of a hook")
         return posix.open(*args)
 
     monkeypatch.setattr(removals, "is_workers", lambda _: False)
