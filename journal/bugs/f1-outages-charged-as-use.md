@@ -22,8 +22,8 @@ Such a machine now counts as unheard since its launch (`tests/scheduler/test_led
 **Test.** `tests/control/test_outages.py`, and `test_the_cloud_says_how_long_ago_a_machine_ended` in `tests/cloud/test_contract.py`.
 
 **Left.** A job that dies in an outage is not charged for the time after its last checkpoint.
-
-**Limits.** EC2's end times were tried only against moto.
 If the wall clock steps forward while everything is off, jobs and keys expire as if that time had passed; nothing can tell the two apart.
 
-No fix of what is left was tried. `tests/known_issues/test_controller.py` shows it.
+**Limits.** EC2's end times were tried only against moto.
+
+No fix of what is left was tried. `tests/known_issues/test_controller.py` shows both.

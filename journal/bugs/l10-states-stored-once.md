@@ -1,6 +1,6 @@
 # One damaged object lost a saved iteration, or a final state
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model). The manual admitted it.
 
@@ -15,3 +15,5 @@ state, so saving takes only the parity's memory more. A checkpoint's size counts
 `test_a_flipped_bit_loses_neither_a_saved_state_nor_a_final_one` in `tests/faults/test_stored_objects.py`.
 
 **Left.** What earlier releases saved stays as it is, until the job saves again.
+So one damaged object still loses such a state. No fix was tried. This has no expected failure: the copies would have to be made by a cluster
+that runs on an old store, which is no quick test. The stored cluster of 0.4.0 in `tests/upgrade` has such objects, with no `.copy`.

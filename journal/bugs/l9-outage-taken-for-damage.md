@@ -1,6 +1,6 @@
 # A passing outage was taken for damage
 
-Status: fixed
+Status: partly fixed
 
 **Found by** independent testers (models): with a folder that came and went, one that a write made anew, and a web server at one S3
 endpoint. Sound checkpoints were given up for good.
@@ -18,3 +18,6 @@ and the controller looks for the code as it does for a checkpoint. Code that is 
 cancelled or be the start of another. At first only the zip was awaited, and a tester's job failed for its large files.
 This also mends a find of a later tester: on an older copy of the store, a newer job failed, was archived there, and
 was gone once the right store was back. `test_a_job_waits_with_no_machine_for_code_that_is_missing_for_ten_minutes` shows it.
+
+**Still open.** An independent tester (a model) took a job's `Input` away for 50 s, and the job failed at once. `resume` then gave the right answer.
+The error comes from a step, in words that `means_missing` does not know. No fix was tried. `tests/known_issues/test_saved_work.py` shows it.

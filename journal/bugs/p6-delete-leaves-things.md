@@ -14,4 +14,5 @@ Status: fixed
 
 **Cost.** A deletion waits for a sync.
 
-**Left.** Parts that an earlier release left, and the old versions in a versioned bucket, need a lifecycle rule. The manual says so.
+**Left.** Parts that an earlier release left, and the old versions in a versioned bucket, need a lifecycle rule. Both are stated limits: the first in
+the changelog's upgrade steps, and the second in `docs/deploying.md`.

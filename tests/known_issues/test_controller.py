@@ -2,8 +2,14 @@
 
 import pytest
 
+from ebbtide.control.core import records
+from ebbtide.control.core.commands import DeletedError
+from ebbtide.control.core.outages import LONG_S, PULSE_S
+from ebbtide.control.shell import clock
 from ebbtide.protocol.api import LimitsChange
 from tests.control.standins import StandInCoordinator
+from tests.control.test_archive import ended, listed
+from tests.control.test_clock import HOUR_S, Clocks
 from tests.control.test_logs import LINES, printed, send
 from tests.control.test_outages import crash
 from tests.control.test_store_room import MIB, burst, read_space, states
@@ -68,3 +74,45 @@ def test_a_job_that_dies_with_no_controller_is_charged_until_then():
     world.take_over()
     world.until(lambda: world.status(job).term == 2 and world.status(job).state == "running", 60)
     assert world.status(job).run_s >= 60
+
+
+@pytest.mark.xfail(reason="the answer is kept before the job has stopped", raises=AssertionError, strict=True)
+def test_a_cancel_that_is_repeated_after_a_deletion_gets_its_first_answer():
+    job = (world := World()).start()
+    world.until(lambda: world.status(job).saved)
+    stopping = world.commands.cancel(world.now, "cancel", job)
+    world.until(lambda: stopping.record.stop_cause != "cancel")  # as the API does before it answers
+    first = world.status(job).state
+    world.commands.delete(world.now, "delete", job)
+    world.run(1)
+    with pytest.raises(DeletedError) as repeat:
+        world.commands.cancel(world.now, "cancel", job)
+    assert repeat.value.answer.state == first
+
+
+@pytest.mark.xfail(reason="a leader that cannot record its clock still answers", raises=AssertionError, strict=True)
+def test_run_time_that_was_shown_as_the_record_store_failed_is_not_taken_back():
+    job = (world := World()).start()
+    world.run(5)
+    world.store[records.CLOCK] = records.encode(records.ClockRecord(world.now))  # the last pulse
+    world.store_down = True
+    world.run(2 * PULSE_S)
+    is_answered_without_a_commit = world.core.is_recorded(world.now, job)
+    shown = world.status(job).run_s if is_answered_without_a_commit else 0
+    world.now += LONG_S
+    world.take_over()
+    assert world.status(job).run_s >= shown
+
+
+@pytest.mark.xfail(reason="the step looks like time that has passed", raises=AssertionError, strict=True)
+async def test_a_clock_that_is_set_forward_while_the_cluster_is_off_expires_no_job(monkeypatch):
+    ended(world := World(retain_s=HOUR_S))
+    world.run(1)
+    monkeypatch.setattr(clock, "time", clocks := Clocks())
+    clocks.true, clocks.cloud_answers = world.now, False
+    world.store |= clock.ClusterClock(await clocks.start_controller(), world.store).reading()
+    clocks.wall_error_s = 2 * HOUR_S
+    world.now = clock.ClusterClock(await clocks.start_controller(), world.store).now()
+    world.take_over()
+    world.run(120)
+    assert listed(world)
