@@ -28,3 +28,6 @@ A stop would refuse jobs that begin a log for each run. Going on under the old n
 replaced, and SQLite refuses to be renamed.
 
 **Test.** `TimedName` and the cases after it in `tests/data/test_extended_files.py`.
+
+An independent tester (a model) also showed that the earlier files are missing from a listing if both the state and the cache keep the folder's name,
+and a step reads the cache. No fix was tried.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.data.test_extended_files import JOBS, run
+from tests.data.test_extended_files import JOBS, NAMED, run
 
 PICKLED = """
 import pickle
@@ -126,3 +126,23 @@ def test_a_folder_that_is_named_by_a_random_number_keeps_its_files(client, tmp_p
 def test_rows_with_no_keys_are_merged(client, tmp_path):
     first = run(client, tmp_path, "ShiftedRows", {})
     assert run(client, tmp_path, "ShiftedRows", {"x": 100}, from_job=first.id).state == "completed"
+
+
+KEPT_TWICE = """
+class KeptTwice(FolderInState):
+    def cache(self, block):
+        os.mkdir(folder := f"run_{time.time_ns()}")
+        return {"out": folder, "text": "1"}
+    def setup(self, block): return {"out": block.cache["out"]}
+    def step(self, block, state):
+        os.makedirs(state["out"], exist_ok=True)
+        Path(state["out"], f"part-{block.iteration}").write_text(block.cache["text"])
+        return block.iteration + 1 >= self.steps
+"""
+
+
+@pytest.mark.xfail(reason="the earlier files are not in the folder that the state names", raises=AssertionError)
+def test_a_timed_folder_that_the_state_and_the_cache_both_name_keeps_its_files(client, tmp_path):
+    first = run(client, tmp_path, "KeptTwice", {}, JOBS + NAMED + KEPT_TWICE)
+    second = run(client, tmp_path, "KeptTwice", {"steps": 4}, JOBS + NAMED + KEPT_TWICE, from_job=first.id)
+    assert list(client.result(second.id)) == [9, 4]

@@ -126,3 +126,19 @@ def test_a_new_parameter_reaches_a_variable_that_both_the_cache_hook_and_setup_s
 def test_a_new_parameter_may_start_a_timer_in_setup(tmp_path):
     source = SETUP.format("if self.x > 1: self.began = time.time()") + "import time"
     assert go_on(tmp_path, source, 1, 10)[0] == 0
+
+
+HELPERS = """
+def by_name(array, **options): array[:] = options["value"]
+def by_place(array, *values): array[:] = values[-1]
+def inner(array): return array[1:]
+"""
+
+
+@pytest.mark.xfail(reason="these ways into and out of a helper are not followed", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    "setup", ["by_name(self.v, value=self.x)", "by_place(self.v, 1, self.x)", "inner(self.v).fill(self.x)"]
+)
+def test_a_new_parameter_reaches_an_array_however_a_helper_fills_it(tmp_path, setup):
+    found = go_on(tmp_path, HELPERS + SETUP.format(setup), 1, 10)[0]
+    assert found == 10 or "--variables" in str(found)

@@ -55,7 +55,7 @@ class Recipes:
         self._syntax = syntax_in(trees) if follows_calls else None
         self._arguments = defaultdict[Key, dict[ast.stmt, list[Source]]](dict)  # what each call passes for a parameter
         self._passed_to = defaultdict[Key, list[tuple[ast.stmt, tuple[ast.FunctionDef, str]]]](list)  # to be filled
-        self._fields: dict[ast.AST, str] = {}  # by each value that is assigned to a dict's entry, its key
+        self._fields: dict[ast.AST, str] = {}  # by each plain value that is assigned to a dict's entry, its key
         self._once = derived.once_in(trees)
         self._in_setup = sources.reached_from("setup", list(trees)) | self._once.nodes
         self._setters = defaultdict[Key, list[Source]](list)
@@ -84,7 +84,9 @@ class Recipes:
                 if node in self._once.nodes and (receiver := _receiver_in(node)):
                     self.receivers[receiver] += parts
                 match node:
-                    case ast.Assign([ast.Subscript(ast.Name(), ast.Constant(str(field)) as index)], value):
+                    case ast.Assign([ast.Subscript(ast.Name(), ast.Constant(str(field)) as index)], value) if _is_plain(
+                        value
+                    ):
                         self._fields[value] = self._fields[index] = field
                 if function and isinstance(node, ast.stmt):
                     self._list_fills(node, function, parts)
@@ -96,7 +98,7 @@ class Recipes:
             self._arguments[key].setdefault(statement, []).extend((function, one) for one in (*guards, value))
 
     def _passed_in(self, statement: ast.stmt) -> Iterator[tuple[ast.AST, tuple[ast.FunctionDef, str]]]:
-        for call in ast.walk(getattr(statement, "value", None) or ast.Pass()):
+        for call in ast.walk(getattr(statement, "value", None) or getattr(statement, "test", None) or ast.Pass()):
             if self._syntax and isinstance(call, ast.Call):
                 yield from self._syntax.arguments_of(call).items()
 
@@ -150,7 +152,7 @@ class Recipes:
                     calls = self._arguments.get(key, {})
                     wanted = [one for one in calls if (one is caller if caller else self._is_once(one, key[0]))]
                     parts += (((home, _narrowed(value, field)), None) for one in wanted for home, value in calls[one])
-                    given.update(() if wanted else [key[1]])
+                    given.add(key[1])
         code = [part for (_, part), _ in parts]
         return Recipe(_hash(sorted(set(map(ast.dump, code)))), names, code, given)
 
@@ -269,15 +271,21 @@ def _field_of(node: ast.AST) -> str:
     return ""
 
 
+def _is_plain(value: ast.AST) -> bool:
+    """Whether an entry with this value has no bearing on the others. A call or a view may have."""
+    return not any(isinstance(node, ast.Call | ast.Subscript) for node in ast.walk(value))
+
+
 def _narrowed(value: ast.AST, field: str) -> ast.AST:
     """The part of a dict's expression that gives this field, if it is plain to see."""
     match value:
         case ast.Name() if field:
             return ast.Subscript(value, ast.Constant(field))
         case ast.Dict(keys, values) if field and all(isinstance(key, ast.Constant) for key in keys):
-            return ast.Tuple([one for key, one in zip(keys, values, strict=True) if vars(key)["value"] == field])
+            entries = zip(keys, values, strict=True)
+            return ast.Tuple([one for key, one in entries if vars(key)["value"] == field or not _is_plain(one)])
         case ast.Call(ast.Name("dict"), [], named) if field and all(one.arg for one in named):
-            return ast.Tuple([one.value for one in named if one.arg == field])
+            return ast.Tuple([one.value for one in named if one.arg == field or not _is_plain(one.value)])
     return value
 
 
