@@ -44,8 +44,10 @@ sound jobs, so trial builds must now show a difference.
 A later tester (a model) turned two refusals into wrong answers. One entry of a dict changed another, by a call, a view or a common generator; only an entry
 with no call and no index is now left out. And a helper's second call, in an `assert` or with `**`, went unseen; calls in conditions are now followed, and
 a parameter's name always counts. The cases are in `test_a_new_value_that_setup_stores_through_a_view_or_a_call_is_a_conflict`, but for the one with `**`.
+Another tester (a model) found that this stopped jobs over `max(1, steps // 2)`, so a few pure built-ins are no such call, and that a fill in a condition is still missed.
+Adding conditions to `fills.py` left a `while` wrong and made an `if` fail the restore, so it was dropped.
 
-**Left.** `*args`, `**kwargs` and a view that a helper returns are not followed; no fix was tried. A library's function is not taken to change its arguments, but for a few of NumPy's and ctypes's. A statement that needs locals, a loop or the state is not evaluated.
+**Left.** An argument that a helper fills in a condition. Values that reach a fill by `*` or `**`, and a view that a helper returns are not followed; no fix was tried. A library's function is not taken to change its arguments, but for a few of NumPy's and ctypes's. A statement that needs locals, a loop or the state is not evaluated.
 A stale value that the steps can read still stops the job, even if the answer ignores it. No rule can pass the two cases that a tester gave: a list whose
 first item names the step count, and an environment variable that begins at it. With `notes` for `notes[1:]` in `result`, the same checkpoint gives a wrong answer.
 0.4.0 saved no recipes, so only numbers that can be worked out again are compared. `setup` cannot be run for the rest, since it communicates and writes.

@@ -137,7 +137,15 @@ def inner(array): return array[1:]
 
 @pytest.mark.xfail(reason="these ways into and out of a helper are not followed", raises=AssertionError, strict=True)
 @pytest.mark.parametrize(
-    "setup", ["by_name(self.v, value=self.x)", "by_place(self.v, 1, self.x)", "inner(self.v).fill(self.x)"]
+    "setup",
+    [
+        "by_name(self.v, value=self.x)",
+        "by_place(self.v, 1, self.x)",
+        "inner(self.v).fill(self.x)",
+        "while fill(self.v, self.x): pass",
+        "assert not fill(self.v, self.x)",
+        "fill(self.v, 1); fill(self.v, **{'value': self.x})",
+    ],
 )
 def test_a_new_parameter_reaches_an_array_however_a_helper_fills_it(tmp_path, setup):
     found = go_on(tmp_path, HELPERS + SETUP.format(setup), 1, 10)[0]

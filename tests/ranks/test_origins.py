@@ -352,6 +352,7 @@ def test_a_new_value_that_setup_stores_through_a_view_or_a_call_is_a_conflict(tm
         ("self.v = np.ones(2); report(self.v, self.x); last = self.v[1]; last *= self.x", 1),
         ("self.x = block.allreduce(self.x); self.force = block.allreduce(0)", 0),
         ("n = 2; self.v = np.ones(n)", 1),
+        ("s = dict(u=1, every=max(1, self.x // 2)); self.make(s['u'])", 1),
         ("force = self.x; print(fill_two(self.v, np.zeros(2), force)); np.add(self.v, self.force, out=self.v)", 3),
         ("fill(self.v, 3); fill(np.zeros(2), self.x)", 3),
         ("fill_two(self.v, np.zeros(2), self.x)", 3),

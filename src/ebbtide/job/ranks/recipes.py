@@ -36,6 +36,7 @@ _VARIES = re.compile(
     r"|u?[rR]and\w*|default_rng|SeedSequence"
 )
 _COPIES_RECORD = re.compile(r"(deep)?copy|dict|_?asdict|_?replace|update|items|values")
+_PURE_BUILT_INS = {"abs", "bool", "float", "int", "len", "max", "min", "round", "str"}
 _OF_BLOCK = ("constant", CONSTANT), ("cache", CACHE)
 
 
@@ -273,7 +274,8 @@ def _field_of(node: ast.AST) -> str:
 
 def _is_plain(value: ast.AST) -> bool:
     """Whether an entry with this value has no bearing on the others. A call or a view may have."""
-    return not any(isinstance(node, ast.Call | ast.Subscript) for node in ast.walk(value))
+    calls = (ast.unparse(node.func) for node in ast.walk(value) if isinstance(node, ast.Call))
+    return ast.Subscript not in map(type, ast.walk(value)) and _PURE_BUILT_INS.issuperset(calls)
 
 
 def _narrowed(value: ast.AST, field: str) -> ast.AST:
