@@ -6,11 +6,14 @@ from msgspec import Struct
 
 MAX_BLOCKS = 65_536
 MAX_WORKERS = 2048  # of one job, so that the record of its tasks fits one write
+MAX_RANKS = 2048  # of a job whose blocks are processes
 ORIGIN_TERM = 0  # a job's own attempts are numbered from 1
 
 # Which variables a job takes from the job that it starts from: those that had changed, less the cache, unless the two
 # jobs start one at different values; all that had changed; or none.
 Variables = Literal["changed", "saved", "new"]
+
+RuntimeName = Literal["greenlets", "processes"]  # what each block is
 
 
 class Limits(Struct, frozen=True):
@@ -24,11 +27,18 @@ class Limits(Struct, frozen=True):
     max_cost: float | None = None  # or once it has used this many machine-minutes
 
 
+class Program(Struct, frozen=True):
+    """An MPI program, which runs unchanged with one rank for each of the job's blocks."""
+
+    command: list[str]  # a relative path is within the job's directory, which begins as its code bundle
+    stdin: str | None = None  # the file in the bundle that rank 0 reads as its standard input
+
+
 class JobSpec(Struct, frozen=True):
     """What was submitted: the job's code, its arguments and how to size it."""
 
     name: str
-    entry: str  # "file.py:Class", inside the job's code bundle
+    entry: str  # "file.py:Class", inside the job's code bundle; empty for a program
     params: dict[str, Any]  # keyword arguments of the class, as JSON shows them
     blocks: int
     limits: Limits
@@ -38,6 +48,8 @@ class JobSpec(Struct, frozen=True):
     variables: Variables = "changed"  # if it starts from another job
     # Those of `params` that JSON changes: see `job/params.py`. None if the submitter knew only JSON, as 0.4.0 did.
     exact_params: dict[str, bytes] | None = None
+    program: Program | None = None
+    runtime: RuntimeName = "greenlets"  # always "processes" for a program
 
 
 class CheckpointRef(Struct, frozen=True):

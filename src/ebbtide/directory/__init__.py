@@ -1,0 +1,1 @@
+"""A job's working directory, which ends as after an undisturbed run."""

@@ -1,0 +1,1 @@
+"""Saves a rank's processes whole, and restores them."""
