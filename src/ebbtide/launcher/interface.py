@@ -1,0 +1,407 @@
+"""What a worker needs of its ranks: orders go down, and events come back.
+
+An order returns at once. Events come later, on the event loop, and never from within an order. Orders take effect in
+the order given. An order that names no ranks is for all that are here, other than those that have been packed.
+
+    Start or Restore ──> running ──Flush──> flushed ──Capture──> detached ──Attach──> running
+                            ^──────CallOff─────┘                     └──Pack──> packed ──Drop──> gone
+
+A *placement* is one set of segments, listeners and keys. Its number is new within the attempt. Every worker of the
+placement gets `Open`, and then `Attach` with the contacts of all. A placement is never attached to twice.
+
+All that is known about one rank travels in its copy: its PMI table, its place in the input, its exit status. A rank
+that has ended is therefore captured, moved and restored like any other. After `Restore`, the events that still hold
+for a rank (`Fenced`, `Ended`) are sent again, before `Restored`.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from ebbtide.job.output import Emitted
+from ebbtide.protocol.control import Blame
+from ebbtide.store.blobs import Buffer
+
+
+@dataclass(frozen=True)
+class RankCopy:
+    """One rank in a checkpoint. Its memory stays unchanged until the next `Capture` that saves."""
+
+    rank: int
+    image: object | None = None  # None if the rank has ended, or is saved without an image
+    record: bytes = b""  # the launcher's own facts about the rank; empty if it is saved without an image
+    state: memoryview | None = None  # a Python job's `state`, as `job.values` serialises it
+    constant: memoryview | None = None
+
+
+# Orders.
+
+
+@dataclass(frozen=True)
+class Start:
+    """Start these ranks afresh. A program runs at once, and a Python job's rank waits for `Step`."""
+
+    ranks: Sequence[int]
+
+
+@dataclass(frozen=True)
+class Restore:
+    """Bring a rank back from a checkpoint: from its image, or else as a new process that is given its `state`.
+
+    Answered by `Restored` or `Unfit`. A rank that comes after `Attach` joins that placement by itself.
+    """
+
+    copy: RankCopy
+    is_inherited: bool = False  # the state is another job's
+
+
+@dataclass(frozen=True)
+class Step:
+    """These ranks of a Python job run `step`; or `setup` in iteration -1. Each answers with `Stepped`."""
+
+    iteration: int
+    ranks: Sequence[int]
+
+
+@dataclass(frozen=True)
+class Conclude:
+    """End the job: a Python job's ranks run `result` and exit. Answered by `Concluded` once no process is left."""
+
+    iteration: int
+
+
+@dataclass(frozen=True)
+class Open:
+    """Make ready this worker's part of a placement, and forget any that was never attached. Answered by `Opened`."""
+
+    placement: int
+    owners: Sequence[int]  # each rank's worker
+    machines: Mapping[int, str]  # each of those workers' machine
+
+
+@dataclass(frozen=True)
+class Attach:
+    """The ranks join the placement and run on, each as soon as its memory has been copied."""
+
+    placement: int
+    contacts: Mapping[int, bytes]  # from each worker's `Opened`
+
+
+@dataclass(frozen=True)
+class Reserve:
+    """A checkpoint is near, so have memory ready for a copy of every rank. It may be repeated."""
+
+
+@dataclass(frozen=True)
+class Flush:
+    """The first half of a drain: the ranks send nothing new. Answered by `Flushed` or `Refused`."""
+
+    hold: int  # numbers the drain, and comes back in each answer
+
+
+@dataclass(frozen=True)
+class CallOff:
+    """Undo `Flush`, whether or not it has been answered. The ranks run on in their old placement."""
+
+
+@dataclass(frozen=True)
+class Capture:
+    """Every rank of the job has flushed. Detach all that are here, and freeze those that are to be moved or saved.
+
+    Answered by `Captured` as soon as nothing can be refused any more, or else by `Refused`. Either way the ranks stay
+    detached until `Attach`. Nothing counts as saved or moved until `Copy` or `Pack`, which may never come.
+    """
+
+    hold: int
+    movers: Sequence[int]
+    images: bool = False  # every rank is to be saved whole
+    states: bool = False  # every rank's `state` is to be saved
+    constants: bool = False  # and its `constant`
+
+
+@dataclass(frozen=True)
+class Copy:
+    """The capture becomes the checkpoint of `iteration`. Answered by `Copied`."""
+
+    iteration: int
+
+
+@dataclass(frozen=True)
+class Describe:
+    """The rank may soon move, so have memory ready for that. Answered by `Described`."""
+
+    rank: int
+    lacks: bytes = b""  # from the new owner's `Lacks`
+
+
+@dataclass(frozen=True)
+class Expect:
+    """Get ready for a rank that may move here. Answered by `Expected`, `Lacks` or `Unfit`."""
+
+    rank: int
+    description: memoryview
+
+
+@dataclass(frozen=True)
+class Pack:
+    """These captured ranks leave, and stay frozen until `Drop`. Answered by a `Packed` for each."""
+
+    ranks: Sequence[int]
+
+
+@dataclass(frozen=True)
+class Unpack:
+    """As `Restore`, for a rank that has moved here."""
+
+    rank: int
+    body: memoryview
+
+
+@dataclass(frozen=True)
+class Drop:
+    """Kill these ranks, with no `Ended` or `Crashed`. Answered by a `Dropped` for each, after its last output."""
+
+    ranks: Sequence[int]
+
+
+@dataclass(frozen=True)
+class PassFence:
+    """Every rank of the job has reached this fence. Ranks that do not wait at it ignore the order."""
+
+    fence: int
+    values: Mapping[str, str]  # from all ranks
+
+
+Order = (
+    Start
+    | Restore
+    | Step
+    | Conclude
+    | Open
+    | Attach
+    | Reserve
+    | Flush
+    | CallOff
+    | Capture
+    | Copy
+    | Describe
+    | Expect
+    | Pack
+    | Unpack
+    | Drop
+    | PassFence
+)
+
+
+# Events.
+
+
+@dataclass(frozen=True)
+class Restored:
+    rank: int
+
+
+@dataclass(frozen=True)
+class Unfit:
+    """This machine cannot run the rank's image."""
+
+    rank: int
+    cause: str
+
+
+@dataclass(frozen=True)
+class Stepped:
+    rank: int
+    stop: bool  # its vote
+
+
+@dataclass(frozen=True)
+class Concluded:
+    result: bytes | None = None  # what block 0's `result` returned, if that block is here
+    files: object | None = None
+
+
+@dataclass(frozen=True)
+class Opened:
+    placement: int
+    contact: bytes  # all that other workers need in order to reach the ranks here
+
+
+@dataclass(frozen=True)
+class Flushed:
+    hold: int
+
+
+@dataclass(frozen=True)
+class Captured:
+    """All that the frozen ranks have printed or emitted has been passed on before this."""
+
+    hold: int
+
+
+@dataclass(frozen=True)
+class Refused:
+    """A rank cannot be drained or saved now. It is unharmed."""
+
+    hold: int
+    cause: str  # names the rank, for `status`
+
+
+@dataclass(frozen=True)
+class Copied:
+    copies: Sequence[RankCopy]
+    cpu_s: float
+    files: object | None = None
+
+
+@dataclass(frozen=True)
+class Described:
+    rank: int
+    parts: Sequence[Buffer]
+
+
+@dataclass(frozen=True)
+class Expected:
+    rank: int
+
+
+@dataclass(frozen=True)
+class Lacks:
+    """This machine needs more from the rank's present owner, such as files that the rank maps."""
+
+    rank: int
+    what: bytes
+
+
+@dataclass(frozen=True)
+class Packed:
+    rank: int
+    parts: Sequence[Buffer]  # the whole rank, with its private files; unchanged until `Drop`
+
+
+@dataclass(frozen=True)
+class Dropped:
+    rank: int
+
+
+@dataclass(frozen=True)
+class Fenced:
+    """A rank waits until all ranks have come as far, as in PMI's barrier or in `MPI_Finalize`."""
+
+    rank: int
+    fence: int  # how many fences the rank has passed in its life
+    values: Mapping[str, str] = field(default_factory=dict)  # what it has put since the last one
+
+
+@dataclass(frozen=True)
+class Printed:
+    rank: int
+    stream: int  # 1 or 2
+    data: bytes  # whole lines, but for the last of a rank that has ended
+
+
+@dataclass(frozen=True)
+class Published:
+    """A block has called `emit` or `write`."""
+
+    record: Emitted
+
+
+@dataclass(frozen=True)
+class Ended:
+    """A program's rank has exited, and left no MPI process unfinalized."""
+
+    rank: int
+    status: int
+
+
+@dataclass(frozen=True)
+class Aborted:
+    """A program's rank ends the whole job: by `MPI_Abort`, a signal of its own, or an exit without `MPI_Finalize`."""
+
+    status: int  # as `mpiexec` would exit
+    cause: str
+
+
+@dataclass(frozen=True)
+class Failed:
+    """The job cannot go on, and no rollback would help: a Python job has raised, or the program cannot be started."""
+
+    cause: str
+
+
+@dataclass(frozen=True)
+class Crashed:
+    """The attempt must be rolled back: a rank was killed from outside, or a link between ranks has broken."""
+
+    cause: str
+    blame: Blame
+
+
+Event = (
+    Restored
+    | Unfit
+    | Stepped
+    | Concluded
+    | Opened
+    | Flushed
+    | Captured
+    | Refused
+    | Copied
+    | Described
+    | Expected
+    | Lacks
+    | Packed
+    | Dropped
+    | Fenced
+    | Printed
+    | Published
+    | Ended
+    | Aborted
+    | Failed
+    | Crashed
+)
+
+
+# Readings.
+
+
+@dataclass(frozen=True)
+class Usage:
+    """What the ranks have used since the last reading. The fields with no comment are those of `peer.Done`."""
+
+    # By rank, the seconds of its own work in each phase, without waits for messages or a core. A program has one phase.
+    timings: Mapping[int, Sequence[float]]
+    sizes: Mapping[int, int]  # by rank, about how many bytes a move would send
+    partners: Mapping[int, Sequence[int]] = field(default_factory=dict)  # by rank, those that it sends to
+    queued_s: float = 0.0
+    ideal_s: float = 0.0
+    probe_s: float = 0.0
+    machine_cores: int = 0
+    used_s: float = 0.0
+    core_wait_s: float = 0.0
+    turns: int = 0
+    sent_bytes: int = 0
+    memory_bytes: int = 0
+    spans: Sequence[tuple[float, float]] = ()  # when the worker had a core, for the history
+
+
+@dataclass(frozen=True)
+class Activity:
+    """Whether the ranks get anywhere. The counts are sums over the ranks here, each for its whole life."""
+
+    sent: int  # messages
+    received: int
+    busy_s: float  # processor time outside MPI's waits and polls
+    waits: Sequence[str] = ()  # what each rank waits for; empty unless every rank that could run is blocked in MPI
+
+
+class Ranks(Protocol):
+    """The ranks of one worker. It is made with the function that takes its events."""
+
+    def order(self, order: Order) -> None: ...
+
+    def usage(self, iteration: int) -> Usage:
+        """Called once at the end of each round."""
+
+    def activity(self) -> Activity: ...
