@@ -1,0 +1,183 @@
+"""The worker's end of the channel to a Python job's rank. It does no I/O and reads no clock.
+
+The owner starts `command(descriptor)` with one end of a stream socket pair, and makes a `WorkerEnd` for the other. It
+writes what `take_outgoing` returns after each call, and passes all that it reads to `receive`. A rank that is restored
+from an image gets a new socket under the same descriptor and a new `WorkerEnd`, and its next order is a step.
+"""
+
+import sys
+from collections import deque
+from collections.abc import Callable, Mapping, Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from ebbtide.job import params, values
+from ebbtide.job.api import JobError
+from ebbtide.job.inputs import Opened
+from ebbtide.job.numerics import describe_dtype
+from ebbtide.job.output import Emitted
+from ebbtide.job.process.position import Position
+from ebbtide.job.spec import JobSpec, Variables
+from ebbtide.job.values import Buffer
+from ebbtide.rank import messages
+from ebbtide.rank.messages import HEADER, Answer, Finished, Order, ReadInput, Reply, Report, Request, Waiting
+
+_decode = msgspec.msgpack.Decoder(Report).decode
+
+
+def command(descriptor: int) -> list[str]:
+    """Starts a rank, whose end of the channel has this number and blocks. It needs `job.process.environment` too."""
+    return [sys.executable, "-P", "-m", "ebbtide.rank", str(descriptor)]
+
+
+class ResultValue(NamedTuple):
+    """What block 0's `result` has returned. It comes just before that block's `Finished`."""
+
+    encoded: bytes
+
+
+Event = Reply | Request | Emitted | ResultValue
+
+
+class WorkerEnd:
+    """Gives one rank its orders. They may be given at any time, and each leaves when the one before has its reply."""
+
+    def __init__(self, block: int) -> None:
+        self.block = block
+        self.waiting: Waiting | None = None  # the last long wait within the present order
+        self._orders: deque[tuple[Order, Sequence[Buffer]]] = deque()  # the first is under way
+        self._outgoing: list[Buffer] = []
+        self._incoming = bytearray()
+
+    @property
+    def at_boundary(self) -> bool:
+        """Whether every order has its reply. The channel is then empty, and the rank may be saved."""
+        return not self._orders and not self._incoming
+
+    @property
+    def position(self) -> Position | None:
+        """Where the rank is in the job's code, to place a crash or a stall."""
+        match self._orders[0][0] if self._orders else None:
+            case messages.Start() | messages.StartCopy():
+                return Position(self.block, -1, "load")
+            case messages.Setup() | messages.Adopt():
+                return Position(self.block, -1, "setup")
+            case messages.Step(iteration):
+                return Position(self.block, iteration, "step")
+            case messages.Result(iterations):
+                return Position(self.block, iterations, "result")
+        return None
+
+    def order(self, order: Order, payload: Sequence[Buffer] = ()) -> None:
+        """For `Setup`, `Step`, `Result`, `LocateState` and `Exit`. The orders with a payload have methods below."""
+        self._orders.append((order, payload))
+        if len(self._orders) == 1:
+            self._outgoing += messages.frame(order, payload)
+
+    def start(self, spec: JobSpec, folder: str) -> None:
+        """The first order of a new process. `folder` is the top of the job's files, as the rank sees it."""
+        self.order(messages.Start(folder, spec.entry), [values.dumps(params.unpack(spec))])
+
+    def adopt(
+        self, state: Buffer, variables: Buffer | None, constant: Buffer | None, inherits: Variables | None = None
+    ) -> None:
+        """Follows `start` in place of `Setup`, with whichever of these pieces a checkpoint without images has.
+
+        `inherits` is `JobSpec.variables` if the checkpoint is another job's, whose images are then not used.
+        """
+        order = messages.Adopt(len(state), None if variables is None else len(variables), inherits)
+        self.order(order, [state, variables or b"", constant or b""])
+
+    def answer(self, answer: Answer, payload: Sequence[Buffer] = ()) -> None:
+        """Answers the request that `receive` has returned."""
+        self._outgoing += messages.frame(answer, payload)
+
+    def take_outgoing(self) -> list[Buffer]:
+        outgoing, self._outgoing = self._outgoing, []
+        return outgoing
+
+    def receive(self, data: Buffer) -> list[Event]:
+        """Takes the next bytes from the rank. To hold back a rank that emits too fast, stop reading its socket."""
+        incoming = self._incoming
+        incoming += data
+        events: list[Event] = []
+        while len(incoming) >= HEADER.size:
+            version, message_bytes, payload_bytes = HEADER.unpack_from(incoming)
+            if not 1 <= version <= messages.VERSION:
+                return [*events, self._unreadable(f"it is in format {version}")]
+            middle = HEADER.size + message_bytes
+            if len(incoming) < (end := middle + payload_bytes):
+                break
+            try:
+                report = _decode(incoming[HEADER.size : middle])
+            except msgspec.DecodeError as error:
+                return [*events, self._unreadable(str(error))]
+            events += self._handle(report, bytes(memoryview(incoming)[middle:end]))
+            del incoming[:end]
+        return events
+
+    def _unreadable(self, why: str) -> messages.Failed:
+        return messages.Failed(
+            f"block {self.block} sent its worker a message that cannot be read ({why}). Either a newer Ebbtide has "
+            "saved the job, or the job writes to a descriptor that it did not open"
+        )
+
+    def _handle(self, report: Report, payload: bytes) -> list[Event]:
+        match report:
+            case messages.Output(iteration, part):
+                return [Emitted(iteration, self.block, payload, part)]
+            case Waiting():
+                self.waiting = report
+                return []
+            case messages.Started() | Finished() | messages.StateLocated():
+                self.waiting = None
+                self._orders.popleft()
+                if self._orders:
+                    self._outgoing += messages.frame(*self._orders[0])
+        return [ResultValue(payload), report] if payload else [report]
+
+
+def read_input(request: ReadInput, open_stored: Callable[[ReadInput], Opened]) -> tuple[Answer, Sequence[Buffer]]:
+    """The arguments for `WorkerEnd.answer`. Reading may wait for the store, so call this on a thread."""
+    try:
+        shape, dtype, read = open_stored(request)
+        payload = [] if request.box is None else values.dump_parts(read(request.box))
+    except JobError as error:
+        return messages.InputRefused(str(error)), []
+    return messages.InputRead(shape, describe_dtype(dtype)), payload
+
+
+class Measured(NamedTuple):
+    """What one worker's ranks have done in a round. The fields are those of `peer.Done`."""
+
+    stop: bool
+    timings: bytes
+    partners: dict[int, list[int]] | None
+    sizes: dict[int, int] | None  # of the states alone; an image is larger
+    edge_bytes: int
+    turns: int
+    sent_bytes: int
+
+
+def measure(replies: Mapping[int, Finished]) -> Measured:
+    """Sums up the replies of all of a worker's ranks, by block."""
+    ordered = [replies[block] for block in sorted(replies)]
+    leaving = [size for reply in ordered for partner, size in reply.sent_bytes.items() if partner not in replies]
+    sizes = {block: reply.state_bytes for block, reply in replies.items() if reply.state_bytes is not None}
+    return Measured(
+        stop=all(reply.stop for reply in ordered),
+        timings=np.array([reply.seconds for reply in ordered], np.float32).tobytes(),
+        partners={block: sorted(reply.sent_bytes) for block, reply in replies.items()} if sizes else None,
+        sizes=sizes or None,
+        edge_bytes=sum(leaving) // max(len(leaving), 1),
+        turns=1 + max(reply.waits for reply in ordered),
+        sent_bytes=sum(leaving),
+    )
+
+
+def waits(ends: Sequence[WorkerEnd]) -> list[str]:
+    """What each rank last waited for, for `peer.Blocked`. Blocks in a collective are seldom the cause, so come last."""
+    waiting = sorted((end.waiting.collective, end.block, end.waiting.call) for end in ends if end.waiting)
+    return [f"block {block} waits in {call}" for _, block, call in waiting]
