@@ -8,9 +8,9 @@ from ebbtide.agent import machine as m
 from ebbtide.agent.logs import MACHINE_BYTES, Logs
 from ebbtide.job.process.position import Position
 from ebbtide.job.spec import JobSpec, Limits
+from ebbtide.launcher.cores.table import WORKERS_PER_CORE
 from ebbtide.protocol.agent_settings import Timeouts
 from ebbtide.protocol.control import LaunchSpec, Orders, TaskOrder
-from ebbtide.runtime.core_table import WORKERS_PER_CORE
 from ebbtide.store.blobs import DirectorySpec
 from ebbtide.transport.identity import Identity
 

@@ -14,8 +14,8 @@ from collections.abc import Callable
 from pathlib import Path
 
 from ebbtide.base.history import History
+from ebbtide.launcher.cores.table import Cores, CoreTable
 from ebbtide.protocol.api import JobStatus, TaskView
-from ebbtide.runtime.core_table import Cores, CoreTable
 from tests.campaign.clients import BLOCKS, DrawPlan, JobPlan
 from tests.campaign.injector import SLOTS, Injector
 from tests.campaign.jobs import SerialChurn

@@ -13,8 +13,8 @@ import pytest
 from ebbtide.autoscale.priority import Priority
 from ebbtide.base import linux
 from ebbtide.base.history import History
-from ebbtide.runtime.core_table import Cores, CoreTable
-from ebbtide.runtime.worker.turns import Turns
+from ebbtide.launcher.cores.table import Cores, CoreTable
+from ebbtide.launcher.cores.turns import Turns
 from tests.conftest import eventually
 
 
@@ -162,7 +162,7 @@ async def test_a_priority_that_arrives_as_a_core_is_granted_does_not_move_the_st
     with other.changing():
         other.release(holder)
         released_at = time.perf_counter()
-    with mock.patch("ebbtide.runtime.worker.turns.perf_counter", return_value=queued_at):  # read just before the grant
+    with mock.patch("ebbtide.launcher.cores.turns.perf_counter", return_value=queued_at):  # read just before the grant
         turns.prioritise(Priority(10, 0), 1.0)
     assert turns.take(time.perf_counter())
     *_, [(began, _)] = turns.account(0)

@@ -6,8 +6,8 @@ import msgspec
 from msgspec import Struct
 
 from ebbtide.job.process.supervisor import Ended, Stopped
+from ebbtide.launcher.cores.table import Cores
 from ebbtide.protocol.control import LaunchSpec, TaskOrder
-from ebbtide.runtime.core_table import Cores
 
 MAX_MESSAGE_BYTES = 8192
 

@@ -16,9 +16,9 @@ from dataclasses import dataclass, field
 
 from ebbtide.agent.lease import Lease
 from ebbtide.job.process.position import Position
+from ebbtide.launcher.cores.table import WORKERS_PER_CORE
 from ebbtide.protocol.agent_settings import Timeouts
 from ebbtide.protocol.control import HEARTBEAT_S, Blame, LaunchSpec, Orders, TaskOrder, TaskStatus
-from ebbtide.runtime.core_table import WORKERS_PER_CORE
 from ebbtide.store.blobs import S3Spec
 
 MAX_TRIES = 3  # one death may be bad luck, but three in a row are a fault of the code or the machine

@@ -22,9 +22,9 @@ from ebbtide.base.history import History
 from ebbtide.base.linux import file_limit, tree_cpu_s
 from ebbtide.base.task_folders import temporary_folders
 from ebbtide.job.process import crashes
+from ebbtide.launcher.cores.table import Cores, CoreTable
 from ebbtide.protocol.agent_settings import ENLISTED_FILE, LEASE_FILE, LEASE_FORMAT, PREEMPTED_FILE, Settings
 from ebbtide.protocol.control import HEARTBEAT_S, MachineReport, Orders
-from ebbtide.runtime.core_table import Cores, CoreTable
 from ebbtide.runtime.mesh import AGENT, BUSY_AGENT, target_name
 from ebbtide.store import disk
 from ebbtide.store.blobs import S3Spec

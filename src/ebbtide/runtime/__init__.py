@@ -9,6 +9,5 @@ Start with the docstring of `coordinator`, which defines the terms and follows a
     mesh.py, store_io.py              links to the other tasks, and background calls to the checkpoint store
     store_settings.py                 follows a change of the store's settings, such as a new key
     collective_routes.py              which worker sends to which in a collective
-    core_table.py, shared_lock.py     the scheduler through which the jobs on a machine share its cores
     warmup/                           has a new worker make its slow first calls before it joins
 """

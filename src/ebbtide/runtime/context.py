@@ -6,8 +6,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from ebbtide.job.ranks.rank import Ranks
+from ebbtide.launcher.cores.table import Cores
 from ebbtide.protocol.control import LaunchSpec, TaskOrder
-from ebbtide.runtime.core_table import Cores
 from ebbtide.runtime.worker.workdir import WorkingDirectory
 from ebbtide.transport.network import Network
 

@@ -2,7 +2,7 @@
 
 from tests.mutation.mutant import AGENT, COORDINATOR, WATCHDOG, mutant
 
-TABLE, TURNS = "runtime/core_table.py", "runtime/worker/turns.py"
+TABLE, TURNS = "launcher/cores/table.py", "launcher/cores/turns.py"
 LIVE, UNIT = "tests/cores/test_shared_machine.py::test_", "tests/cores/test_table.py::test_"
 CLAIM_HOLDS = LIVE + "a_claim_holds_against_a_neighbour_with_a_nearer_deadline"
 REPLAY = LIVE + "a_suspended_replay_sleeps_its_whole_cost_on_a_core_and_is_no_stall"
@@ -54,7 +54,7 @@ MUTANTS = [
         "stopped-in-lock",
         "The table's lock is taken from a process that is stopped",
         UNIT + "a_holder_that_fails_inside_the_lock_loses_the_lock_and_its_core",
-        ("runtime/shared_lock.py", "max(self._given_up[0], number + 1)", "number"),
+        ("launcher/cores/shared_lock.py", "max(self._given_up[0], number + 1)", "number"),
     ),
     mutant(
         "suspended-is-stopped",

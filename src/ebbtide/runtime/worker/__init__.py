@@ -15,6 +15,6 @@ carried_files.py     holds the contents of those that are on their way
 file_copies.py       copies the files for a checkpoint, and stores them
 traffic.py           carries the blocks' messages and collectives; rendezvous.py carries the large messages
 shared_memory.py     does that within a machine; shared_allreduce.py is a faster path for sums of one number
-turns.py             takes and lends a core; usage.py measures what the worker has used
+usage.py             measures what the worker has used
 lease_renewal.py     keeps the machine on while the job makes progress
 """

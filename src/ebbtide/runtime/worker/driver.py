@@ -10,10 +10,10 @@ import os
 from collections.abc import Callable
 from time import perf_counter, thread_time
 
+from ebbtide.launcher.cores.turns import Turns
 from ebbtide.runtime.actions import Stream
 from ebbtide.runtime.worker.core import State, Worker
 from ebbtide.runtime.worker.shared_memory import SharedMemoryTransport
-from ebbtide.runtime.worker.turns import Turns
 from ebbtide.runtime.worker.usage import Queueing
 
 # A worker with runnable blocks serves its sockets only this often. User code leaves the processor's caches cold, so a

@@ -9,10 +9,11 @@ from ebbtide.base.history import History
 from ebbtide.job.api import JobError
 from ebbtide.job.process.position import tracker
 from ebbtide.job.ranks.rank import Ranks
+from ebbtide.launcher.cores.table import CoreTable
+from ebbtide.launcher.cores.turns import Turns
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Action, Copy, Fetch, FetchFiles, Note, Send, SendPayload, Store, StoreFiles, Stream
 from ebbtide.runtime.context import TaskContext
-from ebbtide.runtime.core_table import CoreTable
 from ebbtide.runtime.shell import Shell
 from ebbtide.runtime.store_io import BackgroundStore, store_waits
 from ebbtide.runtime.warmup.barrier import WarmUpBarrier
@@ -25,7 +26,6 @@ from ebbtide.runtime.worker.file_copies import FileCopy
 from ebbtide.runtime.worker.lease_renewal import LeaseRenewal
 from ebbtide.runtime.worker.shared_memory import SharedMemoryTransport
 from ebbtide.runtime.worker.spool import OutputSpool
-from ebbtide.runtime.worker.turns import Turns
 from ebbtide.runtime.worker.usage import Queueing, Usage
 from ebbtide.runtime.worker.workdir import Files
 from ebbtide.store.checkpoint import CheckpointStore, Extent

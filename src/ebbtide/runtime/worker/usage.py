@@ -1,7 +1,6 @@
 """Measures what a worker uses of its machine in each iteration, and how fast its core runs, for `peer.Done`."""
 
 import contextlib
-import mmap
 import os
 from collections.abc import Callable
 from time import perf_counter, process_time, thread_time
@@ -10,11 +9,11 @@ import numpy as np
 from msgspec import structs
 
 from ebbtide.base import linux
+from ebbtide.launcher.cores.probe import PROBE_EVERY_S, Probe
+from ebbtide.launcher.cores.turns import Turns
 from ebbtide.protocol.peer import Done
-from ebbtide.runtime.worker.turns import Turns
 
 READ_PROC_EVERY_S = 1.0  # memory and child processes are read from /proc, which costs too much for every iteration
-PROBE_EVERY_S = 0.2
 
 
 class Queueing:
@@ -55,29 +54,6 @@ class Queueing:
             self._total_ns = int(os.pread(self._file, 128, 0).split()[1])
         queued_s = min(off_core_s, (self._total_ns - before_ns) / 1e9)
         return queued_s, off_core_s - queued_s
-
-
-class Probe:
-    """A fixed computation, whose time shows how fast the worker's core is running.
-
-    It takes about 0.1 ms, in equal parts of what solvers do: fetch memory, work in cache, call NumPy and compute.
-    """
-
-    def __init__(self) -> None:
-        self._large = np.frombuffer(mmap.mmap(-1, 1 << 19), np.float64)  # aligned alike in every process
-        self._large[:] = 1.0
-        self._small = self._large[:512]
-        self.time_s()  # NumPy sets each operation up on its first use
-
-    def time_s(self) -> float:
-        large, small, began = self._large, self._small, thread_time()
-        for _ in range(5):
-            np.multiply(large, 1.0, out=large)
-        for _ in range(40):
-            np.multiply(small, 1.0, out=small)
-        for _ in range(6):
-            np.sin(small)
-        return thread_time() - began
 
 
 class Usage:

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from time import perf_counter
 
 from ebbtide.autoscale.priority import BURST_S, Priority
-from ebbtide.runtime.core_table import TURN_S, WHOLE, CoreTable
+from ebbtide.launcher.cores.table import TURN_S, WHOLE, CoreTable
 
 GRACE_S = 0.003  # for this long into a wait, a polling worker keeps its core from jobs with a worse priority
 SLICES, SHORTEST_SLICE_S = 4, 0.01  # a worker yields to its own job's workers this often in a stretch of computing

@@ -22,7 +22,7 @@ from msgspec import Struct
 
 from ebbtide.base import linux
 from ebbtide.base.history import History
-from ebbtide.runtime.shared_lock import LOCK_BYTES, SharedLock
+from ebbtide.launcher.cores.shared_lock import LOCK_BYTES, SharedLock
 
 WORKERS_PER_CORE = 32  # the most that a machine runs
 TURN_S = 0.05
