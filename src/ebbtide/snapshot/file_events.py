@@ -1,0 +1,82 @@
+"""What a rank is about to do to a file, for whoever keeps the job's directory.
+
+Each path is this host's own absolute name for the file, with symbolic links resolved as far as the call resolves them.
+Nothing is told of the rank's home, which travels in its image, nor of /proc, /sys, devices, pipes and sockets.
+An event comes before its call runs, and the call may then fail.
+"""
+
+from typing import Protocol
+
+from msgspec import Struct
+
+END = 1 << 62  # beyond the end of any file
+
+
+class Create(Struct, frozen=True):
+    """A name is about to be made, unless it is there already."""
+
+    path: str
+    folder: bool = False
+    link_to: str | None = None  # for a hard link, the file's present name
+
+
+class Remove(Struct, frozen=True):
+    """A name is about to be removed, if it is there."""
+
+    path: str
+
+
+class Rename(Struct, frozen=True):
+    """`old` is about to replace `new`, or the two are about to be exchanged."""
+
+    old: str
+    new: str
+
+
+class Write(Struct, frozen=True):
+    """The bytes from `start` to `end` of a regular file that exists are about to change.
+
+    An open for writing has `start == end == 0`. A truncation runs to END. So does a shared map, which is told again
+    at each thaw, since a store into it makes no system call.
+    """
+
+    path: str
+    handle: str  # opens the file during the event, even if it has lost its name
+    start: int
+    end: int
+    append: bool = False  # by O_APPEND, so that `start` is the file's size
+    unlinked: bool = False  # `path` was the file's name, and has been removed
+
+
+class SetAttributes(Struct, frozen=True):
+    """The mode, owner or times of a file, folder or link are about to change."""
+
+    path: str
+
+
+class Read(Struct, frozen=True):
+    """A name is about to be looked up, whether or not it is there."""
+
+    path: str
+    opened: bool  # the file is opened to be read or run; otherwise the rank only asks about it, or enters it
+
+
+class List(Struct, frozen=True):
+    """A folder's entries are about to be read."""
+
+    path: str
+
+
+FileEvent = Create | Remove | Rename | Write | SetAttributes | Read | List
+
+
+class FileWatcher(Protocol):
+    @property
+    def private(self) -> bool:
+        """Whether the rank has the job's folder to itself. Only then are `Read` and `List` told, at a stop each."""
+
+    def before(self, event: FileEvent) -> None:
+        """Runs in the rank's tracer thread, while the call waits. In one process, no two of these run at once.
+
+        If it raises, the call never runs: the rank is killed, and its `Ending` has the exception.
+        """

@@ -1,0 +1,57 @@
+"""What a worker gives a rank on this host, and what it hears back."""
+
+import enum
+from collections.abc import Callable, Mapping, Sequence
+
+from msgspec import Struct
+
+from ebbtide.snapshot.file_events import FileWatcher
+
+# A traced rank finds its folders at these paths on every host, since its memory holds their names.
+HOME = "/ebbtide"
+TEMPORARY = f"{HOME}/tmp"
+JOB_FOLDER = f"{HOME}/job"
+
+
+class Mode(enum.Enum):
+    NAMESPACES = "namespaces"  # the kernel gives the rank its own process ids, clocks and mounts
+    PLAIN = "plain"  # the tracer translates ids, clocks and paths; a rank with child processes cannot be saved
+    UNTRACED = "untraced"  # the rank runs, but cannot be saved, and nobody is told of its files
+
+
+class Setup(Struct, frozen=True, kw_only=True):
+    """A rank's surroundings on one host. None of this is in its image."""
+
+    number: int  # of the rank in its job; each rank gets process ids of its own
+    mode: Mode  # `this_host().mode`, or a lesser one; a restored rank keeps the mode of its image
+    home: str  # a new folder, which is made for the rank and removed after it; what it holds travels in the image
+    job_folder: str  # not inside `home`; no file in it is in the image, so all must be in place before a restore
+    given: Mapping[int, int]  # the rank's number for each of the worker's descriptors; the worker still owns these
+    watcher: FileWatcher | None = None
+    cores: frozenset[int] | None = None  # by default, the worker's
+    on_process_end: Callable[[int, int], None] | None = None  # in the event loop, with the host's id and the status
+
+    def inside(self, path: str) -> str:
+        """The rank's name for a path of this host, as its arguments and environment should have it."""
+        if self.mode is not Mode.UNTRACED:
+            for outside, inside in (self.job_folder, JOB_FOLDER), (self.home, HOME):
+                if is_within(path, outside):
+                    return inside + path[len(outside) :]
+        return path
+
+
+class Command(Struct, frozen=True):
+    """Paths are as the rank sees them."""
+
+    argv: Sequence[str]  # the first is the program's path; PATH is not searched
+    env: Mapping[str, str]  # all of it, but for TMPDIR, which is set to a folder in the rank's home
+    cwd: str
+
+
+class Ending(Struct, frozen=True):
+    status: int  # of the rank's first process: its exit code, or minus the signal that ended it
+    error: Exception | None = None  # why the tracer killed the rank: what the watcher raised, or `CannotGoOn`
+
+
+def is_within(path: str, folder: str) -> bool:
+    return path.startswith(folder) and path[len(folder) : len(folder) + 1] in ("", "/")
