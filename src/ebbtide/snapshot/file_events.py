@@ -5,11 +5,23 @@ Nothing is told of the rank's home, which travels in its image, nor of /proc, /s
 An event comes before its call runs, and the call may then fail.
 """
 
+from collections.abc import Callable
 from typing import Protocol
 
 from msgspec import Struct
 
 END = 1 << 62  # beyond the end of any file
+
+
+class Open(Struct, frozen=True):
+    """A file is about to be opened for writing, whether or not it is there. Its `Create` or `Write` follows.
+
+    A restore tells of every named file that it opens or maps again, even to read, except those that it checks by hash.
+    """
+
+    path: str
+    flags: int
+    restored: bool = False
 
 
 class Create(Struct, frozen=True):
@@ -65,18 +77,20 @@ class List(Struct, frozen=True):
     """A folder's entries are about to be read."""
 
     path: str
+    flags: int  # of the folder's descriptor
 
 
-FileEvent = Create | Remove | Rename | Write | SetAttributes | Read | List
+FileEvent = Open | Create | Remove | Rename | Write | SetAttributes | Read | List
 
 
 class FileWatcher(Protocol):
     @property
-    def private(self) -> bool:
-        """Whether the rank has the job's folder to itself. Only then are `Read` and `List` told, at a stop each."""
+    def watches_reads(self) -> bool:
+        """Whether `Read` and `List` are told, at the cost of a stop each. It is asked once, at a start or restore."""
 
-    def before(self, event: FileEvent) -> None:
+    def before(self, event: FileEvent) -> Callable[[int], None] | None:
         """Runs in the rank's tracer thread, while the call waits. In one process, no two of these run at once.
 
         If it raises, the call never runs: the rank is killed, and its `Ending` has the exception.
+        What it returns is called once the call has run, with its result or minus its error number.
         """

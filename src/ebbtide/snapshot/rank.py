@@ -59,6 +59,10 @@ class Rank:
         """Completes the capture. The image's pages lie in the buffer."""
         raise NotImplementedError
 
+    async def tell_maps(self) -> None:
+        """Tells the watcher of each shared map that can be written, as a thaw does."""
+        raise NotImplementedError
+
     def thaw(self) -> None:
         """Lets the rank run, once earlier operations are done. Harmless on a rank that runs, or has gone."""
         raise NotImplementedError
