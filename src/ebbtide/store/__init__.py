@@ -12,6 +12,7 @@ The checkpoint store holds large objects, which are never overwritten:
     directory, s3       the backends; `disk` writes files that survive a power loss
     redundancy, chunks  checksums and repair: by a second copy, or by parity
     checkpoint          a job's checkpoints; `markers` names those that no controller has recorded
+    images              ranks' images, as changed pages and mapped files; `image_index` is their stored description
     published           a checkpoint's result and output, as clients read them
     bundle, files       a job's large input files, and the files that its workers wrote
     stamps              merges the workers' versions of a memory map

@@ -1,9 +1,9 @@
 """Reads and writes a job's checkpoints in the checkpoint store.
 
-    jobs/<id>/state/<iteration>-<attempt>-<nonce>  blocks' states and variables, or the result, or a manifest
+    jobs/<id>/state/<iteration>-<attempt>-<nonce>  blocks' states, variables or images, or the result, or a manifest
     jobs/<id>/constant/...                         constant data: written once, and named by every later manifest
     jobs/<id>/output/...                           emitted output, and the chain of indexes that lists it
-    jobs/<id>/written/...                          the contents of the job's files; see `files.py`
+    jobs/<id>/written/...                          streams that checkpoints share: see `files.py` and `images.py`
 
 The field `term` holds the number of the job's attempt. A *piece* is one block's data of one kind, an *extent*
 says where a piece is stored, and a *manifest* lists the extents of one checkpoint. The manifest is indexed by block, so
@@ -14,8 +14,8 @@ object of up to one chunk is stored twice, and a larger one in chunks with parit
 
 Format 2 added the second copies, the `spares` in the chain of indexes, parts of arrays, and values stored in chunks.
 Format 3 added each block's variables, which are stored beside its state; a block without saved variables keeps those
-that it was constructed with. Format 4 added the job's files, and the second copy or parity of the states. A checkpoint
-of an older format reads as one that lacks these additions.
+that it was constructed with. Format 4 added the job's files, and the second copy or parity of the states. Format 5
+added ranks' images. A checkpoint of an older format reads as one that lacks these additions.
 """
 
 import math
@@ -40,6 +40,7 @@ from ebbtide.job.tiles import ReadBytes, bytes_reader
 from ebbtide.store.blobs import COPY_SUFFIX, Blobs, BlobsError, Buffer, MissingBlobError, Objects, StoreFullError
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, Span, covering, in_background, put_chunked, with_parity
 from ebbtide.store.files import StoredFile, streams_of
+from ebbtide.store.image_index import decode_index
 from ebbtide.store.redundancy import (
     DamagedError,
     from_either_copy,
@@ -50,16 +51,17 @@ from ebbtide.store.redundancy import (
     verify,
 )
 
-FORMAT = 4
+FORMAT = 5
 READ_BYTES = 32 << 20  # adjacent pieces are fetched in one request, up to about this size
 SPARE_LINKS = 3  # this many consecutive output indexes can be lost without breaking the chain
 _NAME = re.compile(r"\d+-\d+-.+")  # as `_new_name` makes them
 _ENTRY_BYTES = 64  # about what an extent adds to the two compressed copies of a manifest
 
-Kind = Literal["state", "variables", "constant", "output", "result"]
+Kind = Literal["state", "variables", "image", "constant", "output", "result"]
 _FOLDERS: dict[Kind, str] = {
     "state": "state",
     "variables": "state",
+    "image": "state",
     "result": "state",
     "constant": "constant",
     "output": "output",
@@ -85,6 +87,7 @@ class Extent(Struct, frozen=True, array_like=True):
     length: int
     checksum: str
     span: Span | None = None  # set if the piece is stored in chunks with parity, not in the single object `key`
+    streams: tuple[tuple[str, int], ...] = ()  # the key and size of each shared stream that the piece refers to
 
 
 class _Versioned(Struct):
@@ -125,8 +128,14 @@ class Manifest(Struct, frozen=True):
 
     @property
     def blocks(self) -> list[Extent]:
-        """The extents of the blocks' states and variables."""
-        return [extent for extent in self.extents if extent.kind in ("state", "variables")]
+        """The extents of the blocks' states, variables and images."""
+        return [extent for extent in self.extents if extent.kind in ("state", "variables", "image")]
+
+    @property
+    def streams(self) -> set[str]:
+        """The keys of the shared streams that it needs. The next checkpoint needs no earlier ones but these."""
+        of_images = {key for extent in self.extents for key, _ in extent.streams}
+        return of_images | streams_of([*self.files, *self.files_of_states])
 
     @property
     def size_bytes(self) -> int:
@@ -134,6 +143,7 @@ class Manifest(Struct, frozen=True):
         ends: dict[str, int] = {}
         for extent in self.blocks:
             ends[extent.key] = max(ends.get(extent.key, 0), extent.offset + extent.length)
+            ends |= {key: size for key, size in extent.streams if _name_of(key) == (self.iteration, self.term)}
         stored = map(with_parity, ends.values()) if self.format >= 4 else ends.values()
         return sum(stored) + _ENTRY_BYTES * len(self.blocks)
 
@@ -310,12 +320,16 @@ class CheckpointStore(CheckpointReader):
     def new_files_key(self, iteration: int, attempt: int) -> str:
         return f"{self._root}{_WRITTEN}/{_new_name(iteration, attempt)}"
 
+    def base_key(self, iteration: int, attempt: int) -> str:
+        """Where the workers of one checkpoint find the image that theirs build on."""
+        return f"{self._root}{_FOLDERS['image']}/{iteration:012d}-{attempt}-base"
+
     def sweep_files(self, oldest: Manifest, own_only: bool = False) -> None:
-        """Deletes earlier contents of files that the oldest kept checkpoint does not list. No later one lists them.
+        """Deletes earlier streams that the oldest kept checkpoint does not list. No later one lists them.
 
         With `own_only` it spares those of earlier attempts, which a checkpoint that was given up may list.
         """
-        listed, keys = streams_of([*oldest.files, *oldest.files_of_states]), self._keys_in(_WRITTEN)
+        listed, keys = oldest.streams, self._keys_in(_WRITTEN)
         attempts = range(oldest.term if own_only else 0, oldest.term + 1)
         earlier = [key for key in keys if _name_of(key)[0] < oldest.iteration and _name_of(key)[1] in attempts]
         self._delete([key for key in earlier if key.rpartition(".")[0] not in listed])
@@ -325,8 +339,8 @@ class CheckpointStore(CheckpointReader):
         self._delete([key for key in self._keys("state") if _name_of(key) == (iteration, attempt)])
 
     def discard_files(self, ref: CheckpointRef, before: CheckpointRef, after: CheckpointRef) -> None:
-        """Deletes the contents of files that a checkpoint lists, and that the kept ones on either side cannot."""
-        unlisted = streams_of(self.manifest(ref).files) - streams_of(self.manifest(after).files)
+        """Deletes the streams that a checkpoint lists, and that the kept ones on either side cannot."""
+        unlisted = self.manifest(ref).streams - self.manifest(after).streams
         keys = (key for key in (self._keys_in(_WRITTEN) if unlisted else ()) if _name_of(key)[0] > before.iteration)
         self._delete([key for key in keys if key.rpartition(".")[0] in unlisted])
 
@@ -392,6 +406,8 @@ def is_all_there(blobs: Blobs, ref: CheckpointRef) -> bool:
         manifest = (reader := CheckpointReader(blobs)).manifest(ref)
         spans = [extent.span for extent in manifest.extents if extent.span]
         spans += [span for file in manifest.files for span in file.spans]
+        images = reader.read([extent for extent in manifest.extents if extent.kind == "image"])
+        spans += {span for image in images for span in decode_index(image.data).spans}
         if _have_full_lengths(blobs, plain := [extent for extent in manifest.extents if not extent.span], spans):
             deque(chain(map(reader.ranges_of, plain), *map(reader.chunks.stream, spans)), 0)
             return True

@@ -28,7 +28,12 @@ def size_of_copy(blobs: Blobs, ref: CheckpointRef) -> int:
     """About how many bytes `copy_states` would store."""
     manifest = CheckpointReader(blobs).manifest(ref)
     files = sum(file.size for file in _files_of(blobs, ref, manifest))
-    return with_parity(sum(extent.length for extent in manifest.blocks)) + with_parity(files)
+    return with_parity(sum(extent.length for extent in _copied(manifest))) + with_parity(files)
+
+
+def _copied(manifest: Manifest) -> list[Extent]:
+    """The new job has processes of its own, so it takes no image."""
+    return [extent for extent in manifest.blocks if extent.kind != "image"]
 
 
 def _files_of(blobs: Blobs, ref: CheckpointRef, manifest: Manifest) -> list[StoredFile]:
@@ -50,7 +55,7 @@ def copy_states(
     """
     reader, folder = CheckpointReader(blobs), f"{origin_folder(upload)}{secrets.token_hex(8)}/"
     manifest = reader.manifest(ref)
-    states = manifest.blocks
+    states = _copied(manifest)
     small = {(extent.kind, extent.block): extent for extent in states if extent.length <= CHUNK_BYTES}
     in_order: list[Extent] = []
     with undoing_writes(blobs) as undoable:

@@ -1,0 +1,290 @@
+"""Stores ranks' images, each page and each mapped file once, and reads them back. See journal/storing-images.md.
+
+    jobs/<id>/written/<iteration>-<attempt>-<nonce>   a stream: one worker's new pages, or its new mapped files
+    jobs/<id>/state/<iteration>-<attempt>-base        the index of one image, which the other workers build on
+
+A page is known by the hash of its contents, and a mapped file by its SHA-256. An image refers only to streams of its
+own checkpoint, and to those that the checkpoint before it refers to. So once a manifest omits a stream, no later one
+needs it, which is the rule by which `CheckpointStore.sweep_files` deletes streams.
+
+A Python block's `state` is stored as a piece of its own, which clients read like any other. The image leaves those
+bytes out, and a restore puts them back.
+"""
+
+import hashlib
+import time
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+import xxhash
+from msgspec import Struct, structs
+from numpy.typing import NDArray
+
+from ebbtide.job import values
+from ebbtide.snapshot.image import PAGE_BYTES, Image, MappedFile
+from ebbtide.store.blobs import Blobs, Buffer, StoreFullError
+from ebbtide.store.checkpoint import CheckpointReader, CheckpointStore, Extent, Piece
+from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, Span, in_background, put_chunked
+from ebbtide.store.image_index import FORMAT, NOT_STORED, PAGE_ROW, ImageIndex, decode_index
+from ebbtide.store.redundancy import DamagedError, read_document, undoing_writes, write_document
+
+# A stream stays in the store while any image uses one page of it. So a worker stores pages again, rather than keep
+# more than this many earlier streams, or streams that are this many times as large as its images.
+MOST_STREAMS, MOST_KEPT = 16, 2
+BASE_WAIT_S = 60.0  # a worker that has no base by then stores all its pages and files itself, which costs only space
+
+_ZEROS = xxhash.xxh3_128_digest(bytes(PAGE_BYTES))
+
+_Places = dict[bytes, tuple[Span, int]]  # by a page's hash: its stream, and its number there
+
+
+class SavedRank(Struct, frozen=True):
+    """A rank at a boundary."""
+
+    image: Image
+    # A Python block's encoded state, part by part: the bytes themselves, or their offset and length in `image.pages`.
+    state: Sequence[bytes | tuple[int, int]] | None = None
+    record: bytes = b""  # what its worker knows of it. A rank that has ended has only this, and an empty image.
+
+
+class ChangedFileError(Exception):
+    """A mapped file was overwritten between a rank's capture and its upload, so the image cannot be stored."""
+
+
+class ImageWriter:
+    """Stores one worker's images, checkpoint after checkpoint. A call blocks, and may be repeated after an error."""
+
+    def __init__(self, attempt: int) -> None:
+        self._attempt = attempt
+        self._indexes: dict[str, ImageIndex] = {}  # those last stored, by their checksums, to save reading them
+
+    def store(
+        self,
+        checkpoints: CheckpointStore,
+        iteration: int,
+        ranks: Mapping[int, SavedRank],
+        previous: Iterable[Extent],
+        makes_base: bool,
+    ) -> list[Extent]:
+        """Returns the extents of the ranks' images and states.
+
+        `previous` must come from the manifest that this checkpoint will follow. The extents of `ranks` are enough.
+        `makes_base` is true for exactly one worker of each checkpoint, which must call even if it has no image.
+        """
+        known = [index for extent in previous if extent.block in ranks for index in self._index(checkpoints, extent)]
+        mapped = {file.sha256: file for rank in ranks.values() for file in rank.image.files}
+        # Ranks that have loaded something new have much in common that is not stored yet: the files, and their data.
+        has_loaded = bool(mapped.keys() - _files_of(known).keys())
+        base_key = checkpoints.base_key(iteration, self._attempt)
+        if has_loaded and not makes_base:
+            known += _await_base(checkpoints.blobs, base_key)
+        with undoing_writes(checkpoints.blobs, on=StoreFullError) as blobs:
+            new_key, files = partial(checkpoints.new_files_key, iteration, self._attempt), _files_of(known)
+            files |= _store_files(blobs, new_key(), [file for file in mapped.values() if file.sha256 not in files])
+            hashes = {block: _hashes(rank) for block, rank in ranks.items()}
+            places = _worth_keeping(known, set().union(*hashes.values()) - {_ZEROS})
+            places |= _store_pages(blobs, new_key(), [(ranks[block], hashes[block]) for block in ranks], places)
+            indexes = {block: _index_of(rank, hashes[block], places, files) for block, rank in ranks.items()}
+            extents = self._store_pieces(checkpoints, blobs, iteration, ranks, indexes)
+        if makes_base:
+            write_document(checkpoints.blobs, base_key, list(indexes.values())[:1] if has_loaded else [])
+        self._indexes = {extent.checksum: indexes[extent.block] for extent in extents if extent.kind == "image"}
+        return extents
+
+    def _index(self, reader: CheckpointReader, extent: Extent) -> list[ImageIndex]:
+        with suppress(DamagedError):  # the rank is then stored whole
+            if extent.kind == "image":
+                return [self._indexes.get(extent.checksum) or decode_index(reader.piece(extent))]
+        return []
+
+    def _store_pieces(
+        self,
+        checkpoints: CheckpointStore,
+        blobs: Blobs,
+        iteration: int,
+        ranks: Mapping[int, SavedRank],
+        indexes: Mapping[int, ImageIndex],
+    ) -> list[Extent]:
+        pieces = [Piece("image", block, memoryview(index.encode())) for block, index in indexes.items()]
+        extents = []
+        for block, rank in ranks.items():
+            if rank.state is None:
+                continue
+            parts: list[Buffer] = [
+                part if isinstance(part, bytes) else rank.image.pages[part[0] :][: part[1]] for part in rank.state
+            ]
+            if sum(map(len, parts)) <= CHUNK_BYTES:
+                pieces.append(Piece("state", block, memoryview(b"".join(parts))))
+            else:  # joining the parts would take as much memory again
+                span = put_chunked(blobs, checkpoints.new_key("state", iteration, self._attempt), parts)
+                extents.append(Extent("state", block, span.key, 0, span.length, values.checksum(parts), span))
+        for extent in checkpoints.store(iteration, self._attempt, pieces):
+            spans = indexes[extent.block].spans if extent.kind == "image" else []
+            extents.append(structs.replace(extent, streams=tuple({(span.key, span.stream_bytes) for span in spans})))
+        return extents
+
+
+def _await_base(blobs: Blobs, key: str) -> list[ImageIndex]:
+    began = time.monotonic()
+    while (waited_s := time.monotonic() - began) < BASE_WAIT_S:
+        with suppress(DamagedError):
+            return read_document(blobs, key, list[ImageIndex])
+        time.sleep(0.02 + waited_s / 8)
+    return []
+
+
+def _files_of(indexes: Iterable[ImageIndex]) -> dict[str, Span]:
+    return {file.sha256: span for index in indexes for file, span in index.files}
+
+
+def _store_files(blobs: Blobs, key: str, files: Sequence[MappedFile]) -> dict[str, Span]:
+    if not files:
+        return {}
+    offsets = []
+    with ChunkWriter(blobs, key) as writer:
+        for file in files:
+            offsets.append(writer.written)
+            hasher = hashlib.sha256()
+            with open(file.path, "rb") as source:
+                while data := source.read(CHUNK_BYTES):
+                    hasher.update(data)
+                    writer.write(data)
+            if hasher.hexdigest() != file.sha256:
+                raise ChangedFileError(f"{file.path}, which a rank has mapped, changed while the rank was being saved")
+    return {file.sha256: writer.span.part(offset, file.size) for file, offset in zip(files, offsets, strict=True)}
+
+
+def _state_ranges(rank: SavedRank) -> Iterator[tuple[int, int, int]]:
+    """The whole pages that the block's state covers, as in `ImageIndex.from_state`."""
+    position = 0
+    for part in rank.state or ():
+        if isinstance(part, bytes):
+            position += len(part)
+            continue
+        offset, length = part
+        start, end = offset + -offset % PAGE_BYTES, offset + length - (offset + length) % PAGE_BYTES
+        if start < end:
+            yield start, position + start - offset, end - start
+        position += length
+
+
+def _hashes(rank: SavedRank) -> list[bytes]:
+    """Of each page. One that the state covers counts as zeros."""
+    pages, skipped = rank.image.pages, np.zeros(len(rank.image.pages) // PAGE_BYTES, bool)
+    assert len(pages) % PAGE_BYTES == 0
+    for start, _, length in _state_ranges(rank):
+        skipped[start // PAGE_BYTES : (start + length) // PAGE_BYTES] = True
+    return [
+        _ZEROS if skip else xxhash.xxh3_128_digest(pages[at : at + PAGE_BYTES])
+        for at, skip in zip(range(0, len(pages), PAGE_BYTES), skipped.tolist(), strict=True)
+    ]
+
+
+def _worth_keeping(known: Iterable[ImageIndex], wanted: set[bytes]) -> _Places:
+    """The wanted pages that are stored already, but for those in the streams of which least is still wanted."""
+    places: _Places = {}
+    for index in known:
+        streams = index.streams
+        places |= {digest: (streams[stream], page) for digest, stream, page in index.rows.tolist() if digest in wanted}
+    used = Counter((span.key, span.length) for span, _ in places.values())
+    kept, room = set[str](), MOST_KEPT * len(wanted) * PAGE_BYTES
+    for key, length in sorted(used, key=lambda stream: used[stream] / stream[1], reverse=True):
+        if length <= room and len(kept) < MOST_STREAMS:
+            kept.add(key)
+            room -= length
+    return {digest: place for digest, place in places.items() if place[0].key in kept}
+
+
+def _store_pages(blobs: Blobs, key: str, ranks: Iterable[tuple[SavedRank, list[bytes]]], stored: _Places) -> _Places:
+    numbers: dict[bytes, int] = {}
+    parts = []
+    for rank, hashes in ranks:
+        new = []
+        for page, digest in enumerate(hashes):
+            if digest != _ZEROS and digest not in stored and digest not in numbers:
+                numbers[digest] = len(numbers)
+                new.append(page)
+        parts += [rank.image.pages[first * PAGE_BYTES : end * PAGE_BYTES] for first, end in _runs(np.array(new))]
+    span = put_chunked(blobs, key, parts)
+    return {digest: (span, number) for digest, number in numbers.items()}
+
+
+def _runs(numbers: NDArray[np.integer]) -> Iterable[tuple[int, int]]:
+    """The start and the end of each run of consecutive numbers, which are in rising order."""
+    if not len(numbers):
+        return []
+    gaps = np.flatnonzero(np.diff(numbers) > 1)
+    return zip(numbers[np.r_[0, gaps + 1]].tolist(), (numbers[np.r_[gaps, -1]] + 1).tolist(), strict=True)
+
+
+def _index_of(rank: SavedRank, hashes: list[bytes], places: _Places, files: Mapping[str, Span]) -> ImageIndex:
+    streams: dict[str, tuple[int, Span]] = {}
+    rows = []
+    for digest in hashes:
+        if digest == _ZEROS:
+            rows.append((digest, NOT_STORED, 0))
+        else:
+            span, page = places[digest]
+            rows.append((digest, streams.setdefault(span.key, (len(streams), span))[0], page))
+    return ImageIndex(
+        FORMAT,
+        rank.image.head,
+        rank.record,
+        [span for _, span in streams.values()],
+        np.array(rows, PAGE_ROW).tobytes(),
+        [(file, files[file.sha256]) for file in rank.image.files],
+        list(_state_ranges(rank)),
+    )
+
+
+class StoredImage:
+    """One block's image in a checkpoint. Calls block, and raise `DamagedError` unless every byte is right."""
+
+    def __init__(self, reader: CheckpointReader, extents: Iterable[Extent], block: int) -> None:
+        self._reader, self._extents = reader, {extent.kind: extent for extent in extents if extent.block == block}
+        self._index = decode_index(reader.piece(self._extents["image"]))
+        self.record = self._index.record
+
+    def read(self) -> Image:
+        """The paths of its files are those of the host that saved it. `copy_file` gives any that this host lacks."""
+        index, rows = self._index, self._index.rows
+        pages = np.zeros((len(rows), PAGE_BYTES), np.uint8)
+        reads = [read for number, span in enumerate(index.streams) for read in _reads(span, rows, number)]
+        contents = in_background(partial(self._reader.chunks.read, part) for part, _ in reads)
+        for (part, targets), data in zip(reads, contents, strict=True):
+            stored = np.frombuffer(data, np.uint8).reshape(-1, PAGE_BYTES)
+            pages[targets] = stored[rows["page"][targets] - part.offset // PAGE_BYTES]
+        flat = pages.reshape(-1).data
+        if index.from_state:
+            self._put_back_state(flat)
+        return Image(index.head, flat, [file for file, _ in index.files])
+
+    def _put_back_state(self, pages: memoryview) -> None:
+        read = self._reader.ranges_of(self._extents["state"])
+        parts = [
+            (start + done, position + done, min(CHUNK_BYTES, length - done))
+            for start, position, length in self._index.from_state
+            for done in range(0, length, CHUNK_BYTES)
+        ]
+        contents = in_background(partial(read, position, length) for _, position, length in parts)
+        for (start, _, length), data in zip(parts, contents, strict=True):
+            pages[start : start + length] = data
+
+    def copy_file(self, sha256: str, destination: Path) -> None:
+        """Writes out a file that the image maps. After an error the destination may hold a part of it."""
+        with destination.open("wb") as file:
+            file.writelines(self._reader.chunks.stream(_files_of([self._index])[sha256]))
+
+
+def _reads(stream: Span, rows: NDArray[np.void], number: int) -> Iterator[tuple[Span, NDArray[np.intp]]]:
+    """The parts of stream `number` to read, one in each chunk at most, each with the image's pages that it holds."""
+    targets = np.flatnonzero(rows["stream"] == number)
+    targets = targets[np.argsort(rows["page"][targets], kind="stable")]
+    in_chunk = rows["page"][targets] // (CHUNK_BYTES // PAGE_BYTES)
+    for group in np.split(targets, np.flatnonzero(np.diff(in_chunk)) + 1):
+        first, last = rows["page"][group[[0, -1]]].tolist()
+        yield stream.part(first * PAGE_BYTES, (last + 1 - first) * PAGE_BYTES), group
