@@ -3,15 +3,14 @@
 An order returns at once. Events come later, on the event loop, and never from within an order. Orders take effect in
 the order given. An order that names no ranks is for all that are here, other than those that have been packed.
 
-    Start or Restore ──> running ──Flush──> flushed ──Capture──> detached ──Attach──> running
-                            ^──────CallOff─────┘                     └──Pack──> packed ──Drop──> gone
+    Start, Restore or Unpack ──> detached ──Attach──> running ──Capture──> detached ──Pack──> packed ──Drop──> gone
 
 A *placement* is one set of segments, listeners and keys. Its number is new within the attempt. Every worker of the
 placement gets `Open`, and then `Attach` with the contacts of all. A placement is never attached to twice.
 
 All that is known about one rank travels in its copy: its PMI table, its place in the input, its exit status. A rank
-that has ended is therefore captured, moved and restored like any other. After `Restore`, the events that still hold
-for a rank (`Fenced`, `Ended`) are sent again, before `Restored`.
+that has ended is therefore captured, moved and restored like any other. When a rank is brought back, the events
+that still hold for it (`Fenced`, `Ended`) are sent again, before `Restored`.
 """
 
 from collections.abc import Mapping, Sequence
@@ -31,7 +30,8 @@ class RankCopy:
     image: object | None = None  # None if the rank has ended, or is saved without an image
     record: bytes = b""  # the launcher's own facts about the rank; empty if it is saved without an image
     state: memoryview | None = None  # a Python job's `state`, as `job.values` serialises it
-    constant: memoryview | None = None
+    variables: memoryview | None = None
+    constant: memoryview | None = None  # only older releases stored it
 
 
 # Orders.
@@ -46,12 +46,13 @@ class Start:
 
 @dataclass(frozen=True)
 class Restore:
-    """Bring a rank back from a checkpoint: from its image, or else as a new process that is given its `state`.
+    """Begin an attempt from a checkpoint: from images, or else with new processes that are given their `state`.
 
-    Answered by `Restored` or `Unfit`. A rank that comes after `Attach` joins that placement by itself.
+    Each rank is answered for by `Restored` or `Unfit`. One that comes after `Attach` joins that placement by itself.
     """
 
-    copy: RankCopy
+    copies: Sequence[RankCopy]
+    trees: Sequence[object] = ()  # the job's files
     is_inherited: bool = False  # the state is another job's
 
 
@@ -81,7 +82,10 @@ class Open:
 
 @dataclass(frozen=True)
 class Attach:
-    """The ranks join the placement and run on, each as soon as its memory has been copied."""
+    """The ranks join the placement and run on, each as soon as its memory has been copied.
+
+    With no `Copy` or `Pack` before it, this calls off the last `Capture`, whether or not that has been answered.
+    """
 
     placement: int
     contacts: Mapping[int, bytes]  # from each worker's `Opened`
@@ -93,30 +97,18 @@ class Reserve:
 
 
 @dataclass(frozen=True)
-class Flush:
-    """The first half of a drain: the ranks send nothing new. Answered by `Flushed` or `Refused`."""
-
-    hold: int  # numbers the drain, and comes back in each answer
-
-
-@dataclass(frozen=True)
-class CallOff:
-    """Undo `Flush`, whether or not it has been answered. The ranks run on in their old placement."""
-
-
-@dataclass(frozen=True)
 class Capture:
-    """Every rank of the job has flushed. Detach all that are here, and freeze those that are to be moved or saved.
+    """Drain and detach every rank, as all workers do at this moment. Then freeze those that are to be moved or saved.
 
     Answered by `Captured` as soon as nothing can be refused any more, or else by `Refused`. Either way the ranks stay
     detached until `Attach`. Nothing counts as saved or moved until `Copy` or `Pack`, which may never come.
+    One capture is for a move or for a checkpoint, and never for both.
     """
 
-    hold: int
-    movers: Sequence[int]
-    images: bool = False  # every rank is to be saved whole
-    states: bool = False  # every rank's `state` is to be saved
-    constants: bool = False  # and its `constant`
+    hold: int  # numbers the capture, and comes back in the answer
+    movers: Sequence[int] = ()
+    images: bool = False  # every rank is to be saved whole, unless the job declares that `state` is all that it has
+    states: bool = False  # every rank's `state`, if it has one, and the job's files are to be saved
 
 
 @dataclass(frozen=True)
@@ -124,6 +116,7 @@ class Copy:
     """The capture becomes the checkpoint of `iteration`. Answered by `Copied`."""
 
     iteration: int
+    keep_from: int = 0  # no rollback will go to an earlier iteration
 
 
 @dataclass(frozen=True)
@@ -165,6 +158,11 @@ class Drop:
 
 
 @dataclass(frozen=True)
+class Halt:
+    """The program is cut short: kill every rank, with no `Ended` or `Crashed`, and keep its files for `Conclude`."""
+
+
+@dataclass(frozen=True)
 class PassFence:
     """Every rank of the job has reached this fence. Ranks that do not wait at it ignore the order."""
 
@@ -180,8 +178,6 @@ Order = (
     | Open
     | Attach
     | Reserve
-    | Flush
-    | CallOff
     | Capture
     | Copy
     | Describe
@@ -189,6 +185,7 @@ Order = (
     | Pack
     | Unpack
     | Drop
+    | Halt
     | PassFence
 )
 
@@ -225,11 +222,6 @@ class Concluded:
 class Opened:
     placement: int
     contact: bytes  # all that other workers need in order to reach the ranks here
-
-
-@dataclass(frozen=True)
-class Flushed:
-    hold: int
 
 
 @dataclass(frozen=True)
@@ -344,7 +336,6 @@ Event = (
     | Stepped
     | Concluded
     | Opened
-    | Flushed
     | Captured
     | Refused
     | Copied
