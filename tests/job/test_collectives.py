@@ -12,7 +12,7 @@ from ebbtide.job.engine import collective_calls
 from ebbtide.job.engine.collectives import WORLD, Call, Collector
 from ebbtide.job.engine.fiber import Fiber
 from ebbtide.job.engine.local_group import LocalGroup
-from ebbtide.job.engine.reductions import operand
+from ebbtide.job.reductions import operand
 from ebbtide.job.values import dumps
 from tests.job.rig import assert_same_bits_anywhere, each_block, job_of
 

@@ -17,6 +17,8 @@ For the rest of Ebbtide:
     spec        the records that describe a submitted job
     values      the encoding of states, messages and results; `numerics` and `frozen` support it
     output      the records of what blocks publish; `tiles` reads arrays that are stored in parts
+    buffers     checks the arrays that are passed to calls, and pairs up their elements
+    reductions  fixes the order of the arithmetic in a reduction
     engine/     runs one worker's blocks, and matches their messages
     ranks/      gives each block its own variables, and saves and restores them
     loading/    finds a job's files, ships them, and imports them

@@ -175,7 +175,7 @@ MUTANTS = [
         "unlike-dtypes",
         "Both ends of a message have the same byte order, unit and fields",
         "tests/job/test_like_mpi4py.py::test_unlike_types_are_refused",
-        ("job/engine/buffers.py", "if sent.dtype != type_name(target.dtype):", "if False:"),
+        ("job/buffers.py", "if sent.dtype != type_name(target.dtype):", "if False:"),
     ),
     mutant(
         "shipped-mixed",

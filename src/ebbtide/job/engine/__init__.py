@@ -5,9 +5,8 @@ fiber               one running block, and the steps that every call is made of:
 point_to_point      `send`, `Isend`, `exchange` and the other calls between two blocks
 mailbox             matches messages with receives
 rendezvous          large messages, which are copied straight from the sender's memory to the receiver's
-buffers             checks the arrays that are passed to calls, and pairs up their elements
 collective_calls    `allreduce`, `gather`, `Split` and the other collective calls; `alltoall` has `Alltoall`
 local_group         combines what one worker's blocks pass to a collective call
-collectives         combines the contributions of workers; `reductions` fixes the order of the arithmetic
+collectives         combines the contributions of workers
 critical_path       estimates how long the same work would have taken under MPI
 """

@@ -11,8 +11,8 @@ from typing import TYPE_CHECKING, cast
 
 import numpy as np
 
+from ebbtide.job import buffers
 from ebbtide.job.api import Array, JobError
-from ebbtide.job.engine import buffers
 from ebbtide.job.engine.collectives import Call, call_on, mismatch
 from ebbtide.job.engine.critical_path import Burst
 from ebbtide.job.engine.local_group import LocalGroup

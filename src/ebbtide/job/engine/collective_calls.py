@@ -10,8 +10,9 @@ from typing import Any, cast
 
 import numpy as np
 
+from ebbtide.job import buffers, reductions
 from ebbtide.job.api import Array, Group, JobError, Op
-from ebbtide.job.engine import alltoall, buffers, reductions
+from ebbtide.job.engine import alltoall
 from ebbtide.job.engine.collectives import ALLGATHER, BROADCAST, GATHER, SCATTER, Call, CollectiveResult, call_on
 from ebbtide.job.engine.local_group import LocalGroup
 from ebbtide.job.engine.mailbox import COLLECTED, MAX_CONTEXT, Pending

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec import Struct
 
 from ebbtide.job.api import JobError
-from ebbtide.job.engine.reductions import REDUCTIONS, reduce
+from ebbtide.job.reductions import REDUCTIONS, reduce
 from ebbtide.job.spec import MAX_BLOCKS
 from ebbtide.job.values import dumps, loads
 

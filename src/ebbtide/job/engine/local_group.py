@@ -3,7 +3,8 @@
 from collections.abc import Collection, Sequence
 from typing import Any
 
-from ebbtide.job.engine import collectives, reductions
+from ebbtide.job import reductions
+from ebbtide.job.engine import collectives
 from ebbtide.job.engine.collectives import WORLD, Call, CollectiveResult, Contribution
 
 _BLOCKS_NAMED = 6

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec import Struct
 
 from ebbtide.job.api import Array, JobError, Request
-from ebbtide.job.engine.buffers import Layout, as_it_travels, bytes_of, in_memory_order, place, to_fill
+from ebbtide.job.buffers import Layout, as_it_travels, bytes_of, in_memory_order, place, to_fill
 from ebbtide.job.engine.rendezvous import OnRead, RendezvousMessage, Spans, SpanWriter
 from ebbtide.job.values import loads, stays_put
 

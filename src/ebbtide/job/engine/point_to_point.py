@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from ebbtide.job.api import ANY_SOURCE, PROC_NULL, Array, Group, JobError, Peer, Request
-from ebbtide.job.engine.buffers import as_it_travels, bytes_of, checked, layout_of, writable
+from ebbtide.job.buffers import as_it_travels, bytes_of, checked, layout_of, writable
 from ebbtide.job.engine.mailbox import (
     BYTES,
     ELEMENT_KEYS,

@@ -1,7 +1,7 @@
 """Reductions of one float over all blocks, through a table in shared memory, for a job that is on one machine.
 
 Each worker writes the values of its subtrees in its row, waits until the table is full, and combines all the values in
-the fixed order of `job.engine.reductions`. So the result is the same as by messages, with no work for a leader.
+the fixed order of `job.reductions`. So the result is the same as by messages, with no work for a leader.
 
 Starting. Once an epoch has had many such reductions, the leader offers a table with each result. When all workers have
 opened it, the leader says so with a result, and the table is in use from the next collective to the end of the epoch.
@@ -20,7 +20,7 @@ from mmap import mmap
 
 import numpy as np
 
-from ebbtide.job.engine import reductions
+from ebbtide.job import reductions
 from ebbtide.job.engine.collectives import WORLD, Call, CollectiveResult, Contribution, call_on
 from ebbtide.protocol import peer
 from ebbtide.transport.allreduce_table import AllreduceTable, table_bytes
