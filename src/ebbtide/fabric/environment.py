@@ -1,0 +1,95 @@
+"""The variables that make a stock MPICH, or Open MPI 4.1, run on the message library."""
+
+import functools
+import importlib
+import importlib.metadata
+import re
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+
+from ebbtide.fabric import formats, library
+
+EAGER_BYTES = 256 << 10  # a longer message waits for its receive, and so takes no memory at the receiver
+
+_MPICH = {
+    "MPIR_CVAR_CH4_NETMOD": "ofi",
+    "MPIR_CVAR_NOLOCAL": "1",  # every rank is a node of its own, so no algorithm depends on the placement
+    "MPIR_CVAR_PMI_VERSION": "1",
+    "MPIR_CVAR_CH4_OFI_ENABLE_SHARED_AV": "1",  # spares the exchange of addresses
+    "MPIR_CVAR_CH4_OFI_EAGER_THRESHOLD": str(EAGER_BYTES),
+    "MPIR_CVAR_CH4_OFI_RNDV_PROTOCOL": "direct",
+    "FI_PROVIDER": "ebbtide",
+    "HWLOC_SYNTHETIC": "pu:1",  # the machine under a rank changes, so MPI need not study it
+    # UCX is linked in but unused. These keep it from patching libc and from catching signals.
+    "UCX_MEM_EVENTS": "no",
+    "UCX_MEM_MMAP_HOOK_MODE": "none",
+    "UCX_HANDLE_ERRORS": "none",
+}
+_OPEN_MPI = {
+    "FLUX_JOB_ID": "1",  # its component for the Flux scheduler loads any library that speaks PMI-1
+    "OMPI_MCA_pmix": "flux",
+    "OMPI_MCA_pml": "cm",
+    "OMPI_MCA_mtl": "ofi",
+    "OMPI_MCA_btl": "self",
+    "OMPI_MCA_osc": "pt2pt",
+    "OMPI_MCA_shmem": "mmap",
+    "OMPI_MCA_opal_event_include": "poll",
+    "OMPI_MCA_sharedfp": "lockedfile",
+}
+
+
+def job_environment(ranks: int, inherited: Mapping[str, str], mpi_folder: str | None = None) -> dict[str, str]:
+    """`inherited`, with what all ranks of a job need. A template that ranks are forked from needs it too.
+
+    `mpi_folder` is where a rank sees the folder that `link_mpi` has filled. Only compiled programs need one.
+    """
+    folder = library.library_folder()
+    # Another launcher's variables, as in a Slurm allocation, would send MPI to that launcher.
+    environment = {name: value for name, value in inherited.items() if not name.startswith(("PMI_", "PMIX_"))}
+    environment |= _MPICH | _OPEN_MPI
+    environment |= dict.fromkeys(["PMI_SIZE", "OMPI_COMM_WORLD_SIZE"], str(ranks))
+    environment |= {
+        "PMI_FD": str(formats.PMI_FD),
+        "FLUX_PMI_LIBRARY_PATH": str(folder / library.PMI),
+        "EBBTIDE_LIBCRYPTO": _libcrypto(),
+    }
+
+    def prepend(name: str, entry: str) -> None:
+        environment[name] = f"{entry}:{environment[name]}" if environment.get(name) else entry
+
+    if " " in str(folder):  # the loader splits LD_PRELOAD at spaces too
+        prepend("LD_LIBRARY_PATH", str(folder))
+        prepend("LD_PRELOAD", library.FABRIC)
+    else:
+        prepend("LD_PRELOAD", str(folder / library.FABRIC))
+    if mpi_folder:
+        prepend("LD_LIBRARY_PATH", mpi_folder)
+    return environment
+
+
+def rank_environment(rank: int) -> dict[str, str]:
+    """What one rank needs besides. Nothing reads it before `MPI_Init`, so it may be set after a fork."""
+    return dict.fromkeys(["PMI_RANK", "OMPI_COMM_WORLD_RANK"], str(rank))
+
+
+def link_mpi(folder: Path) -> None:
+    """Fills a folder with links, through which a program built against any MPICH loads that of the `mpich` package.
+
+    Other builds may lack the support for libfabric, as Debian's does.
+    """
+    files = importlib.metadata.files("mpich") or []
+    [mpi] = (Path(file.locate()).resolve() for file in files if file.name == "libmpi.so.12")
+    folder.mkdir(parents=True, exist_ok=True)
+    # The library looks for its own dependencies in `mpich`, beside the name by which it was found.
+    for name, target in {"libmpi.so.12": mpi, "libmpich.so.12": mpi, "mpich": mpi.with_name("mpich")}.items():
+        with suppress(FileExistsError):
+            (folder / name).symlink_to(target)
+
+
+@functools.cache
+def _libcrypto() -> str:
+    """The OpenSSL library that this Python uses; or the system's, for a Python that has its own built in."""
+    importlib.import_module("ssl")
+    mapped = re.search(r" (/.*/libcrypto\.so[.\d]*)$", Path("/proc/self/maps").read_text(), re.MULTILINE)
+    return mapped[1] if mapped else "libcrypto.so.3"

@@ -1,0 +1,94 @@
+"""What a rank's message library and its MPI tell their worker."""
+
+from enum import IntEnum
+
+from msgspec import Struct
+
+
+class Counters(Struct, frozen=True):
+    """A rank's totals over its whole life. The times advance whenever the rank sends, receives or waits."""
+
+    messages_sent: int = 0
+    messages_taken: int = 0  # have arrived whole, whether or not the program has received them
+    bytes_sent: int = 0
+    bytes_taken: int = 0
+    collectives: int = 0  # blocking collectives over all ranks, at whose door the rank has arrived
+    pcontrols: int = 0  # calls of `MPI_Pcontrol`
+    waits: int = 0  # stretches of work that ended in a wait
+    awaited: int = -1  # with `idle_s`: the sender that the rank's oldest open receive names, or -1
+    epoch: int = 0  # the one that `clock_s` belongs to
+    work_s: float = 0.0  # processor time outside the library and outside waits
+    wait_s: float = 0.0
+    wait_cpu_s: float = 0.0  # the part of `wait_s` in which the rank held a core
+    clock_s: float = 0.0  # what this epoch would have taken so far under an ideal MPI, on the same workers
+    idle_s: float = 0.0  # for how long the rank has been in a wait in which nothing has happened; 0 if it is in none
+
+
+class DoorKind(IntEnum):
+    COLLECTIVE = 0
+    PCONTROL = 1
+
+
+class Door(Struct, frozen=True):
+    """The moment before a rank's `number`-th call of a kind, counted from 1."""
+
+    number: int
+    kind: DoorKind = DoorKind.COLLECTIVE
+
+
+class LinkFault(IntEnum):
+    CUT = 0  # the connection ended or timed out, and bytes may be lost
+    FORGED = 1  # a record failed its check, and nothing from it was used
+    UNREACHABLE = 2  # no link could be made for a long time; nothing is lost, and the rank keeps dialling
+
+
+class Joined(Struct, frozen=True):
+    """A process of the rank is in `MPI_Init`. A script may run several MPI programs, one after the other."""
+
+    pid: int
+
+
+class Left(Struct, frozen=True):
+    """That process is through `MPI_Finalize`, which it leaves only once every rank has entered it."""
+
+
+class Detached(Struct, frozen=True):
+    """The latest drain is complete."""
+
+
+class AtDoor(Struct, frozen=True):
+    """The rank has come to the door that was asked for, or to the first one after it."""
+
+    door: Door
+    held: bool
+    counters: Counters
+
+
+class Broken(Struct, frozen=True):
+    """The link to rank `peer` has failed. If bytes may be lost, no drain of this rank will ever complete."""
+
+    peer: int
+    fault: LinkFault
+    cause: str
+
+
+class Fence(Struct, frozen=True):
+    """The rank waits until all ranks have come as far, and then needs the values of all. Only Open MPI does this."""
+
+    number: int  # how many fences the rank has passed in its life
+    values: dict[str, str]
+
+
+class Aborted(Struct, frozen=True):
+    """The program has called `MPI_Abort`, or MPI has met a fatal error."""
+
+    status: int
+
+
+class Unsupported(Struct, frozen=True):
+    """The program needs something that cannot work here, so the job must fail."""
+
+    cause: str
+
+
+Event = Joined | Left | Detached | AtDoor | Broken | Fence | Aborted | Unsupported

@@ -1,0 +1,69 @@
+"""Finds the compiled message library, and builds it with the compiler of the `ziglang` package.
+
+The library's folder is named after a digest of its sources, so a stale build is never found. The wheel's build runs
+this file alone, which is why it imports nothing of Ebbtide.
+"""
+
+import fcntl
+import functools
+import hashlib
+import importlib.util
+import os
+import platform
+import subprocess
+import sys
+import tempfile
+from collections.abc import Sequence
+from pathlib import Path
+
+FABRIC, PMI = "libfabric.so.1", "libpmi.so"
+SOURCES = Path(__file__).parent / "c"
+_BUILT = Path(__file__).parent / "built"
+GLIBC = "2.28"  # the oldest that the `mpich` wheel runs on
+
+
+class BuildError(Exception):
+    pass
+
+
+@functools.cache
+def library_folder() -> Path:
+    """The folder that holds `FABRIC` and `PMI`. In a checkout whose C has changed, this builds them first."""
+    digest = hashlib.sha256(platform.machine().encode() + Path(__file__).read_bytes())
+    for source in sorted([*SOURCES.glob("*.[ch]"), *SOURCES.glob("*.map")]):
+        digest.update(source.read_bytes())
+    folder = _BUILT / digest.hexdigest()[:16]
+    if not folder.exists():
+        _build_once(folder)
+    return folder
+
+
+def compile_into(folder: Path, compiler: Sequence[str]) -> None:
+    """`compiler` is a command with its options, so that tests can build with sanitizers."""
+    common = [*compiler, "-std=gnu11", "-D_GNU_SOURCE", "-Wall", "-shared", "-fPIC", "-fvisibility=hidden"]
+    fabric = [str(source) for source in sorted(SOURCES.glob("*.c")) if source.name != "pmi.c"]
+    linking = ["-pthread", "-ldl", f"-Wl,-z,now,-soname,{FABRIC}", f"-Wl,--version-script={SOURCES / 'versions.map'}"]
+    with tempfile.TemporaryDirectory() as cache:
+        caches = dict.fromkeys(["ZIG_GLOBAL_CACHE_DIR", "ZIG_LOCAL_CACHE_DIR"], cache)
+        for name, inputs in (FABRIC, fabric + linking), (PMI, [str(SOURCES / "pmi.c")]):
+            command = [*common, *inputs, "-o", str(folder / name)]
+            done = subprocess.run(command, env=os.environ | caches, capture_output=True, text=True)
+            if done.returncode:
+                raise BuildError(f"the message library does not compile:\n{done.stderr}")
+
+
+def _build_once(folder: Path) -> None:
+    if not importlib.util.find_spec("ziglang"):
+        raise BuildError("the message library is not built from these sources: run `pip install ziglang`, and retry")
+    _BUILT.mkdir(exist_ok=True)
+    with open(_BUILT / "lock", "w") as lock, tempfile.TemporaryDirectory(dir=_BUILT) as scratch:
+        fcntl.flock(lock, fcntl.LOCK_EX)  # many workers may start at once
+        if not folder.exists():
+            (unfinished := Path(scratch) / "library").mkdir()
+            target = f"{platform.machine()}-linux-gnu.{GLIBC}"
+            compile_into(unfinished, [sys.executable, "-m", "ziglang", "cc", "-target", target, "-O2", "-s"])
+            unfinished.rename(folder)
+
+
+if __name__ == "__main__":
+    print(library_folder())
