@@ -1,0 +1,130 @@
+"""The files of a job whose ranks are processes, as a checkpoint keeps them.
+
+    jobs/<id>/written/<iteration>-<attempt>-<nonce>    what had changed in one tree, or a long listing; with parity
+
+A *tree* is one directory of the job: the one that all ranks share, or a rank's own. Its *listing* has an entry for each
+name that differs from the files that the job shipped. A manifest holds a `SavedTree` for each tree, and a piece of a
+file that has not changed stays where an earlier checkpoint stored it.
+"""
+
+import os
+import stat
+import zlib
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import PurePosixPath
+
+import msgspec
+from msgspec import Struct, structs
+
+from ebbtide.store.blobs import Objects
+from ebbtide.store.chunks import INLINE_VALUE_BYTES, ChunkReader, ChunkWriter, Span, put_chunked
+from ebbtide.store.files import ABOVE, StoredFile
+
+PIECE_BYTES = 1 << 20  # files are compared, journalled and stored in pieces of this size, which is part of the format
+SHARED = -1  # in place of a rank: the tree that all ranks share
+ELSEWHERE = -2  # in place of a rank: files outside the job's directory, by absolute path and without their contents
+
+
+class Entry(Struct, frozen=True, array_like=True):
+    """A file, folder or link; or, with a mode of 0, the removal of a shipped one."""
+
+    path: bytes  # from the top of the tree
+    mode: int = 0
+    size: int = 0
+    modified_ns: int = 0
+    target: bytes = b""  # of a symbolic link
+    inode: int = 0  # entries of one listing that have the same number are hard links to one file
+    checksums: bytes = b""  # eight bytes for each piece
+    spans: list[Span] = []  # the contents, in order
+    written_in: int = 0  # in a rank's own tree, the last iteration in which the rank changed this name
+
+    def part(self, start: int, length: int) -> Iterator[Span]:
+        """The spans that hold this range of the contents."""
+        for span in self.spans:
+            if (first := max(start, 0)) < (end := min(start + length, span.length)):
+                yield span.part(first, end - first)
+            start -= span.length
+
+
+class SavedTree(Struct, frozen=True, array_like=True):
+    """One tree at one boundary."""
+
+    rank: int  # or SHARED, or ELSEWHERE
+    attempt: int
+    interval: int  # of that attempt's undo journal: the one that began at this boundary
+    start: str  # the ranks' first working directory, from the top of the tree
+    listing: bytes | Span = b""  # compressed; a long one is stored by itself
+    streams: list[str] = []  # the keys of all the streams that the tree needs
+    size_bytes: int = 0  # of its files
+    uses: bytes = b""  # which names the rank has used, and how: see `directory/sharing.py`
+
+    def entries(self, reader: ChunkReader) -> list[Entry]:
+        data = reader.read(self.listing) if isinstance(self.listing, Span) else self.listing
+        return msgspec.msgpack.decode(zlib.decompress(data), type=list[Entry]) if data else []
+
+    def with_entries(self, entries: Sequence[Entry], objects: Objects, key: str) -> "SavedTree":
+        """Stores the listing under `key`, if it is too long for a manifest."""
+        data = zlib.compress(msgspec.msgpack.encode(entries), 1) if entries else b""
+        spans = [span for entry in entries for span in entry.spans]
+        listing = put_chunked(objects, key, [data]) if len(data) > INLINE_VALUE_BYTES else data
+        streams = {span.key for span in spans} | ({key} if isinstance(listing, Span) else set())
+        size_bytes = sum(span.length for span in spans)
+        return structs.replace(self, listing=listing, streams=sorted(streams), size_bytes=size_bytes)
+
+
+def streams_of_trees(trees: Iterable[SavedTree]) -> set[str]:
+    """The keys of the streams that garbage collection must spare."""
+    return {key for tree in trees for key in tree.streams}
+
+
+def spans_of(reader: ChunkReader, trees: Iterable[SavedTree]) -> list[Span]:
+    """The contents of all the trees' files. Raises `DamagedError` if a listing is lost."""
+    return [span for tree in trees for entry in tree.entries(reader) for span in entry.spans]
+
+
+def copy_tree(reader: ChunkReader, tree: SavedTree, objects: Objects, key: str, listing_key: str) -> SavedTree:
+    """A tree that needs nothing but the two given streams."""
+    entries, offsets = tree.entries(reader), []
+    with ChunkWriter(objects, key) as writer:
+        for entry in entries:
+            offsets.append(writer.written)
+            for data in (data for span in entry.spans for data in reader.stream(span)):
+                writer.write(data)
+    copies = [
+        structs.replace(entry, spans=[writer.span.part(offset, entry.size)] if entry.spans else [])
+        for entry, offset in zip(entries, offsets, strict=True)
+    ]
+    return tree.with_entries(copies, objects, listing_key)
+
+
+def versions_by_path(reader: ChunkReader, trees: Iterable[SavedTree]) -> dict[bytes, list[tuple[SavedTree, Entry]]]:
+    """Each tree's version of each name. The first keeps the name: it is the shared one, or the last written."""
+    versions = defaultdict[bytes, list[tuple[SavedTree, Entry]]](list)
+    for tree in trees:
+        for entry in tree.entries(reader) if tree.rank != ELSEWHERE else ():
+            versions[entry.path].append((tree, entry))
+    for found in versions.values():
+        found.sort(key=lambda one: (one[0].rank != SHARED, -one[1].written_in, one[0].rank))
+    return dict(sorted(versions.items()))
+
+
+def files_to_fetch(reader: ChunkReader, trees: Sequence[SavedTree]) -> list[StoredFile]:
+    """The regular files, as a client fetches them. If several ranks wrote one name, every rank's part is listed."""
+    versions = {
+        _fetched_name(path, found[0][0].start): found for path, found in versions_by_path(reader, trees).items()
+    }
+    files, taken = [], set(versions)
+    for name, found in versions.items():
+        for place, (tree, entry) in enumerate(one for one in found if stat.S_ISREG(one[1].mode)):
+            path = PurePosixPath(name)
+            while place and str(path) in taken:
+                path = path.with_stem(f"{path.stem}.rank-{tree.rank}")
+            taken.add(str(path))
+            files.append(StoredFile(str(path), tree.rank, 0, entry.modified_ns, "", entry.spans, mode=entry.mode))
+    return files
+
+
+def _fetched_name(path: bytes, start: str) -> str:
+    parts = os.path.relpath(b"/" + path, os.fsencode(f"/{start}")).decode(errors="backslashreplace").split("/")
+    return "/".join(ABOVE if part == ".." else part for part in parts)
