@@ -9,6 +9,7 @@ import glob
 import os
 import resource
 import signal
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -16,6 +17,7 @@ from pathlib import Path
 _libc = ctypes.CDLL(None, use_errno=True)
 _MFD_CLOEXEC = 1
 _M_ARENA_MAX = -8
+_CPUCLOCK_SCHED = 2
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 # The C library has wrapped these only since 2022. Their numbers are the same on x86, Arm, Power and RISC-V.
 _PIDFD_SEND_SIGNAL, _PIDFD_OPEN, _PIDFD_GETFD = 424, 434, 438
@@ -84,6 +86,23 @@ def name_file_limit(cause: str) -> str:
     """Adds this process's limit on open files to the text of an error, if the error is that a process ran out."""
     ran_out = os.strerror(errno.EMFILE) in cause and "ulimit" not in cause
     return f"{cause} (the limit is {file_limit()}; see ulimit -Hn)" if ran_out else cause
+
+
+def current_cpu() -> int:
+    return _checked(_libc.sched_getcpu())
+
+
+def process_cpu_s(pid: int) -> float:
+    """The processor time of all of a process's threads. Raises `OSError` if it has ended."""
+    return time.clock_gettime(~pid << 3 | _CPUCLOCK_SCHED)  # the clock that clock_getcpuclockid(3) would name
+
+
+def private_bytes(pid: int) -> int:
+    """A process's resident memory that no file holds. 0 if it has ended."""
+    with suppress(OSError):
+        _, resident, shared, *_ = map(int, Path(f"/proc/{pid}/statm").read_bytes().split())
+        return (resident - shared) * resource.getpagesize()
+    return 0
 
 
 def name_process(name: str) -> None:

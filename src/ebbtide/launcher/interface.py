@@ -13,13 +13,16 @@ that has ended is therefore captured, moved and restored like any other. When a 
 that still hold for it (`Fenced`, `Ended`) are sent again, before `Restored`.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Protocol
 
+from ebbtide.autoscale.priority import Priority
 from ebbtide.job.output import Emitted
 from ebbtide.protocol.control import Blame
 from ebbtide.store.blobs import Buffer
+from ebbtide.store.images import SavedRank
 
 
 @dataclass(frozen=True)
@@ -27,11 +30,12 @@ class RankCopy:
     """One rank in a checkpoint. Its memory stays unchanged until the next `Capture` that saves."""
 
     rank: int
-    image: object | None = None  # None if the rank has ended, or is saved without an image
-    record: bytes = b""  # the launcher's own facts about the rank; empty if it is saved without an image
-    state: memoryview | None = None  # a Python job's `state`, as `job.values` serialises it
+    saved: SavedRank | None = None  # None without images. A restore needs only its image and its record.
+    state: memoryview | None = None  # without images: a Python job's `state`, as `job.values` serialises it
     variables: memoryview | None = None
     constant: memoryview | None = None  # only older releases stored it
+    # For a restore: `StoredImage.copy_file`, made to wait out an outage of the store. It is called on a thread.
+    copy_file: Callable[[str, Path], None] | None = None
 
 
 # Orders.
@@ -170,6 +174,14 @@ class PassFence:
     values: Mapping[str, str]  # from all ranks
 
 
+@dataclass(frozen=True)
+class Prioritise:
+    """The job's place in the queue for cores, as in `peer.Go`."""
+
+    priority: Priority | None
+    share: float
+
+
 Order = (
     Start
     | Restore
@@ -187,6 +199,7 @@ Order = (
     | Drop
     | Halt
     | PassFence
+    | Prioritise
 )
 
 
@@ -320,6 +333,14 @@ class Failed:
     """The job cannot go on, and no rollback would help: a Python job has raised, or the program cannot be started."""
 
     cause: str
+    needs_setup: bool = False  # an older release's checkpoint cannot be resumed, but a start from setup would work
+
+
+@dataclass(frozen=True)
+class Damaged:
+    """A part of the checkpoint that is being restored is missing or corrupt."""
+
+    cause: str
 
 
 @dataclass(frozen=True)
@@ -350,6 +371,7 @@ Event = (
     | Ended
     | Aborted
     | Failed
+    | Damaged
     | Crashed
 )
 
@@ -375,6 +397,7 @@ class Usage:
     sent_bytes: int = 0
     memory_bytes: int = 0
     spans: Sequence[tuple[float, float]] = ()  # when the worker had a core, for the history
+    on_core_s: float = 0.0  # the part of `timings` that lies within `spans`
 
 
 @dataclass(frozen=True)

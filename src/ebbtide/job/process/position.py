@@ -63,6 +63,12 @@ class Tracker:
     def record_in(self, memory: memoryview) -> None:
         self.words = memory.cast("q")
 
+    def show(self, position: Position | None) -> None:
+        """Records where another process is: a rank of this worker."""
+        block, iteration, activity, waits = position or Position(-1, -1, "")
+        words = self.words
+        words[BLOCK], words[_ITERATION], words[_ACTIVITY], words[_WAITS] = block, iteration, _CODES[activity], waits
+
     def enter(self, activity: str, iteration: int = -1, block: int = -1) -> None:
         self._depth += 1
         if self._depth == 1:

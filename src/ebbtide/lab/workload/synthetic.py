@@ -8,6 +8,7 @@ every block's whole state. So one wrong bit in any block, message or iteration c
 import math
 import random
 import struct
+import time
 from typing import Any
 
 import msgspec
@@ -16,9 +17,10 @@ from xxhash import xxh3_64_intdigest, xxh3_128_digest, xxh3_128_hexdigest
 
 import ebbtide
 from ebbtide.job.process.position import tracker
-from ebbtide.lab.workload.compute import ComputeSpender, SleepSpender
+from ebbtide.lab.workload.compute import ComputeSpender, RankSpender, SleepSpender
 from ebbtide.lab.workload.costs import Costs
 from ebbtide.lab.workload.format import Job, Kind
+from ebbtide.rank import channel
 
 ROWS = 64
 EXCHANGES = {"stencil": 1, "relaxation": 2, "sweep": 0}
@@ -58,6 +60,12 @@ def first_state(job: Job, seed: int, block: int) -> dict[str, Any]:
     return {"rows": np.random.PCG64([_key(job, seed), block]).random_raw((ROWS, width)), "turn": 0, "hash": block}
 
 
+def _spender(speed: float, kind: Kind, real: bool) -> RankSpender | ComputeSpender | SleepSpender:
+    if to_worker := channel.current():
+        return RankSpender(to_worker, speed, kind, real)
+    return ebbtide.once(ComputeSpender, speed, kind) if real else ebbtide.once(SleepSpender, speed)
+
+
 class Synthetic(ebbtide.Job):
     """`job` is one entry of a workload's `jobs`. With no `speed` it spends no costs, and gives the same answer."""
 
@@ -68,15 +76,13 @@ class Synthetic(ebbtide.Job):
         self._spec, self._seed = spec, seed
         self._partners = ebbtide.once(partners_of, spec, seed)
         self._costs = ebbtide.once(Costs, spec, seed)
-        self._spender = speed and (
-            ebbtide.once(ComputeSpender, speed, spec.kind) if real else ebbtide.once(SleepSpender, speed)
-        )
+        self._spender = speed and _spender(speed, spec.kind, real)
 
     def setup(self, block: ebbtide.Block) -> dict[str, Any]:
         return first_state(self._spec, self._seed, block.index)
 
     def step(self, block: ebbtide.Block, state: dict[str, Any]) -> bool:
-        spender, clock = self._spender, tracker.clock
+        spender, clock = self._spender, time.thread_time if channel.current() else tracker.clock
         # The whole cost comes before the first exchange. Then no worker waits in mid-iteration for a sleeping
         # neighbour, and an iteration takes what the workload says: the busiest worker's costs, plus `serial_s`.
         if spender:

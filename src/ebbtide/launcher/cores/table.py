@@ -3,7 +3,8 @@
 There is no scheduler process. Whoever changes the table then hands the free cores to the best waiters, in the order
 that `autoscale.priority` defines. A holder normally gives way between two blocks. One that stays in a block for over
 `TURN_S` while a better worker waits is suspended with SIGSTOP, with its child programs, and continued when it is the
-best waiter again. See journal/core-scheduler.md.
+best waiter again. A worker whose ranks are processes pauses them itself, and is sent no signal. See
+journal/core-scheduler.md.
 
 No result depends on the table. If a process is killed or stopped in the middle of a change, at worst two workers share
 a core until their blocks end.
@@ -31,7 +32,7 @@ REVIEW_GAP_S = 0.005  # however many workers wait, the table is reviewed no more
 NOBODY = 0  # places are numbered from 1
 WHOLE = -1e12  # the deadline of a worker that keeps a whole core
 _INELIGIBLE_S = 1e9  # added to the deadline of a worker whose job has used up its claim
-_COLUMNS = 15
+_COLUMNS = 16
 _WAITER_COLUMNS = [0, 1, 2, 6, 7, 9]  # those that order the waiters
 
 
@@ -74,18 +75,19 @@ class CoreTable:
         self.waiting, self.pid, self.job, self.socket_name, self.suspended_at, self.suspended_s = columns[7:13]
         self.holder = columns[13][: cores.count]  # by core
         self.best_waiter, self.crowded, self._reviewed_at = (columns[14][word : word + 1] for word in range(3))
+        self._pauses_itself = columns[15]
         self._words = words
         self.socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._to_wake: list[int] = []
         self._own_place = NOBODY
 
-    def join(self, job: int) -> int:
+    def join(self, job: int, pauses_itself: bool = False) -> int:
         """Returns this process's place. From now on, `socket` becomes readable when it should look at the table."""
         self.socket.bind("")  # the kernel picks a name of five hex digits, with no file
         self._history.note("shares_cores", pid=os.getpid(), cores=len(self.holder))
         with self.changing():
             self._own_place = place = self.pid.tolist().index(0, 1)
-            self.pid[place], self.job[place] = os.getpid(), job
+            self.pid[place], self.job[place], self._pauses_itself[place] = os.getpid(), job, pauses_itself
             self.socket_name[place], self.suspended_s[place] = int(self.socket.getsockname()[1:], 16), 0.0
         return place
 
@@ -201,7 +203,8 @@ class CoreTable:
         self.holder[core] = NOBODY
         now = time.perf_counter()  # see `_grant`
         self._history.note("core_taken", pid=pid, at=round(now, 6))
-        if linux.is_running(pid):  # the scheduler must not continue a process that someone else has stopped
+        # The scheduler must not continue a process that someone else has stopped.
+        if not self._pauses_itself[worst] and linux.is_running(pid):
             self.suspended_at[worst], self.waiting[worst] = now, 1.0
             _signal_all(linux.with_descendants(pid), signal.SIGSTOP)
         return core

@@ -22,12 +22,19 @@ class Turns:
     It never blocks. `wake` is called when a core may have been granted, or when another worker needs this one's.
     """
 
-    def __init__(self, table: CoreTable, job: str, speed: float, wake: Callable[[], None] = lambda: None) -> None:
+    def __init__(
+        self,
+        table: CoreTable,
+        job: str,
+        speed: float,
+        wake: Callable[[], None] = lambda: None,
+        pauses_itself: bool = False,
+    ) -> None:
         self._wake = wake
         self.whole = True  # it keeps its core through its waits
         self.queued_since = 0.0  # when it began to wait for a core, or 0
         self._table, self._burst_s, self._loop = table, BURST_S / speed, asyncio.get_running_loop()
-        self._place = place = table.join(zlib.crc32(job.encode()))
+        self._place = place = table.join(zlib.crc32(job.encode()), pauses_itself)
         self._core: int | None = None
         self._review: asyncio.TimerHandle | None = None
         self._busy_since = self._idle_since = 0.0  # of the stretch that counts as used, and of the wait within it; or 0
@@ -40,6 +47,11 @@ class Turns:
         self.clock: Callable[[], float] = lambda: perf_counter() - suspended_s[place]  # stands still while suspended
         self._loop.add_reader(table.socket.fileno(), self._on_wake_up)
         self.prioritise(None, 1.0)
+
+    @property
+    def core(self) -> int | None:
+        """The core that the worker held when it last looked."""
+        return self._core
 
     def prioritise(self, priority: Priority | None, share: float) -> None:
         """Sets the job's priority. `share` is the job's claim divided among its workers.
