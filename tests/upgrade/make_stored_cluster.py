@@ -123,7 +123,8 @@ def placeholders(cluster):
     ports = json.loads((cluster.directory / "deployment.json").read_text())["ports"]
     return {
         "DIRECTORY": str(cluster.directory),
-        "NAME": cluster.name,
+        # From 0.5.0 on both stores hold the cluster's name, so it has to stay.
+        **({} if (cluster.directory / "checkpoints/owners").exists() else {"NAME": cluster.name}),
         "MASTER": stored["master"],
         "CREATED": str(stored["created"]),
         "CA_PEM": json.dumps(authority.ca_pem)[1:-1],

@@ -1,4 +1,4 @@
-"""Makes the stored cluster for `test_stored_habits.py`. Run it with the Python of release 0.4.0:
+"""Makes the stored cluster for `test_stored_habits.py`. Run it with the Python of release 0.4.0 or 0.5.0:
 
     RELEASE/bin/python tests/upgrade/make_stored_habits.py tests/upgrade/habits-0.4.0.tar.gz
 

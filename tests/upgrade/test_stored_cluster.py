@@ -240,7 +240,7 @@ def test_a_repeated_submission_gets_the_job_that_it_made(stored, upgraded, name,
         monkeypatch.setattr(upload, "INLINE_BYTES", 0)
     job = stored.jobs[name]["status"]["id"]
     with tarfile.open(stored.path) as archive:
-        bundle = next(each for each in archive if re.search(rf"{job}/code-.*zip$", each.name))
+        bundle = next(each for each in archive if re.search(rf"{job}[^/]*/code-.*zip$", each.name))
         shipping.unpack(archive.extractfile(bundle).read(), tmp_path)
 
     def submit():
