@@ -11,7 +11,7 @@ import os
 import stat
 import zlib
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import PurePosixPath
 
 import msgspec
@@ -98,31 +98,29 @@ def copy_tree(reader: ChunkReader, tree: SavedTree, objects: Objects, key: str, 
     return tree.with_entries(copies, objects, listing_key)
 
 
-def versions_by_path(reader: ChunkReader, trees: Iterable[SavedTree]) -> dict[bytes, list[tuple[SavedTree, Entry]]]:
-    """Each tree's version of each name. The first keeps the name: it is the shared one, or the last written."""
-    versions = defaultdict[bytes, list[tuple[SavedTree, Entry]]](list)
-    for tree in trees:
-        for entry in tree.entries(reader) if tree.rank != ELSEWHERE else ():
-            versions[entry.path].append((tree, entry))
+def versions_by_path(listings: Mapping[int, list[Entry]]) -> dict[bytes, list[tuple[int, Entry]]]:
+    """Each rank's version of each name. The first keeps the name: it is the shared one, or else the last written."""
+    versions = defaultdict[bytes, list[tuple[int, Entry]]](list)
+    for rank, entries in listings.items():
+        for entry in entries:
+            versions[entry.path].append((rank, entry))
     for found in versions.values():
-        found.sort(key=lambda one: (one[0].rank != SHARED, -one[1].written_in, one[0].rank))
+        found.sort(key=lambda one: (not one[1].mode, one[0] != SHARED, -one[1].written_in, one[0]))
     return dict(sorted(versions.items()))
 
 
 def files_to_fetch(reader: ChunkReader, trees: Sequence[SavedTree]) -> list[StoredFile]:
     """The regular files, as a client fetches them. If several ranks wrote one name, every rank's part is listed."""
-    versions = {
-        _fetched_name(path, found[0][0].start): found for path, found in versions_by_path(reader, trees).items()
-    }
-    files, taken = [], set(versions)
-    for name, found in versions.items():
-        for place, (tree, entry) in enumerate(one for one in found if stat.S_ISREG(one[1].mode)):
+    listings = {tree.rank: tree.entries(reader) for tree in trees if tree.rank != ELSEWHERE}
+    versions = [(_fetched_name(path, trees[0].start), found) for path, found in versions_by_path(listings).items()]
+    files, reserved = dict[str, StoredFile](), {name for name, _ in versions}
+    for name, found in versions:
+        for rank, entry in (one for one in found if stat.S_ISREG(one[1].mode)):
             path = PurePosixPath(name)
-            while place and str(path) in taken:
-                path = path.with_stem(f"{path.stem}.rank-{tree.rank}")
-            taken.add(str(path))
-            files.append(StoredFile(str(path), tree.rank, 0, entry.modified_ns, "", entry.spans, mode=entry.mode))
-    return files
+            while str(path) in files or (str(path) != name and str(path) in reserved):
+                path = path.with_stem(f"{path.stem}.rank-{rank}")
+            files[str(path)] = StoredFile(str(path), rank, 0, entry.modified_ns, "", entry.spans, mode=entry.mode)
+    return list(files.values())
 
 
 def _fetched_name(path: bytes, start: str) -> str:

@@ -1,0 +1,62 @@
+"""Gives each attempt of a job a folder of its own, and fences off those of older attempts.
+
+    <parent>/<attempt>/lock       held by the worker that prepares the folder
+    <parent>/<attempt>/journal    made last, so it also says that the folder is ready
+    <parent>/<attempt>/fenced     the same journal, once a newer attempt has renamed it
+
+A rank changes nothing before the journal has a record of it, and no record can be added under the old name. A lock is
+never shared between attempts, so a paused worker cannot hold up the attempt that replaces it.
+"""
+
+import fcntl
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from ebbtide.base.folders import remove_tree
+from ebbtide.directory.errors import Fenced
+
+JOURNAL = "journal"
+FENCED = "fenced"
+_GONE = ".gone"
+
+
+def attempts_in(parent: Path) -> list[int]:
+    return sorted(int(name) for name in os.listdir(parent) if name.isdecimal())
+
+
+@contextmanager
+def taking_over(parent: Path, attempt: int) -> Iterator[list[int]]:
+    """Holds the attempt's lock, and yields the older attempts that had become ready, which are fenced by then.
+
+    The block must leave a journal. A newer attempt that comes too soon to fence that journal is noticed here.
+    """
+    folder = parent / str(attempt)
+    folder.mkdir(parents=True, exist_ok=True)
+    with open(folder / "lock", "ab") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        _check_newest(parent, attempt)
+        older = [number for number in attempts_in(parent) if number < attempt]
+        for number in older:
+            with suppress(FileNotFoundError):
+                os.rename(parent / str(number) / JOURNAL, parent / str(number) / FENCED)
+        try:
+            yield [number for number in older if (parent / str(number) / FENCED).exists()]
+        finally:
+            _check_newest(parent, attempt)
+
+
+def remove_attempts(parent: Path, before: int) -> None:
+    """A folder is renamed first, so that nobody trusts a tree whose journal is half removed."""
+    for number in attempts_in(parent):
+        if number < before:
+            with suppress(OSError):
+                os.rename(parent / str(number), parent / f"{number}{_GONE}")
+    for gone in parent.glob(f"*{_GONE}"):
+        remove_tree(gone)
+
+
+def _check_newest(parent: Path, attempt: int) -> None:
+    if attempts_in(parent)[-1:] != [attempt]:
+        raise Fenced

@@ -1,0 +1,106 @@
+"""Builds a new tree from the shipped files and a listing.
+
+A rollback builds one too, and only reads the old tree and its journal. So a crash in the middle of it spoils nothing,
+and whatever the old attempt's ranks still do lands in files that the new tree does not have. Bytes from the old tree
+count only if they have the checkpoint's checksums, so its journal need not survive a power cut.
+"""
+
+import os
+import stat
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import msgspec
+from msgspec import structs
+
+from ebbtide.directory.errors import Fenced
+from ebbtide.directory.journal import Past, changes_between, pieces_between, read_piece
+from ebbtide.directory.saving import checksum_in, checksum_of
+from ebbtide.directory.shipped import Shipped
+from ebbtide.store.blobs import Buffer
+from ebbtide.store.chunks import ChunkReader, in_background
+from ebbtide.store.trees import PIECE_BYTES, Entry
+
+Fill = Callable[[Entry, Path], None]  # makes the regular file that an entry describes
+
+
+def build_tree(tree: Path, shipped: Shipped, entries: Sequence[Entry], fill: Fill, borrow: bool = False) -> list[Entry]:
+    """Returns the entries with their new inode numbers. With `borrow`, large shipped files are hard links."""
+    listed = {tree / os.fsdecode(entry.path): entry for entry in entries}
+    sources = {tree / os.fsdecode(path): path for path in shipped.paths}
+    folders, first_links, built = {tree.parent}, dict[int, Path](), []
+    for path in sorted(listed.keys() | sources.keys()):
+        entry = listed.get(path)
+        if path.parent not in folders or (entry and not entry.mode):
+            built += [Entry(entry.path)] if entry else []
+            continue
+        if stat.S_ISDIR(entry.mode) if entry else shipped.paths[sources[path]].is_dir():
+            path.mkdir()
+            folders.add(path)
+        elif entry is None:
+            shipped.place(sources[path], path, borrow)
+        elif stat.S_ISLNK(entry.mode):
+            os.symlink(entry.target, path)
+        elif not stat.S_ISREG(entry.mode):
+            os.mknod(path, entry.mode)
+        elif first_links.setdefault(entry.inode, path) != path:
+            os.link(first_links[entry.inode], path)
+        else:
+            fill(entry, path)
+        if entry:
+            built.append(structs.replace(entry, inode=path.lstat().st_ino))
+    for path in sorted(folders & listed.keys(), reverse=True):  # last, since a folder may be read-only
+        path.chmod(stat.S_IMODE(listed[path].mode))
+    return built
+
+
+def write_file(entry: Entry, path: Path, pieces: Iterable[Buffer]) -> None:
+    with open(path, "xb") as file:
+        file.writelines(pieces)
+    set_attributes(entry, path)
+
+
+def set_attributes(entry: Entry, path: Path) -> None:
+    os.chmod(path, stat.S_IMODE(entry.mode))
+    os.utime(path, ns=(entry.modified_ns, entry.modified_ns))
+
+
+class Restorer:
+    """Makes a checkpoint's files from an older attempt's tree and journal, and from the store where those fail."""
+
+    def __init__(self, reader: ChunkReader, past: Past | None = None) -> None:
+        self._reader, self._past = reader, None
+        with suppress(OSError, Fenced, msgspec.DecodeError):
+            self._written = changes_between(past.journal, past.since).pieces if past else {}
+            self._past = past
+
+    def fill(self, entry: Entry, path: Path) -> None:
+        if not self._adopt(entry, path):
+            reads = [partial(self._piece, entry, number) for number in pieces_between(0, entry.size)]
+            write_file(entry, path, in_background(reads) if reads[1:] else [read() for read in reads])
+
+    def _adopt(self, entry: Entry, path: Path) -> bool:
+        """Links to the old tree's file, if the fenced journal has no record of it. No old rank can write it then."""
+        if self._past:
+            with suppress(OSError):
+                os.link(self._past.tree / os.fsdecode(entry.path), path, follow_symlinks=False)
+                found = path.lstat()
+                is_alike = (found.st_mode, found.st_size, found.st_mtime_ns) == (
+                    entry.mode,
+                    entry.size,
+                    entry.modified_ns,
+                )
+                sums = (checksum_of(read_piece(path, number)) for number in pieces_between(0, entry.size))
+                if is_alike and found.st_ino not in self._written and b"".join(sums) == entry.checksums:
+                    return True
+            path.unlink(missing_ok=True)
+        return False
+
+    def _piece(self, entry: Entry, number: int) -> bytes:
+        if self._past:
+            with suppress(OSError, Fenced, msgspec.DecodeError), self._past.version(entry.path) as version:
+                if checksum_of(data := version.read(number)) == checksum_in(entry, number):
+                    return data
+        return b"".join(map(self._reader.read, entry.part(number * PIECE_BYTES, PIECE_BYTES)))

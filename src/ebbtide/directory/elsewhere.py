@@ -1,0 +1,271 @@
+"""Files that a job writes outside its directory. They are the user's, so they are neither stored nor moved.
+
+A checkpoint has only each one's *state*: its mode, size and time. A rollback undoes later changes in place, if this
+machine sees the file and only the job has changed it. A file that is not in its state after a rollback or a move is
+*stale*: `status` names it, and the job stops before it reads it.
+
+Each interval of the journal has a folder for each path:
+
+    was             the state before the first change
+    piece.<n>       old bytes, as in a tree's journal; all of them, if the name is removed
+    by.<worker>     the state after that worker's last call, and whether a call is under way
+    foreign         something other than the job has changed the file, so it must be left alone
+"""
+
+import fcntl
+import os
+import secrets
+import stat
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+import xxhash
+from msgspec import Struct, structs
+
+from ebbtide.base.folders import remove_tree
+from ebbtide.directory.attempts import FENCED, JOURNAL, taking_over
+from ebbtide.directory.building import set_attributes
+from ebbtide.directory.errors import CannotKeepFiles
+from ebbtide.directory.journal import (
+    decode_entry,
+    fenced_if_missing,
+    flush_file,
+    intervals_in,
+    pieces_between,
+    publish,
+    read_piece,
+)
+from ebbtide.snapshot.file_events import END
+from ebbtide.store.trees import PIECE_BYTES, Entry
+
+_BUSY, _IDLE = b"+", b"-"
+_CALL_NS = 10**9  # a change this soon after a killed rank began a call is taken to be that call's
+
+Point = tuple[int, int]  # an attempt, and an interval of its journal
+
+
+class Carried(Struct, frozen=True):
+    """What a moving rank knows of files elsewhere."""
+
+    began_from: Point
+    states: list[Entry]
+    stale: list[bytes]
+
+
+def state_of(path: bytes) -> Entry:
+    try:
+        found = os.lstat(path)
+        if stat.S_ISREG(found.st_mode):
+            return Entry(path, found.st_mode, found.st_size, found.st_mtime_ns, inode=found.st_ino)
+        return Entry(path, found.st_mode, target=os.readlink(path) if stat.S_ISLNK(found.st_mode) else b"")
+    except OSError:
+        return Entry(path)
+
+
+def _digest(state: Entry) -> bytes:
+    """Leaves out the inode, so that a user can put a copy in the file's place."""
+    return xxhash.xxh3_128_digest(msgspec.msgpack.encode(structs.replace(state, inode=0)))
+
+
+class _Record:
+    """What one interval has of one path."""
+
+    def __init__(self, interval: Path, path: bytes) -> None:
+        self.path, self.folder = path, interval / xxhash.xxh3_128_hexdigest(path)
+
+    def was(self) -> Entry:
+        return decode_entry((self.folder / "was").read_bytes())
+
+    def notes(self) -> dict[Path, bytes]:
+        return {note: note.read_bytes() for note in self.folder.glob("by.*")}
+
+    def explains_the_file(self) -> bool:
+        """Whether the job may have put the file in its present state. Other workers may be writing it meanwhile."""
+        state, notes = state_of(self.path), self.notes().values()
+        is_noted = any(note[:1] != _IDLE or note[1:] == _digest(state) for note in notes)
+        return is_noted or state != state_of(self.path)
+
+    def undo(self, journal: Path) -> bool:
+        was, state = self.was(), state_of(self.path)
+        if (self.folder / "foreign").exists():
+            return False
+        is_ours = False
+        for note, text in self.notes().items():
+            if text[:1] == _BUSY:
+                if _is_locked(journal.with_name(note.name)):  # its worker is only paused, so the call may yet run
+                    (self.folder / "foreign").touch()
+                    return False
+                is_ours |= not state.mode or 0 <= os.lstat(self.path).st_ctime_ns - note.stat().st_mtime_ns < _CALL_NS
+            is_ours |= text[1:] == _digest(state)
+        if is_ours:
+            (self.folder / "by.undo").write_bytes(_BUSY)
+            self._put_back(was, state)
+            remove_tree(self.folder)
+        return is_ours or _digest(state) == _digest(was)
+
+    def _put_back(self, was: Entry, state: Entry) -> None:
+        path = Path(os.fsdecode(self.path))
+        is_same_file = (stat.S_IFMT(was.mode), was.target, was.inode) == (
+            stat.S_IFMT(state.mode),
+            state.target,
+            state.inode,
+        )
+        is_whole = all((self.folder / f"piece.{number}").exists() for number in pieces_between(0, was.size))
+        if state.mode and is_whole and not is_same_file:
+            path.rmdir() if stat.S_ISDIR(state.mode) else path.unlink()
+        if stat.S_ISDIR(was.mode):
+            path.mkdir(parents=True, exist_ok=True)
+            path.chmod(stat.S_IMODE(was.mode))
+        elif was.mode:
+            path.parent.mkdir(parents=True, exist_ok=True)
+        if stat.S_ISLNK(was.mode) and not is_same_file:
+            os.symlink(was.target, path)
+        if stat.S_ISREG(was.mode) and was != state:
+            with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+                for piece in self.folder.glob("piece.*"):
+                    (self.folder / "by.undo").touch()  # so that the next attempt can finish an undo that is cut short
+                    file.seek(int(piece.suffix[1:]) * PIECE_BYTES)
+                    file.write(piece.read_bytes())
+                file.truncate(was.size)
+            set_attributes(was, path)
+
+
+class Elsewhere:
+    """One worker's part. `on_first_change` gets a file's state before this worker first changes it."""
+
+    def __init__(self, parent: Path, attempt: int, began_from: Point, on_first_change: Callable[[Entry], None]) -> None:
+        """Undoes what older attempts did from `began_from` on."""
+        self._began_from, self._on_first_change = began_from, on_first_change
+        self._journal, self._note = parent / str(attempt) / JOURNAL, f"by.{secrets.token_hex(8)}"
+        self.stale: set[bytes] = set()
+        self._paths = defaultdict[int, set[bytes]](set)  # by rank, those that it has changed
+        self._was_there: dict[bytes, bool] = {}  # before this worker first changed it
+        self._left: dict[bytes, Entry] = {}  # the state in which this worker has left each path in this interval
+        self._unflushed: set[bytes] = set()
+        self._under_way = Counter[bytes]()
+        with taking_over(parent, attempt) as older:
+            for number in reversed(older):
+                self._undo(parent / str(number) / FENCED, number)
+            self._journal.mkdir(exist_ok=True)
+        self._sign_of_life = self._journal.with_name(self._note).open("wb")
+        fcntl.flock(self._sign_of_life, fcntl.LOCK_EX)
+        self._interval = self._journal
+        self.turn(0)
+
+    def _undo(self, journal: Path, attempt: int) -> None:
+        for interval in (one for one in reversed(intervals_in(journal)) if (attempt, one) >= self._began_from):
+            paths = [decode_entry(was.read_bytes()).path for was in journal.glob(f"{interval}/*/was")]
+            for path in sorted(paths, reverse=True):  # a folder's contents come before it
+                is_undone = False
+                with suppress(OSError):
+                    is_undone = _Record(journal / str(interval), path).undo(journal)
+                if not is_undone and not os.path.isdir(path):
+                    self.stale.add(path)
+
+    def expect(self, states: Iterable[Entry]) -> None:
+        """The job relies on these states."""
+        for state in sorted(states, key=lambda state: state.path):
+            if stat.S_ISDIR(state.mode):
+                with suppress(OSError):
+                    os.makedirs(state.path, stat.S_IMODE(state.mode), exist_ok=True)
+            elif _digest(found := state_of(state.path)) != _digest(state):
+                # Other workers of this attempt may be writing it already.
+                record = _Record(self._interval, state.path)
+                if state.size < 0 or found.inode != state.inode or not record.explains_the_file():
+                    self.stale.add(state.path)
+
+    def assign(self, rank: int, states: Iterable[Entry]) -> None:
+        """From now on these files' states are saved and moved with the rank."""
+        self._paths[rank].update(state.path for state in states)
+
+    def receive(self, rank: int, carried: Carried) -> None:
+        self.expect(carried.states)
+        self.assign(rank, carried.states)
+        self.stale.update(carried.stale)
+
+    def before_change(self, rank: int, path: bytes, start: int = 0, end: int = END) -> Callable[[], None]:
+        """By default the whole file is about to go. Returns what to call when the rank's call has run."""
+        record, state = _Record(self._interval, path), state_of(path)
+        if path not in self._was_there:
+            self._on_first_change(state)
+            self._was_there[path] = bool(state.mode)
+        self._paths[rank].add(path)
+        self._unflushed.add(path)
+        with fenced_if_missing():
+            if path not in self._left:
+                record.folder.mkdir(exist_ok=True)
+                publish(record.folder / "was", msgspec.msgpack.encode(state), durably=True)
+            was = record.was()
+            if state != self._left.get(path, was) and not record.explains_the_file():
+                (record.folder / "foreign").touch()
+            for number in pieces_between(start, min(end, was.size, state.size)):
+                if not (piece := record.folder / f"piece.{number}").exists():
+                    publish(piece, read_piece(os.fsdecode(path), number), durably=True)
+        self._write_note(record, +1)
+        return lambda: self._write_note(record, -1)
+
+    def _write_note(self, record: _Record, calls: int) -> None:
+        self._under_way[record.path] += calls
+        self._left[record.path] = state = state_of(record.path)
+        with (
+            fenced_if_missing(),
+            open(os.open(record.folder / self._note, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as note,
+        ):
+            note.write((_BUSY if self._under_way[record.path] else _IDLE) + _digest(state))
+
+    def before_read(self, path: bytes) -> None:
+        if path in self.stale:
+            raise CannotKeepFiles(
+                f"the job needs {os.fsdecode(path)!r}, which lies outside its directory and could not follow a move or "
+                "a rollback. Write it in the working directory, or in TMPDIR"
+            )
+
+    def flush(self) -> None:
+        while self._unflushed:
+            flush_file(os.fsdecode(self._unflushed.pop()))
+
+    def turn(self, interval: int) -> None:
+        if self._interval != (folder := self._journal / str(interval)):
+            with fenced_if_missing():
+                folder.mkdir(exist_ok=True)
+            self._interval, self._left = folder, {}
+
+    def states(self) -> list[Entry]:
+        """As they were when the present interval began. Other workers' ranks may have run on since then."""
+        states = []
+        for path in sorted(set[bytes]().union(*self._paths.values())):
+            state = state_of(path)
+            with suppress(FileNotFoundError):
+                state = _Record(self._interval, path).was()
+            if state.mode or self._was_there.get(path, True):
+                states.append(state)
+            else:  # it was a temporary file
+                del self._was_there[path]
+                for paths in self._paths.values():
+                    paths.discard(path)
+        return states + [Entry(path, size=-1) for path in sorted(self.stale)]  # no file is ever in that state
+
+    def carried(self, rank: int) -> Carried:
+        return Carried(self._began_from, list(map(state_of, self._paths[rank])), list(self.stale))
+
+    def drop(self, rank: int) -> None:
+        self._paths.pop(rank, None)
+
+    def forget_before(self, interval: int) -> None:
+        for number in [number for number in intervals_in(self._journal) if number <= interval][:-1]:
+            remove_tree(self._journal / str(number))
+
+    def close(self) -> None:
+        self._sign_of_life.close()
+
+
+def _is_locked(path: Path) -> bool:
+    with open(path, "ab") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+    return False

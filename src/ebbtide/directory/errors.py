@@ -1,0 +1,37 @@
+"""The ways in which keeping a job's files can fail. Each error's text names the cause, for the job's user."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from os import PathLike
+
+from ebbtide.base.diskspace import is_full
+
+
+class DirectoryError(Exception):
+    """This machine cannot go on with the attempt, so the job is rolled back."""
+
+
+class Fenced(DirectoryError):
+    """A newer attempt has begun, so this worker is a leftover."""
+
+    def __init__(self) -> None:
+        super().__init__("a newer attempt has taken over the job's files")
+
+
+class CannotKeepFiles(Exception):
+    """No rollback would help, so the job fails, and keeps its saved work."""
+
+
+def disk_full(path: str | PathLike[str]) -> CannotKeepFiles:
+    return CannotKeepFiles(f"the disk that holds {path} is full; make room there, and resume the job")
+
+
+@contextmanager
+def naming_trouble(path: str | PathLike[str]) -> Iterator[None]:
+    """Turns the file system's errors, in work on `path`, into those above."""
+    try:
+        yield
+    except PermissionError as error:
+        raise CannotKeepFiles(f"the job's files cannot be kept, for want of permission: {path}: {error}") from None
+    except OSError as error:
+        raise disk_full(path) if is_full(error) else DirectoryError(f"{path} cannot be kept: {error}") from error

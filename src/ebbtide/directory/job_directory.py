@@ -1,0 +1,355 @@
+"""What a worker does with its job's files.
+
+    begin ──> add_rank ──> the ranks run ──> flush ──> mark ──> Boundary.store      a checkpoint
+                                               └─────> pack ──> add_rank, drop      a move
+
+Calls that say "blocks" belong in a thread. All of them raise only the errors of `errors.py`, and those of the store.
+"""
+
+import mmap
+import os
+import secrets
+import stat
+import tempfile
+import threading
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from msgspec import Struct, structs
+
+from ebbtide.base.folders import remove_tree
+from ebbtide.directory.attempts import FENCED, JOURNAL, remove_attempts, taking_over
+from ebbtide.directory.building import Fill, Restorer, build_tree, write_file
+from ebbtide.directory.elsewhere import Carried, Elsewhere, Point
+from ebbtide.directory.errors import CannotKeepFiles, Fenced, naming_trouble
+from ebbtide.directory.journal import Journal, Past, interval_after, iteration_before, pieces_between
+from ebbtide.directory.merging import Parts, merged, parts_of
+from ebbtide.directory.noting import Noter
+from ebbtide.directory.rank_files import RankFiles
+from ebbtide.directory.room import Room
+from ebbtide.directory.saving import Base, Survey, forget_before, store_tree, write_base
+from ebbtide.directory.shared_folder import ELSEWHERE_FOLDER, NO_SHARED_FOLDER, SharedFolder
+from ebbtide.directory.sharing import Uses, decode_uses, encode_uses
+from ebbtide.directory.shipped import SHIPPED_AT, Shipped
+from ebbtide.snapshot.file_events import END
+from ebbtide.store.blobs import Blobs, Buffer
+from ebbtide.store.checkpoint import CheckpointStore
+from ebbtide.store.chunks import ChunkReader
+from ebbtide.store.redundancy import original, read_document, write_document
+from ebbtide.store.trees import ELSEWHERE, SHARED, Entry, SavedTree
+
+Mode = Literal["shared", "private"]
+_TREE = "tree"
+_LENGTH_BYTES = 8
+
+
+class Site(Struct, frozen=True, kw_only=True):
+    """Where one worker keeps its job's files."""
+
+    job: str  # the full id
+    attempt: int
+    code: Path  # the machine's unpacked copy of the job's bundle
+    scratch: Path  # a folder for this worker alone, on the machine's disk
+    shared: SharedFolder | None = None  # the cluster's, if it has one
+    mode: Mode = "shared"  # a job whose checkpoint has a shared tree is in shared mode, whatever this says
+    start: str = "."  # the ranks' first working directory, within the bundle
+    watched: bool = True  # if no tracer tells of the ranks' files, the mode must be shared, and only the end is saved
+
+
+class _Parcel(Struct, frozen=True):
+    """The end of what a moving rank takes along. The contents of its files come before it."""
+
+    interval: int
+    base: Base | None  # of the rank's own tree; None in shared mode
+    entries: list[Entry]  # of that tree, or else the rank's `Parts`
+    offsets: dict[int, int]  # of each inode's contents
+    uses: bytes
+    iteration: int
+    elsewhere: Carried
+
+
+@dataclass(frozen=True)
+class Boundary:
+    """One worker's part of the files, as they were at a checkpoint."""
+
+    iteration: int
+    attempt: int
+    uses: bytes  # for `sharing.find_clash`
+    parts: list[Callable[[Blobs, Callable[[], str]], SavedTree]]
+
+    def store(self, checkpoints: CheckpointStore) -> list[SavedTree]:
+        """Blocks, while the ranks run on. It may be repeated after a `BlobsError`."""
+        with naming_trouble("the job's directory"):
+            new_key = partial(checkpoints.new_files_key, self.iteration, self.attempt)
+            return [part(checkpoints.blobs, new_key) for part in self.parts]
+
+
+class JobDirectory:
+    """One worker's view of its job's files, for one attempt."""
+
+    def __init__(self, site: Site, blobs: Blobs) -> None:
+        self._site, self._blobs, self._reader = site, blobs, ChunkReader(blobs)
+        self._shipped, self._start = Shipped(site.code), os.path.normpath(SHIPPED_AT / site.start)
+        self._lock = threading.Lock()  # over all that the tracer's threads use
+        self._journals_lock = threading.Lock()  # held by blocking calls that must not run at once
+        self._elsewhere: Elsewhere | None = None
+        self._common: Journal | None = None  # that of the shared tree
+        self._interval = 0
+        self._trees: dict[int, SavedTree] = {}  # by rank, of the checkpoint that the attempt began from
+        self._iteration = -1  # of that checkpoint
+        self._ranks: dict[int, RankFiles] = {}
+        self._parts: dict[int, Parts] = {}  # by rank
+        self._unstored: set[str] = set()  # the trees that the last boundary has yet to read
+        self._left: set[str] = set()  # the trees of ranks that have moved away
+        self._inherited: list[Entry] = []  # the checkpoint's files elsewhere, which go with rank 0
+
+    def begin(self, trees: Sequence[SavedTree] = ()) -> None:
+        """Blocks. Every worker that starts the attempt calls it, with all the checkpoint's trees. Later ones do not."""
+        site = self._site
+        is_shared = site.mode == "shared" or any(tree.rank == SHARED for tree in trees)
+        began_from = max(((tree.attempt, tree.interval) for tree in trees), default=(0, 0))
+        with naming_trouble(site.shared.path if site.shared and is_shared else site.scratch):
+            elsewhere = self._open_elsewhere(began_from)
+            self._inherited = [one for tree in trees if tree.rank == ELSEWHERE for one in tree.entries(self._reader)]
+            elsewhere.expect([*self._inherited, *self._noticed(began_from)])
+            self._trees = {tree.rank: tree for tree in trees if tree.rank != ELSEWHERE}
+            self._iteration = iteration_before(began_from[1])
+            if is_shared:
+                entries, self._parts = merged(self._reader, list(self._trees.values()), self._start)
+                self._open_shared(entries, began_from)
+
+    def add_rank(self, rank: int, parcel: Buffer | None = None) -> RankFiles:
+        """Blocks. Puts the rank's files in place, before it is started or restored. `parcel` is from `pack`."""
+        with naming_trouble(self._site.scratch):
+            if parcel is not None:
+                return self._unpack(rank, memoryview(parcel))
+            assert self._elsewhere, "only a rank that has moved can come before `begin`"
+            with self._lock:
+                self._elsewhere.assign(rank, self._inherited if rank == 0 else [])
+            if self._common:
+                uses = self._parts[rank].uses if rank in self._parts else None
+                return self._watch(rank, self._common, uses, self._iteration)
+            entries, uses = parts_of(
+                self._reader, self._trees.get(rank, SavedTree(rank, 0, 0, self._start)), self._start
+            )
+            journal = self._build_own(rank, entries, Base(entries), Restorer(self._reader).fill)
+            return self._watch(rank, journal, uses, self._iteration)
+
+    def flush(self) -> None:
+        """Blocks. Comes when this worker's ranks, or those that will move, stand still; and before any `mark`."""
+        with naming_trouble("the job's directory"):
+            if self._common:
+                self._common.flush()
+            if self._elsewhere:
+                self._elsewhere.flush()
+            for files in list(self._ranks.values()):
+                files.room.check_quota()
+
+    def mark(self, iteration: int, final: bool = False) -> Boundary:
+        """Every rank of the job stands still, or has ended. Each worker calls this before its own ranks run on."""
+        attempt = self._site.attempt
+        with self._lock, naming_trouble("the job's directory"):
+            self._turn(interval_after(iteration, final))
+            empty = SavedTree(SHARED, attempt, self._interval, self._start)
+            parts: list[Callable[[Blobs, Callable[[], str]], SavedTree]] = []
+            if self._common and 0 in self._ranks:
+                parts.append(partial(self._store, self._common, empty, {}))
+            for rank, files in self._ranks.items():
+                if files.noter:
+                    own = structs.replace(empty, rank=rank, uses=encode_uses([files.noter.uses]))
+                    written = {path: last for path, (_, last) in files.noter.uses.of("wrote").items()}
+                    if files.is_private:
+                        parts.append(partial(self._store, files.journal, own, written))
+                    else:
+                        parts.append(partial(_only_listed, own, self._parts[rank].entries))
+            if self._elsewhere and (states := self._elsewhere.states()):
+                parts.append(partial(_only_listed, structs.replace(empty, rank=ELSEWHERE), states))
+            self._unstored = {files.job_folder for files in self._ranks.values()}
+        return Boundary(iteration + final, attempt, self.uses(), parts)
+
+    def uses(self) -> bytes:
+        """How the ranks here have used their files so far, for `sharing.find_clash`."""
+        with self._lock:
+            return encode_uses(files.noter.uses for files in self._ranks.values() if files.noter)
+
+    def stale_files(self) -> list[str]:
+        """The files outside the job's directory that have not followed a move or a rollback."""
+        with self._lock:
+            return sorted(path.decode(errors="replace") for path in self._elsewhere.stale) if self._elsewhere else []
+
+    def pack(self, rank: int) -> memoryview:
+        """Blocks. What the rank takes to another worker. It stands still, and any `mark` of this boundary has come."""
+        files, base, entries, offsets = self._ranks[rank], None, list[Entry](), dict[int, int]()
+        with (
+            self._journals_lock,
+            naming_trouble(scratch := self._site.scratch),
+            tempfile.TemporaryFile(dir=scratch) as out,
+        ):
+            if files.is_private:
+                survey = Survey(present := files.journal.past(END))
+                base = Base(survey.unchanged, survey.changed)
+                for path in [*survey.changed, *(entry.path for entry in survey.unchanged)]:
+                    with present.version(path) as (entry, read):
+                        entries.append(entry)
+                        if stat.S_ISREG(entry.mode) and entry.inode not in offsets:
+                            offsets[entry.inode] = out.tell()
+                            out.writelines(map(read, pieces_between(0, entry.size)))
+            elif rank in self._parts:
+                entries = self._parts[rank].entries
+            with self._lock:
+                uses, iteration = (encode_uses([files.noter.uses]), files.noter.iteration) if files.noter else (b"", 0)
+                carried = files.elsewhere.carried(rank)
+            head = msgspec.msgpack.encode(_Parcel(self._interval, base, entries, offsets, uses, iteration, carried))
+            out.write(head + len(head).to_bytes(_LENGTH_BYTES))
+            out.flush()
+            return memoryview(mmap.mmap(out.fileno(), 0, prot=mmap.PROT_READ))
+
+    def drop(self, rank: int) -> None:
+        """Blocks. The rank has moved away, and its processes here are gone."""
+        with self._lock:
+            files = self._ranks.pop(rank)
+            files.elsewhere.drop(rank)
+            self._left.update([files.job_folder] if files.is_private else [])
+        self._remove_left()
+
+    def forget(self, keep_from: int) -> None:
+        """Blocks. No checkpoint of an iteration before `keep_from` will be restored."""
+        with self._journals_lock, naming_trouble("the job's directory"):
+            with self._lock:
+                journals = [files.journal for rank, files in self._ranks.items() if files.is_private or rank == 0]
+            for journal in journals:
+                forget_before(journal.folder, interval_after(keep_from))
+            if self._elsewhere:
+                self._elsewhere.forget_before(interval_after(keep_from))
+
+    def close(self) -> None:
+        """Blocks. Removes what is this worker's alone. The controller removes a shared tree."""
+        if self._elsewhere:
+            self._elsewhere.close()
+        remove_tree(self._site.scratch / "ranks")
+
+    def _open_elsewhere(self, began_from: Point) -> Elsewhere:
+        site = self._site
+        if self._elsewhere is None:
+            if site.shared and site.shared.is_visible():
+                folder = site.shared.of_job(site.job) / ELSEWHERE_FOLDER
+                self._elsewhere = Elsewhere(folder, site.attempt, began_from, lambda state: None)
+            else:
+                folder = site.code.with_name(f"{site.code.name}.{ELSEWHERE_FOLDER}")
+                self._elsewhere = Elsewhere(folder, site.attempt, began_from, self._give_notice)
+        return self._elsewhere
+
+    def _give_notice(self, state: Entry) -> None:
+        """The journal would be lost with this machine, but the file may not be. The next attempt must know of it."""
+        key = f"jobs/{self._site.job}/{ELSEWHERE_FOLDER}/{self._site.attempt}/{self._interval}/{secrets.token_hex(8)}"
+        write_document(self._blobs, key, state)
+
+    def _noticed(self, since: Point) -> list[Entry]:
+        """The earliest known state of each file elsewhere that the job first changed after its checkpoint."""
+        notices = []
+        for key in set(map(original, self._blobs.keys(f"jobs/{self._site.job}/{ELSEWHERE_FOLDER}/"))):
+            attempt, interval = map(int, key.split("/")[-3:-1])
+            if (attempt, interval) >= since and attempt < self._site.attempt:
+                notices.append((attempt, interval, read_document(self._blobs, key, Entry)))
+        notices.sort(key=lambda notice: (*notice[:2], notice[2].modified_ns), reverse=True)
+        known = {state.path for state in self._inherited}
+        return list({state.path: state for *_, state in notices if state.path not in known}.values())
+
+    def _open_shared(self, entries: list[Entry] | None, began_from: Point) -> Journal:
+        """The first worker to come builds the tree. One that joins later has no `entries`."""
+        site = self._site
+        if site.shared is None:
+            raise CannotKeepFiles(f"the job's ranks share their files, {NO_SHARED_FOLDER}")
+        parent = site.shared.of_job(site.job)
+        folder = parent / str(site.attempt)
+        with taking_over(parent, site.attempt) as older:
+            if is_builder := not (folder / JOURNAL).exists():
+                if entries is None:
+                    raise Fenced
+                past = None
+                if older:
+                    old, since = parent / str(older[-1]), began_from[1] if older[-1] == began_from[0] else 0
+                    past = Past(old / _TREE, old / FENCED, since)
+                self._build(folder, entries, Base(entries), Restorer(self._reader, past).fill, borrow=False)
+        if is_builder:
+            remove_attempts(parent, site.attempt)
+        self._common = Journal(folder / _TREE, folder / JOURNAL, 0)
+        return self._common
+
+    def _build_own(self, rank: int, entries: list[Entry], base: Base, fill: Fill) -> Journal:
+        folder = self._site.scratch.resolve() / "ranks" / f"{rank}-{secrets.token_hex(4)}"
+        self._build(folder, entries, base, fill, borrow=True)
+        return Journal(folder / _TREE, folder / JOURNAL, 0)
+
+    def _build(self, folder: Path, entries: list[Entry], base: Base, fill: Fill, borrow: bool) -> None:
+        for unfinished in (_TREE, "draft"):
+            remove_tree(folder / unfinished)
+        (first := folder / "draft" / "0").mkdir(parents=True)
+        inodes = {entry.path: entry.inode for entry in build_tree(folder / _TREE, self._shipped, entries, fill, borrow)}
+        known = [structs.replace(entry, inode=inodes[entry.path]) for entry in base.entries]
+        write_base(first, Base(known, base.unstored))
+        os.rename(folder / "draft", folder / JOURNAL)
+
+    def _unpack(self, rank: int, data: memoryview) -> RankFiles:
+        length = int.from_bytes(data[-_LENGTH_BYTES:])
+        parcel = msgspec.msgpack.decode(data[-_LENGTH_BYTES - length : -_LENGTH_BYTES], type=_Parcel)
+
+        def fill(entry: Entry, path: Path) -> None:
+            write_file(entry, path, [data[parcel.offsets[entry.inode] :][: entry.size]])
+
+        with self._journals_lock:
+            elsewhere = self._open_elsewhere(parcel.elsewhere.began_from)
+            if parcel.base:
+                journal = self._build_own(rank, parcel.entries, parcel.base, fill)
+            else:
+                journal = self._common or self._open_shared(None, parcel.elsewhere.began_from)
+        uses = next(iter(decode_uses(parcel.uses)), None)
+        with self._lock:
+            self._turn(parcel.interval)
+            elsewhere.receive(rank, parcel.elsewhere)
+            if uses and not parcel.base:
+                self._parts[rank] = Parts(parcel.entries, uses)
+        return self._watch(rank, journal, uses, parcel.iteration)
+
+    def _watch(self, rank: int, journal: Journal, uses: Uses | None, iteration: int) -> RankFiles:
+        assert self._elsewhere
+        is_private, cwd = journal is not self._common, f"{journal.tree}/{self._start}"
+        noter = Noter(journal.tree, uses, iteration, only_reads=not is_private) if uses else None
+        room = Room(journal.folder.parent)
+        with self._lock:
+            files = RankFiles(rank, cwd, is_private, journal, noter, self._elsewhere, self._shipped, room, self._lock)
+            self._ranks[rank] = files
+        return files
+
+    def _turn(self, interval: int) -> None:
+        self._interval = max(self._interval, interval)
+        for journal in (self._common, self._elsewhere, *(files.journal for files in self._ranks.values())):
+            if journal:
+                journal.turn(self._interval)
+
+    def _store(
+        self, journal: Journal, empty: SavedTree, written: dict[bytes, int], blobs: Blobs, new_key: Callable[[], str]
+    ) -> SavedTree:
+        past = journal.past(empty.interval)
+        survey = Survey(past, [] if self._site.watched else self._shipped.differences(past.tree))
+        saved = store_tree(survey, self._shipped, empty, blobs, new_key, written)
+        with self._lock:
+            if empty.interval == self._interval:
+                self._unstored.discard(journal.tree)
+        self._remove_left()
+        return saved
+
+    def _remove_left(self) -> None:
+        with self._journals_lock:
+            with self._lock:
+                unneeded, self._left = self._left - self._unstored, self._left & self._unstored
+            for tree in unneeded:
+                remove_tree(os.path.dirname(tree))
+
+
+def _only_listed(tree: SavedTree, entries: list[Entry], blobs: Blobs, new_key: Callable[[], str]) -> SavedTree:
+    return tree.with_entries(entries, blobs, new_key())

@@ -1,0 +1,271 @@
+"""The undo journal of one tree: before a name or a byte first changes after a checkpoint, what was there is kept.
+
+The journal has a folder for each *interval*, which runs from one checkpoint's boundary to the next. It holds:
+
+    name.<digest of a path>    what the name stood for: nothing, a folder, or an inode
+    link.<inode>               a hard link, which keeps a file whose name is removed or replaced
+    file.<inode>               the file's size, mode and time, which is all that an append needs
+    piece.<inode>.<number>     the old bytes of a piece that is overwritten or cut off
+
+A record is published by link(2), and the first one wins, so the workers of a shared tree need no lock, clock or order.
+Nothing is ever undone in place. `Past` reads the tree as it was, while its ranks run on. It looks at the tree first
+and at the journal second: if there is no record even then, what it saw had not been changed.
+"""
+
+import errno
+import os
+import secrets
+import stat
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import xxhash
+from msgspec import structs
+
+from ebbtide.directory.errors import Fenced
+from ebbtide.snapshot.file_events import END
+from ebbtide.store.trees import PIECE_BYTES, Entry
+
+TOP = b"."  # the path of the tree itself
+_NO_SUCH_NAME = (errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.ENAMETOOLONG)
+
+
+def interval_after(iteration: int, final: bool = False) -> int:
+    """The number of the interval that begins at a checkpoint. That of an attempt's first interval is 0."""
+    return 2 * iteration + 1 + final
+
+
+def iteration_before(interval: int) -> int:
+    return (interval - 1) // 2
+
+
+def intervals_in(journal: Path) -> list[int]:
+    with fenced_if_missing():
+        return sorted(map(int, os.listdir(journal)))
+
+
+@contextmanager
+def fenced_if_missing() -> Iterator[None]:
+    try:
+        yield
+    except FileNotFoundError:
+        raise Fenced from None
+
+
+def publish(record: str | Path, data: bytes, durably: bool = False) -> None:
+    """Makes a file appear whole, unless it is there already."""
+    draft = f"{os.path.dirname(record)}/draft.{secrets.token_hex(8)}"
+    with fenced_if_missing():
+        with open(draft, "wb") as file:
+            file.write(data)
+            if durably:
+                file.flush()
+                os.fsync(file.fileno())
+        with suppress(FileExistsError):
+            os.link(draft, record)
+        os.unlink(draft)
+
+
+def pieces_between(start: int, end: int) -> range:
+    return range(start // PIECE_BYTES, -(-end // PIECE_BYTES)) if start < end else range(0)
+
+
+def read_piece(path: str | Path, number: int) -> bytes:
+    with open(path, "rb") as file:
+        file.seek(number * PIECE_BYTES)
+        return file.read(PIECE_BYTES)
+
+
+def flush_file(path: str) -> None:
+    """Lets other hosts see what this one has written. A file system on a disk of its own has no other hosts."""
+    with suppress(FileNotFoundError, NotADirectoryError):
+        if stat.S_ISREG((status := os.lstat(path)).st_mode) and not os.major(status.st_dev):
+            with open(path, "rb") as file:
+                os.fsync(file.fileno())
+
+
+def names_below(folder: str) -> list[str]:
+    """What to add to a folder's path for each name in it, at any depth. Follows no link."""
+    walk = () if os.path.islink(folder) else os.walk(folder)
+    return [f"{parent[len(folder) :]}/{name}" for parent, folders, files in walk for name in folders + files]
+
+
+def decode_entry(data: bytes) -> Entry:
+    return msgspec.msgpack.decode(data, type=Entry)
+
+
+class Journal:
+    """Adds one worker's records. Paths are absolute, and lie in `tree`."""
+
+    def __init__(self, tree: Path, journal: Path, interval: int) -> None:
+        self.tree, self.folder = str(tree), journal
+        self._enter(interval)
+
+    def turn(self, interval: int) -> None:
+        """No rank of the tree may still be running in an earlier interval, on any worker."""
+        if interval > self.interval:
+            with fenced_if_missing():
+                (self.folder / str(interval)).mkdir(exist_ok=True)
+            self._enter(interval)
+
+    def _enter(self, interval: int) -> None:
+        self.interval, self._records = interval, f"{self.folder}/{interval}"
+        self._old_sizes: dict[int, int] = {}  # by inode
+        self._kept_pieces: set[tuple[int, int]] = set()
+        self._unflushed: set[str] = set()
+
+    def past(self, since: int) -> "Past":
+        return Past(Path(self.tree), self.folder, since)
+
+    def flush(self) -> None:
+        while self._unflushed:
+            flush_file(self._unflushed.pop())
+
+    def relative(self, path: str) -> bytes:
+        return os.fsencode(path[len(self.tree) + 1 :]) or TOP
+
+    def keep_name(self, path: str) -> None:
+        """The name is about to be made, removed or replaced; or it is a folder's, whose mode is about to change."""
+        was = Entry(self.relative(path))
+        if os.path.exists(record := f"{self._records}/{_name_record(was.path)}"):
+            return
+        with _located(path) as descriptor:
+            if descriptor is not None:
+                was = _described(was.path, descriptor)
+        if was.mode and not stat.S_ISDIR(was.mode):
+            with suppress(FileExistsError, FileNotFoundError):  # another worker has come first
+                os.link(path, f"{self._records}/link.{was.inode}", follow_symlinks=False)
+        publish(record, msgspec.msgpack.encode(was))
+
+    def keep_bytes(self, path: str, handle: str, start: int = 0, end: int = END) -> None:
+        """A range of a file is about to change; or only its attributes, if the range is empty."""
+        inode = os.stat(handle).st_ino
+        self._unflushed.add(path)
+        if inode not in self._old_sizes:
+            if not os.path.exists(record := f"{self._records}/file.{inode}"):
+                with open(handle, "rb") as file:  # on NFS, only an open gives a fresh size
+                    publish(record, msgspec.msgpack.encode(_described(self.relative(path), file.fileno())))
+            with fenced_if_missing():
+                self._old_sizes[inode] = decode_entry(Path(record).read_bytes()).size
+        for number in pieces_between(start, min(end, self._old_sizes[inode])):
+            if (inode, number) not in self._kept_pieces:
+                if not os.path.exists(record := f"{self._records}/piece.{inode}.{number}"):
+                    publish(record, read_piece(handle, number))
+                self._kept_pieces.add((inode, number))
+
+
+class Changes(NamedTuple):
+    """What some intervals of a journal have records of."""
+
+    paths: set[bytes]
+    pieces: dict[int, set[int]]  # for each file that was written, by inode, the pieces that were overwritten
+
+
+def changes_between(journal: Path, first: int, end: int = END) -> Changes:
+    changes = Changes(set(), {})
+    with fenced_if_missing():
+        for folder in (journal / str(interval) for interval in intervals_in(journal) if first <= interval < end):
+            for name in os.listdir(folder):
+                kind, *numbers = name.split(".")
+                if kind in ("name", "file"):
+                    changes.paths.add(decode_entry((folder / name).read_bytes()).path)
+                if kind in ("file", "piece"):
+                    changes.pieces.setdefault(int(numbers[0]), set()).update(map(int, numbers[1:]))
+    return changes
+
+
+class Version(NamedTuple):
+    """What a name stood for. The entry has no checksums or spans."""
+
+    entry: Entry
+    read: Callable[[int], bytes] = lambda _: b""  # a piece, by its number
+
+
+class Past:
+    """A tree as it was when the interval `since` began. With END, it is the tree as it is."""
+
+    def __init__(self, tree: Path, journal: Path, since: int) -> None:
+        self.tree, self.journal, self.since = tree, journal, since
+        self._is_folder = {b"": True}
+
+    @contextmanager
+    def version(self, path: bytes) -> Iterator[Version]:
+        """Its entry has a mode of 0 if there was no such name."""
+        with ExitStack() as stack:
+            yield self._find(path, stack) if self._was_folder(os.path.dirname(path)) else Version(Entry(path))
+
+    def _was_folder(self, path: bytes) -> bool:
+        if path not in self._is_folder:
+            with self.version(path) as version:
+                self._is_folder[path] = stat.S_ISDIR(version.entry.mode)
+        return self._is_folder[path]
+
+    def _find(self, path: bytes, stack: ExitStack) -> Version:
+        descriptor = stack.enter_context(_located(str(self.tree / os.fsdecode(path))))
+        if found := self._first(_name_record(path)):
+            folder, was = found[0], decode_entry(found[1])
+            if not was.mode or stat.S_ISDIR(was.mode):
+                return Version(was)
+            if (descriptor := stack.enter_context(_located(f"{folder}/link.{was.inode}"))) is None:
+                raise Fenced
+        if descriptor is None:
+            return Version(Entry(path))
+        entry = _described(path, descriptor)
+        if stat.S_ISREG(entry.mode):
+            with open(f"/proc/self/fd/{descriptor}", "rb") as file:
+                entry = _described(path, file.fileno())  # on NFS, only an open gives a fresh size
+            if found := self._first(f"file.{entry.inode}"):
+                entry = structs.replace(decode_entry(found[1]), path=path)
+        return Version(entry, partial(self._read, descriptor, entry))
+
+    def _read(self, descriptor: int, entry: Entry, number: int) -> bytes:
+        data = read_piece(f"/proc/self/fd/{descriptor}", number)
+        if found := self._first(f"piece.{entry.inode}.{number}"):
+            data = found[1]
+        return data[: entry.size - number * PIECE_BYTES]
+
+    def _first(self, record: str) -> tuple[str, bytes] | None:
+        """The folder and contents of the earliest such record."""
+        for folder in (f"{self.journal}/{one}" for one in intervals_in(self.journal) if one >= self.since):
+            with fenced_if_missing():  # and opening the folder makes NFS forget which names it has lacked
+                descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
+            try:
+                with open(record, "rb", opener=partial(os.open, dir_fd=descriptor)) as file:
+                    return folder, file.read()
+            except FileNotFoundError:
+                continue
+            finally:
+                os.close(descriptor)
+        return None
+
+
+def _name_record(path: bytes) -> str:
+    return f"name.{xxhash.xxh3_128_hexdigest(path)}"
+
+
+@contextmanager
+def _located(path: str) -> Iterator[int | None]:
+    """A descriptor of whatever has this very name, and is not merely reached by it through a symbolic link."""
+    try:
+        descriptor = os.open(path, os.O_PATH | os.O_NOFOLLOW)
+    except OSError as error:
+        if error.errno not in _NO_SUCH_NAME:
+            raise
+        yield None
+        return
+    try:
+        yield descriptor if os.readlink(f"/proc/self/fd/{descriptor}") == path else None
+    finally:
+        os.close(descriptor)
+
+
+def _described(path: bytes, descriptor: int) -> Entry:
+    status = os.fstat(descriptor)
+    if stat.S_ISREG(status.st_mode):
+        return Entry(path, status.st_mode, status.st_size, status.st_mtime_ns, inode=status.st_ino)
+    target = os.readlink(b"", dir_fd=descriptor) if stat.S_ISLNK(status.st_mode) else b""
+    return Entry(path, status.st_mode, target=target, inode=status.st_ino)

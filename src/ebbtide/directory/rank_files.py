@@ -1,0 +1,161 @@
+"""Hears of each file operation of one rank before it happens, and keeps what the operation would destroy."""
+
+import os
+import shutil
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+
+from ebbtide.directory.elsewhere import Elsewhere
+from ebbtide.directory.errors import naming_trouble
+from ebbtide.directory.journal import Journal, names_below
+from ebbtide.directory.noting import Noter, is_open
+from ebbtide.directory.room import Room, check_result
+from ebbtide.directory.shipped import Shipped
+from ebbtide.snapshot.file_events import END, Create, FileEvent, List, Open, Read, Remove, Rename, SetAttributes, Write
+from ebbtide.snapshot.setup import is_within
+
+After = Callable[[], None]
+
+
+@dataclass
+class RankFiles:
+    """The tracer's `FileWatcher` for one rank. Paths are this host's."""
+
+    rank: int
+    cwd: str  # where a new rank starts
+    is_private: bool
+    journal: Journal
+    noter: Noter | None
+    elsewhere: Elsewhere
+    shipped: Shipped
+    room: Room
+    lock: threading.Lock  # the worker's, since the tracer has threads of its own
+
+    @property
+    def job_folder(self) -> str:
+        return self.journal.tree
+
+    @property
+    def watches_reads(self) -> bool:
+        return bool(self.noter or self.elsewhere.stale)
+
+    def step(self, iteration: int, count_received: Callable[[], int] | None = None) -> None:
+        """A Python job's rank is about to begin an iteration. `count_received` tells how many messages it has had.
+
+        Without these calls, the rank's uses of files seem simultaneous, so more of them count as clashes.
+        """
+        if self.noter:
+            with self.lock:
+                self.noter.step(iteration, count_received)
+
+    def before(self, event: FileEvent) -> Callable[[int], None] | None:
+        path = event.new if isinstance(event, Rename) else event.path
+        is_inside = is_within(path, self.job_folder)
+        if isinstance(event, Read | List) and not (is_inside or self.elsewhere.stale):
+            return None
+        with self.lock, naming_trouble(path):
+            if self.noter and (is_inside or isinstance(event, Rename | Create)):
+                if self.is_private:
+                    self._prepare(event, self.noter)
+                self.noter.before(event)
+            if not is_inside:
+                self._check_fresh(event)
+            if isinstance(event, Open | Read | List):
+                return None
+            afters = self._keep(event)
+            size = event.end - event.start if isinstance(event, Write) and event.end != END else 0
+            return partial(self._after, path, afters) if afters or self.room.is_tight(size) else None
+
+    def _after(self, path: str, afters: list[After], result: int) -> None:
+        with self.lock, naming_trouble(path):
+            for after in afters:
+                after()
+        check_result(path, result)
+
+    def _keep(self, event: Create | Remove | Rename | Write | SetAttributes) -> list[After]:
+        match event:
+            case Create(path, _, link_to) if not os.path.lexists(path):
+                if link_to:
+                    self._keep_if_leaving(link_to, path)
+                return self._keep_name(path)
+            case Remove(path) if os.path.lexists(path):
+                return self._keep_name(path)
+            case Rename(old, new):
+                afters = []
+                for below in sorted({"", *names_below(old), *names_below(new)}):
+                    self.elsewhere.before_read(os.fsencode(old + below))
+                    self._keep_if_leaving(old + below, new)
+                    afters += self._keep_name(old + below) + self._keep_name(new + below)
+                self.elsewhere.stale.discard(os.fsencode(new))
+                return afters
+            case Write(path, handle, start, end, _, unlinked) if start < end:
+                if is_within(path, self.job_folder):
+                    self.journal.keep_bytes(path, handle, start, end)
+                elif not unlinked:
+                    return [self.elsewhere.before_change(self.rank, os.fsencode(path), start, end)]
+            case SetAttributes(path) if os.path.lexists(path):
+                if not is_within(path, self.job_folder):
+                    return [self.elsewhere.before_change(self.rank, os.fsencode(path), 0, 0)]
+                if os.path.islink(path) or not os.path.isfile(path):
+                    return self._keep_name(path)
+                self.journal.keep_bytes(path, path, 0, 0)
+        return []
+
+    def _keep_name(self, path: str) -> list[After]:
+        if not is_within(path, self.job_folder):
+            return [self.elsewhere.before_change(self.rank, os.fsencode(path))]
+        self.journal.keep_name(path)
+        return []
+
+    def _keep_if_leaving(self, path: str, destination: str) -> None:
+        """The tree's journal will not hear of writes to the file under a name outside the tree."""
+        is_leaving = is_within(path, self.job_folder) and not is_within(destination, self.job_folder)
+        if is_leaving and os.path.isfile(path) and not os.path.islink(path):
+            self.journal.keep_bytes(path, path)
+
+    def _check_fresh(self, event: FileEvent) -> None:
+        """A stale file may be appended to, or written anew."""
+        stale = self.elsewhere.stale
+        match event:
+            case Read(path):
+                self.elsewhere.before_read(os.fsencode(path))
+            case List(path):
+                for name in (name for name in stale if os.path.dirname(name) == os.fsencode(path)):
+                    self.elsewhere.before_read(name)
+            case Open(path, flags, restored) if os.fsencode(path) in stale:
+                if flags & os.O_TRUNC and flags & os.O_CREAT and not restored:
+                    stale.discard(os.fsencode(path))
+                elif flags & os.O_ACCMODE != os.O_WRONLY or flags & os.O_EXCL:
+                    self.elsewhere.before_read(os.fsencode(path))
+                elif restored:
+                    os.makedirs(os.path.dirname(path), exist_ok=True)
+                    open(path, "ab").close()
+
+    def _prepare(self, event: FileEvent, noter: Noter) -> None:
+        """Makes a rank's own tree behave as the common directory would."""
+        match event:
+            case Open(path, flags, False) if flags & os.O_CREAT and not os.path.lexists(os.path.dirname(path)):
+                self._assume_folder(os.path.dirname(path), noter)
+            case Open(path, flags) if flags & os.O_ACCMODE != os.O_RDONLY or flags & os.O_TRUNC:
+                self._detach(path, noter)
+            case Write(path) | SetAttributes(path) | Rename(path) | Create(link_to=str(path)):
+                self._detach(path, noter)
+
+    def _assume_folder(self, folder: str, noter: Noter) -> None:
+        """Often one rank makes a folder for all. Whether one has is checked with the rest of the notes."""
+        if not os.path.lexists(folder):
+            self._assume_folder(os.path.dirname(folder), noter)
+            self.journal.keep_name(folder)
+            with suppress(NotADirectoryError, PermissionError):  # the rank's own call then fails
+                os.mkdir(folder)
+                noter.note("assumed", folder)
+
+    def _detach(self, path: str, noter: Noter) -> None:
+        if is_within(path, self.job_folder) and self.shipped.is_borrowed(path):
+            if is_open(path):  # if this rank has it open, that descriptor would miss the change
+                noter.note("detached", path)
+            self.journal.keep_name(path)
+            os.replace(shutil.copy2(path, f"{self.job_folder}.copy"), path)

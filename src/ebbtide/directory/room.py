@@ -1,0 +1,46 @@
+"""Notices that a rank's write has failed on a full disk, since many programs would run on with a hole in their output.
+
+Hearing a call's result costs the rank a second stop, so the tracer is asked for it only when little room is left.
+"""
+
+import errno
+import os
+import time
+from pathlib import Path
+
+from ebbtide.base.diskspace import lacks_room
+from ebbtide.directory.errors import disk_full
+
+_AMPLE_BYTES = 1 << 30
+_AMPLE_FILES = 10_000
+_LOOK_EVERY_S = 0.1
+
+
+def check_result(path: str, result: int) -> None:
+    if -result in (errno.ENOSPC, errno.EDQUOT):
+        raise disk_full(path)
+
+
+class Room:
+    """The free space of the disk that holds one folder."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self._free_bytes, self._next_look = 0, 0.0
+        self._was_used = False
+
+    def is_tight(self, size_bytes: int) -> bool:
+        """Whether a call that is about to take this much might fail."""
+        if (now := time.monotonic()) >= self._next_look:
+            usage, self._next_look = os.statvfs(self._folder), now + _LOOK_EVERY_S
+            lacks_files = usage.f_files and usage.f_favail < _AMPLE_FILES
+            self._free_bytes = 0 if lacks_files else usage.f_bavail * usage.f_frsize
+        self._free_bytes -= size_bytes
+        self._was_used = True
+        return self._free_bytes < _AMPLE_BYTES
+
+    def check_quota(self) -> None:
+        """A quota does not show in the free space, so it is tried before anything is saved."""
+        if self._was_used and lacks_room(self._folder):
+            raise disk_full(self._folder)
+        self._was_used = False

@@ -1,0 +1,151 @@
+"""Stores a tree as it was at a checkpoint's boundary, while its ranks run on.
+
+The journal says which names and pieces have changed since the *base*, the listing that was stored before. Only those
+are read. The base is kept in the journal, so that any worker of a shared tree can store the next checkpoint.
+
+A listing names only new streams, and streams that the listing just before it names. Garbage collection relies on that.
+"""
+
+import os
+import stat
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
+
+import msgspec
+import xxhash
+from msgspec import Struct, structs
+
+from ebbtide.base.folders import remove_tree
+from ebbtide.directory.errors import DirectoryError, Fenced
+from ebbtide.directory.journal import Past, Version, changes_between, intervals_in, pieces_between, publish
+from ebbtide.directory.shipped import Shipped
+from ebbtide.store.blobs import Blobs, Buffer
+from ebbtide.store.chunks import ChunkWriter, Span, covering
+from ebbtide.store.redundancy import undoing_writes
+from ebbtide.store.trees import PIECE_BYTES, Entry, SavedTree
+
+_BASE = "base"
+_SUM_BYTES = 8
+
+
+class Base(Struct, frozen=True):
+    """What the store has of a tree at the start of an interval."""
+
+    entries: list[Entry]  # with the inode numbers of this very tree
+    unstored: list[bytes] = []  # further paths that differ from the shipped files
+    saved: SavedTree | None = None  # if it lists just these entries
+
+
+class Survey:
+    """Which entries of the newest base still hold in `past`, and which paths must be looked at again."""
+
+    def __init__(self, past: Past, untold: Sequence[bytes] = ()) -> None:
+        """If the ranks are not traced, the journal is empty, and `untold` has the paths that may have changed."""
+        self.past = past
+        since = _newest_base(past.journal, past.since - 1)
+        self.base = msgspec.msgpack.decode((past.journal / str(since) / _BASE).read_bytes(), type=Base)
+        self._changes = changes = changes_between(past.journal, since, past.since)
+        self._wasteful = _mostly_unused(self.base.entries)
+        self._by_inode = {entry.inode: entry for entry in self.base.entries if stat.S_ISREG(entry.mode) and not untold}
+        changed = changes.paths | {*self.base.unstored, *untold}
+        for entry in self.base.entries:
+            if untold or entry.inode in changes.pieces or not self._can_stay(entry.spans):
+                changed.add(entry.path)
+        self.changed = sorted(changed)
+        self.unchanged = [entry for entry in self.base.entries if entry.path not in changed]
+
+    def add(self, version: Version, writer: ChunkWriter) -> tuple[Entry, list[Span | range]]:
+        """Writes the pieces that the store lacks. Returns where each part is: in the store, or in `writer`'s stream."""
+        entry, checksums, parts = version.entry, bytearray(), list[Span | range]()
+        old, overwritten = self._by_inode.get(entry.inode, Entry(b"")), self._changes.pieces.get(entry.inode, ())
+        for number in pieces_between(0, entry.size):
+            length = min(PIECE_BYTES, entry.size - number * PIECE_BYTES)
+            stored, checksum = list(old.part(number * PIECE_BYTES, PIECE_BYTES)), checksum_in(old, number)
+            is_stored = sum(span.length for span in stored) == length and self._can_stay(stored)
+            if not is_stored or number in overwritten:
+                if len(data := version.read(number)) != length:
+                    raise DirectoryError(f"something other than the job has cut its file {os.fsdecode(entry.path)!r}")
+                checksum, old_checksum = checksum_of(data), checksum
+                if not is_stored or checksum != old_checksum:
+                    parts.append(range(writer.written, writer.written + length))
+                    writer.write(data)
+                    stored = []
+            parts += stored
+            checksums += checksum
+        return structs.replace(entry, checksums=bytes(checksums)), parts
+
+    def _can_stay(self, spans: Iterable[Span]) -> bool:
+        return not any(span.key in self._wasteful for span in spans)
+
+
+def store_tree(
+    survey: Survey,
+    shipped: Shipped,
+    empty: SavedTree,
+    blobs: Blobs,
+    new_key: Callable[[], str],
+    written: dict[bytes, int],
+) -> SavedTree:
+    """Fills in `empty`. `written` has `Entry.written_in` for each path."""
+    past, entries, saved = survey.past, list(survey.unchanged), survey.base.saved
+    if survey.changed or saved is None:
+        with undoing_writes(blobs) as undoable:
+            added = []
+            with ChunkWriter(undoable, new_key()) as writer:
+                for path in survey.changed:
+                    with past.version(path) as version:
+                        if version.entry.mode or path in shipped.paths:
+                            added.append(survey.add(version, writer))
+            for entry, parts in added:
+                spans = [writer.span.part(one.start, len(one)) if isinstance(one, range) else one for one in parts]
+                entries.append(structs.replace(entry, spans=_joined(spans), written_in=written.get(entry.path, 0)))
+            entries.sort(key=lambda entry: entry.path)
+            saved = empty.with_entries(entries, undoable, new_key())
+    write_base(past.journal / str(past.since), Base(entries, [], saved))
+    return structs.replace(empty, listing=saved.listing, streams=saved.streams, size_bytes=saved.size_bytes)
+
+
+def write_base(interval: Path, base: Base) -> None:
+    publish(interval / _BASE, msgspec.msgpack.encode(base))
+
+
+def forget_before(journal: Path, interval: int) -> None:
+    """Spares the intervals that the next checkpoint will need."""
+    if (intervals := intervals_in(journal))[0] < interval:
+        needed = _newest_base(journal, interval)
+        for number in (number for number in intervals if number < needed):
+            remove_tree(journal / str(number))
+
+
+def checksum_of(piece: Buffer) -> bytes:
+    return xxhash.xxh3_64_digest(piece)
+
+
+def checksum_in(entry: Entry, number: int) -> bytes:
+    return entry.checksums[number * _SUM_BYTES : (number + 1) * _SUM_BYTES]
+
+
+def _newest_base(journal: Path, at_most: int) -> int:
+    for interval in reversed(intervals_in(journal)):
+        if interval <= at_most and (journal / str(interval) / _BASE).exists():
+            return interval
+    raise Fenced
+
+
+def _mostly_unused(entries: Iterable[Entry]) -> set[str]:
+    """What is left in these streams is stored again, or one small file could keep a large stream for ever."""
+    used = Counter[tuple[str, int]]()
+    for span in (span for entry in entries for span in entry.spans):
+        used[span.key, span.stream_bytes] += span.length
+    return {key for (key, stream_bytes), length in used.items() if stream_bytes > 2 * length + PIECE_BYTES}
+
+
+def _joined(spans: Sequence[Span]) -> list[Span]:
+    runs: list[list[Span]] = []
+    for span in spans:
+        if runs and (last := runs[-1][-1]).key == span.key and last.offset + last.length == span.offset:
+            runs[-1].append(span)
+        else:
+            runs.append([span])
+    return list(map(covering, runs))

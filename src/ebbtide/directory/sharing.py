@@ -1,0 +1,105 @@
+"""Notices, in private mode, that a rank has needed another rank's file.
+
+Each rank notes how it has used each name, and in which iterations. Two ranks *clash* if one has used a name in a way
+that the other's change, in the same iteration or an earlier one, would have affected in a common directory.
+`find_clash` decides that from all ranks' notes, with no I/O.
+
+Three things are no clash: writing a name that others write too, as with a common log; making a folder that others make
+too; and reading back a file that the rank has just written anew, with no message received in between.
+"""
+
+import os
+import zlib
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from ebbtide.directory.journal import TOP
+
+Use = Literal[
+    "wrote",  # made or changed a file or link
+    "made",  # a folder
+    "removed",
+    "read",  # depended on a file's contents or attributes, or on there being nothing of that name
+    "entered",  # depended on there being a folder
+    "listed",
+    "imported",  # Python listed the folder, in search of a module
+    "assumed",  # wrote into a folder that was missing, and was given one, since another rank may have made it
+    "detached",  # changed a large shipped file while the machine's one copy of it was open
+]
+# For each use, the changes by another rank that would have affected it.
+_AFFECTED_BY: dict[Use, tuple[Use, ...]] = {
+    "read": ("wrote", "made", "removed"),
+    "entered": ("wrote", "removed"),
+    "wrote": ("made", "removed"),
+    "made": ("wrote", "removed"),
+}
+_CHANGES: tuple[Use, ...] = ("wrote", "made", "removed")
+_MODULES = (b".py", b".pyc", b".so")
+
+
+class Uses(Struct, array_like=True):
+    """One rank's notes."""
+
+    rank: int
+    start: str  # the working directory, from which a clash names its file
+    spans: dict[Use, dict[bytes, tuple[int, int]]] = {}  # for each use and path, the first and last iteration
+
+    def of(self, use: Use) -> dict[bytes, tuple[int, int]]:
+        return self.spans.setdefault(use, {})
+
+    def shown(self, path: bytes) -> str:
+        return repr(os.path.relpath(f"/{os.fsdecode(path)}", f"/{self.start}"))
+
+
+def encode_uses(ranks: Iterable[Uses]) -> bytes:
+    return zlib.compress(msgspec.msgpack.encode(listed), 1) if (listed := list(ranks)) else b""
+
+
+def decode_uses(data: bytes) -> list[Uses]:
+    return msgspec.msgpack.decode(zlib.decompress(data), type=list[Uses]) if data else []
+
+
+def find_clash(encoded: Iterable[bytes]) -> str | None:
+    """Names a file that one rank needs of another, if there is any."""
+    ranks = sorted((uses for data in encoded for uses in decode_uses(data)), key=lambda uses: uses.rank)
+    changers = defaultdict[tuple[Use, bytes], list[tuple[int, int]]](list)  # the two earliest, as (iteration, rank)
+    children = defaultdict[bytes, set[bytes]](set)
+    for uses in ranks:
+        for change in _CHANGES:
+            for path, (first, _) in uses.of(change).items():
+                changers[change, path] = sorted([*changers[change, path], (first, uses.rank)])[:2]
+                children[os.path.dirname(path) or TOP].add(path)
+    for uses in ranks:
+        for path, last, changes in _needs(uses, children):
+            for change in changes:
+                for first, other in changers.get((change, path), ()):
+                    if other != uses.rank and first <= last:
+                        return f"rank {uses.rank} needs {uses.shown(path)}, which rank {other} {change}"
+        for path, (first, _) in uses.of("assumed").items():
+            if not any(made <= first for made, _ in changers.get(("made", path), ())):
+                return f"rank {uses.rank} needs to know whether another rank has made {uses.shown(path)}"
+        for path in uses.of("detached"):
+            return f"rank {uses.rank} changes {uses.shown(path)} while it is open"
+    return None
+
+
+def _needs(uses: Uses, children: dict[bytes, set[bytes]]) -> Iterator[tuple[bytes, int, tuple[Use, ...]]]:
+    """Each path that the rank has depended on, until which iteration, and the changes that would have mattered."""
+    for use, changes in _AFFECTED_BY.items():
+        for path, (_, last) in uses.of(use).items():
+            then_made = use == "read" and path in uses.of("made") and uses.of("made")[path][0] <= last
+            yield path, last, _AFFECTED_BY["made"] if then_made else changes
+    for folder, (_, last) in uses.of("listed").items():
+        for path in sorted(children.get(folder, ())):
+            first_listed = uses.of("listed")[folder][0]
+            own = uses.of("wrote").get(path) or uses.of("made").get(path)
+            yield path, last, ("removed",) if own and own[0] < first_listed else _CHANGES
+    for folder, (_, last) in uses.of("imported").items():
+        for path in sorted(children.get(folder, ())):
+            is_own = path in uses.of("wrote") or path in uses.of("made")
+            if not is_own and (path.endswith(_MODULES) or path + b"/__init__.py" in children.get(path, ())):
+                yield path, last, _CHANGES
