@@ -3,6 +3,7 @@
 A process that forks has one thread and no event loop. It holds no socket but its own channel, and no credentials but
 those of its own job. Above all it has run none of a job's code: each worker imports and builds the job for itself, so
 that no two workers share a file position or a random stream, and none inherits a thread pool without its threads.
+A worker whose ranks are processes loads none of the job's code, and starts its ranks as fresh programs.
 """
 
 import contextlib
@@ -39,6 +40,7 @@ from ebbtide.agent.channel import (
     tell,
 )
 from ebbtide.base import history, linux
+from ebbtide.cloud.simulated import slowdown
 from ebbtide.job.api import JobError
 from ebbtide.job.loading import shipping
 from ebbtide.job.process import crashes, supervisor
@@ -127,7 +129,7 @@ def _run_task(
     with contextlib.suppress(OSError):  # a container may forbid it
         Path("/proc/self/oom_score_adj").write_text(str(OOM_SCORE))
     shipped, scratch, environment = Path(settings.folder), Path(request.folder), dict(os.environ)
-    builds_job = order.role == "worker" and not failure
+    builds_job = order.role == "worker" and settings.launch.spec.runtime == "greenlets" and not failure
     if builds_job:  # before the announcement, so that a full disk counts against the machine and not the job
         shipping.copy_for_one_process(shipped, scratch / CODE_FOLDER)
     launch = settings.launch
@@ -145,7 +147,8 @@ def _run_task(
     listener = sockets.listen(settings.host)
     tell(channel, Listening(listener.getsockname()[1]))
     known = (order, settings.launch, settings.machine, network, listener, settings.controllers, settings.cores)
-    entry(TaskContext(*known, ranks, serving, scratch, load_s, workdir, coordinated_by))
+    factor = slowdown.watch()
+    entry(TaskContext(*known, ranks, serving, scratch, load_s, workdir, coordinated_by, shipped, lambda: factor[0]))
     _exit(0)
 
 

@@ -23,10 +23,12 @@ class TaskContext:
     listener: socket.socket  # bound and listening
     controllers: list[str]
     cores: Cores
-    ranks: Ranks | str | None  # builds a worker's blocks; a string says why the job would not load
+    ranks: Ranks | str | None  # builds blocks that are greenlets; a string says why the job would not load
     serving: Callable[[], None]  # renews the machine's lease, without blocking: call it while the job makes progress
     scratch: Path = Path()  # a worker's own folder, which is removed when it ends
     load_s: float = 0.0  # how long the job's import and constructor took in this process
     workdir: WorkingDirectory | None = None  # only a worker has one
     # Tells the agent the address and number of the worker's coordinator, to ask when the lease runs low.
     coordinated_by: Callable[[str, int], None] = lambda address, task: None
+    code: Path = Path()  # the machine's copy of the job's shipped files
+    slowdown: Callable[[], float] = lambda: 1.0  # of a simulated machine
