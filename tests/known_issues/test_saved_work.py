@@ -12,7 +12,7 @@ from ebbtide.control.shell.ownership import Ownership
 from ebbtide.job.api import JobError
 from ebbtide.job.inputs import anchored, portable_names
 from ebbtide.runtime import store_io
-from ebbtide.runtime.loading import StoredInputs
+from ebbtide.runtime.loading import InputsByPath
 from ebbtide.store.blobs import BlobsError
 from ebbtide.store.bundle import StoredInput
 from ebbtide.store.chunks import put_chunked
@@ -58,7 +58,7 @@ def test_a_job_waits_for_an_input_that_is_missing_for_a_while(tmp_path, monkeypa
     job = (world := World()).start()
     monkeypatch.setattr(store_io, "open_store", lambda _: world.blobs)
     span = structs.replace(put_chunked(world.blobs, "code.zip.files/a", [b"abcd"]), key="a")
-    inputs = StoredInputs(SimpleNamespace(code_key="code.zip", blobs=None), Network(), tmp_path, tmp_path)
+    inputs = InputsByPath(SimpleNamespace(code_key="code.zip", blobs=None), Network(), tmp_path, tmp_path)
     names = tuple(portable_names(anchored("a.npy", str(tmp_path), tmp_path), tmp_path))
     inputs.by_name[names[0], None] = StoredInput(names, None, (4,), "u1", False, span)
     away = take_away(world, world.blobs.keys("code.zip.files/"))
