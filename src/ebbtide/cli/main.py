@@ -23,6 +23,7 @@ COMMANDS = {
         "dashboard": "cluster:dashboard",
     },
     "Run jobs": {
+        "run": "run:run",
         "check": "submit:check",
         "submit": "submit:submit",
         "wait": "submit:wait",
@@ -65,7 +66,6 @@ COMMANDS = {
 }
 # The names that Ray, Slurm and Docker use, for "Did you mean ...?".
 _ALIASES = {
-    "run": "submit",
     "start": "up",
     "stop": "cancel",
     "kill": "cancel",

@@ -131,7 +131,7 @@ def _print_status(job: api.JobStatus) -> None:
             ("State", job.state),
             ("Reason", job.reason),
             ("To resume", job.how_to_resume),
-            ("Code", f"{job.spec.entry}, {output.count(job.spec.blocks, 'block')}"),
+            ("Code", f"{output.one_line(job.spec.code)}, {output.count(job.spec.blocks, job.spec.part)}"),
             ("Parameters", _parameters(job.spec)[:300]),
             ("From", f"{job.from_job}, iteration {job.origin.iteration}" if job.origin else None),
             ("Policy", f"{job.policy}, allowed stretch {limits.stretch:.2f}"),

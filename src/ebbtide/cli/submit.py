@@ -13,6 +13,7 @@ from ebbtide.cli import output
 from ebbtide.cli.options import (
     POSITIVE,
     WORKERS,
+    Command,
     Number,
     job_argument,
     json_option,
@@ -34,10 +35,33 @@ RESULT_LINES = 20
 include_option = click.option(
     "--include", multiple=True, metavar="PATH", help="Ship this file, folder or pattern from FILE's folder. Repeatable."
 )
+_JOB_OPTIONS = [
+    click.option("--min-workers", type=WORKERS, help="The smallest size that it may take. [default: 1]"),
+    click.option(
+        "--max-workers", type=WORKERS, help="The largest size that it may take. [default: one worker a block or rank]"
+    ),
+    click.option(
+        "--stretch", type=Number(min=1), help="How much longer than at fixed size it may take. [default: 1.10]"
+    ),
+    click.option("--policy", help="What decides its size. [default: adaptive]"),
+    policy_options_option,
+    click.option("--name", help="A name for the job. [default: that of the class or program]"),
+    click.option("--stall-s", type=POSITIVE, help="An iteration that takes longer counts as hung. [default: 600]"),
+    max_time_option,
+    max_cost_option,
+    click.option("--submission-id", help="Any name for this submission. Repeating it makes no second job."),
+]
+
+
+def job_options(command: Command) -> Command:
+    """Adds the options that both kinds of job have."""
+    for option in reversed(_JOB_OPTIONS):
+        command = option(command)
+    return command
 
 
 @contextlib.contextmanager
-def _running_user_code() -> Iterator[None]:
+def running_user_code() -> Iterator[None]:
     """Sends the job's own prints to standard error, away from what scripts read, and shows the job's traceback."""
     from ebbtide.job.api import JobError
 
@@ -52,16 +76,8 @@ def _running_user_code() -> Iterator[None]:
 @click.argument("target", metavar="FILE.py:Class|JOB.toml")
 @params_option
 @click.option("-n", "--workers", type=WORKERS, help="The size that you would run it at without Ebbtide. [default: 8]")
-@click.option("--min-workers", type=WORKERS, help="The smallest size that it may take. [default: 1]")
-@click.option("--max-workers", type=WORKERS, help="The largest size that it may take. [default: one worker a block]")
-@click.option("--stretch", type=Number(min=1), help="How much longer than at fixed size it may take. [default: 1.10]")
-@click.option("--policy", help="What decides its size. [default: adaptive]")
-@policy_options_option
-@click.option("--name", help="A name for the job. [default: that of the class]")
+@job_options
 @include_option
-@click.option("--stall-s", type=POSITIVE, help="An iteration that takes longer counts as hung. [default: 600]")
-@max_time_option
-@max_cost_option
 @click.option("--from", "from_job", metavar="JOB", help="Start from this job's saved state, and keep its parameters.")
 @click.option(
     "--keep-iterating/--result-only",
@@ -75,7 +91,6 @@ def _running_user_code() -> Iterator[None]:
     help="With --from: take the variables that JOB had changed, but not its cache; take all that it had changed, even "
     "where the new job starts them otherwise; or take none. [default: changed]",
 )
-@click.option("--submission-id", help="Any name for this submission. Repeating it makes no second job.")
 @click.option("--wait", is_flag=True, help="Follow the job, print its result, and exit with 0 only if it completed.")
 @click.option("--parsable", is_flag=True, help="Print only the job's id.")
 @json_option
@@ -96,7 +111,7 @@ def submit(
     for table in ("params", "policy_options"):
         given[table] = getattr(config, table) | given[table]
     config = structs.replace(config, **{key: value for key, value in given.items() if value is not None})
-    with _running_user_code():
+    with running_user_code():
         job = client.submit_config(config, submission_id)
     if parsable:
         click.echo(job.id)
@@ -115,7 +130,7 @@ def submit(
         )
         output.remark(f"It starts from iteration {job.origin.iteration} of {job.from_job}, and {follows}.")
     if wait:
-        _finish(client, job, as_json=as_json, show_result=not parsable)
+        finish(client, job, as_json=as_json, show_result=not parsable)
     elif as_json:
         output.print_json(job)
 
@@ -138,7 +153,7 @@ def check(target: str, params: dict[str, Any], include: tuple[str, ...], iterati
     from ebbtide.job.check import check as run_check
 
     config = load_job_config(target)
-    with _running_user_code(), Bar("Checking") as bar:
+    with running_user_code(), Bar("Checking") as bar:
         report = run_check(
             as_file(config.target),
             check_params(config.params | params),
@@ -161,10 +176,10 @@ def check(target: str, params: dict[str, Any], include: tuple[str, ...], iterati
 @with_client
 def wait(client: Client, job: str, as_json: bool) -> None:
     """Follow a job to its end, and exit with 0 only if it completed."""
-    _finish(client, client.job(job), as_json=as_json, show_result=True)
+    finish(client, client.job(job), as_json=as_json, show_result=True)
 
 
-def _finish(client: Client, job: api.JobStatus, *, as_json: bool, show_result: bool) -> None:
+def finish(client: Client, job: api.JobStatus, *, as_json: bool, show_result: bool) -> None:
     try:
         job = _follow(client, job)
     except KeyboardInterrupt:

@@ -109,6 +109,17 @@ class Client(DataCalls):
         )
         return self.submit_config(config, submission_id)
 
+    def run(
+        self, command: Sequence[str | Path], ranks: int, *, submission_id: str | None = None, **options: Any
+    ) -> api.JobStatus:
+        """Submits an MPI program, and returns at once. The options are the keys of a job file."""
+        from ebbtide.client.submission import JobConfig
+
+        if isinstance(command, str):
+            raise ClientError('give the command as a list of words, such as ["./solver", "input.dat"]')
+        options = {key: str(value) if isinstance(value, Path) else value for key, value in options.items()}
+        return self.submit_config(JobConfig(command=list(map(str, command)), workers=ranks, **options), submission_id)
+
     def submit_config(self, config: "JobConfig", submission_id: str | None = None) -> api.JobStatus:
         """With `from_job`, the job keeps the parameters that `config` leaves out, and a warning lists any changes."""
         from ebbtide.client.submission import compare_params, prepare

@@ -4,6 +4,7 @@ import importlib.util
 import inspect
 import os
 import sys
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -11,12 +12,13 @@ from msgspec import Meta, Struct, structs
 
 from ebbtide.autoscale.registry import DEFAULT_POLICY
 from ebbtide.base.tomlfile import ConfigError, check_finite, from_table, read_toml
+from ebbtide.client.program import plan_program
 from ebbtide.client.upload import with_files
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.loading import first_build
 from ebbtide.job.loading.program import PACKAGE_MARK, split_target
 from ebbtide.job.params import pack, same
-from ebbtide.job.spec import MAX_WORKERS, JobSpec, Limits, Variables
+from ebbtide.job.spec import MAX_RANKS, MAX_WORKERS, JobSpec, Limits, Variables
 from ebbtide.protocol import api
 
 DEFAULT_WORKERS = 8
@@ -27,7 +29,10 @@ Size = Annotated[int, Meta(ge=1)]
 class JobConfig(Struct, frozen=True):
     """The keys of a job file. None stands for the default, so that command-line options can override a file."""
 
-    target: str  # "FILE.py:Class" or "package.module:Class"
+    target: str = ""  # "FILE.py:Class" or "package.module:Class"
+    command: Annotated[list[str], Meta(min_length=1)] | None = None  # in place of `target`: an MPI program
+    directory: str | None = None  # with `command`: where it is given
+    stdin: str | None = None  # with `command`: the file that rank 0 reads
     name: str | None = None
     workers: Size | None = None  # the size that it would run at without Ebbtide
     min_workers: Size | None = None
@@ -49,9 +54,22 @@ def load_job_config(target: str) -> JobConfig:
     """`target` is a job file, in which paths are relative to the file, or else the target itself."""
     if not target.lower().endswith(".toml"):
         return JobConfig(target)
-    config = read_toml(Path(target), JobConfig)
+    config = _checked(read_toml(Path(target), JobConfig))
+    if config.command:
+        beside = partial(os.path.join, os.path.dirname(target))
+        stdin = config.stdin and beside(config.stdin)
+        return structs.replace(config, directory=beside(config.directory or "."), stdin=stdin)
     if config.target.rpartition(":")[0].endswith(".py"):
         return structs.replace(config, target=os.path.join(os.path.dirname(target), config.target))
+    return config
+
+
+def _checked(config: JobConfig) -> JobConfig:
+    if bool(config.target) == bool(config.command):
+        raise ConfigError("a job needs either a `target`, which is a Python class, or the `command` of an MPI program")
+    unused = ("params", "from_job", "keep_iterating") if config.command else ("directory", "stdin")
+    if given := next((key for key in unused if getattr(config, key) not in (None, {})), None):
+        raise ConfigError(f"`{given}` does not apply to a job with a `{'command' if config.command else 'target'}`")
     return config
 
 
@@ -82,7 +100,9 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
 
     The job keeps those of `saved_params` that its class takes and that `config` does not set.
     """
-    config = from_table(structs.asdict(config), JobConfig)
+    config = _checked(from_table(structs.asdict(config), JobConfig))
+    if config.command:
+        return _prepare_program(config, config.command)
     if config.keep_iterating is not None and config.from_job is None:
         raise ConfigError("--keep-iterating and --result-only (`keep_iterating`) need --from (`from_job`)")
     params = (saved_params or {}) | check_params(config.params)
@@ -91,18 +111,32 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
     )
     entry, blocks = chosen.entry, built.blocks
     shown, exact = pack({key: params[key] for key in built.params})
+    spec = _spec(config, entry.rpartition(":")[2].lower(), blocks)
+    spec = structs.replace(spec, entry=entry, params=shown, exact_params=exact, variables=config.variables)
+    return with_files(api.Submission(spec, b"", config.from_job, config.keep_iterating), chosen, built.inputs)
+
+
+def _prepare_program(config: JobConfig, command: list[str]) -> api.Submission:
+    if not config.workers or config.workers > MAX_RANKS:
+        raise ConfigError(f"a program needs `workers` (-n), its number of ranks, from 1 to {MAX_RANKS}")
+    program, files = plan_program(command, config.directory or ".", config.include, config.stdin)
+    spec = structs.replace(_spec(config, Path(command[0]).name, config.workers), program=program, runtime="processes")
+    return with_files(api.Submission(spec, b""), files, ())
+
+
+def _spec(config: JobConfig, default_name: str, blocks: int) -> JobSpec:
+    """What both kinds of job have."""
     spec = JobSpec(
-        name=entry.rpartition(":")[2].lower() if config.name is None else config.name,
-        entry=entry,
-        params=shown,
-        exact_params=exact,
+        name=default_name if config.name is None else config.name,
+        entry="",
+        params={},
+        exact_params={},
         blocks=blocks,
         limits=_limits(config, blocks),
         policy=config.policy or DEFAULT_POLICY,
         policy_options=config.policy_options,
     )
-    spec = structs.replace(spec, stall_s=config.stall_s or spec.stall_s, variables=config.variables)
-    return with_files(api.Submission(spec, b"", config.from_job, config.keep_iterating), chosen, built.inputs)
+    return structs.replace(spec, stall_s=config.stall_s or spec.stall_s)
 
 
 def compare_params(old: dict[str, Any], new: dict[str, Any]) -> str:
@@ -137,11 +171,12 @@ def as_file(target: str) -> str:
 
 
 def _limits(config: JobConfig, blocks: int) -> Limits:
+    parts = "ranks" if config.command else "blocks"
     for key in ("workers", "min_workers", "max_workers"):
         if (given := getattr(config, key)) and given > blocks:
             raise ConfigError(
-                f"`{key}` is {given}, but the job has {blocks} blocks and each worker needs one; "
-                "lower it, or give the job more blocks"
+                f"`{key}` is {given}, but the job has {blocks} {parts} and each worker needs one; "
+                f"lower it, or give the job more {parts}"
             )
         if given and given > MAX_WORKERS:
             raise ConfigError(f"`{key}` is {given}, but a job may have at most {MAX_WORKERS} workers")

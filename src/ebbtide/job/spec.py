@@ -1,5 +1,6 @@
 """What a job is, as everyone outside its own code sees it."""
 
+import shlex
 from typing import Any, Literal
 
 from msgspec import Struct
@@ -50,6 +51,16 @@ class JobSpec(Struct, frozen=True):
     exact_params: dict[str, bytes] | None = None
     program: Program | None = None
     runtime: RuntimeName = "greenlets"  # always "processes" for a program
+
+    @property
+    def code(self) -> str:
+        """What the job runs, as its owner would type it."""
+        return shlex.join(self.program.command) if self.program else self.entry
+
+    @property
+    def part(self) -> str:
+        """What its owner calls one of its blocks."""
+        return "rank" if self.program else "block"
 
 
 class CheckpointRef(Struct, frozen=True):

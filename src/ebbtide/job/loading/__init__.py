@@ -1,6 +1,7 @@
 """Takes a job from the user's files to a job object in a worker.
 
 project         chooses the files that a job needs, by reading its imports
+whole_folder    chooses those of an MPI program
 first_build     builds the job once before it is submitted, which reveals mistakes, inputs and further imports
 shipping        packs the files into a zip, and unpacks them
 program         imports the job's file and calls its class

@@ -29,8 +29,11 @@ class Plan:
     root: Path  # the folder that becomes the top of the bundle
     file: Path  # the job's own; its folder is the working directory
     entry: str  # relative to `root`, in a form that `Program` describes
-    files: list[Path]
+    files: list[Path]  # and folders
     size: int  # bytes, before compression
+    links: dict[Path, str] = field(default_factory=dict)  # each with where it points
+    added: dict[str, Path] = field(default_factory=dict)  # files from elsewhere, by their names in the bundle
+    keeps_times: bool = False  # of the files' last changes
 
 
 @dataclass

@@ -2,6 +2,7 @@
 
 import io
 import os
+import re
 import shutil
 import stat
 import zipfile
@@ -22,23 +23,39 @@ def write(chosen: Plan, file: IO[bytes]) -> None:
     Each file is read twice, and refused if it has changed. Its time stamp alone would miss a write that had begun
     already, or one through a memory map.
     """
+    paths = {str(path.relative_to(chosen.root)): path for path in chosen.files} | chosen.added
+    written = []
     try:
-        versions = list(map(version_of, chosen.files))
+        versions = {path: version_of(path) for path in paths.values()}
         with zipfile.ZipFile(file, "w") as zipped:
-            for path in chosen.files:
-                member, status = zipfile.ZipInfo(str(path.relative_to(chosen.root))), path.stat()
-                member.filename.encode()
-                member.external_attr = (stat.S_IFREG | (status.st_mode & 0o777)) << 16
+            for name, path in paths.items():
+                status = path.stat()
+                member = _member(name + "/" * stat.S_ISDIR(status.st_mode), status.st_mode)
+                if chosen.keeps_times and name not in chosen.added:
+                    member.comment = b"%d" % status.st_mtime_ns
+                if member.is_dir():
+                    zipped.writestr(member, b"")
+                    continue
                 member.compress_type = zipfile.ZIP_STORED if status.st_size > SMALL_FILE_BYTES else zipfile.ZIP_DEFLATED
                 with open(path, "rb") as source, zipped.open(member, "w", force_zip64=True) as destination:
                     shutil.copyfileobj(source, destination, SMALL_FILE_BYTES)
-        for path, version, member in zip(chosen.files, versions, zipped.infolist(), strict=True):
-            if _crc_of(path) != member.CRC or version_of(path) != version:
+                written.append((path, member))
+            for path, target in sorted(chosen.links.items()):
+                zipped.writestr(_member(str(path.relative_to(chosen.root)), stat.S_IFLNK | 0o777), os.fsencode(target))
+        for path, member in written:
+            if _crc_of(path) != member.CRC or version_of(path) != versions[path]:
                 raise JobError(f"{path} changed while it was being shipped; try again once it is whole")
     except UnicodeError as error:
         raise JobError(f"cannot ship {path}: {error}") from None
     except (FileNotFoundError, PermissionError) as error:
         raise JobError(f"cannot ship {error.filename}: {error}") from None
+
+
+def _member(name: str, mode: int) -> zipfile.ZipInfo:
+    member = zipfile.ZipInfo(name)
+    member.filename.encode()
+    member.external_attr = (stat.S_IFMT(mode) | (mode & 0o777)) << 16
+    return member
 
 
 def version_of(path: Path | str) -> tuple[int, int, int]:
@@ -55,13 +72,23 @@ def _crc_of(path: Path) -> int:
 
 
 def unpack(archive: IO[bytes] | bytes | memoryview, folder: str | os.PathLike[str]) -> None:
-    """Extracts a bundle, from memory or from a seekable file, and gives each file the mode that it was shipped with."""
+    """Extracts a bundle, from memory or from a seekable file. A member's comment is the time of its last change."""
     try:
         with zipfile.ZipFile(io.BytesIO(archive) if isinstance(archive, bytes | memoryview) else archive) as zipped:
+            links, times = {}, {}
             for member in zipped.infolist():
                 path = zipped.extract(member, folder)  # which strips ".." and a leading "/" from the name
                 if stat.S_ISREG(mode := member.external_attr >> 16):  # older bundles record no file type, and no mode
                     os.chmod(path, (mode & 0o777) | stat.S_IRUSR)
+                if stat.S_ISLNK(mode):
+                    links[path] = os.fsdecode(zipped.read(member))
+                elif re.fullmatch(rb"-?\d{1,19}", member.comment):
+                    times[path] = int(member.comment)
+            for path, target in links.items():  # only now, so that no member is written through one
+                os.unlink(path)
+                os.symlink(target, path)
+            for path, changed_ns in times.items():
+                os.utime(path, ns=(changed_ns, changed_ns), follow_symlinks=False)
     except zipfile.BadZipFile as error:
         raise JobError(f"the job's code is not a valid zip: {error}") from None
 

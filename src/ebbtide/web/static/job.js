@@ -74,7 +74,9 @@ class JobView {
     speed = series.speed;
     redraw(this.clocks, speed, speedNote);
     this.title = job.name;
-    const about = `${job.id} · ${job.spec.entry} · ${count(job.spec.blocks, "block")} · ${job.policy} policy`;
+    const { program, entry, blocks } = job.spec;
+    const code = program ? program.command.join(" ") : entry;
+    const about = `${job.id} · ${code} · ${count(blocks, program ? "rank" : "block")} · ${job.policy} policy`;
     redraw(this.heading, [job.state, about], () => [h("h1", {}, job.name), statePill(job), h("span", { class: "note" }, about)]);
     const problem = [job.error, job.save_trouble && `Saving is delayed: ${job.save_trouble}`, job.late].filter(Boolean).join("\n");
     this.problem.hidden = !problem;

@@ -1,0 +1,114 @@
+"""What goes with an MPI program, and what is refused before a machine is paid for."""
+
+import json
+import os
+import sys
+
+import pytest
+
+from ebbtide import JobError
+from ebbtide.base.tomlfile import ConfigError
+from ebbtide.client.submission import JobConfig, load_job_config, prepare
+from ebbtide.job.loading import shipping, whole_folder
+
+
+@pytest.fixture
+def case(tmp_path):
+    (folder := tmp_path / "case").mkdir()
+    write(folder, {"solver": "#!/bin/sh\n", "input.dat": "reynolds = 5000", ".petscrc": "-pc_type lu"})
+    (folder / "solver").chmod(0o755)
+    return folder
+
+
+def write(folder, files):
+    for name, text in files.items():
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_text(text, newline="")
+
+
+def submission(case, *command, **options):
+    return prepare(JobConfig(command=list(command or ["./solver"]), directory=str(case), **{"workers": 4} | options))
+
+
+def shipped(case, *command, **options):
+    shipping.unpack(submission(case, *command, **options).code, copy := case.parent / "copy")
+    return copy
+
+
+def names(folder):
+    return {str(path.relative_to(folder)) for path in folder.rglob("*")}
+
+
+def test_the_copy_has_the_same_files_modes_times_links_and_empty_folders(case):
+    write(case.parent, {"meshes/wing.msh": "nodes"})
+    (case / "out/restart").mkdir(parents=True)
+    for link, target in {"deck": case / "input.dat", "latest": "out/later.h5", "meshes": "../meshes"}.items():
+        (case / link).symlink_to(target)
+    os.utime(case / "input.dat", ns=(0, 1_234_567_890_123_456_789))
+    copy = shipped(case)
+    assert names(copy) == names(case) | {"meshes/wing.msh"}
+    assert os.access(copy / "solver", os.X_OK) and (copy / "out/restart").is_dir()
+    assert (copy / "input.dat").stat().st_mtime_ns == 1_234_567_890_123_456_789
+    assert [os.readlink(copy / link) for link in ("deck", "latest")] == ["input.dat", "out/later.h5"]
+    assert not (copy / "meshes").is_symlink()
+
+
+def test_ignored_files_and_secrets_stay_behind(case):
+    access = json.dumps({"addresses": [], "token": "secret", "format": 1})
+    left = {".git/HEAD": "", "old/a.h5": "", "b.log": "", "env/pyvenv.cfg": "", "access.json": access, ".ssh/id": ""}
+    write(case, {**left, "keep.log": "", "named.log": "", ".ebbtideignore": "\ufeffold/\r\n*.log \r\n!keep.log"})
+    kept = {"solver", "input.dat", ".petscrc", ".ebbtideignore", "keep.log", "named.log"}
+    assert names(shipped(case, include=["named.log", "*.json"])) == kept
+
+
+@pytest.mark.parametrize("limit", ["MOST_BYTES", "MOST_FILES"])
+def test_a_directory_over_the_limit_is_refused_unless_its_bulk_is_named(case, monkeypatch, limit):
+    monkeypatch.setattr(whole_folder, limit, 100)
+    write(case, {f"dumps/{number}": "12345" for number in range(101)})
+    with pytest.raises(JobError, match="much of it in dumps"):
+        submission(case)
+    assert "dumps/100" in names(shipped(case, include=["dumps"]))
+
+
+def test_a_link_to_a_folder_above_and_a_pipe_are_named(case):
+    (case / "up").symlink_to("..")
+    with pytest.raises(JobError, match="up: it leads to a folder that holds it"):
+        submission(case)
+    (case / "up").unlink()
+    os.mkfifo(case / "steering")
+    with pytest.raises(JobError, match="steering: it is a pipe"):
+        submission(case)
+
+
+def test_the_program_is_found_as_mpiexec_finds_it(case, monkeypatch):
+    monkeypatch.setenv("PATH", os.path.dirname(sys.executable))
+    for given in "solver", "./solver", str(case / "solver"):
+        assert submission(case, given, "-n", "3").spec.program.command == ["./solver", "-n", "3"]
+    assert submission(case, os.path.basename(sys.executable)).spec.program.command == [sys.executable]
+
+
+@pytest.mark.parametrize(
+    ("command", "options", "cause"),
+    [
+        (["./solvr"], {}, "no program ./solvr"),
+        (["./input.dat"], {}, "not executable"),
+        (["./solver", "../mesh.dat"], {}, "lies outside"),
+        (["./solver", "--out=CASE/out.h5"], {}, "as a path relative"),
+        (["./solver", ".git/HEAD"], {}, "not shipped"),
+        (["./solver"], {"workers": 2049}, "from 1 to 2048"),
+        (["./solver"], {"max_workers": 5}, "has 4 ranks"),
+        (["./solver"], {"params": {"size": 3}}, "`params` does not apply"),
+    ],
+)
+def test_a_mistake_is_named_at_submission(case, command, options, cause):
+    write(case, {".git/HEAD": ""})
+    with pytest.raises(ConfigError, match=cause):
+        submission(case, *(word.replace("CASE", str(case)) for word in command), **options)
+
+
+def test_a_job_file_gives_a_command_and_its_input_relative_to_itself(case):
+    write(case, {"job.toml": 'command = ["./solver"]\nworkers = 6\nstdin = "input.dat"\n'})
+    made = prepare(load_job_config(str(case / "job.toml")))
+    shipping.unpack(made.code, copy := case.parent / "copy")
+    assert (made.spec.name, made.spec.blocks, made.spec.limits.workers) == ("solver", 6, 6)
+    assert (copy / made.spec.program.stdin).read_text() == "reynolds = 5000"
