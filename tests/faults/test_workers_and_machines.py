@@ -5,8 +5,11 @@ import signal
 
 import pytest
 
+from ebbtide.base.history import History
 from ebbtide.cloud.simulated.messages import Preempt
 from ebbtide.cluster.processes import identify
+from tests.campaign.clients import churn
+from tests.campaign.injector import Injector
 from tests.conftest import eventually
 
 
@@ -52,6 +55,17 @@ def test_a_preemption_notice_empties_the_machine_with_no_rollback(start_scenario
     (ended,) = eventually(lambda: scenario.recorded("cloud", "ended", machine=coordinator.machine), 90)
     assert ended["why"] == "terminated" and scenario.members("coordinator")[0].machine != coordinator.machine
     scenario.assert_ends_right(rollbacks=0)
+
+
+def test_a_job_that_cannot_leave_a_preempted_machine_saves_during_the_notice(start_cluster, tmp_path):
+    cluster = start_cluster(cloud={"quota": 1}, tuning={"save_every_s": 100_000})
+    client, brake = cluster.client(), tmp_path / "brake"
+    brake.touch()
+    job = churn(100_000, 2, 64).submit(client, 0.02, brake=str(brake))
+    before = eventually(lambda: (status := client.job(job)).iteration > 3 and status, 90)
+    assert before.saved is None
+    assert Injector(cluster, History("injector", cluster.history)).strike(Preempt(*before.machines, notice_s=1200))
+    eventually(lambda: (client.job(job).saved or 0) >= before.iteration, 50)
 
 
 def test_going_down_leaves_no_machine_whether_booting_working_or_draining(start_scenario):

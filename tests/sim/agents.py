@@ -69,7 +69,6 @@ class Agent(Process):
         self.incarnation = f"run-{next(world.numbers)}"
         self.core = machine.TaskManager(self.incarnation, world.slots, Timeouts(), self.kernel.now, age_s)
         self.speed = self.kernel.random.choice((0.3, 0.5, 0.5, 0.5))
-        self.preempted = False
         self.uplink = None
         self.children = {}  # by the core's numbers; None for a base, a template or an unannounced task
         self._dead = set()
@@ -121,8 +120,17 @@ class Agent(Process):
 
     def _heartbeat(self):
         self.after(HEARTBEAT_S, self._heartbeat)
+        if self.core.ends_at is not None:
+            self._name_coordinators()
         self._carry_out(self.core.tick(self.kernel.now))
         self._report()
+
+    def _name_coordinators(self):
+        """As each real task does whenever its coordinator changes."""
+        for task in self.tasks:
+            for other in [task] if task.order.role == "coordinator" else task.links.values():
+                if other.order.role == "coordinator" and other.core.live:
+                    self.core.coordinated(task.number, f"{other.host}:{other.port}", other.order.task)
 
     def _report(self):
         core = self.core
@@ -130,7 +138,7 @@ class Agent(Process):
         if self.uplink and self.alive:
             self._serial += 1
             who = self.host, self.incarnation, self._serial, self.host, self.world.slots, MEMORY_BYTES
-            self.uplink.send(MachineReport(*who, core.tasks(), core.launch_specs(), self.preempted))
+            self.uplink.send(MachineReport(*who, core.tasks(), core.launch_specs(), core.ends_at is not None))
 
     def _obey(self, orders):
         self._carry_out(self.core.apply_orders(orders, self.kernel.now))
@@ -151,6 +159,9 @@ class Agent(Process):
                     if (task := self.children[number]) and task.running:
                         self.world.tell(task, "dismissed", {})
                     self.kill_child(number)
+                case machine.WarnCoordinator():
+                    coordinator = self.world.ground.listeners[action.address]
+                    self.kernel.stream(self, coordinator, coordinator.on_notice, action.tasks_here, action.left_s)
                 case machine.Enlist():
                     self.uplink = Uplink(self.world, self, f"launch-{self.token}", Orders, self._obey, self._report)
                     self.world.cloud.enlisted(self.host)

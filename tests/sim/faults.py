@@ -115,7 +115,7 @@ class Faults:
     def preempt(self):
         if not (agent := self._pick(self._agents())):
             return False
-        agent.preempted = True
+        agent.core.preempted(self.kernel.now, 120 / self.world.setup.speed)
         self.world.tell(self, "preempted", {"machine": agent.host})
         self.kernel.after(120 / self.world.setup.speed, self.crash_machine, agent.host)
 

@@ -285,6 +285,9 @@ class CoordinatorShell(TaskShell):
         self.after(HEARTBEAT_S, self._tick)
         self.core.tick(self.kernel.now)
 
+    def on_notice(self, tasks, left_s):
+        self.core.on_notice(self.kernel.now, peer.Notice(tasks, left_s))
+
     def on_directive(self, directive):
         self.core.on_directive(self.kernel.now, directive)
 

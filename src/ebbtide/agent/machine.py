@@ -101,6 +101,18 @@ class AskCoordinator:
 
 
 @dataclass(frozen=True)
+class WarnCoordinator:
+    """Tell a job that the cloud will end this machine. No controller need be there to pass that on."""
+
+    launch: LaunchSpec
+    address: str
+    term: int
+    task: int
+    tasks_here: list[int]
+    left_s: float
+
+
+@dataclass(frozen=True)
 class Enlist:
     """The machine is able to run tasks: tell the cloud, and dial the controllers."""
 
@@ -124,7 +136,18 @@ class PowerOff:
 _NO_LIMIT = ProcessLimit()
 _RAN_BEFORE = Ending("it has run before", "machine")
 
-Action = StartBase | StartTemplate | StartTask | Kill | ForgetJob | AskCoordinator | Enlist | Note | PowerOff
+Action = (
+    StartBase
+    | StartTemplate
+    | StartTask
+    | Kill
+    | ForgetJob
+    | AskCoordinator
+    | WarnCoordinator
+    | Enlist
+    | Note
+    | PowerOff
+)
 
 
 @dataclass(eq=False)
@@ -183,7 +206,8 @@ class TaskManager:
         """`age_s` is how long ago the machine was launched."""
         self._incarnation, self._slots, self._timeouts, self._limit = incarnation, slots, timeouts, limit
         self._slot_bytes = memory_bytes // slots
-        self._asked_at = -math.inf
+        self._asked_at = self._warned_at = -math.inf
+        self.ends_at: float | None = None  # once the cloud has given notice
         self._newest = (-1, -1)  # (leader, serial)
         self._processes: dict[int, _Process] = {}
         self._started = 0
@@ -253,6 +277,9 @@ class TaskManager:
 
     def served_at(self, then: float) -> None:
         self._lease.renew_as_of(then)
+
+    def preempted(self, now: float, left_s: float) -> None:
+        self.ends_at, self.changed = now + left_s, True
 
     def coordinated(self, number: int, address: str, coordinator: int) -> None:
         if isinstance(task := self._processes[number].owner, _Task):
@@ -339,6 +366,7 @@ class TaskManager:
         if now >= self._lease.ends_at:
             return [PowerOff("no controller has been heard and no live job served")]
         self._ask_coordinators(now, positions)
+        self._warn_coordinators(now)
         for process in self._processes.values():
             if isinstance(process.owner, _Job):
                 process.awaits_store = now - process.store_called_at < FETCH_SILENT_S
@@ -379,6 +407,19 @@ class TaskManager:
             if pids or self._lease.runs_low(now):
                 self._asked_at = now
                 self._actions.append(AskCoordinator(self._jobs[job].launch, address, term, number, tuple(pids)))
+
+    def _warn_coordinators(self, now: float) -> None:
+        """The warning is repeated, since it may be lost, or the job may get another coordinator."""
+        if self.ends_at is None or now - self._warned_at < ASK_EVERY_S:
+            return
+        self._warned_at = now
+        here: dict[tuple[str, int, tuple[str, int]], list[int]] = {}
+        for task in self._tasks.values():
+            if task.process and task.ordered and task.coordinator:
+                here.setdefault((task.order.job, task.order.term, task.coordinator), []).append(task.order.task)
+        for (job, term, (address, number)), tasks in here.items():
+            launch = self._jobs[job].launch
+            self._actions.append(WarnCoordinator(launch, address, term, number, tasks, self.ends_at - now))
 
     def _template_failed(self, job: _Job, why: str) -> None:
         """Tasks that would wait for ever are ended, so that their job can go on elsewhere."""

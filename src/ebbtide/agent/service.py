@@ -9,6 +9,7 @@ import pkgutil
 import secrets
 import struct
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -23,9 +24,17 @@ from ebbtide.base.linux import file_limit, tree_cpu_s
 from ebbtide.base.task_folders import temporary_folders
 from ebbtide.job.process import crashes
 from ebbtide.launcher.cores.table import Cores, CoreTable
-from ebbtide.protocol.agent_settings import ENLISTED_FILE, LEASE_FILE, LEASE_FORMAT, PREEMPTED_FILE, Settings
+from ebbtide.protocol.agent_settings import (
+    ENLISTED_FILE,
+    LEASE_FILE,
+    LEASE_FORMAT,
+    PREEMPTED_FILE,
+    USUAL_NOTICE_S,
+    Settings,
+)
 from ebbtide.protocol.control import HEARTBEAT_S, MachineReport, Orders
-from ebbtide.runtime.mesh import AGENT, BUSY_AGENT, target_name
+from ebbtide.protocol.peer import Notice
+from ebbtide.runtime.mesh import AGENT, BUSY_AGENT, PREEMPTED_AGENT, target_name
 from ebbtide.store import disk
 from ebbtide.store.blobs import S3Spec
 from ebbtide.transport import sockets
@@ -85,7 +94,6 @@ class Agent:
         self._serial = self._heartbeats = 0
         self._reported_at = 0.0
         self._report_due = False
-        self._preempted = False
         self._off: asyncio.Future[machine.PowerOff] = self._loop.create_future()
 
     async def run(self) -> machine.PowerOff:
@@ -173,14 +181,14 @@ class Agent:
         )
 
     def _heartbeat(self) -> None:
+        if self._machine.ends_at is None and (notice := self._directory / PREEMPTED_FILE).exists():
+            self._machine.preempted(time.monotonic(), float(notice.read_text() or USUAL_NOTICE_S))
+            self._history.note("preempted")
         table, positions = self._core_table, self._children.positions()
         self._act(self._machine.tick(time.monotonic(), positions, table.suspended(), table.time_suspended()))
         struct.pack_into(LEASE_FORMAT, self._lease_note, 0, self._heartbeats + 1, self._machine.lease_left_s)
         self._core_table.review()
         self._children.heartbeat()
-        if not self._preempted and (self._directory / PREEMPTED_FILE).exists():
-            self._preempted = True
-            self._history.note("preempted")
         self._heartbeats += 1
         if self._uplink is None or self._heartbeats % self._uplink.report_every == 0:
             self._report(heartbeat=True)
@@ -227,6 +235,9 @@ class Agent:
                     remove_in_background(self._folders.pop(job))
             case machine.AskCoordinator():
                 self._ask(action)
+            case machine.WarnCoordinator():
+                link = self._dial(action, PREEMPTED_AGENT, on_frame=lambda _: None)
+                link.send(msgspec.msgpack.encode(Notice(action.tasks_here, action.left_s)))
             case machine.Enlist():
                 (self._directory / ENLISTED_FILE).touch()
                 controllers, identity = settings.bootstrap.controllers, settings.bootstrap.identity
@@ -244,22 +255,32 @@ class Agent:
 
     def _ask(self, question: machine.AskCoordinator) -> None:
         """The answer counts from the asking, so one that a cut link has held up renews the lease no further."""
-        asked_at, identity = time.monotonic(), question.launch.identity
+        asked_at = time.monotonic()
         used_s = {pid: tree_cpu_s(pid) for pid in question.pids}
         computes = any(cpu_s - self._cpu_s.get(pid, cpu_s) >= COMPUTES_S for pid, cpu_s in used_s.items())
         self._cpu_s |= used_s
+
+        def on_answer(age_s: bytes) -> None:
+            self._machine.served_at(asked_at - max(_decode_seconds(age_s), 0.0))
+
+        self._dial(question, BUSY_AGENT if computes else AGENT, on_answer)
+
+    def _dial(
+        self, to: machine.AskCoordinator | machine.WarnCoordinator, role: str, on_frame: Callable[[bytes], None]
+    ) -> DialledLink:
         link = DialledLink(
-            question.address,
-            identity,
+            to.address,
+            to.launch.identity,
             pkgutil.resolve_name(self._settings.network)(),
-            server=identity.name,
-            target=target_name(question.term, question.task),
-            label=target_name(question.term, BUSY_AGENT if computes else AGENT),
-            on_frame=lambda age_s: self._machine.served_at(asked_at - max(_decode_seconds(age_s), 0.0)),
+            server=to.launch.identity.name,
+            target=target_name(to.term, to.task),
+            label=target_name(to.term, role),
+            on_frame=on_frame,
             on_close=lambda _: None,
             large_records=True,
         )
         self._loop.call_later(machine.ASK_EVERY_S, link.close)
+        return link
 
     def _report_change(self) -> None:
         self._report_due = False
@@ -281,7 +302,7 @@ class Agent:
             memory_bytes=self._memory_bytes,
             tasks=self._machine.tasks(),
             launch_specs=self._machine.launch_specs(),
-            preempted=self._preempted,
+            preempted=self._machine.ends_at is not None,
             logs=self._logs.take(heartbeat, self._uplink.heard),
             arithmetic=self._arithmetic.read(),
         )

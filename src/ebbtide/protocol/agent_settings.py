@@ -12,7 +12,8 @@ from ebbtide.transport.identity import Identity
 
 # Files in the agent's directory, by which it and its cloud signal to each other.
 ENLISTED_FILE = "enlisted"  # the agent makes it once it is up. From then on it powers off if it is abandoned
-PREEMPTED_FILE = "preempted"  # the cloud makes it to give notice
+PREEMPTED_FILE = "preempted"  # the cloud makes it to give notice. It holds the real seconds left, or is empty
+USUAL_NOTICE_S = 120.0  # what an empty one stands for
 LEASE_FILE = "lease"  # the agent keeps in it the number of its last heartbeat, and the seconds then left of its lease
 LEASE_FORMAT = "<Qd"
 

@@ -9,7 +9,7 @@ iteration ahead: `Go` for k+1 leaves when every member has finished k-1. So no w
 and no two workers are more than one iteration apart.
 """
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from ebbtide.autoscale.priority import Priority
 from ebbtide.job.engine.collectives import CollectiveResult, Contribution
@@ -20,6 +20,7 @@ from ebbtide.store.files import StoredFile
 from ebbtide.transport.pacing import UploadPriority
 
 SETUP = -1  # the number of the round in which the blocks are set up
+ONE_TIME_KINDS = ("output",)  # of the pieces that a worker puts in one checkpoint, and could not put in a later one
 
 
 class _Message(Struct, frozen=True, array_like=True, tag=True):
@@ -55,6 +56,20 @@ class FilesLeft(Struct, frozen=True, array_like=True):
     task: int
     iteration: int
     files: list[StoredFile]
+
+
+class Unpublished(Struct, frozen=True, array_like=True):
+    """The output of checkpoints that were given up, stored or not, which the next checkpoint will publish."""
+
+    extents: list[Extent] = []
+    pieces: list[Piece] = []
+
+
+class Notice(Struct, frozen=True, array_like=True):
+    """Agent to coordinator, on a link of its own: the cloud will end the machine of these tasks."""
+
+    tasks: list[int]
+    left_s: float
 
 
 # Coordinator to worker.
@@ -119,6 +134,12 @@ class PaceUpload(_Message, frozen=True):
     """How much of the network the worker's part of a large checkpoint may take, from now on."""
 
     priority: UploadPriority
+
+
+class GiveUpSave(_Message, frozen=True):
+    """This checkpoint gets no manifest. A worker that still owes its `Part` sends just the `ONE_TIME_KINDS` of it."""
+
+    iteration: int
 
 
 class Probe(_Message, frozen=True):
@@ -399,6 +420,7 @@ class Succeed(_Message, frozen=True):
     bandwidth: tuple[float, bool]  # how slow moves have been, and whether any was timed
     eligible_s: float = 0.0  # until the job is within its claim again
     files_left: list[FilesLeft] = []  # which no checkpoint lists yet
+    unpublished: Unpublished = field(default_factory=Unpublished)
 
 
 PeerMessage = (
@@ -410,6 +432,7 @@ PeerMessage = (
     | SaveFinalStates
     | Finish
     | PaceUpload
+    | GiveUpSave
     | Probe
     | Ready
     | Delayed

@@ -11,7 +11,7 @@ from functools import partial
 import msgspec
 
 from ebbtide.base.linux import name_file_limit
-from ebbtide.protocol.peer import PeerMessage, Place, Slice
+from ebbtide.protocol.peer import Notice, PeerMessage, Place, Slice
 from ebbtide.runtime.context import TaskContext
 from ebbtide.transport.handshake import only
 from ebbtide.transport.link import DialledLink, Link, Server
@@ -31,6 +31,7 @@ _LATE_S = 0.25
 PATIENCE_S = 86_400.0
 AGENT = "agent"  # stands for a task's number in the label of a link from an agent
 BUSY_AGENT = "busy-agent"  # the same, from an agent that sees a worker of the job computing
+PREEMPTED_AGENT = "preempted-agent"  # the same, from an agent that sends a `Notice`
 
 _decode_one = msgspec.msgpack.Decoder(PeerMessage).decode
 
@@ -138,6 +139,7 @@ class Mesh:
         self._on_room = on_room
         # Takes a link on which an agent asks about the job, and whether that agent sees the job computing.
         self.on_agent: Callable[[Link, bool], None] = lambda link, _: link.close()
+        self.on_notice: Callable[[Notice], None] = lambda notice: None
 
     async def listen(self) -> None:
         identity = self._context.launch.identity
@@ -277,6 +279,9 @@ class Mesh:
         if attempt == str(self._context.order.term) and number in (AGENT, BUSY_AGENT):
             self.on_agent(link, number == BUSY_AGENT)
             return
+        if attempt == str(self._context.order.term) and number == PREEMPTED_AGENT:
+            link.on_frame = lambda frame: self.on_notice(msgspec.msgpack.decode(frame, type=Notice))
+            return  # the agent closes the link
         if attempt != str(self._context.order.term) or (task := int(number)) in self._lost:
             link.close()
             return

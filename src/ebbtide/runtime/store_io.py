@@ -4,11 +4,12 @@ import asyncio
 import contextlib
 import functools
 import os
+import random
 import threading
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
-from typing import ParamSpec, TypeVar
+from typing import Any, ParamSpec, TypeVar, cast
 
 from ebbtide.job.process.position import tracker
 from ebbtide.protocol.control import HEARTBEAT_S
@@ -37,6 +38,8 @@ P = ParamSpec("P")
 FIRST_RETRY_S, LAST_RETRY_S = 0.2, 5.0
 
 T = TypeVar("T")
+
+_random = random.SystemRandom()  # the global generator is the job's
 
 
 class StoreWaits:
@@ -86,19 +89,23 @@ class StoreWaits:
 store_waits = StoreWaits()
 
 
-def retry_until_answered(network: Network, call: Callable[[], T], on_trouble: Callable[[str], None]) -> T:
+def retry_until_answered(
+    network: Network, call: Callable[[], T], on_trouble: Callable[[str], None], waits_for_room: bool = True
+) -> T:
     """Repeats a call to the store until it succeeds. `on_trouble` is called with the cause of each failure."""
     wait_s = FIRST_RETRY_S
     while True:
         try:
             answer = network.call_store(call)
         except BlobsError as error:
+            if isinstance(error, StoreFullError) and not waits_for_room:
+                raise
             store_waits.on_call(None if isinstance(error, StoreFullError) else str(error))
             on_trouble(str(error))
         else:
             store_waits.on_call(None)
             return answer
-        time.sleep(wait_s)
+        time.sleep(wait_s * _random.uniform(0.5, 1))  # or all of a job's workers would try again at the same moment
         wait_s = min(2 * wait_s, LAST_RETRY_S)
 
 
@@ -128,6 +135,34 @@ class RetryingStore:
         return ChunkReader(self, self.retry)
 
 
+class _CancelledError(Exception):
+    """Ends the thread of an upload that is no longer wanted."""
+
+
+class _Upload:
+    """The store as one upload sees it: a write that fails is repeated by itself, and the others are kept.
+
+    A full store still fails the whole upload, which then takes back what it has written.
+    """
+
+    def __init__(self, blobs: Callable[[], Blobs], network: Network, on_trouble: Callable[[str], None]) -> None:
+        self._blobs, self._network, self._on_trouble = blobs, network, on_trouble
+        self.is_cancelled = False
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._blobs(), name)
+
+    def put(self, key: str, parts: Sequence[Buffer]) -> None:
+        def put() -> None:
+            try:
+                self._blobs().put(key, parts)
+            finally:
+                if self.is_cancelled:
+                    raise _CancelledError
+
+        retry_until_answered(self._network, put, self._on_trouble, waits_for_room=False)
+
+
 class BackgroundStore:
     """Runs each call to the store in a thread, for as long as it takes.
 
@@ -144,6 +179,7 @@ class BackgroundStore:
         self._context, self._on_delayed, self._on_damaged, self._act = context, on_delayed, on_damaged, act
         self._loop = asyncio.get_running_loop()
         self.upload_rate = UploadRate()
+        self._upload: _Upload | None = None
         self._is_waiting = False
         self.awaited_trouble = ""  # what delays `wait_for`, during which the event loop cannot report it
 
@@ -162,14 +198,20 @@ class BackgroundStore:
         """As `start`, but at `upload_rate` if the store is across a network."""
         spec = self._context.launch.blobs
         self.upload_rate.begin(size / UPLOADS_AT_ONCE)
+        upload = self._upload = _Upload(lambda: self._checkpoints.blobs, self._context.network, self.delayed)
 
-        def at_limited_rate(checkpoints: CheckpointStore) -> None:
+        def at_limited_rate(_: CheckpointStore) -> None:
             if self.upload_rate.priority != "full":
                 time.sleep(AFTER_BOUNDARY_S)
             with paced(spec.ports, self.upload_rate) if isinstance(spec, S3Spec) else contextlib.nullcontext():
-                call(checkpoints)
+                call(CheckpointStore(cast(Blobs, upload), self._context.order.job))
 
         self.start(at_limited_rate)
+
+    def cancel_upload(self) -> None:
+        """Ends the newest upload once its requests in flight have ended. If those were its last, it may yet answer."""
+        if self._upload:
+            self._upload.is_cancelled = True
 
     def answer(self, callback: Callable[P, None], *args: P.args, **kwargs: P.kwargs) -> None:
         """From any thread: has the event loop run the callback."""
@@ -195,6 +237,8 @@ class BackgroundStore:
     def _run(self, call: Callable[[CheckpointStore], None]) -> None:
         try:
             retry_until_answered(self._context.network, lambda: call(self._checkpoints), self.delayed)
+        except _CancelledError:
+            pass
         except DamagedError as error:
             self.answer(self._on_damaged, str(error))
         except Exception as error:

@@ -21,6 +21,7 @@ from ebbtide.cloud.watchdog import until_lease_expires
 from ebbtide.job.process.environment import ENVIRONMENT
 from ebbtide.protocol.agent_settings import ENLISTED_FILE, PREEMPTED_FILE
 from ebbtide.protocol.agent_settings import Settings as AgentSettings
+from ebbtide.store import disk
 
 ENLISTED_POLL_S = 0.05
 FROZEN_POLL_S = 1.0
@@ -140,7 +141,7 @@ class SimulatedMachine:
             case m.KillMachine():
                 self.cut_power("killed")
             case m.Preempt():
-                (self._disk / PREEMPTED_FILE).touch()
+                disk.replace(self._disk / PREEMPTED_FILE, str(fault.notice_s / speed).encode())
             case _:
                 self._faults.append(fault)
                 self._apply(fault)

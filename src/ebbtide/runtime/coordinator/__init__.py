@@ -29,6 +29,7 @@ The other modules
     rounds.py        the iterations in progress, and which workers have finished them
     checkpointer.py  when to take a checkpoint, and the one in progress; unrecorded.py holds it until it is recorded
     file_list.py     the job's files in each checkpoint, and who gets them back at a restore
+    notices.py       saves before a preempted machine ends, or gives up a save that would hold the job on it
     meter.py         turns the workers' timings into input for the performance model
     claim.py         the job's priority for shared cores
     watchdog.py      detects deadlocks and stalls

@@ -3,6 +3,9 @@
 The coordinator orders a checkpoint in a `Go`. Each member copies its blocks at that boundary and sends a `Part`. When
 all parts are in, and the files of any workers that left before that boundary, the coordinator stores a manifest, and
 offers the checkpoint to the controller to record.
+
+A checkpoint that is given up gets no manifest. Every member still sends one `Part`, since the output in it has left the
+blocks for good. The next checkpoint publishes that output.
 """
 
 import math
@@ -14,8 +17,18 @@ from msgspec.structs import replace
 from ebbtide.arithmetic.libraries import OPTIONAL, unused_by_both
 from ebbtide.job.spec import ORIGIN_TERM, CheckpointRef
 from ebbtide.protocol.control import SAVE_EVERY_S, Directive
-from ebbtide.protocol.peer import Cleared, FilesLeft, Go, PaceUpload, Part, SaveOrder
-from ebbtide.runtime.actions import DiscardRolledBack, FetchManifest, Send, Sweep, WriteMarker
+from ebbtide.protocol.peer import (
+    ONE_TIME_KINDS,
+    Cleared,
+    FilesLeft,
+    GiveUpSave,
+    Go,
+    PaceUpload,
+    Part,
+    SaveOrder,
+    Unpublished,
+)
+from ebbtide.runtime.actions import DiscardRolledBack, FetchManifest, Note, Send, Sweep, WriteMarker
 from ebbtide.runtime.coordinator.file_list import FileList
 from ebbtide.runtime.coordinator.rounds import EpochLayout
 from ebbtide.runtime.coordinator.unrecorded import Unrecorded
@@ -46,6 +59,7 @@ class _Save:
     unused_libraries: tuple[str, ...] = tuple(OPTIONAL)
     model: bytes = b""
     began: float = 0.0
+    is_given_up: bool = False
     cpu_s: float = 0.0
     priority: UploadPriority | None = None  # as the workers were last told
     priority_since: float = 0.0
@@ -62,6 +76,8 @@ class Checkpointer:
     def __init__(self, attempt: int, speed: float) -> None:
         self.base: Manifest | None = None  # the checkpoint that this attempt began from, or the last that it took
         self.due_at = 0.0
+        self.copied_at, self.store_s = -math.inf, 0.0  # when the last checkpoint began, and how long it took to store
+        self.unpublished = Unpublished()
         self.unrecorded = Unrecorded()
         self.files = FileList()
         self.has_final_states = False  # `base` holds the states after the job's last iteration
@@ -123,9 +139,11 @@ class Checkpointer:
         self._room_made_at, sweep = directive.keep_from, self._sweep(directive)
         return [sweep] if directive.keeps_output else [DiscardRolledBack(directive.restore), sweep]
 
-    def inherit(self, base: Manifest | None, due_at: float, files_left: list[FilesLeft]) -> None:
+    def inherit(
+        self, base: Manifest | None, due_at: float, files_left: list[FilesLeft], unpublished: Unpublished
+    ) -> None:
         """Continues the previous coordinator's schedule."""
-        self.base, self.due_at = base, due_at
+        self.base, self.due_at, self.unpublished = base, due_at, unpublished
         self.files = FileList(base.files if base else (), files_left)
 
     def fetch(self, ref: CheckpointRef) -> FetchManifest:
@@ -224,6 +242,17 @@ class Checkpointer:
         """The job has ended at the checkpoint's boundary, so no worker has copied anything for it."""
         self._save = None
 
+    def give_up(self, before: int) -> list[Note | Send]:
+        """Gives up a checkpoint that still awaits parts, if every member has copied it and run on to `before`."""
+        save = self._save
+        if save is None or save.is_given_up or not save.unstored or save.iteration >= before:
+            return []
+        save.is_given_up = True
+        return [
+            Note("gave_up_save", {"iteration": save.iteration}),
+            Send(sorted(save.unstored), GiveUpSave(save.iteration)),
+        ]
+
     def add(self, task: int, part: Part) -> Draft | None:
         """Takes a worker's part. Returns the draft of the whole checkpoint once all parts are in."""
         save = self._save
@@ -250,7 +279,14 @@ class Checkpointer:
     def _draft(self, save: _Save) -> Draft | None:
         if save.unstored or save.leavers:
             return None
-        pieces, save.pieces = save.pieces, []
+        pieces, save.pieces = [*self.unpublished.pieces, *save.pieces], []
+        save.extents[:0] = self.unpublished.extents
+        if save.is_given_up:
+            extents = [extent for extent in save.extents if extent.kind in ONE_TIME_KINDS]
+            self.unpublished = Unpublished(extents, [piece for piece in pieces if piece.kind in ONE_TIME_KINDS])
+            self._save = self.trouble = None
+            return None
+        self.unpublished = Unpublished()
         if save.final:
             assert self.base
             save.extents += self.base.blocks
@@ -270,7 +306,7 @@ class Checkpointer:
         # Nor does the time for new files count: a longer gap would only bring more of them.
         store_s = 0.0 if self.trouble else now - save.began - save.crawled_s - save.files_s
         self._gap_s = max(self.interval_s, save.cpu_s / COPY_SHARE, store_s / STORE_SHARE)
-        self.due_at = save.began + self._gap_s
+        self.due_at, self.copied_at, self.store_s = save.began + self._gap_s, save.began, store_s
         self._save, self.base, self.trouble, self.has_final_states = None, manifest, None, ref.stopped
         if (replaced := self.unrecorded.newest) and not ref.final:
             self._kept.pop(replaced.iteration, None)

@@ -26,6 +26,7 @@ from ebbtide.runtime.actions import Commit, Connect, CoordinatorAction, Note, Se
 from ebbtide.runtime.coordinator.checkpointer import Checkpointer
 from ebbtide.runtime.coordinator.claim import JobClaim
 from ebbtide.runtime.coordinator.meter import Meter
+from ebbtide.runtime.coordinator.notices import Notices
 from ebbtide.runtime.coordinator.reconfiguration import Reconfiguration
 from ebbtide.runtime.coordinator.reporting import Reporter
 from ebbtide.runtime.coordinator.rounds import EpochLayout, Round, Rounds
@@ -59,6 +60,7 @@ class Coordinator:
         self.checkpointer = Checkpointer(order.term, speed)
         self._meter = Meter(spec, speed)
         self._claim = JobClaim(speed, now)
+        self._notices = Notices()
         self._watchdog = Watchdog(now, spec.stall_s)
         self._succession = Succession(self.reconfig, self.checkpointer, self._out)
         self._reporter = Reporter(order, self.rounds, self.reconfig, self.checkpointer, speed, now)
@@ -187,6 +189,9 @@ class Coordinator:
     def on_computing(self) -> None:
         """An agent has seen one of the job's workers use the processor, in a long hook."""
         self._watchdog.computes()
+
+    def on_notice(self, now: float, notice: peer.Notice) -> None:
+        self._notices.add(now, notice.tasks, notice.left_s)
 
     def on_uplink(self, now: float) -> None:
         """A link to a controller has opened, and that controller needs a report."""
@@ -327,11 +332,23 @@ class Coordinator:
         reconfig, checkpointer, directive = self.reconfig, self.checkpointer, self._directive
         worker_bytes = self._meter.sizes.sum() / len(members)
         due = checkpointer.due(now, reconfig.resizing(iteration), worker_bytes, reconfig.lengthy)
+        tasks, pending = {self._task, *members}, reconfig.pending
+        staying = {*pending.workers, pending.coordinator} if pending else tasks
+        due |= self._notices.calls_for_save(now, tasks, staying, checkpointer.copied_at, checkpointer.store_s)
         may_save = iteration > 0 and checkpointer.may_begin and not checkpointer.has_stored(iteration)
         if not (directive and may_save and (due or self._owes_checkpoint)):
             return None
         self._owes_checkpoint = False
         return checkpointer.order(iteration, members, leavers=self._leavers(members))
+
+    def _give_up_late_checkpoint(self, now: float) -> None:
+        """Gives up the checkpoint in progress, if that alone ties the job to a machine which is about to end."""
+        ending, reconfig = self._notices.ending_soon(now), self.reconfig
+        if not ending or not ending.isdisjoint(reconfig.layout.members):
+            return
+        awaits_succession = self._task in ending and reconfig.handoff and reconfig.handoff.coordinator != self._task
+        if awaits_succession or ending & self.checkpointer.unstored:
+            self._out += self.checkpointer.give_up(before=self.rounds.iteration)
 
     def _leavers(self, members: list[int]) -> list[tuple[int, int]]:
         return [(task, at) for at, tasks in self.reconfig.unacknowledged.items() for task in tasks.difference(members)]
@@ -490,11 +507,13 @@ class Coordinator:
         if self.live:
             if self.phase == "running" and not self.rounds.in_first:
                 reconfig.advance(now, self.rounds, self._meter)
+                self._give_up_late_checkpoint(now)
             elif self.phase == "finishing" and checkpointer.idle and not checkpointer.result_ordered:
                 self._order_closing_checkpoint(now)
             if directive:
                 self._out += checkpointer.make_room(directive)
             awaited = self.phase == "finishing" or bool(directive and directive.save_now)
+            awaited |= self._notices.covers([self._task, *checkpointer.unstored]) and not reconfig.needs_bandwidth
             job_bytes = self._meter.sizes.sum()
             self._out += checkpointer.pace_upload(
                 now, awaited, reconfig.needs_bandwidth, reconfig.releases_tasks, job_bytes

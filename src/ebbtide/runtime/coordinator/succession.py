@@ -55,6 +55,7 @@ class Succession:
             bandwidth=astuple(reconfig.bandwidth),
             eligible_s=eligible_s,
             files_left=self._checkpointer.files.left,
+            unpublished=self._checkpointer.unpublished,
         )
         self._out.append(Note("succeeded", {"by": state.epoch.coordinator, "iteration": state.epoch.first}))
         self._out.append(Send([state.epoch.coordinator], state))
@@ -63,7 +64,7 @@ class Succession:
         """Adopts the predecessor's state. Returns the messages that came early, with their senders."""
         self.predecessor = predecessor
         self._reconfig.inherit(predecessor, state)
-        self._checkpointer.inherit(state.base, now + state.save_in_s, state.files_left)
+        self._checkpointer.inherit(state.base, now + state.save_in_s, state.files_left, state.unpublished)
         early, self._early = self._early, []
         return early
 

@@ -98,6 +98,8 @@ class Worker:
         self._awaits_files = False
         self._restored_files: list[CarriedFile] | None = None  # once they are fetched
         self._snapshot: copies.Snapshot | None = None
+        self._uploading: copies.Snapshot | None = None
+        self._given_up: int | None = None  # the iteration of the last checkpoint that was given up
         self._file_copy: FileCopy | None = None  # for the checkpoint in progress
         self._stored_files: tuple[list[StoredFile], float] = [], 0.0  # and their entries, with the seconds they took
         self._left_files: dict[int, FileCopy] = {}  # by the boundary at which its last block left
@@ -202,6 +204,10 @@ class Worker:
                     self._migration.prepare(sender, message)
                 case peer.SaveStates() | peer.SaveFinalStates():
                     self._copy(message.iteration, message.save, self._owners)
+                case peer.GiveUpSave():
+                    self._given_up = message.iteration
+                    if self._uploading and self._uploading.iteration == message.iteration:
+                        self._store_part(self._uploading, *self._stored_files)
                 case peer.Finish():
                     self._out.append(Note("finishing", {"iteration": message.iteration}))
                     self._final, self._copy_s = True, 0.0
@@ -237,7 +243,9 @@ class Worker:
             self.fail(error)
 
     def on_stored(self, iteration: int, extents: list[Extent], cpu_s: float) -> None:
-        self._tell_coordinator(self._part(iteration, extents, [], cpu_s))
+        if self._uploading and self._uploading.iteration == iteration:  # an upload that was given up may yet end
+            self._uploading = None
+            self._tell_coordinator(self._part(iteration, extents, [], cpu_s))
 
     def _part(self, iteration: int, extents: list[Extent], pieces: list[Piece], store_s: float = 0.0) -> peer.Part:
         return peer.Part(iteration, extents, pieces, self._copy_s + store_s, imports.unused(), *self._stored_files)
@@ -447,10 +455,13 @@ class Worker:
             self._store_part(snapshot, [], 0.0)
 
     def _store_part(self, snapshot: copies.Snapshot, files: list[StoredFile], files_s: float) -> None:
-        self._stored_files = files, files_s
+        self._stored_files, self._uploading = (files, files_s), None
+        if snapshot.iteration == self._given_up:
+            snapshot.pieces = [piece for piece in snapshot.pieces if piece.kind in peer.ONE_TIME_KINDS]
         if sum(piece.data.nbytes for piece in snapshot.pieces) <= snapshot.order.inline_bytes:
             self._tell_coordinator(self._part(snapshot.iteration, [], snapshot.pieces))
         else:
+            self._uploading = snapshot
             self._out.append(Store(snapshot.iteration, snapshot.pieces))
 
     def _report_cleared(self, cleared: peer.Cleared) -> None:

@@ -85,6 +85,8 @@ class WorkerShell(Shell):
                 self._on_go(message)
             elif type(message) is peer.PaceUpload:
                 self._store_io.upload_rate.set_priority(message.priority)
+            elif type(message) is peer.GiveUpSave:
+                self._store_io.cancel_upload()
             if (type(message) is peer.Go or type(message) is peer.Probe) and message.serving:
                 self._lease_renewal.heard(time.perf_counter())
             self._core.on_message(sender, message)
