@@ -9,6 +9,7 @@ SERVICES = "services"
 SERVICE_MANIFEST = "service.json"
 RECORDS = "records"
 CHECKPOINTS = "checkpoints"
+JOB_DIRECTORIES = "job-directories"
 ACCESS_FILE = "client.json"
 CA_FILE = "ca.pem"
 AUTHORITY = "authority.json"
@@ -16,7 +17,7 @@ RECORD = "deployment.json"
 # The record has this name while the directory is being made or erased. All the others may then be deleted.
 UNFINISHED = "deployment.unfinished"
 # The record goes last, so that an interrupted erasure can be repeated.
-OURS = (SERVICES, RECORDS, CHECKPOINTS, ACCESS_FILE, CA_FILE, AUTHORITY, RECORD, UNFINISHED)
+OURS = (SERVICES, RECORDS, CHECKPOINTS, JOB_DIRECTORIES, ACCESS_FILE, CA_FILE, AUTHORITY, RECORD, UNFINISHED)
 
 _MOST_BYTES = 64 << 10  # of the files by which a cluster is recognised
 

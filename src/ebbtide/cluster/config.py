@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct, structs
 
 from ebbtide.arithmetic.kernels import KERNEL_VARIABLES
+from ebbtide.base.cluster_files import JOB_DIRECTORIES
 from ebbtide.base.tomlfile import ConfigError, absolute_folder, read_toml
 from ebbtide.client.access import DEFAULT_DIRECTORY
 from ebbtide.cloud.spec import Ec2Spec
@@ -69,6 +70,7 @@ class StoresConfig(Struct, frozen=True):
     hosts: list[str] = []  # one etcd member and one Garage node on each of three
     checkpoints: str | None = None  # a folder that every machine sees, for a cluster that is not replicated
     s3: BucketConfig | None = None  # an existing bucket for checkpoints, in place of the folder or of Garage
+    shared: str | None = None  # a folder that all machines and controllers see, for jobs' directories; "" for none
 
 
 class ClusterConfig(Struct, frozen=True):
@@ -97,6 +99,13 @@ class ClusterConfig(Struct, frozen=True):
         return (self.stores.hosts or [LOOPBACK] * STORE_MEMBERS) if self.replicated else []
 
     @property
+    def shared_folder(self) -> str | None:
+        """A cluster on one host always has a shared file system."""
+        if self.stores.shared is None and not self.spread:
+            return str(Path(self.directory, JOB_DIRECTORIES))
+        return self.stores.shared or None
+
+    @property
     def spread(self) -> bool:
         """Whether its services are reached over a network."""
         return not is_loopback(self.cloud.host)
@@ -117,11 +126,12 @@ def anchored(config: ClusterConfig, base: Path) -> ClusterConfig:
     """With every path made absolute, since services run from folders of their own."""
 
     checkpoints = config.stores.checkpoints and absolute_folder("stores.checkpoints", config.stores.checkpoints, base)
+    shared = config.stores.shared and absolute_folder("stores.shared", config.stores.shared, base)
     return structs.replace(
         config,
         directory=absolute_folder("directory", config.directory, base),
         history=config.history and absolute_folder("history", config.history, base),
-        stores=structs.replace(config.stores, checkpoints=checkpoints),
+        stores=structs.replace(config.stores, checkpoints=checkpoints, shared=shared),
     )
 
 

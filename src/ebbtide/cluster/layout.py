@@ -201,6 +201,7 @@ class FolderWriter:
                 token=authority.secret_for("operator"),
                 records=records,
                 blobs=blobs,
+                shared=config.shared_folder and f"{config.shared_folder}/{self._deployment.name}",
                 provider=provider,
                 pool=pool,
                 tuning=config.tuning,

@@ -80,6 +80,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     token: str | None  # None opens the API to whoever can reach it
     records: RecordsSpec
     blobs: BlobsSpec
+    shared: str | None = None  # the deployment's folder on a file system that all its machines see
     provider: ProviderSpec
     pool: PoolSettings = PoolSettings()
     tuning: Tuning = Tuning()

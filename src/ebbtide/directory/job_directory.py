@@ -55,7 +55,7 @@ class Site(Struct, frozen=True, kw_only=True):
     code: Path  # the machine's unpacked copy of the job's bundle
     scratch: Path  # a folder for this worker alone, on the machine's disk
     shared: SharedFolder | None = None  # the cluster's, if it has one
-    mode: Mode = "shared"  # a job whose checkpoint has a shared tree is in shared mode, whatever this says
+    mode: Mode = "shared"  # in which the job begins
     start: str = "."  # the ranks' first working directory, within the bundle
     watched: bool = True  # if no tracer tells of the ranks' files, the mode must be shared, and only the end is saved
 
@@ -107,10 +107,10 @@ class JobDirectory:
         self._left: set[str] = set()  # the trees of ranks that have moved away
         self._inherited: list[Entry] = []  # the checkpoint's files elsewhere, which go with rank 0
 
-    def begin(self, trees: Sequence[SavedTree] = ()) -> None:
+    def begin(self, trees: Sequence[SavedTree] = (), shares_files: bool = False) -> None:
         """Blocks. Every worker that starts the attempt calls it, with all the checkpoint's trees. Later ones do not."""
         site = self._site
-        is_shared = site.mode == "shared" or any(tree.rank == SHARED for tree in trees)
+        is_shared = shares_files or site.mode == "shared" or any(tree.rank == SHARED for tree in trees)
         began_from = max(((tree.attempt, tree.interval) for tree in trees), default=(0, 0))
         with naming_trouble(site.shared.path if site.shared and is_shared else site.scratch):
             elsewhere = self._open_elsewhere(began_from)

@@ -16,6 +16,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from ebbtide.directory.shared_folder import SharedFolder
 from ebbtide.job.spec import CheckpointRef, JobSpec, Limits
 from ebbtide.model.load import Load
 from ebbtide.store.blobs import BlobsSpec, S3Spec
@@ -46,6 +47,7 @@ class LaunchSpec(Struct, frozen=True):
     speed: float = 1.0  # policy seconds to a real second
     from_spec: JobSpec | None = None  # of the job that it starts from, if their parameters differ
     has_same_code: bool = False  # as that job
+    shared: SharedFolder | None = None  # where jobs' shared directories lie, if the cluster has such a place
 
 
 class TaskOrder(Struct, frozen=True, array_like=True, gc=False):
@@ -150,6 +152,7 @@ class Directive(Struct, frozen=True, tag=True):
     loading: bool = False  # some task does not listen yet, because it waits for the checkpoint store
     limit_s: float | None = None  # the `running_s` at which the job will reach its limit on time or cost
     limit_from_start: bool = False  # no iteration has been reported, so `limit_s` counts from the founder's start
+    shares_files: bool = False  # the job has left private mode, so all its ranks must have one directory
 
 
 class Change(Struct, frozen=True):
@@ -171,6 +174,7 @@ class Broken(Struct, frozen=True):
     damaged: bool = False  # `Directive.restore` failed its checksum or is missing: begin from an earlier one
     blame: Blame = "machine"
     output: bytes = b""  # with `damaged`: the `Manifest.output_links` of that checkpoint, if its manifest is intact
+    clash: bool = False  # `cause` names a file that one rank needs of another; `output` is of the newest checkpoint
 
 
 class Loss(Struct, frozen=True):

@@ -3,7 +3,7 @@
     jobs/<id>/state/<iteration>-<attempt>-<nonce>  blocks' states, variables or images, or the result, or a manifest
     jobs/<id>/constant/...                         constant data: written once, and named by every later manifest
     jobs/<id>/output/...                           emitted output, and the chain of indexes that lists it
-    jobs/<id>/written/...                          streams that checkpoints share: see `files.py` and `images.py`
+    jobs/<id>/written/...                          streams that checkpoints share: see `trees.py` and `images.py`
 
 The field `term` holds the number of the job's attempt. A *piece* is one block's data of one kind, an *extent*
 says where a piece is stored, and a *manifest* lists the extents of one checkpoint. The manifest is indexed by block, so
@@ -15,7 +15,7 @@ object of up to one chunk is stored twice, and a larger one in chunks with parit
 Format 2 added the second copies, the `spares` in the chain of indexes, parts of arrays, and values stored in chunks.
 Format 3 added each block's variables, which are stored beside its state; a block without saved variables keeps those
 that it was constructed with. Format 4 added the job's files, and the second copy or parity of the states. Format 5
-added ranks' images. A checkpoint of an older format reads as one that lacks these additions.
+added ranks' images and trees. A checkpoint of an older format reads as one that lacks these additions.
 """
 
 import math
@@ -50,6 +50,7 @@ from ebbtide.store.redundancy import (
     undoing_writes,
     verify,
 )
+from ebbtide.store.trees import SavedTree, spans_of, streams_of_trees
 
 FORMAT = 5
 READ_BYTES = 32 << 20  # adjacent pieces are fetched in one request, up to about this size
@@ -115,6 +116,12 @@ class Manifest(Struct, frozen=True):
     unused_libraries: tuple[str, ...] = ()  # optional libraries that had no part in this state or any earlier one
     files: list[StoredFile] = []  # all that the job had written in its workers' working directories
     files_before_result: list[StoredFile] | None = None  # of a final checkpoint, unless they are the same
+    trees: list[SavedTree] = []  # in place of `files`, if its ranks are processes
+    trees_before_result: list[SavedTree] | None = None  # of a final checkpoint
+
+    @property
+    def trees_of_states(self) -> list[SavedTree]:
+        return self.trees if self.trees_before_result is None else self.trees_before_result
 
     @property
     def files_of_states(self) -> list[StoredFile]:
@@ -135,7 +142,8 @@ class Manifest(Struct, frozen=True):
     def streams(self) -> set[str]:
         """The keys of the shared streams that it needs. The next checkpoint needs no earlier ones but these."""
         of_images = {key for extent in self.extents for key, _ in extent.streams}
-        return of_images | streams_of([*self.files, *self.files_of_states])
+        of_trees = streams_of_trees([*self.trees, *self.trees_of_states])
+        return of_images | of_trees | streams_of([*self.files, *self.files_of_states])
 
     @property
     def size_bytes(self) -> int:
@@ -176,6 +184,7 @@ class Draft(Struct, frozen=True):
     stopped: bool = False  # every block has voted to stop, and only the result is still to be computed
     unused_libraries: tuple[str, ...] = ()  # by the workers of this attempt
     files: list[StoredFile] = []
+    trees: list[SavedTree] = []
 
 
 class OutputBatch(Struct, frozen=True):
@@ -306,6 +315,8 @@ class CheckpointStore(CheckpointReader):
             before = draft.base.files if draft.final and draft.base and draft.base.files != draft.files else None
             contents = extents, output, draft.gauge, spares, unused, draft.files, before
             manifest = Manifest(FORMAT, draft.iteration, draft.term, *contents)
+            earlier = draft.base.trees if draft.final and draft.base and draft.base.states else None
+            manifest = msgspec.structs.replace(manifest, trees=draft.trees, trees_before_result=earlier)
             where = self._put_index(blobs, draft.iteration, draft.term, "state", manifest)
         facts = draft.final, draft.stopped, False, manifest.size_bytes, unused
         return CheckpointRef(draft.iteration, draft.term, where.key, where.checksum, *facts), manifest
@@ -406,6 +417,7 @@ def is_all_there(blobs: Blobs, ref: CheckpointRef) -> bool:
         manifest = (reader := CheckpointReader(blobs)).manifest(ref)
         spans = [extent.span for extent in manifest.extents if extent.span]
         spans += [span for file in manifest.files for span in file.spans]
+        spans += spans_of(reader.chunks, manifest.trees)
         images = reader.read([extent for extent in manifest.extents if extent.kind == "image"])
         spans += {span for image in images for span in decode_index(image.data).spans}
         if _have_full_lengths(blobs, plain := [extent for extent in manifest.extents if not extent.span], spans):

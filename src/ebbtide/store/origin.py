@@ -7,6 +7,7 @@ copied, since the new job's code and parameters decide it. Nor is output, or any
 """
 
 import secrets
+from functools import partial
 from itertools import accumulate
 
 from msgspec import structs
@@ -18,6 +19,7 @@ from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, Span, with_parity
 from ebbtide.store.files import StoredFile, indexed_files, without_removed
 from ebbtide.store.older_files import with_older_files
 from ebbtide.store.redundancy import DamagedError, undoing_writes
+from ebbtide.store.trees import ELSEWHERE, copy_tree
 
 
 def origin_folder(upload: str) -> str:
@@ -28,6 +30,7 @@ def size_of_copy(blobs: Blobs, ref: CheckpointRef) -> int:
     """About how many bytes `copy_states` would store."""
     manifest = CheckpointReader(blobs).manifest(ref)
     files = sum(file.size for file in _files_of(blobs, ref, manifest))
+    files += sum(tree.size_bytes for tree in manifest.trees_of_states)
     return with_parity(sum(extent.length for extent in _copied(manifest))) + with_parity(files)
 
 
@@ -78,6 +81,10 @@ def copy_states(
             files = [(file, _copy_file(reader, file, writer)) for file in _files_of(blobs, ref, manifest)]
         kept = [_as_copied(file, writer.span, offset) for file, offset in files]
         kept = [structs.replace(file, blocks=[]) if file.is_older and variables == "new" else file for file in kept]
+        new_key = partial(store.new_files_key, ref.iteration, ORIGIN_TERM)
+        for tree in (tree for tree in manifest.trees_of_states if tree.rank != ELSEWHERE):
+            inherited = structs.replace(tree, attempt=ORIGIN_TERM)
+            draft.trees.append(copy_tree(reader.chunks, inherited, undoable, new_key(), new_key()))
         return store.commit(structs.replace(draft, unused_libraries=ref.unused_libraries, files=kept))[0]
 
 

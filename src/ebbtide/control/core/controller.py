@@ -49,6 +49,7 @@ from ebbtide.control.core.store_reach import ProbeStore, StoreReach
 from ebbtide.control.core.store_room import StoreRoom
 from ebbtide.control.core.uploads import Uploads
 from ebbtide.control.settings import PoolSettings, Tuning
+from ebbtide.directory.shared_folder import SharedFolder
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.api import FleetSample, JobSummary
 from ebbtide.protocol.control import Blame, Broken, JobReport, LaunchSpec, MachineReport
@@ -70,6 +71,7 @@ class Setup:
     tuning: Tuning = field(default_factory=Tuning)
     speed: float = 1.0  # policy seconds to a real second
     runtime: Callable[[Job], Runtime] = BlockRuntime
+    shared: SharedFolder | None = None
 
 
 class Controller:
@@ -119,6 +121,7 @@ class Controller:
             self.accounts.minutes,
             self.accounts.period_of,
             self.planner.request_pass,
+            shared=setup.shared,
         )
         self._store_reach = StoreReach(outbox)
         self._outages = Outages(self.active, ledger, speed)

@@ -27,6 +27,7 @@ from ebbtide.control.core.sizing import Sizing
 from ebbtide.control.core.store_requests import Failed
 from ebbtide.control.core.tasks import Membership, TaskSet
 from ebbtide.control.settings import Tuning
+from ebbtide.directory.shared_folder import NO_SHARED_FOLDER, SharedFolder
 from ebbtide.job.spec import CheckpointRef, Limits
 from ebbtide.model.lateness import Times, cautious_slack_s, lateness
 from ebbtide.model.load import Load
@@ -73,6 +74,7 @@ class JobContext:
     machine_minutes: Callable[[float, "Job"], float]  # what a job has cost up to a time
     period_of: Callable[[float], tuple[int, int]]  # the start and end of the bill's period that holds a time
     request_pass: Callable[[], None]  # tells the allocator that a job's demand has changed
+    shared: SharedFolder | None = None
 
     @property
     def save_every_s(self) -> float:
@@ -713,6 +715,9 @@ class Job:
             self.log.event(now, "limit", f"it has reached {limit}, and attempt {record.term} has ended: {broken.cause}")
             self.stop(now, "limit", save=False)
             return
+        if broken.clash:
+            self._share_files(now, broken)
+            return
         lost = sorted(self.tasks.lost().items(), key=lambda item: item[1].blame != "job")
         losses: dict[tuple[str, str | None], str] = {}  # one for each machine and cause
         for number, task in lost:
@@ -737,6 +742,26 @@ class Job:
             self.fail(now, f"{reason}; the last: {cause}" + (f"\n{self._crash}" if self._crash else ""))
             return
         self._try_again(now, cause)
+
+    def _share_files(self, now: float, broken: Broken) -> None:
+        """A rank has needed another rank's file. No checkpoint is affected, since each is checked before it is stored.
+
+        In a shared directory, that can only be a file of which several ranks had written parts of their own. Nothing
+        but a run from the start gives it whole.
+        """
+        record, cause = self.record, broken.cause[:_REF_CHARS]
+        if self.context.shared is None:
+            self.fail(now, f"{cause}, {NO_SHARED_FOLDER}")
+        elif record.shares_files and record.restore == self.submitted.origin:
+            self.fail(now, f"{cause}, but the job that it starts from has that file only in parts")
+        else:
+            if record.shares_files:
+                self._keep_output(self.saved_iteration, broken.output)
+                self._set_checkpoints_aside()
+            what = "starts again, to write it whole" if record.shares_files else "goes on in one shared directory"
+            record.shares_files = True
+            record.rollbacks += record.term_began_at is not None
+            self._try_again(now, f"{cause}, so the job {what}")
 
     def _try_again(self, now: float, cause: str) -> None:
         record = self.record

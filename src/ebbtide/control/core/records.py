@@ -103,6 +103,7 @@ class JobRecord(Record):
     lost_variable: str | None = None  # what a move or a restore has lost. From then on the job's blocks never move
     replays: int = 0  # how often it has gone back to its start for that reason
     set_aside: CheckpointRef | None = None  # its newest checkpoint before that, until the replay passes it
+    shares_files: bool = False  # a rank has needed another's file, so its ranks have one directory from then on
     saved: int | None = None  # the highest iteration ever saved
     iteration: int = 0
     furthest: int = 0  # the most iterations that any broken attempt had done

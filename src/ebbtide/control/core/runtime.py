@@ -60,6 +60,7 @@ class BlockRuntime:
             job.context.speed,
             job.submitted.from_spec,
             job.submitted.has_same_code,
+            shared=job.context.shared,
         )
 
     def directives(self) -> dict[int, Directive]:
@@ -89,6 +90,7 @@ class BlockRuntime:
             claim=tasks.record.claim,
             lag_s=job.sizing.lag_s,
             loading=bool(job.loading),
+            shares_files=record.shares_files,
             limit_s=self._limit_s(),
             limit_from_start=record.term_began_at is None,
         )

@@ -18,6 +18,7 @@ from ebbtide.control.core.outbox import Batch, StoreRequest
 from ebbtide.control.core.store_requests import Failed
 from ebbtide.control.settings import Settings
 from ebbtide.control.shell.clock import CloudClock
+from ebbtide.control.shell.job_directories import keep_tidy
 from ebbtide.control.store_io import perform
 from ebbtide.protocol.agent_settings import Bootstrap
 from ebbtide.scheduler.ledger_records import Launch
@@ -68,6 +69,10 @@ class BackgroundIO:
 
     def watch_space(self) -> None:
         self._spawn(self._poll_space())
+
+    def tidy_shared_folder(self) -> None:
+        if shared := self._core.setup.shared:
+            self._spawn(keep_tidy(shared, self._core.jobs, self._resources.blobs, self._still_leads))
 
     def cancel(self) -> None:
         for task in self._tasks:

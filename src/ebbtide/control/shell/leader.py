@@ -30,6 +30,7 @@ from ebbtide.control.shell.clock import ClusterClock
 from ebbtide.control.shell.connections import PeerConnections
 from ebbtide.control.shell.metrics import Timings
 from ebbtide.control.shell.slicing import Inbox, in_slices
+from ebbtide.directory.shared_folder import SharedFolder
 from ebbtide.protocol.api import HandoffView
 from ebbtide.store.records import Leadership, SqliteSpec
 
@@ -61,7 +62,10 @@ class LeaderTerm:
         self._timings = timings
         self._clock = ClusterClock(resources.cloud_clock, records)
         self.now = self._clock.now
-        setup = Setup(resources.authority.issue, settings.blobs, settings.pool, settings.tuning, settings.speed)
+        shared = SharedFolder(settings.shared) if settings.shared else None
+        setup = Setup(
+            resources.authority.issue, settings.blobs, settings.pool, settings.tuning, settings.speed, shared=shared
+        )
         self.core = Controller(setup, leadership.number, secrets.token_hex(6), records, self.now())
         self.commands = Commands(self.core)
         self.catalogue = Catalogue(resources.blobs)
@@ -90,6 +94,7 @@ class LeaderTerm:
         parts = (self._commit(), self._tick(), self._stay_awake(), self._inbox.run(), self._leadership.deposed())
         tasks = [asyncio.create_task(part) for part in (*parts, *beside)]
         self._background.watch_space()
+        self._background.tidy_shared_folder()
         try:
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             for task in done:

@@ -22,6 +22,7 @@ from ebbtide.store.chunks import CHUNK_BYTES
 from ebbtide.store.files import StoredFiles, list_files
 from ebbtide.store.marks import check_mark
 from ebbtide.store.redundancy import DamagedError
+from ebbtide.store.trees import files_to_fetch
 
 _MOST_OFFSET = 1 << 50
 _READABLE = re.compile(r"jobs/[^/]+/(state|constant|output|origin|files|written)/.+")
@@ -37,7 +38,8 @@ async def checkpoint(call: Call) -> web.Response:
             manifest, damage = CheckpointReader(call.leader.resources.blobs).manifest(ref) if ref else None, None
         except DamagedError as error:
             manifest, damage = None, str(error)
-        manifest = manifest and msgspec.structs.replace(manifest, files=[])  # they have a route of their own
+        # The files have a route of their own.
+        manifest = manifest and msgspec.structs.replace(manifest, files=[], trees=[], trees_before_result=None)
         return msgspec.json.encode(SavedCheckpoint(job.id, state, ref, manifest, damage, store_folder(call), kept))
 
     return web.Response(body=await call.stored(describe), content_type="application/json")
@@ -50,12 +52,15 @@ async def files(call: Call) -> web.Response:
         losses: list[str] = []
         for ref in refs:
             try:
-                return StoredFiles(CheckpointReader(blobs).manifest(ref).files, losses)
+                manifest = (reader := CheckpointReader(blobs)).manifest(ref)
+                if manifest.trees:
+                    return StoredFiles(files_to_fetch(reader.chunks, manifest.trees), losses)
+                return list_files(blobs, job, StoredFiles(manifest.files, losses))
             except DamagedError as error:
                 losses.append(f"the list of files as of iteration {ref.iteration}: {error}")
-        return StoredFiles([], losses)
+        return list_files(blobs, job, StoredFiles([], losses))
 
-    body = await call.stored(lambda: msgspec.json.encode(list_files(blobs, job, newest())))
+    body = await call.stored(lambda: msgspec.json.encode(newest()))
     return web.Response(body=body, content_type="application/json")
 
 

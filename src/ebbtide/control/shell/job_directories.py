@@ -1,0 +1,66 @@
+"""Makes the cluster's shared folder, and removes the directories of jobs that no longer run.
+
+The checkpoint store has all that a job needs in order to go on, so a removal can cost no more than a rollback.
+"""
+
+import asyncio
+import itertools
+import logging
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from pathlib import Path
+
+from ebbtide.base.folders import remove_tree
+from ebbtide.base.job_ids import plain_id
+from ebbtide.control.core.job import Job
+from ebbtide.directory.attempts import attempts_in, remove_attempts
+from ebbtide.directory.shared_folder import ELSEWHERE_FOLDER, SharedFolder
+from ebbtide.store.blobs import Blobs, BlobsError, is_key
+
+_EVERY_S = 2.0
+_ASKS_STORE_EVERY = 150  # rounds
+
+log = logging.getLogger(__name__)
+
+
+async def keep_tidy(
+    shared: SharedFolder, jobs: Mapping[str, Job], blobs: Blobs, still_leads: Callable[[], bool]
+) -> None:
+    root, last_trouble = Path(shared.path), ""
+    for number in itertools.count():
+        try:
+            # The folders are listed before the jobs are looked at, so a job that resumes meanwhile keeps its new one.
+            for name, attempts in (await asyncio.to_thread(_list, root)).items():
+                job = jobs.get(plain_id(name))
+                state = job.record.state if job and job.full_id == name else None
+                if state in (None, "suspended", "completed", "failed", "cancelled") and still_leads():
+                    is_over = state == "completed"
+                    if state is None and number % _ASKS_STORE_EVERY == 0:  # it is archived, or else deleted
+                        is_over = not await asyncio.to_thread(blobs.keys, f"jobs/{name}/")
+                    await asyncio.to_thread(_remove, root / name, max(attempts, default=0), is_over)
+        except (OSError, BlobsError) as error:
+            if last_trouble != (last_trouble := str(error)):
+                log.warning("the shared folder %s cannot be tidied: %s", root, error)
+        await asyncio.sleep(_EVERY_S)
+
+
+def _list(root: Path) -> dict[str, list[int]]:
+    root.mkdir(0o700, parents=True, exist_ok=True)
+    folders = [folder for folder in root.iterdir() if folder.is_dir() and is_key(folder.name)]
+    return {
+        folder.name: [number for one in (folder, *folder.glob(ELSEWHERE_FOLDER)) for number in attempts_in(one)]
+        for folder in folders
+    }
+
+
+def _remove(folder: Path, last_attempt: int, is_over: bool) -> None:
+    """A job that may be resumed keeps the records from which its writes elsewhere would then be undone."""
+    remove_attempts(folder, last_attempt + 1)
+    if is_over:
+        remove_tree(folder)
+    elif not any(folder.glob(f"{ELSEWHERE_FOLDER}/*/*/*/*")):
+        with suppress(OSError):  # it has just been resumed
+            remove_attempts(folder / ELSEWHERE_FOLDER, last_attempt + 1)
+            (folder / ELSEWHERE_FOLDER).rmdir()
+        with suppress(OSError):
+            folder.rmdir()
