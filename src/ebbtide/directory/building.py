@@ -36,7 +36,7 @@ def build_tree(tree: Path, shipped: Shipped, entries: Sequence[Entry], fill: Fil
         if path.parent not in folders or (entry and not entry.mode):
             built += [Entry(entry.path)] if entry else []
             continue
-        if stat.S_ISDIR(entry.mode) if entry else shipped.paths[sources[path]].is_dir():
+        if stat.S_ISDIR(entry.mode if entry else shipped.paths[sources[path]].lstat().st_mode):
             path.mkdir()
             folders.add(path)
         elif entry is None:

@@ -9,7 +9,7 @@ Each interval of the journal has a folder for each path:
     was             the state before the first change
     piece.<n>       old bytes, as in a tree's journal; all of them, if the name is removed
     by.<worker>     the state after that worker's last call, and whether a call is under way
-    foreign         something other than the job has changed the file, so it must be left alone
+    foreign         something other than the job has changed the file, or it cannot be read, so it must be left alone
 """
 
 import fcntl
@@ -202,7 +202,9 @@ class Elsewhere:
             if state != self._left.get(path, was) and not record.explains_the_file():
                 (record.folder / "foreign").touch()
             for number in pieces_between(start, min(end, was.size, state.size)):
-                if not (piece := record.folder / f"piece.{number}").exists():
+                if not os.access(path, os.R_OK):
+                    (record.folder / "foreign").touch()
+                elif not (piece := record.folder / f"piece.{number}").exists():
                     publish(piece, read_piece(os.fsdecode(path), number), durably=True)
         self._write_note(record, +1)
         return lambda: self._write_note(record, -1)

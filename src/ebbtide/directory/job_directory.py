@@ -115,7 +115,7 @@ class JobDirectory:
         with naming_trouble(site.shared.path if site.shared and is_shared else site.scratch):
             elsewhere = self._open_elsewhere(began_from)
             self._inherited = [one for tree in trees if tree.rank == ELSEWHERE for one in tree.entries(self._reader)]
-            elsewhere.expect([*self._inherited, *self._noticed(began_from)])
+            elsewhere.expect([*self._inherited, *(self._noticed(began_from) if site.attempt > 1 else ())])
             self._trees = {tree.rank: tree for tree in trees if tree.rank != ELSEWHERE}
             self._iteration = iteration_before(began_from[1])
             if is_shared:
@@ -190,8 +190,10 @@ class JobDirectory:
             tempfile.TemporaryFile(dir=scratch) as out,
         ):
             if files.is_private:
+                # A checkpoint that is still being stored may drop the streams of the files that have changed.
+                is_storing = files.job_folder in self._unstored
                 survey = Survey(present := files.journal.past(END))
-                base = Base(survey.unchanged, survey.changed)
+                base = Base(survey.unchanged if is_storing else survey.base.entries, survey.changed)
                 for path in [*survey.changed, *(entry.path for entry in survey.unchanged)]:
                     with present.version(path) as (entry, read):
                         entries.append(entry)

@@ -18,6 +18,7 @@ class _Recent:
     """What the rank has done with one name since it last heard from another rank."""
 
     earlier: dict[Use, tuple[int, int] | None]  # its notes before that
+    was_there: bool
     is_own: bool = False  # it has written the file anew, so no other rank's version can matter any more
     needs_other: bool = False  # before that, it depended on what was there
     is_updating: bool = False  # it did so by a descriptor that reads too, and may still be open
@@ -125,8 +126,9 @@ class Noter:
         if os.path.isdir(path):
             self.note("listed", path)
         if os.path.lexists(path):
-            self.note("removed", path)
-            if self._recent_of(path).is_own:
+            recent = self._recent_of(path)
+            self.note("discarded" if recent.is_own and not recent.was_there else "removed", path)
+            if recent.is_own:
                 self._take_back("wrote", path)
 
     def _rename(self, old: str, new: str) -> None:
@@ -150,7 +152,8 @@ class Noter:
         if path not in self._recent:
             name = self._relative(path)
             self._recent[path] = _Recent(
-                {"read": self.uses.of("read").get(name), "wrote": self.uses.of("wrote").get(name)}
+                {"read": self.uses.of("read").get(name), "wrote": self.uses.of("wrote").get(name)},
+                os.path.lexists(path),
             )
         return self._recent[path]
 

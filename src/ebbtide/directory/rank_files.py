@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from ebbtide.directory.elsewhere import Elsewhere
-from ebbtide.directory.errors import naming_trouble
+from ebbtide.directory.errors import Fenced, naming_trouble
 from ebbtide.directory.journal import Journal, names_below
 from ebbtide.directory.noting import Noter, is_open
 from ebbtide.directory.room import Room, check_result
@@ -94,7 +94,8 @@ class RankFiles:
             case Write(path, handle, start, end, _, unlinked) if start < end:
                 if is_within(path, self.job_folder):
                     self.journal.keep_bytes(path, handle, start, end)
-                elif not unlinked:
+                    return []
+                if not unlinked:
                     return [self.elsewhere.before_change(self.rank, os.fsencode(path), start, end)]
             case SetAttributes(path) if os.path.lexists(path):
                 if not is_within(path, self.job_folder):
@@ -102,6 +103,8 @@ class RankFiles:
                 if os.path.islink(path) or not os.path.isfile(path):
                     return self._keep_name(path)
                 self.journal.keep_bytes(path, path, 0, 0)
+        if not self.journal.folder.exists():  # a file that has no name in this tree may now belong to a newer one
+            raise Fenced
         return []
 
     def _keep_name(self, path: str) -> list[After]:
@@ -149,7 +152,7 @@ class RankFiles:
         if not os.path.lexists(folder):
             self._assume_folder(os.path.dirname(folder), noter)
             self.journal.keep_name(folder)
-            with suppress(NotADirectoryError, PermissionError):  # the rank's own call then fails
+            with suppress(OSError):  # the rank's own call then fails
                 os.mkdir(folder)
                 noter.note("assumed", folder)
 

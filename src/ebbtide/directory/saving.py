@@ -33,7 +33,7 @@ class Base(Struct, frozen=True):
     """What the store has of a tree at the start of an interval."""
 
     entries: list[Entry]  # with the inode numbers of this very tree
-    unstored: list[bytes] = []  # further paths that differ from the shipped files
+    unstored: list[bytes] = []  # paths that had changed in unknown ways before the tree moved here
     saved: SavedTree | None = None  # if it lists just these entries
 
 
@@ -48,7 +48,10 @@ class Survey:
         self._changes = changes = changes_between(past.journal, since, past.since)
         self._wasteful = _mostly_unused(self.base.entries)
         self._by_inode = {entry.inode: entry for entry in self.base.entries if stat.S_ISREG(entry.mode) and not untold}
-        changed = changes.paths | {*self.base.unstored, *untold}
+        unstored = set(self.base.unstored)
+        for entry in (entry for entry in self.base.entries if entry.path in unstored):
+            changes.pieces.setdefault(entry.inode, set()).update(pieces_between(0, entry.size))
+        changed = changes.paths | unstored | set(untold)
         for entry in self.base.entries:
             if untold or entry.inode in changes.pieces or not self._can_stay(entry.spans):
                 changed.add(entry.path)

@@ -23,6 +23,7 @@ Use = Literal[
     "wrote",  # made or changed a file or link
     "made",  # a folder
     "removed",
+    "discarded",  # made a file and removed it again, with no message received in between
     "read",  # depended on a file's contents or attributes, or on there being nothing of that name
     "entered",  # depended on there being a folder
     "listed",
@@ -38,6 +39,7 @@ _AFFECTED_BY: dict[Use, tuple[Use, ...]] = {
     "made": ("wrote", "removed"),
 }
 _CHANGES: tuple[Use, ...] = ("wrote", "made", "removed")
+_ALL_CHANGES: tuple[Use, ...] = (*_CHANGES, "discarded")
 _MODULES = (b".py", b".pyc", b".so")
 
 
@@ -69,7 +71,7 @@ def find_clash(encoded: Iterable[bytes]) -> str | None:
     changers = defaultdict[tuple[Use, bytes], list[tuple[int, int]]](list)  # the two earliest, as (iteration, rank)
     children = defaultdict[bytes, set[bytes]](set)
     for uses in ranks:
-        for change in _CHANGES:
+        for change in _ALL_CHANGES:
             for path, (first, _) in uses.of(change).items():
                 changers[change, path] = sorted([*changers[change, path], (first, uses.rank)])[:2]
                 children[os.path.dirname(path) or TOP].add(path)
@@ -93,6 +95,8 @@ def _needs(uses: Uses, children: dict[bytes, set[bytes]]) -> Iterator[tuple[byte
         for path, (_, last) in uses.of(use).items():
             then_made = use == "read" and path in uses.of("made") and uses.of("made")[path][0] <= last
             yield path, last, _AFFECTED_BY["made"] if then_made else changes
+            if use == "read" and path in uses.of("wrote"):
+                yield path, last, ("discarded",)
     for folder, (_, last) in uses.of("listed").items():
         for path in sorted(children.get(folder, ())):
             first_listed = uses.of("listed")[folder][0]

@@ -9,7 +9,6 @@ from pathlib import Path
 from ebbtide.directory.journal import names_below
 
 SHIPPED_AT = Path("_/_/_/code")  # they lie four levels down, so that `../results` is in the tree too
-SHIPPED_NS = 946_684_800 * 10**9  # a bundle has no times, and a file's time must not change at a move
 _MOST_COPIED_BYTES = 4 << 20
 
 
@@ -20,24 +19,23 @@ class Shipped:
     """
 
     def __init__(self, folder: Path) -> None:
-        self._folder = folder
+        self._folder = folder.resolve()
         self._lent: set[int] = set()  # inodes
 
     @cached_property
     def paths(self) -> dict[bytes, Path]:
         """For each path of a new tree, the file or folder that it is made from."""
-        folder = str(self._folder.resolve())
+        folder = str(self._folder)
         levels = dict.fromkeys(map(os.fsencode, (SHIPPED_AT, *SHIPPED_AT.parents)), self._folder)
         return levels | {os.fsencode(f"{SHIPPED_AT}{name}"): Path(folder + name) for name in names_below(folder)}
 
     def place(self, path: bytes, destination: Path, borrow: bool) -> None:
-        found = (source := self.paths[path]).stat()
+        found = (source := self.paths[path]).lstat()
         if borrow and found.st_size > _MOST_COPIED_BYTES and found.st_dev == destination.parent.stat().st_dev:
             self._lent.add(found.st_ino)
             os.link(source, destination)
         else:
-            shutil.copy(source, destination)
-        os.utime(destination, ns=(SHIPPED_NS, SHIPPED_NS))
+            shutil.copy2(source, destination, follow_symlinks=False)
 
     def is_borrowed(self, path: str) -> bool:
         """If so, the file must be replaced with a copy before anything changes it."""
@@ -48,5 +46,6 @@ class Shipped:
     def differences(self, tree: Path) -> list[bytes]:
         """The paths that may differ in a tree whose changes nobody was told of."""
         found = {os.fsencode(name[1:]): os.lstat(f"{tree}{name}") for name in names_below(str(tree))}
-        same = {path for path, status in found.items() if status.st_mtime_ns == SHIPPED_NS and path in self.paths}
+        times = {path: source.lstat().st_mtime_ns for path, source in self.paths.items()}
+        same = {path for path, status in found.items() if status.st_mtime_ns == times.get(path)}
         return sorted((found.keys() | self.paths.keys()) - same)

@@ -1,0 +1,107 @@
+"""Files that a job writes outside its directory."""
+
+import os
+
+import pytest
+
+from ebbtide.base.folders import remove_tree
+from ebbtide.directory.errors import CannotKeepFiles, Fenced
+from tests.directory.rig import APPEND, Job, contents
+
+
+@pytest.fixture
+def home(tmp_path):
+    (home := tmp_path / "home").mkdir()
+    (home / "folder").mkdir()
+    for name in ("log", "table", "old", "folder/inner"):
+        (home / name).write_bytes(name.encode() * 400_000)
+    return home
+
+
+@pytest.mark.parametrize("has_shared", [True, False])
+def test_a_rollback_undoes_them(tmp_path, home, has_shared):
+    job = Job(tmp_path, "private", has_shared=has_shared)
+    job.ranks[0].append(home / "log", b"saved")
+    job.save()
+    saved = contents(home)
+    for rank in (0, 1, 2, 1):
+        job.ranks[rank].append(home / "log", b"undone")
+        job.move(rank)
+    job.ranks[0].overwrite(home / "table", b"x" * 100, (1 << 20) - 50)
+    job.ranks[1].mkdir(home / "new")
+    job.save()
+    job.ranks[1].write(home / "new/draft", b"draft")
+    job.ranks[1].rename(home / "new/draft", home / "table")
+    job.ranks[2].rename(home / "folder", home / "new/renamed")
+    job.ranks[2].remove(home / "old")
+    job.ranks[2].symlink("log", home / "old")
+    job.ranks[0].chmod(home / "log", 0o600)
+    job.restart(back=2)
+    assert contents(home) == saved
+    assert [worker.stale_files() for worker in job.workers] == [[], []]
+
+
+@pytest.mark.parametrize("job_writes_again", [False, True])
+def test_a_file_that_somebody_else_has_changed_is_left_alone_and_never_read(tmp_path, home, job_writes_again):
+    job, log = Job(tmp_path), home / "log"
+    job.save()
+    job.ranks[0].append(log, b"job")
+    with log.open("ab") as file:
+        file.write(b"user")
+    if job_writes_again:
+        job.ranks[1].append(log, b"job")
+    before = contents(home)
+    job.restart()
+    assert contents(home) == before
+    job.ranks[1].append(log, b"it may still be appended to")
+    job.save()
+    job.restart()
+    job.move(2)
+    assert job.owners[2].stale_files() == [str(log)]
+    with pytest.raises(CannotKeepFiles, match=f"{log}.* lies outside its directory"):
+        job.ranks[2].read(log)
+
+
+def test_a_file_that_does_not_follow_a_move_can_be_read_again_once_it_is_written_anew(tmp_path, home):
+    job = Job(tmp_path)
+    job.ranks[1].mkdir(home / "local")
+    job.ranks[1].write(path := home / "local/scratch", b"first")
+    job.move(1, meanwhile=lambda: remove_tree(home / "local"))  # as on another machine
+    with pytest.raises(CannotKeepFiles, match="scratch"):
+        job.ranks[1].exists(path)
+    job.ranks[1].write(path, b"second")
+    job.save()
+    job.restart()
+    assert job.ranks[1].read(path) == b"second"
+
+
+def test_a_change_is_known_though_its_journal_is_lost_with_its_machine(tmp_path, home):
+    job = Job(tmp_path, "private", has_shared=False)
+    job.save()
+    job.ranks[0].append(home / "log", b"too much")
+    remove_tree(tmp_path / "code.elsewhere")
+    job.restart()
+    assert job.workers[1].stale_files() == [str(home / "log")]
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_a_call_that_was_under_way_is_undone_unless_it_may_yet_run(tmp_path, home, is_paused):
+    job, saved = Job(tmp_path), contents(home)
+    (old := job.ranks[0]).late = []
+    with pytest.raises(InterruptedError):
+        old.append(home / "log", b"late")
+    if not is_paused:
+        old.late.pop()()
+    job.restart(zombies=is_paused)
+    assert contents(home) == saved
+    assert job.workers[1].stale_files() == [str(home / "log")] * is_paused
+
+
+def test_a_zombie_cannot_write_on(tmp_path, home):
+    job, saved = Job(tmp_path), contents(home)
+    (zombie := job.ranks[0]).append(home / "log", b"undone")
+    descriptor = zombie.open(home / "log", APPEND)
+    job.restart(zombies=True)
+    with pytest.raises(Fenced):
+        zombie.change(descriptor, 1 << 30, 1 << 31, lambda: os.write(descriptor, b"late"))
+    assert contents(home) == saved

@@ -1,0 +1,139 @@
+"""Ranks with directories of their own: what works, what counts as needing another's file, and what follows then."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from ebbtide.directory.errors import CannotKeepFiles
+from ebbtide.directory.sharing import find_clash
+from ebbtide.rank.listings import IMPORT_FLAG
+from tests.directory.rig import ANEW, Job
+
+
+@pytest.fixture
+def job(tmp_path):
+    return Job(tmp_path, "private", shipped={"input": b"shipped", "mesh": bytes(5 << 20)})
+
+
+def test_what_the_manual_promises_works_with_no_shared_file_system(tmp_path):
+    job = Job(tmp_path, "private", has_shared=False)
+    job.ranks[0].mkdir("by-one")
+    for rank, calls in job.ranks.items():
+        calls.exists("by-all") or calls.mkdir("by-all")
+        for name in (f"by-all/{rank}", f"by-one/{rank}", f"../../{rank}"):
+            calls.write(name, b"own")
+        calls.append("log.txt", b"same\n")
+        calls.list(flags=IMPORT_FLAG)
+    job.save()
+    job.ranks[1].append("log.txt", b"undone\n")
+    job.restart()
+    job.move(2)
+    job.step()
+    for calls in job.ranks.values():
+        calls.append("log.txt", b"same\n")
+    job.save()
+    own = {f"{folder}/{rank}": b"own" for folder in ("by-all", "by-one", "_parent/_parent") for rank in range(3)}
+    assert job.clash() is None
+    assert job.fetch() == own | dict.fromkeys(["log.txt", "log.rank-1.txt", "log.rank-2.txt"], b"same\nsame\n")
+    with pytest.raises(CannotKeepFiles, match="no shared file system"):
+        job.restart(shares_files=True)
+
+
+NEEDS = {
+    "asks whether it exists": lambda calls: calls.exists("data"),
+    "lists its folder": lambda calls: calls.list(),
+    "reads a log that both write": lambda calls: (calls.append("data", b"x"), calls.read("data")),
+    "opens it to update it": lambda calls: calls.write("data", b"x", os.O_RDWR | os.O_CREAT),
+    "writes its own part": lambda calls: calls.write("data", b"x", ANEW, at=100),
+    "takes it as a lock": lambda calls: calls.write("data", b"x", ANEW | os.O_EXCL),
+    "makes a folder of that name": lambda calls: calls.mkdir("data"),
+    "rotates it": lambda calls: (calls.append("data", b"x"), calls.rename("data", "data.1")),
+}
+
+
+@pytest.mark.parametrize("need", NEEDS)
+def test_needing_the_file_of_another_rank_is_seen_through_moves_and_restores(job, need):
+    job.ranks[0].write("data", b"zero")
+    job.save()
+    job.restart()
+    job.step(lambda: 0)
+    NEEDS[need](job.ranks[1])
+    job.move(1)
+    assert "'data', which rank" in job.clash()
+    job.save()
+    assert find_clash(tree.uses for tree in job.kept[-1].trees) == job.clash()
+
+
+def test_a_file_may_be_changed_after_others_have_read_it_unless_they_still_have_it_open(job):
+    job.step()
+    assert job.ranks[1].read("input") == job.ranks[2].read("input")
+    with open(Path(job.ranks[2].cwd, "input")):
+        job.step()
+    job.ranks[0].write("input", b"new")
+    assert job.clash() == "rank 2 needs 'input', which rank 0 wrote"
+
+
+def test_ranks_may_use_one_name_for_scratch_unless_a_message_comes_in_between(job):
+    received = [0]
+    for _ in range(2):
+        job.step(lambda: received[0])
+        for calls in job.ranks.values():
+            calls.exists("scratch")
+            calls.write("scratch", b"mine", os.O_RDWR | os.O_CREAT | os.O_TRUNC)
+            calls.read("scratch")
+            calls.remove("scratch")
+    assert job.clash() is None
+    for calls in job.ranks.values():
+        calls.write("scratch", b"mine")
+    received[0] += 1
+    job.ranks[1].read("scratch")
+    assert job.clash()
+
+
+def test_a_rank_that_makes_a_file_for_want_of_it_after_a_message_needs_the_other_ranks(job):
+    received = [0]
+    job.step(lambda: received[0])
+    job.ranks[0].write("count", b"1")
+    received[0] += 1
+    job.ranks[1].exists("count") or job.ranks[1].write("count", b"1")
+    assert job.clash() == "rank 1 needs 'count', which rank 0 wrote"
+
+
+def test_an_import_needs_the_modules_that_other_ranks_write(job):
+    job.ranks[0].write("generated.py", b"")
+    job.ranks[1].list(flags=IMPORT_FLAG)
+    assert job.clash() == "rank 1 needs 'generated.py', which rank 0 wrote"
+
+
+def test_a_folder_that_no_rank_has_made_is_not_taken_for_granted(job):
+    job.ranks[1].write("typo/a", b"")
+    assert job.clash() == "rank 1 needs to know whether another rank has made 'typo'"
+
+
+def test_ranks_borrow_a_large_shipped_file_until_they_change_it(job):
+    assert len({Path(calls.cwd, "mesh").stat().st_ino for calls in job.ranks.values()}) == 1
+    job.ranks[0].overwrite("mesh", b"x")
+    assert job.clash() is None
+    assert [calls.read("mesh")[:1] for calls in job.ranks.values()] == [b"x", b"\0", b"\0"]
+
+
+def test_a_job_goes_on_in_one_directory_and_keeps_the_parts_of_its_common_log(job):
+    for rank, calls in job.ranks.items():
+        calls.mkdir("out")
+        calls.write(f"out/{rank}", b"%d" % rank)
+        calls.append("log", b"early %d\n" % rank)
+    job.save()
+    job.restart(shares_files=True)
+    for _ in range(3):
+        job.move(1)
+        job.save()
+    job.restart()
+    assert [job.ranks[0].read(f"out/{name}") for name in job.ranks[0].list("out")] == [b"0", b"1", b"2"]
+    job.ranks[2].append("log", b"late\n")
+    job.save()
+    logs = {name: data for name, data in job.fetch().items() if name.startswith("log")}
+    assert logs == {"log": b"early 0\nlate\n", "log.rank-1": b"early 1\n", "log.rank-2": b"early 2\n"}
+    assert job.clash() is None
+    job.ranks[0].read("log")
+    assert job.clash() == "rank 0 needs 'log', which rank 1 wrote"
