@@ -5,6 +5,7 @@ import sys
 from typing import TYPE_CHECKING, Any
 
 from ebbtide.base.old_names import OldNameFinder
+from ebbtide.job import selection
 from ebbtide.job.api import PROC_NULL, Block, Group, Job, JobError, Request
 
 if TYPE_CHECKING:
@@ -16,6 +17,7 @@ if TYPE_CHECKING:
     from ebbtide.job.ranks.inventory import scratch
     from ebbtide.job.ranks.native import scratch_library
     from ebbtide.job.ranks.sharing import once
+    from ebbtide.job.sharing import shared
     from ebbtide.job.sweep import Sweep
 
 __all__ = [
@@ -35,6 +37,7 @@ __all__ = [
     "run",
     "scratch",
     "scratch_library",
+    "shared",
 ]
 
 sys.meta_path.insert(0, OldNameFinder())
@@ -51,10 +54,13 @@ _LAZY = {
     "run": "job.local",
     "scratch": "job.ranks.inventory",
     "scratch_library": "job.ranks.native",
+    "shared": "job.sharing",
 }
+_WITH_PROCESSES = dict.fromkeys(["once", "scratch", "scratch_library"], "job.sharing")
 
 
 def __getattr__(name: str) -> Any:
     if name not in _LAZY:
         raise AttributeError(f"module 'ebbtide' has no attribute {name!r}")
-    return getattr(importlib.import_module(f"ebbtide.{_LAZY[name]}"), name)
+    homes = _LAZY | _WITH_PROCESSES if selection.runtime() == "processes" else _LAZY
+    return getattr(importlib.import_module(f"ebbtide.{homes[name]}"), name)

@@ -9,6 +9,7 @@ For the author:
     grid, graph, sweep      helpers that cut a problem into blocks
     inputs      large input files, of which each block reads its own part
     local       `ebbtide.run`, which runs a whole job in the caller's process
+    sharing     `ebbtide.once`, `shared` and `scratch`, for blocks that are processes
     check/      `ebbtide check`, which finds out whether moving the blocks changes the answer
     mpi_guard   refuses the mpi4py calls that a port has left behind
 
@@ -17,6 +18,9 @@ For the rest of Ebbtide:
     spec        the records that describe a submitted job
     values      the encoding of states, messages and results; `numerics` and `frozen` support it
     output      the records of what blocks publish; `tiles` reads arrays that are stored in parts
+    selection   which of the two runtimes runs a job
+    copying     takes the job of `ebbtide.run` to its ranks; `construction` sees its constructor's call
+    fingerprints  tell whether objects have changed
     buffers     checks the arrays that are passed to calls, and pairs up their elements
     reductions  fixes the order of the arithmetic in a reduction
     engine/     runs one worker's blocks, and matches their messages

@@ -7,7 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias
 
-from ebbtide.job.ranks.construction import recorded
+from ebbtide.job.construction import recorded
 from ebbtide.job.spec import MAX_BLOCKS
 
 if TYPE_CHECKING:
@@ -43,7 +43,7 @@ class JobError(Exception):
             error.args = (f"a block has no `{error.name}`; it has index (MPI's rank), count (MPI's size), {members}",)
         report = traceback.TracebackException.from_exception(error)
         package = Path(__file__).parents[1]
-        ours = (f"{package}/job/", f"{package}/runtime/", "<frozen importlib")
+        ours = (f"{package}/job/", f"{package}/rank/", f"{package}/runtime/", "<frozen importlib")
         report.stack[:] = [frame for frame in report.stack if not frame.filename.startswith(ours)]
         text = "".join(clipped(part, PART_CHARS) for part in report.format()).rstrip()
         with suppress(OSError):  # a worker runs in its copy of the job's folder, whose path means nothing to the author
@@ -239,6 +239,9 @@ class Job(ABC):
     """
 
     blocks: int
+    # Set this to declare that no step reads anything that an earlier hook left outside `state`, other than the
+    # constant and the cache. Checkpoints then hold only states. `ebbtide check` tests the claim.
+    state_only = False
 
     def __init_subclass__(cls, **options: Any) -> None:
         super().__init_subclass__(**options)

@@ -7,9 +7,8 @@ import os
 import socket
 import struct
 import threading
-import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from multiprocessing.connection import Connection
 from typing import Any
 
@@ -20,9 +19,21 @@ _RETRY_S = 0.1
 _CREDENTIALS = struct.Struct("iII")  # C's `struct ucred`
 
 
-def serve(answer: Callable[..., Any]) -> None:
-    """From now on, `ask` in any process that this one starts calls `answer` here, on a thread of its own."""
-    listener = socket.create_server(_address(os.getpid()), family=socket.AF_UNIX)
+_listeners: set[socket.socket] = set()
+
+
+def _close_listeners() -> None:
+    while _listeners:
+        _listeners.pop().close()
+
+
+os.register_at_fork(after_in_child=_close_listeners)  # or a child would keep the address in use
+
+
+@contextmanager
+def serving(answer: Callable[..., Any]) -> Iterator[None]:
+    """Meanwhile, `ask` in any process that this one has started calls `answer` here, on a thread of its own."""
+    _listeners.add(listener := socket.create_server(_address(os.getpid()), family=socket.AF_UNIX))
 
     def reply(caller: socket.socket) -> None:
         with caller, suppress(EOFError, OSError), _as_connection(caller) as connection:
@@ -33,13 +44,20 @@ def serve(answer: Callable[..., Any]) -> None:
                 connection.send(JobError(str(error)))
 
     def accept() -> None:
-        while True:
+        while not is_over.is_set():
             try:
                 threading.Thread(target=reply, args=(listener.accept()[0],), name="inputs", daemon=True).start()
             except (OSError, RuntimeError):  # the process is out of descriptors or threads for now
-                time.sleep(_RETRY_S)
+                is_over.wait(_RETRY_S)
 
-    threading.Thread(target=accept, name="inputs", daemon=True).start()
+    is_over, acceptor = threading.Event(), threading.Thread(target=accept, name="inputs", daemon=True)
+    acceptor.start()
+    with listener:
+        yield
+        is_over.set()
+        _listeners.remove(listener)
+        listener.shutdown(socket.SHUT_RDWR)
+        acceptor.join()
 
 
 def ask(*request: Any) -> Any:

@@ -6,7 +6,7 @@ the job was built, and on a machine an `Input` reads from the store instead. `So
 
 import os
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
@@ -21,6 +21,7 @@ from ebbtide.job.tiles import Box, as_slices, read_index, shape_of
 
 HDF5_SUFFIXES = (".h5", ".hdf5")
 _HERE = "<here>/"  # stands for the folder of the job's own file, which is at another path on each machine
+_TOP = "<job>/"  # up to 0.4.0, a job's inputs were named from the top of its files
 
 
 class Opened(NamedTuple):
@@ -77,6 +78,11 @@ def portable_names(path: str, home: Path, mark: str = _HERE) -> list[str]:
     """
     homes = (home, home.resolve()) if os.path.isabs(path) else ()
     return [*dict.fromkeys([os.path.normpath(path), *(mark + os.path.relpath(path, one) for one in homes)])]
+
+
+def stored_names(path: str, cwd: str, folder: Path, home: Path) -> list[str]:
+    """The names under which an input may have been uploaded. `folder` is the top of the job's files, above `home`."""
+    return [*portable_names(anchored(path, cwd, home), home), *portable_names(path, folder, _TOP)]
 
 
 def _names_through_links(path: str, home: Path) -> list[str]:
@@ -198,19 +204,25 @@ class _Reader:
 
 
 _source: tuple[Source, int] | None = None  # with the process that uses it
+_for_good = ExitStack()
 
 
 def use_source(source: Source, relayed: bool = True) -> None:
     """Makes this process open its inputs from `source`. If `relayed`, so do the processes that it starts."""
     global _source
     _source = source, os.getpid()
+    if relayed:
+        _for_good.enter_context(relaying(source))
+
+
+def relaying(source: Source) -> AbstractContextManager[None]:
+    """Meanwhile, the processes that this one has started open their inputs from `source`."""
 
     def answer(path: str, dataset: str | None, cwd: str, box: Box | None) -> Any:
         opened = source.open(path, dataset, cwd)
         return opened[:2] if box is None else opened.read(box)
 
-    if relayed:
-        input_relay.serve(answer)
+    return input_relay.serving(answer)
 
 
 def _open(path: str, dataset: str | None) -> Opened:

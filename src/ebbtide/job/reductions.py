@@ -147,3 +147,13 @@ def reduce(op: str, blocks: int, nodes: tuple[int, ...], values: list[Any]) -> t
         for left, right in steps:
             values[left] = _combine(op, values[left], values[right])
     return remaining, list(map(values.__getitem__, positions))
+
+
+@lru_cache(maxsize=256)
+def _all_leaves(blocks: int) -> tuple[int, ...]:
+    return leaves(range(blocks), blocks)
+
+
+def reduce_all(op: str, values: list[Any]) -> Any:
+    """Combine the values of all blocks, or of neighbouring subtrees of one height, using up the list."""
+    return reduce(op, len(values), _all_leaves(len(values)), values)[1][0]

@@ -1,1 +1,13 @@
-"""What runs inside each rank of a Python job."""
+"""What runs inside each rank of a Python job: one block, as a real process with a real `MPI.COMM_WORLD`.
+
+messages        what a rank and its worker say to each other; a stored format
+worker_end      the worker's end of that channel, without I/O; `channel` is the rank's end
+main            takes the orders and runs the hooks; `__main__` is also the template that ranks are forked from
+block           the block that hooks get, and the checks at the end of a hook
+point_to_point  `send`, `Isend`, `exchange` and the other calls between two blocks
+collectives     `allreduce`, `gather`, `Split` and the other collective calls
+wire            carries the messages of those calls over MPI
+hook            the running hook's unfinished requests and its timings
+inputs          reads an `ebbtide.Input` through the worker
+adopting        begins from a saved state; `variables` names what else the saved block had changed
+"""

@@ -6,7 +6,7 @@ It uses only `send` and `recv`, since the worker's tracer stops a rank at every 
 import os
 import socket
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 
@@ -26,7 +26,7 @@ class Channel:
         self.socket.setblocking(True)
         self.socket.set_inheritable(False)
         self.lock = threading.RLock()
-        self.spent_s = 0.0  # by `spend`, in all
+        self.on_spent: Callable[[float], None] = lambda seconds: None
         _current = self
         os.register_at_fork(after_in_child=self._disown)
 
@@ -53,7 +53,7 @@ class Channel:
         """Sleeps as if it computed: no other rank of this worker does so meanwhile, and the time counts as work."""
         spent, _ = self.ask(Spend(seconds))
         assert isinstance(spent, Spent)
-        self.spent_s += spent.seconds
+        self.on_spent(spent.seconds)
         return spent
 
     def _read(self, size: int) -> bytearray:

@@ -19,7 +19,6 @@ from msgspec import Struct
 from ebbtide.job.inputs import InputFile
 from ebbtide.job.output import Placement
 from ebbtide.job.spec import Variables
-from ebbtide.job.tiles import Box
 from ebbtide.job.values import Buffer
 
 VERSION = 1
@@ -48,10 +47,14 @@ class Start(_Message, frozen=True):
     folder: str  # the top of the job's files, as the rank sees it
     entry: str  # as in `JobSpec`
     local_inputs: LocalInputs | None = None  # None if the worker reads the inputs
+    # For `ebbtide.shared`: a folder that all of the attempt's ranks on this machine see, and that is never saved.
+    shared_folder: str | None = None
 
 
 class StartCopy(_Message, frozen=True):
-    """As `Start`, for a job object that was given to `ebbtide.run`. The payload is from `rank.copying.pack`."""
+    """As `Start`, for a job object that was given to `ebbtide.run`. The payload is from `job.copying.pack`."""
+
+    shared_folder: str | None = None
 
 
 class Setup(_Message, frozen=True):
@@ -67,6 +70,8 @@ class Adopt(_Message, frozen=True):
 
 
 class Step(_Message, frozen=True):
+    """Iteration k + 2 may be ordered only once every rank of the job has finished k."""
+
     iteration: int
     describe: bool = False  # report the block's partners and the size of its state too
 
@@ -77,6 +82,8 @@ class Result(_Message, frozen=True):
 
 class LocateState(_Message, frozen=True):
     """Encode the state without copying its large arrays, and say where its bytes lie."""
+
+    send: bool = False  # send the bytes instead, as the reply's payload
 
 
 class Exit(_Message, frozen=True):
@@ -143,11 +150,11 @@ class ReadInput(_Message, frozen=True):
     path: str  # as the job gave it, for errors
     names: list[str]  # of which the first that was uploaded is meant
     dataset: str | None
-    box: Box | None  # None asks only for the shape and the dtype
+    axes: list[tuple[int, int, int]] | None  # a range on each; None asks only for the shape and the dtype
 
 
 class InputRead(_Message, frozen=True):
-    """Answers `ReadInput`. The payload is the elements of the box, as an encoded array."""
+    """Answers `ReadInput`. The payload is those elements, as an encoded array."""
 
     shape: tuple[int, ...]  # of the whole input
     dtype: Any  # as `describe_dtype` gives it

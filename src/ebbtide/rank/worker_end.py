@@ -8,6 +8,7 @@ from an image gets a new socket under the same descriptor and a new `WorkerEnd`,
 import sys
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
+from itertools import starmap
 from typing import NamedTuple
 
 import msgspec
@@ -29,11 +30,16 @@ _decode = msgspec.msgpack.Decoder(Report).decode
 
 def command(descriptor: int) -> list[str]:
     """Starts a rank, whose end of the channel has this number and blocks. It needs `job.process.environment` too."""
-    return [sys.executable, "-P", "-m", "ebbtide.rank", str(descriptor)]
+    return [*template_command(), str(descriptor)]
+
+
+def template_command() -> list[str]:
+    """Starts a template for `snapshot.template`, in a rank's environment."""
+    return [sys.executable, "-P", "-m", "ebbtide.rank"]
 
 
 class ResultValue(NamedTuple):
-    """What block 0's `result` has returned. It comes just before that block's `Finished`."""
+    """Comes just before a reply: what block 0's `result` has returned, or the state that `LocateState` was to send."""
 
     encoded: bytes
 
@@ -76,9 +82,9 @@ class WorkerEnd:
         if len(self._orders) == 1:
             self._outgoing += messages.frame(order, payload)
 
-    def start(self, spec: JobSpec, folder: str) -> None:
+    def start(self, spec: JobSpec, folder: str, shared_folder: str | None = None) -> None:
         """The first order of a new process. `folder` is the top of the job's files, as the rank sees it."""
-        self.order(messages.Start(folder, spec.entry), [values.dumps(params.unpack(spec))])
+        self.order(messages.Start(folder, spec.entry, None, shared_folder), [values.dumps(params.unpack(spec))])
 
     def adopt(
         self, state: Buffer, variables: Buffer | None, constant: Buffer | None, inherits: Variables | None = None
@@ -143,7 +149,7 @@ def read_input(request: ReadInput, open_stored: Callable[[ReadInput], Opened]) -
     """The arguments for `WorkerEnd.answer`. Reading may wait for the store, so call this on a thread."""
     try:
         shape, dtype, read = open_stored(request)
-        payload = [] if request.box is None else values.dump_parts(read(request.box))
+        payload = [] if request.axes is None else values.dump_parts(read(tuple(starmap(range, request.axes))))
     except JobError as error:
         return messages.InputRefused(str(error)), []
     return messages.InputRead(shape, describe_dtype(dtype)), payload

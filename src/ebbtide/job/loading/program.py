@@ -22,7 +22,7 @@ from contextlib import ExitStack, chdir
 from functools import cached_property
 from importlib.machinery import BuiltinImporter, FrozenImporter, ModuleSpec, SourceFileLoader
 from pathlib import Path
-from types import ModuleType
+from types import CodeType, ModuleType
 from typing import Any, Self
 
 from ebbtide.job.api import Job, JobError, count_blocks
@@ -161,27 +161,38 @@ class Program:
         return job
 
     def _import_module(self) -> ModuleType:
-        self._new_main()  # without a file, so that a process pool's processes do not run it
+        _new_main()  # without a file, so that a process pool's processes do not run it
         module = importlib.import_module(self._module_name)
         vars(sys.modules["__main__"])["__getattr__"] = lambda name: _public(module, name)  # for pickles of `python -m`
         return module
 
     def _run_script(self) -> ModuleType:
-        """The file becomes `__main__`, which is how pickle, multiprocessing and joblib expect to find a script."""
-        module, file = self._new_main(), str(self.file)
-        module.__file__, module.__loader__ = file, SourceFileLoader("__main__", file)
-        exec(marshal.loads(self._script), vars(module))  # a copy, which the interpreter specialises for this block
-        return module
+        # A copy of the code, which the interpreter specialises for this block.
+        return run_as_main(str(self.file), None, marshal.loads(self._script))
 
     @cached_property
     def _script(self) -> bytes:
-        tree = _WithoutMainBlock().visit(parse(self.file.read_bytes(), str(self.file)))
-        return marshal.dumps(compile(tree, str(self.file), "exec", dont_inherit=True))
+        return marshal.dumps(_compile_script(str(self.file)))
 
-    def _new_main(self) -> ModuleType:
-        module = ModuleType("__main__")
-        sys.modules.update(dict.fromkeys(_MAIN_NAMES, module))
-        return module
+
+def run_as_main(file: str, package: str | None, code: CodeType | None = None) -> ModuleType:
+    """The file becomes `__main__`, which is how pickle, multiprocessing and joblib expect to find a script."""
+    module = _new_main()
+    module.__file__, module.__package__, module.__loader__ = file, package, SourceFileLoader("__main__", file)
+    exec(code or _compile_script(file), vars(module))
+    return module
+
+
+def _compile_script(file: str) -> CodeType:
+    tree = _WithoutMainBlock().visit(parse(Path(file).read_bytes(), file))
+    code: CodeType = compile(tree, file, "exec", dont_inherit=True)
+    return code
+
+
+def _new_main() -> ModuleType:
+    module = ModuleType("__main__")
+    sys.modules.update(dict.fromkeys(_MAIN_NAMES, module))
+    return module
 
 
 class _WithoutMainBlock(ast.NodeTransformer):

@@ -26,6 +26,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from ebbtide.job.api import Job, JobError
+from ebbtide.job.construction import random_is_seeded
 from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.ranks import (
     c_callbacks,
@@ -468,7 +469,7 @@ class ClonedRanks(Ranks):
             if hasattr(handler, "__code__") and is_users_file(handler.__code__.co_filename):
                 caller.signals[number] = handler
         # A generator that the caller has not seeded is left unseeded in each block, as it is on a cluster.
-        unseeded = [] if construction.random_is_seeded() else ["random"]
+        unseeded = [] if random_is_seeded() else ["random"]
         unseeded += [] if np.random.get_bit_generator().seed_seq is None else ["numpy.random"]  # type: ignore[attr-defined]
         changes = self._record.effects.patches() if self._record else []
         named = [obj for obj, _, _ in changes if offered.name_of(obj)]

@@ -1,20 +1,13 @@
 """Notes how each job object was constructed, so that `ebbtide.run` can construct it again for each block."""
 
-import os
-import random
 import weakref
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
-from functools import wraps
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 if TYPE_CHECKING:
     from ebbtide.job.ranks.effects import Effects
-
-_MOST_TWISTS = 2000  # of 624 words each
-_unseeded = [random.getstate()]
-os.register_at_fork(after_in_child=lambda: _unseeded.append(random.getstate()))
 
 
 class Record(NamedTuple):
@@ -38,23 +31,18 @@ def unrecorded() -> Iterator[None]:
         _recording.reset(token)
 
 
-def recorded(constructor: Callable[..., None]) -> Callable[..., None]:
-    """Wraps the `__init__` of a job's class, so that `record_of` knows each object that it constructs."""
+def construct(constructor: Callable[..., None], job: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
+    """Calls the `__init__` of a job's class, so that `record_of` knows the object."""
+    if not _recording.get():
+        return constructor(job, *args, **kwargs)
+    from ebbtide.job.ranks.effects import Effects  # it imports NumPy, which `ebbtide` itself does without
 
-    @wraps(constructor)
-    def construct(job: Any, /, *args: Any, **kwargs: Any) -> None:
-        if not _recording.get():
-            return constructor(job, *args, **kwargs)
-        from ebbtide.job.ranks.effects import Effects  # it imports NumPy, which `ebbtide` itself does without
-
-        effects = Effects(job, (args, kwargs))
-        with unrecorded(), effects.c_memory.watching():  # the constructors of its base classes
-            constructor(job, *args, **kwargs)
-        effects.conclude()
-        _records[id(job)] = Record((args, kwargs), checksums_of(job, vars(job)), effects)
-        weakref.finalize(job, _records.pop, id(job), None)
-
-    return construct
+    effects = Effects(job, (args, kwargs))
+    with unrecorded(), effects.c_memory.watching():  # the constructors of its base classes
+        constructor(job, *args, **kwargs)
+    effects.conclude()
+    _records[id(job)] = Record((args, kwargs), checksums_of(job, vars(job)), effects)
+    weakref.finalize(job, _records.pop, id(job), None)
 
 
 def record_of(job: Any) -> Record | None:
@@ -78,14 +66,3 @@ def checksums_of(job: Any, values: dict[Any, Any]) -> dict[Any, bytes]:
         name: checksum.digest + b"%d" % (0 if checksum.savable else id(values[name]))
         for name, checksum in checksums.items()
     }
-
-
-def random_is_seeded() -> bool:
-    """Whether the global generator of `random` has left the sequence that it was in when Ebbtide was imported."""
-    generator, words = random.Random(), random.getstate()[1][:-1]
-    generator.setstate(_unseeded[-1])
-    for _ in range(_MOST_TWISTS):
-        if generator.getstate()[1][:-1] == words:
-            return False
-        generator.getrandbits(624 * 32)
-    return True

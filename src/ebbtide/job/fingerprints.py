@@ -1,0 +1,122 @@
+"""Hashes Python objects, to tell whether they have changed. It only reads, and runs none of the user's own code.
+
+Nothing is ever rebuilt from a fingerprint. One may miss a change that an installed library hides from `pickle`.
+"""
+
+import gc
+import logging
+import marshal
+import sys
+import types
+import warnings
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+from xxhash import xxh3_128
+
+from ebbtide.job.api import Group
+from ebbtide.job.grid import Grid
+from ebbtide.job.inputs import Input
+from ebbtide.job.loading.user_code import is_users_file
+
+MOST_OBJECTS = 100_000  # which take about 0.1 s
+_PLAIN = frozenset({type(None), bool, int, float, complex, str, bytes, type(...)})
+_HOLDERS = (types.CellType, types.MethodType, types.MappingProxyType, property, classmethod, staticmethod)
+_UNCHANGING = (Grid, Input, logging.Logger, np.ufunc, types.GetSetDescriptorType, types.MemberDescriptorType)
+_PICKLING = ("__reduce_ex__", "__reduce__", "__getstate__")
+_CLASS_CACHES = ("__slotnames__", "_abc_impl", "__annotations__")
+
+
+def is_own(module: object) -> bool:
+    """Whether this is one of the user's modules. A notebook's `__main__` is, though it has no file."""
+    attributes = getattr(module, "__dict__", {})  # an ordinary look-up would make a lazy module load
+    file = attributes.get("__file__")
+    return is_users_file(file) if isinstance(file, str) else attributes.get("__name__") == "__main__"
+
+
+def has_own_code(definition: Any) -> bool:
+    """Of a class or a function."""
+    return definition.__module__ not in sys.modules or is_own(sys.modules[definition.__module__])
+
+
+def _names_in(code: types.CodeType) -> Iterator[str]:
+    """The globals and attributes that the code, or code within it, uses."""
+    yield from code.co_names
+    for constant in code.co_consts:
+        if isinstance(constant, types.CodeType):
+            yield from _names_in(constant)
+
+
+class Fingerprint(NamedTuple):
+    digest: bytes
+    is_whole: bool  # false if a part could not be read, such as an open file, or if there were too many
+    names: set[str]  # the globals and attributes that the user's functions within the object use
+
+
+def fingerprint(root: object, with_globals: bool = False, most_objects: int | None = MOST_OBJECTS) -> Fingerprint:
+    """`with_globals` adds the globals that the user's functions name."""
+    hasher, is_whole, names = xxh3_128(), True, set[str]()
+    stack: list[Any] = [root]
+    seen: dict[int, tuple[int, object]] = {}  # holds each object, so that its id is not used again
+    with warnings.catch_warnings(action="ignore"):
+        while stack and len(seen) != most_objects:
+            kind = type(one := stack.pop())
+            if kind in _PLAIN or (kind in (list, tuple) and _PLAIN.issuperset(map(type, one))):
+                hasher.update(marshal.dumps(one, 2))  # later versions show which objects are held twice
+            elif id(one) in seen:
+                hasher.update(b"#%d" % seen[id(one)][0])
+            else:
+                seen[id(one)] = len(seen), one
+                hasher.update(kind.__name__.encode())
+                names.update(one.co_names if kind is types.CodeType else ())
+                if kind is np.ndarray and not one.dtype.hasobject:
+                    hasher.update(f"{one.shape} {one.dtype}".encode())
+                    hasher.update(one.ravel("A").view(np.uint8).data if one.nbytes else b"")
+                    continue
+                try:
+                    stack += len(parts := _parts(one, with_globals)), *parts
+                except Exception:  # a library may refuse `pickle` with any error
+                    is_whole = False
+    return Fingerprint(hasher.digest(), is_whole and not stack, names)
+
+
+def _parts(one: Any, with_globals: bool) -> list[Any]:
+    kind = type(one)
+    if kind is dict:
+        return [tuple(one), tuple(one.values())]
+    if kind in (set, frozenset) and _PLAIN.issuperset(map(type, one)):
+        return sorted(map(repr, one))  # their order depends on the process's hash seed
+    if kind in (list, tuple, set, frozenset, *_HOLDERS):
+        return gc.get_referents(one)
+    if issubclass(kind, _UNCHANGING):
+        return []
+    if issubclass(kind, Group):
+        return [getattr(one, "iteration", None), getattr(one, "cache", None)] if with_globals else []
+    if issubclass(kind, types.ModuleType):
+        return [public_globals(one)] if with_globals and is_own(one) else [vars(one).get("__name__")]
+    if issubclass(kind, type):
+        members = {name: member for name, member in vars(one).items() if name not in _CLASS_CACHES}
+        return [one.__qualname__, *((members, one.__bases__) if has_own_code(one) else ())]
+    if kind is types.CodeType:
+        return [one.co_code, one.co_consts, one.co_names]
+    if kind is types.FunctionType:
+        if not has_own_code(one):
+            return [one.__qualname__]
+        used = {name: one.__globals__.get(name) for name in _names_in(one.__code__)} if with_globals else None
+        return [one.__code__, one.__defaults__, one.__kwdefaults__, one.__closure__, vars(one), used]
+    if hasattr(kind, "cache_info"):  # `lru_cache`, which pickles as its name
+        return [one.__wrapped__, None if with_globals else one.cache_info().currsize]
+    attributes = dict(getattr(one, "__dict__", {}))
+    if "py_func" in attributes:  # a Numba kernel changes as it compiles
+        return [attributes["py_func"]]
+    if any(has_own_code(base) and name in vars(base) for base in kind.__mro__ for name in _PICKLING):
+        return gc.get_referents(one)
+    reduced = one.__reduce_ex__(4)
+    if isinstance(reduced, tuple):
+        reduced = [*reduced[:3], *(items and list(items) for items in reduced[3:5])]
+    return [reduced, attributes]  # both what `pickle` sees and what it leaves out
+
+
+def public_globals(module: types.ModuleType) -> dict[str, Any]:
+    return {name: value for name, value in list(vars(module).items()) if not name.startswith("__")}

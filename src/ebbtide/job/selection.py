@@ -1,0 +1,15 @@
+"""Says which of the two runtimes runs Python jobs: the one that `EBBTIDE_RUNTIME` names, or else the older."""
+
+import os
+from typing import cast, get_args
+
+from ebbtide.job.spec import RuntimeName
+
+VARIABLE = "EBBTIDE_RUNTIME"
+
+
+def runtime() -> RuntimeName:
+    name = os.environ.get(VARIABLE) or "greenlets"
+    if name not in get_args(RuntimeName):
+        raise ValueError(f"{VARIABLE} must be {' or '.join(get_args(RuntimeName))}, not {name!r}")
+    return cast(RuntimeName, name)

@@ -1,0 +1,78 @@
+"""The block that a job's hooks get, and the checks at the end of each hook."""
+
+from time import monotonic, sleep
+from typing import TYPE_CHECKING, Any
+
+from ebbtide.job import values
+from ebbtide.job.api import Block, JobError
+from ebbtide.job.output import ArrayPart
+from ebbtide.rank.channel import Channel
+from ebbtide.rank.collectives import RETURNED, Collectives
+from ebbtide.rank.hook import Hook, call
+from ebbtide.rank.messages import Output
+from ebbtide.rank.wire import Wire
+
+if TYPE_CHECKING:
+    from mpi4py.MPI import Intracomm
+
+# Iterations take turns on this many communicators. While a rank is in iteration k, or at the boundary after it, no
+# other rank is beyond k + 2. So a message that is left on the communicator of k cannot be one that has come early.
+TURNS = 3
+ARRIVAL_S = 2.0
+
+
+class RankBlock(Collectives, Block):
+    """It uses duplicates of `COMM_WORLD`, so its messages never meet those of the job's own MPI calls."""
+
+    def __init__(self, world: "Intracomm", hook: Hook, channel: Channel) -> None:
+        self._wires = [Wire(world.Dup(), hook, range(world.size), is_world=True) for _ in range(TURNS)]
+        super().__init__(hook, self._wires[0])
+        self._channel, self._in_result = channel, False
+        self.iteration, self.constant, self.cache = -1, None, None
+
+    @call
+    def emit(self, value: Any) -> None:
+        placement = None
+        if type(value) is ArrayPart:
+            value, placement = value
+        elif self._in_result:
+            raise JobError("the result hook cannot emit; return the value instead")
+        self._channel.send(Output(self._hook.iteration, placement), values.dump_parts(value, "output"))
+
+    def _begin(self, iteration: int, in_result: bool = False) -> None:
+        self.iteration, self._in_result, self._wire = iteration, in_result, self._wires[iteration % TURNS]
+        self._hook.begin(iteration)
+
+    @call
+    def _conclude(self) -> None:
+        """Called when a hook has returned. A step ends without waiting for other blocks, as it would under MPI."""
+        hook = self._hook
+        if unfinished := sum(map(len, hook.filling.values())):
+            raise JobError(f"it returned without a Wait for {unfinished} of the requests that Irecv gave it")
+        self._wire.complete(hook.sends)
+        hook.sends.clear()
+        is_all_received = (hook.iteration >= 0 and not self._in_result) or not self._count_unreceived()
+        while hook.at_end:
+            hook.at_end.pop()()
+        self._wire.refuse_unreceived()
+        self._wires[(hook.iteration - 1) % TURNS].refuse_unreceived()  # what a slower block has sent since
+        if not is_all_received:
+            self._name_unreceived()
+
+    def _count_unreceived(self) -> int:
+        """Of all blocks. It also finds messages that are still on their way, or were sent to a group that has ended."""
+        count: int = self._round(RETURNED, self._hook.unreceived, sum)
+        return count
+
+    def _name_unreceived(self) -> None:
+        """Every block is here. One that holds such a message can say more than the others, so they wait for it."""
+        deadline = monotonic() + ARRIVAL_S
+        while monotonic() < deadline:
+            for wire in self._wires:
+                wire.refuse_unreceived()
+            sleep(ARRIVAL_S / 100)
+        self._hook.fail("a block sent a message within a group from Split that no block ever received")
+
+    def _serve_others(self) -> None:
+        """Called now and then at a boundary, since MPI moves the job's unfinished messages only within its calls."""
+        self._wire.refuse_unreceived()

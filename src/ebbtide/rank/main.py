@@ -1,0 +1,250 @@
+"""A rank's life: it takes its worker's orders, runs the job's hooks, and replies."""
+
+import atexit
+import ctypes
+import faulthandler
+import os
+import select
+import sys
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, NoReturn
+
+import numpy as np
+from msgspec.structs import replace
+
+from ebbtide.job import copying, selection, sharing, values
+from ebbtide.job.api import Job, JobError
+from ebbtide.job.frozen import freeze, thawed
+from ebbtide.job.inputs import FilesBesideOriginal, Source
+from ebbtide.job.loading.program import Program
+from ebbtide.job.process.crashes import print_by_line
+from ebbtide.rank import adopting, messages
+from ebbtide.rank.block import RankBlock
+from ebbtide.rank.channel import Channel, current
+from ebbtide.rank.hook import Hook, when
+from ebbtide.rank.inputs import InputsFromWorker, RelayedInputs
+from ebbtide.rank.listings import mark_listings_by_imports
+from ebbtide.rank.messages import Failed, Finished, Reply, StateLocated, Waiting
+from ebbtide.rank.variables import Variables, encode_names
+
+if TYPE_CHECKING:
+    from mpi4py.MPI import Intracomm
+
+SERVE_EVERY_MS = 100
+
+
+def _vote(stop: object) -> bool:
+    """Accepts only a flag from `step`. A new state or a residual is true too, and would silently end the job early."""
+    if stop is None or (isinstance(stop, int | np.integer | np.bool_) and stop in (0, 1)):
+        return bool(stop)
+    raise JobError(
+        f"`step` returned a value of type {type(stop).__name__}. Return True to stop, and False or None to go on; "
+        "change `state` in place"
+    )
+
+
+def _is_allocated(data: object) -> bool:
+    """Whether NumPy or Python has allocated the memory of this array or buffer."""
+    while (base := data.obj if isinstance(data, memoryview) else getattr(data, "base", None)) is not None:
+        data = base
+    return data.flags.owndata if isinstance(data, np.ndarray) else isinstance(data, bytes | bytearray)
+
+
+def _join_mpi() -> "Intracomm":
+    """MPI starts when the job first imports mpi4py, with the settings that the job has chosen, or else here."""
+    from mpi4py import MPI
+
+    if not MPI.Is_initialized():
+        MPI.Init_thread()
+        atexit.register(lambda: None if MPI.Is_finalized() else MPI.Finalize())
+    return MPI.COMM_WORLD
+
+
+class Rank:
+    """Runs one block of a job in this process."""
+
+    _job: Job
+    _block: RankBlock
+
+    def __init__(self, descriptor: int) -> None:
+        self._channel = Channel(descriptor)
+        self._fabric = ctypes.PyDLL(None)  # unlike `CDLL`, it keeps the interpreter's lock for these short calls
+        spun_ns = self._fabric.ebbtide_wait_cpu_ns
+        spun_ns.restype = ctypes.c_int64
+        self._fabric.ebbtide_add_work.argtypes = [ctypes.c_int64]
+        self._on_idle = ctypes.CFUNCTYPE(None)(self._report_waiting)
+        self._fabric.ebbtide_on_idle(self._on_idle)
+        self._hook = Hook(int(os.environ["PMI_RANK"]), self._fail, spun_ns, self._fabric.ebbtide_add_work)
+        self._channel.on_spent = self._hook.count_as_work
+        self._inputs = RelayedInputs()
+        self._state: Any = None
+        self._variables: Variables | None = None
+        self._located: list[Any] = []  # keeps the bytes that `StateLocated` points at
+        self._doing: str | None = None  # as in "block 3 failed in iteration 7"; None at a boundary
+        self._outer_unraisable_hook, sys.unraisablehook = sys.unraisablehook, self._on_unraisable
+        os.register_at_fork(after_in_child=self._hook.refuse_calls)
+
+    def serve(self) -> None:
+        """Returns when the rank is to exit."""
+        channel = self._channel
+        channel.lock.acquire()
+        while not isinstance((received := self._next_order())[0], messages.Exit):
+            channel.lock.release()
+            self._located = []
+            try:
+                self._inputs.wake()
+                reply, payload = self._carry_out(*received)
+            except BaseException as error:
+                self._fail_with(error)
+            self._end_if_forked(None)
+            self._inputs.rest()
+            channel.lock.acquire()
+            self._doing = None
+            channel.send(reply, payload)
+        self._fabric.ebbtide_on_idle(None)  # `MPI_Finalize` waits, and by then the interpreter is gone
+        channel.lock.release()
+
+    def _next_order(self) -> tuple[object, bytearray]:
+        if self._hook.has_begun:
+            orders = select.poll()
+            orders.register(self._channel.socket, select.POLLIN)
+            while not orders.poll(SERVE_EVERY_MS):
+                self._block._serve_others()
+        return self._channel.receive()
+
+    def _carry_out(self, order: object, payload: bytearray) -> tuple[Reply, Sequence[values.Buffer]]:
+        match order:
+            case messages.Step():
+                return self._step(order), ()
+            case messages.Start():
+                program = Program(order.folder, order.entry).__enter__()
+                self._inputs.use(self._source_of_inputs(order.local_inputs, program))
+                with sharing.constructing(order.shared_folder):
+                    return self._start(program.build(values.loads_apart(payload))), ()
+            case messages.StartCopy():
+                with sharing.constructing(order.shared_folder):
+                    return self._start(copying.unpack(payload)), ()
+            case messages.Setup():
+                self._build("setup", lambda: self._job.constant(self._block))
+                self._block._begin(-1)
+                state = self._job.setup(self._block)
+                self._block._conclude()
+                values.dump_state(state)  # which refuses what could not be fetched
+                self._state = thawed(state)
+                return self._hook.end(), ()
+            case messages.Adopt():
+                return self._adopt(order, memoryview(payload)), ()
+            case messages.LocateState(send):
+                return self._locate_state(send)
+            case messages.Result(iterations):
+                self._doing = "result"
+                self._block._begin(iterations, in_result=True)
+                result = self._job.result(self._block, self._state)
+                self._block._conclude()
+                return self._hook.end(), () if self._block.index else values.dump_parts(result, "result")
+        raise ValueError(f"a rank has no order {order!r}")
+
+    def _source_of_inputs(self, local: messages.LocalInputs | None, program: Program) -> Source:
+        if local:
+            return FilesBesideOriginal(list(map(Path, local.folders)), program.file.parent, local.known)
+        return InputsFromWorker(self._channel, program.folder, program.file.parent)
+
+    def _start(self, job: Job) -> Reply:
+        self._end_if_forked(None)
+        self._job, self._block = job, RankBlock(_join_mpi(), self._hook, self._channel)
+        if job.blocks != self._block.count:
+            raise JobError(f"the job has {job.blocks} blocks, but was submitted with {self._block.count}")
+        return messages.Started(job.state_only is True)
+
+    def _build(self, doing: str, make_constant: Callable[[], Any]) -> None:
+        job, block, self._doing = self._job, self._block, doing
+        # The constant is copied as 0.5.0 copied it, since an array's layout decides how NumPy rounds sums over it.
+        block.constant = freeze(values.reloaded(values.dump_parts(make_constant(), "constant")))
+        block.cache = job.cache(block)
+        if job.state_only is not True:
+            self._variables = Variables(job, block)
+
+    def _adopt(self, order: messages.Adopt, payload: memoryview) -> Reply:
+        saved = adopting.Saved(order, payload)
+        self._build("constant or cache", lambda: self._job.constant(self._block))
+        if refusal := saved.refusal(self._job, self._block):
+            self._stop(refusal)
+        self._state = values.loads_apart(saved.state)
+        return self._hook.end()
+
+    def _step(self, order: messages.Step) -> Finished:
+        self._doing = when(order.iteration)
+        self._block._begin(order.iteration)
+        stop = self._job.step(self._block, self._state)
+        self._block._conclude()
+        finished = self._hook.end(_vote(stop))
+        return replace(finished, state_bytes=sum(map(len, self._encode_state()))) if order.describe else finished
+
+    def _encode_state(self) -> values.Parts:
+        try:
+            return values.dump_state(self._state)
+        except JobError as error:
+            self._fail(f"block {self._hook.block} cannot be moved or saved after {when(self._hook.iteration)}: {error}")
+
+    def _locate_state(self, send: bool) -> tuple[Reply, Sequence[values.Buffer]]:
+        variables = self._variables.describe() if self._variables else encode_names([])
+        parts = self._encode_state()
+        if not send:
+            # An image leaves out the pages of mapped files, such as those of a `numpy.memmap`, so these are copied.
+            self._located = [np.frombuffer(part if _is_allocated(part) else bytes(part), np.uint8) for part in parts]
+        spans = [(part.ctypes.data, part.size) for part in self._located if part.size]
+        return StateLocated(spans, variables, self._variables is None), parts if send else ()
+
+    def _report_waiting(self) -> None:
+        """The message library calls this from within a long wait."""
+        if self._doing and self._channel.lock.acquire(blocking=False):
+            try:
+                caller = sys._getframe().f_back
+                place = f" at {os.path.basename(caller.f_code.co_filename)}:{caller.f_lineno}" if caller else ""
+                self._channel.send(self._hook.awaited() if self._hook.awaited else Waiting(f"an MPI call{place}"))
+            finally:
+                self._channel.lock.release()
+
+    def _on_unraisable(self, event: "sys.UnraisableHookArgs") -> None:
+        # ctypes and cffi only print what a callback raises, and let the C code go on with a made-up return value.
+        message = event.err_msg or ""
+        if event.exc_value and self._doing and ("ctypes callback" in message or "cffi callback" in message):
+            self._fail_with(event.exc_value)
+        self._outer_unraisable_hook(event)
+
+    def _end_if_forked(self, error: BaseException | None) -> None:
+        """A child that the job has forked must never return into Ebbtide, where it would act as a second rank."""
+        if current():
+            return
+        if isinstance(error, SystemExit) and isinstance(error.code, int | None):
+            os._exit(error.code or 0)
+        print(error or "a process that the job forked has returned from its hook", file=sys.stderr)
+        os._exit(1)
+
+    def _fail_with(self, error: BaseException) -> NoReturn:
+        self._end_if_forked(error)
+        if isinstance(error, JobError) and not self._doing:
+            self._fail(str(error))  # the import or the constructor has failed, as the text says
+        self._fail(str(JobError.caused_by(error, f"block {self._hook.block} failed in {self._doing or 'its start'}")))
+
+    def _fail(self, cause: str) -> NoReturn:
+        self._stop(Failed(cause))
+
+    def _stop(self, failure: Failed) -> NoReturn:
+        for stream in sys.stdout, sys.stderr:
+            with suppress(Exception):  # the job may have put anything there
+                stream.flush()
+        with self._channel.lock:
+            self._channel.send(failure)
+            while True:
+                self._channel.receive()
+
+
+def main(descriptor: int) -> None:
+    os.environ[selection.VARIABLE] = "processes"
+    mark_listings_by_imports()
+    print_by_line()
+    faulthandler.enable(2)
+    Rank(descriptor).serve()

@@ -1,0 +1,62 @@
+"""Names what a block has changed besides its state, so that `--from` can refuse a job that plainly kept more.
+
+It compares fingerprints with those taken after the constructor and `cache`. What cannot be read counts as changed.
+No such check is complete, and this one must not grow to try: see journal/starting-from-a-state.md.
+"""
+
+import os
+import random
+import sys
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from ebbtide.job.api import Block, Job
+from ebbtide.job.fingerprints import fingerprint, is_own, public_globals
+from ebbtide.job.loading.user_code import is_users_file
+
+FORMAT = 4  # the first byte of a stored list of names. Up to 3, the piece held the variables themselves.
+MOST_NAMES = 20
+
+
+class Variables:
+    """Watches one block, from the end of its build."""
+
+    def __init__(self, job: Job, block: Block) -> None:
+        self._job, self._block = job, block
+        self._built = self._fingerprints()
+        self._changed: list[str] = []
+
+    def _fingerprints(self) -> dict[str, bytes | None]:
+        roots: dict[str, Any] = {f"self.{name}": value for name, value in vars(self._job).items()}
+        for module in filter(is_own, list(sys.modules.values())):
+            prefix = "" if module.__name__ == "__main__" else f"{module.__name__}."
+            roots |= {prefix + name: value for name, value in public_globals(module).items()}
+        roots |= {
+            "block.cache": self._block.cache,
+            "the generator of `random`": random.getstate(),
+            "the generator of `numpy.random`": np.random.get_state(legacy=False),
+            "os.environ": dict(os.environ),
+        }
+        mapped = {line.split(maxsplit=5)[-1] for line in Path("/proc/self/maps").read_text().splitlines()}
+        libraries = [path for path in mapped if path.endswith(".so") and is_users_file(path) and "/lib/" not in path]
+        found = {name: fingerprint(value) for name, value in roots.items()}
+        unreadable = [name for name in found if not found[name].is_whole] + list(map(os.path.basename, libraries))
+        return {name: found[name].digest for name in found} | dict.fromkeys(unreadable)
+
+    def describe(self) -> bytes:
+        """The piece to store beside the state. Once anything has changed, it takes no further fingerprints."""
+        if not self._changed:
+            built, now = self._built, self._fingerprints()
+            self._changed = sorted(name for name in built | now if built.get(name) != (now.get(name) or b""))
+        return encode_names(self._changed[:MOST_NAMES])
+
+
+def encode_names(names: list[str]) -> bytes:
+    return bytes([FORMAT]) + msgspec.msgpack.encode(names)
+
+
+def decode_names(piece: memoryview) -> list[str]:
+    return msgspec.msgpack.decode(piece[1:], type=list[str])
