@@ -14,6 +14,7 @@ from ebbtide.autoscale.registry import DEFAULT_POLICY
 from ebbtide.base.tomlfile import ConfigError, check_finite, from_table, read_toml
 from ebbtide.client.program import plan_program
 from ebbtide.client.upload import with_files
+from ebbtide.job import selection
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.loading import first_build
 from ebbtide.job.loading.program import PACKAGE_MARK, split_target
@@ -113,7 +114,17 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
     shown, exact = pack({key: params[key] for key in built.params})
     spec = _spec(config, entry.rpartition(":")[2].lower(), blocks)
     spec = structs.replace(spec, entry=entry, params=shown, exact_params=exact, variables=config.variables)
+    if selection.runtime() == "processes":
+        spec = _as_processes(spec)
     return with_files(api.Submission(spec, b"", config.from_job, config.keep_iterating), chosen, built.inputs)
+
+
+def _as_processes(spec: JobSpec) -> JobSpec:
+    if spec.blocks > MAX_RANKS:
+        raise ConfigError(f"the job has {spec.blocks} blocks, but each is a process, and a job may have {MAX_RANKS}")
+    if spec.variables == "saved":
+        raise ConfigError("--variables saved is impossible, since --from gives new processes only states and files")
+    return structs.replace(spec, runtime="processes")
 
 
 def _prepare_program(config: JobConfig, command: list[str]) -> api.Submission:

@@ -1,9 +1,10 @@
 """Builds a job in a worker's process, which belongs to that job from then on, and gives it its stored inputs."""
 
+import os
 from pathlib import Path
 
 from ebbtide.arithmetic.libraries import imports
-from ebbtide.job import params
+from ebbtide.job import params, selection
 from ebbtide.job.inputs import Opened, anchored, portable_names, use_source
 from ebbtide.job.loading.program import Program
 from ebbtide.job.mpi_guard import refuse_mpi
@@ -20,6 +21,7 @@ _TOP = "<job>/"  # up to 0.4.0, a job's inputs were named from the top of its fi
 def build_job(launch: LaunchSpec, network: Network, folder: Path) -> ProgramRanks:
     """Imports and builds the job from this process's own copy of its files. Raises JobError."""
     spec = launch.spec
+    os.environ.pop(selection.VARIABLE, None)  # the cluster may have been started with it
     refuse_mpi()
     if isinstance(launch.blobs, DirectorySpec):
         emptied_files.not_the_jobs.append(f"{Path(launch.blobs.path).resolve()}/")

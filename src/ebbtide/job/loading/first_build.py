@@ -10,6 +10,7 @@ from typing import Any
 
 from msgspec import Struct
 
+from ebbtide.job import selection
 from ebbtide.job.inputs import InputFile, LocalFiles, use_source
 from ebbtide.job.loading.program import Program, is_within, lies_in
 from ebbtide.job.loading.project import Plan, SeenImports, plan
@@ -45,7 +46,8 @@ def build(
 def _build_here(
     root: Path, entry: str, params: dict[str, Any], optional: set[str], unshipped: list[str], _: fresh.Progress
 ) -> BuildReport:
-    refuse_mpi()
+    if selection.runtime() == "greenlets":
+        refuse_mpi()
     users_folder = Path.cwd()
     program = Program(root, entry, unshipped).__enter__()
     files = LocalFiles([program.file.parent, users_folder])
