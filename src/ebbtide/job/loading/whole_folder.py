@@ -25,7 +25,7 @@ def plan_folder(root: Path, include: Sequence[str] = ()) -> Plan:
     others: dict[Path, int] = {}
     size = 0
     for path in walk.paths(root, every=False):
-        if path not in named:
+        if path not in named and path != root:
             others[path] = walk.size(path)
             size += others[path]
             if size > MOST_BYTES or len(others) > MOST_FILES:
