@@ -1,5 +1,7 @@
 """The ways in which saving or restoring a rank can fail. Each error's text names the cause, for the job's user."""
 
+from ebbtide.snapshot.table import Refusal
+
 
 class SnapshotError(Exception):
     pass
@@ -7,6 +9,10 @@ class SnapshotError(Exception):
 
 class Unsavable(SnapshotError):
     """The rank cannot be saved as it is now. It is unharmed, and runs on once it is thawed."""
+
+    def __init__(self, detail: str = "", cause: Refusal | None = None) -> None:
+        super().__init__(": ".join(filter(None, [cause and cause.value, detail])))
+        self.cause = cause
 
 
 class Unfit(SnapshotError):

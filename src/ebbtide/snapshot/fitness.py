@@ -1,13 +1,45 @@
 """Whether this host can restore an image. It takes only the head, so it can be asked before any page is sent."""
 
+import os
+import resource
+
+from ebbtide.snapshot import known_files, limits
+from ebbtide.snapshot.errors import Unfit
+from ebbtide.snapshot.head import Head, Stored, decode
+from ebbtide.snapshot.host import this_host
 from ebbtide.snapshot.image import MappedFile
+from ebbtide.snapshot.setup import Mode
 
 
 def check_fit(head: bytes) -> None:
     """Raises `Unfit` unless the processor, the mode, the limits and the files outside the job's directory will do."""
-    raise NotImplementedError
+    check_decoded(decode(head))
 
 
 def lacking_files(head: bytes) -> list[MappedFile]:
     """The mapped files that are missing or different on this host. Hashing them blocks the first time."""
-    raise NotImplementedError
+    return list(lacking(decode(head)).values())
+
+
+def check_decoded(head: Head) -> None:
+    host = this_host()
+    if host.mode not in (head.mode, Mode.NAMESPACES):
+        raise Unfit(host.why)
+    if differences := set(head.processor.split()) ^ set(host.processor.split()):
+        raise Unfit(f"this host's processor differs in {', '.join(sorted(differences))}")
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    for process in head.processes:
+        limits.check(process.limits, head.inherited_limits)
+        if process.descriptors and (last := process.descriptors[-1].number) >= most:
+            raise Unfit(f"the rank holds descriptor {last}, and this host allows only {most}; see ulimit -Hn")
+    for file in head.inputs:
+        if not known_files.is_here(file):
+            raise Unfit(f"the rank is reading {os.fsdecode(file.path)}, which is missing or different on this host")
+
+
+def lacking(head: Head) -> dict[Stored, MappedFile]:
+    return {
+        Stored(index): MappedFile(file.path.decode(errors="replace"), file.sha256, file.version.size)
+        for index, file in enumerate(head.stored)
+        if not known_files.is_here(file)
+    }

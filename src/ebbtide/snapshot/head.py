@@ -1,6 +1,273 @@
-"""The head of an image: a stored format."""
+"""The head of an image: a stored format. Paths are as the rank sees them, in bytes, since they need not be text."""
 
+import bisect
 from collections.abc import Iterable
+
+import msgspec
+from msgspec import Struct
+
+from ebbtide.snapshot.errors import Unfit
+from ebbtide.snapshot.setup import Mode
+
+VERSION = 1
+
+
+class Span(Struct, array_like=True):
+    """Bytes of the image's pages."""
+
+    offset: int
+    size: int
+
+
+# Where the bytes of an open or mapped file come from.
+
+
+class Named(Struct, frozen=True, array_like=True, tag="named"):
+    path: bytes
+
+
+class Stored(Struct, frozen=True, array_like=True, tag="stored"):
+    index: int  # in `Head.stored`
+
+
+class Nameless(Struct, frozen=True, array_like=True, tag="nameless"):
+    index: int  # in `Head.nameless`
+
+
+class Given(Struct, frozen=True, array_like=True, tag="given"):
+    number: int  # in `Setup.given`
+
+
+Source = Named | Stored | Nameless | Given
+
+
+class FileVersion(Struct, frozen=True, array_like=True):
+    inode: int
+    size: int
+    modified_ns: int
+    changed_ns: int
+
+
+class KnownFile(Struct, frozen=True, array_like=True):
+    """A file outside the rank's folders, which must be the same after a restore."""
+
+    path: bytes
+    version: FileVersion
+    sha256: str  # empty for a large file, which is known by its size and time
+
+
+class NamelessFile(Struct):
+    """Shared memory, or a file that has been deleted."""
+
+    size: int = 0
+    on_disk: bool = False
+    parts: dict[int, Span] = {}  # by their offsets in the file
+    inode: tuple[int, int] | None = None  # as the rank knows it, if the file is open
+
+
+class HomeEntry(Struct, array_like=True):
+    path: bytes  # within the home
+    mode: int
+    modified_ns: int
+    contents: Span | None = None
+    target: bytes = b""  # of a symbolic link, or the first name of a hard link
+
+
+# Open files.
+
+
+class RegularFile(Struct, tag="file"):
+    """Or a folder, or a device with no state."""
+
+    source: Named | Nameless
+    position: int
+
+
+class PipeEnd(Struct, tag="pipe"):
+    pipe: int  # in `Head.pipes`
+
+
+class Pipe(Struct):
+    capacity: int
+    unread: bytes
+
+
+class SocketEnd(Struct, tag="socket"):
+    id: int
+    peer: int  # 0 if it has been closed
+    socket_type: int
+    options: dict[int, bytes]
+    shut: int
+    unread: bytes
+
+
+class Listener(Struct, tag="listener"):
+    path: bytes
+    socket_type: int
+    backlog: int
+
+
+class Epoll(Struct, tag="epoll"):
+    watched: list[tuple[int, int, int]]  # a descriptor of the first process that holds the set, its events and its data
+
+
+class EventFd(Struct, tag="eventfd"):
+    count: int
+    semaphore: bool
+
+
+class TimerFd(Struct, tag="timerfd"):
+    clock: int
+    left: bytes  # an itimerspec
+    ticks: int
+
+
+class SignalFd(Struct, tag="signalfd"):
+    mask: int
+
+
+class GivenFile(Struct, tag="given"):
+    number: int  # in `Setup.given`
+
+
+FileState = RegularFile | PipeEnd | SocketEnd | Listener | Epoll | EventFd | TimerFd | SignalFd | GivenFile
+
+
+class OpenFile(Struct, array_like=True):
+    """What descriptors share after a `dup` or a `fork`."""
+
+    flags: int
+    state: FileState
+
+
+class Lock(Struct, array_like=True):
+    kind: str  # as /proc spells it
+    exclusive: bool
+    start: int
+    length: int  # 0 for all the rest
+
+
+class Descriptor(Struct, array_like=True):
+    number: int
+    file: int  # in `Head.open_files`
+    close_on_exec: bool
+    locks: list[Lock]
+
+
+# Processes.
+
+
+class Mapping(Struct, array_like=True):
+    start: int
+    end: int
+    permissions: str
+    flags: str  # as in smaps
+    source: Source | None  # None for private memory
+    offset: int
+    saved_bytes: int  # how much of it is in `Process.runs`
+
+
+class Unfinished(Struct):
+    """A system call that a stop has interrupted."""
+
+    number: int
+    ip: int
+    sp: int
+    deadline_ns: int | None = None  # of a wait, on the rank's monotonic clock
+    done: int = 0  # the bytes that a transfer has moved
+    settled: bool = False  # the result now stands, though it is short
+
+
+class Thread(Struct, kw_only=True):
+    id: int
+    registers: bytes
+    vector_registers: bytes
+    unfinished: Unfinished | None
+    mask: bytes
+    pending_signals: list[bytes] = []
+    signal_stack: bytes = b""
+    rseq: tuple[int, int, int]
+    robust_list: int
+    tid_address: int = 0
+    death_signal: int = 0
+    timer_slack_ns: int = 0
+    name: bytes
+    nice: int
+    policy: int
+    personality: int
+    cpu_ns: int
+
+
+class PosixTimer(Struct):
+    clock: int
+    event: bytes  # a sigevent
+    left: bytes  # an itimerspec
+
+
+class Process(Struct, kw_only=True):
+    id: int
+    parent: int  # 0 for the rank's process 1
+    leads_session: bool
+    leads_group: bool
+    ended_children: dict[int, int]  # the wait status of each that it has not waited for
+    cwd: bytes
+    program: bytes
+    umask: int
+    limits: list[tuple[int, int]]
+    cpu_ns: int
+    descriptors: list[Descriptor] = []
+    auxv: bytes
+    layout: list[int]  # the addresses of `prctl_mm_map`
+    vdso_at: int = 0
+    mappings: list[Mapping] = []
+    runs: list[tuple[int, int]] = []  # the address and size of each run of saved pages, in order
+    runs_at: int = 0  # they follow each other in the image's pages, from this offset
+    threads: list[Thread]  # the main one first
+    pending_signals: list[bytes] = []
+    signal_actions: dict[int, bytes] = {}
+    interval_timers: list[bytes] = []
+    timers: dict[int, PosixTimer] = {}
+    adopts_orphans: int = 0
+    no_huge_pages: int = 0
+
+
+class Head(Struct, kw_only=True):
+    version: int = VERSION
+    mode: Mode
+    processor: str
+    size: int = 0  # of the pages
+    started_ns: int  # the time of day at which the rank was first started
+    clocks_ns: dict[int, int]
+    inherited_limits: list[int]
+    vdso: bytes
+    main: int  # the id of the first process
+    processes: list[Process] = []  # parents first
+    repeated_calls: list[tuple[str, int, int]]
+    open_files: list[OpenFile] = []
+    pipes: dict[int, Pipe] = {}
+    home: list[HomeEntry] = []
+    nameless: list[NamelessFile] = []
+    stored: list[KnownFile] = []  # a copy stands in where the host's differs
+    inputs: list[KnownFile] = []  # a host on which one differs is unfit
+    inodes: dict[bytes, tuple[int, int]] = {}  # by which the rank knows its open files
+    aliases: dict[bytes, bytes]  # see `View.aliases`
+
+
+class _Versioned(Struct):
+    version: int
+
+
+def encode(head: Head) -> bytes:
+    return msgspec.msgpack.encode(head)
+
+
+def decode(head: bytes) -> Head:
+    try:
+        if (version := msgspec.msgpack.decode(head, type=_Versioned).version) != VERSION:
+            raise Unfit(f"the image has the format {version}, and this Ebbtide reads only {VERSION}")
+        return msgspec.msgpack.decode(head, type=Head)
+    except msgspec.DecodeError as error:
+        raise Unfit(f"the image is damaged: {error}") from error
 
 
 def locate(head: bytes, ranges: Iterable[tuple[int, int]]) -> list[tuple[int | None, int]]:
@@ -9,4 +276,33 @@ def locate(head: bytes, ranges: Iterable[tuple[int, int]]) -> list[tuple[int | N
     Returns offsets and sizes, which give the ranges' bytes when joined in order. An offset of None stands for zeros.
     Raises `LookupError` for bytes that are not in the image, such as those of a mapped file.
     """
-    raise NotImplementedError
+    decoded = decode(head)
+    process = next(process for process in decoded.processes if process.id == decoded.main)
+    pieces = _pieces(process)
+    found: list[tuple[int | None, int]] = []
+    for address, size in ranges:
+        end = address + size
+        while address < end:
+            start, stop, offset = pieces[bisect.bisect_right(pieces, address, key=lambda piece: piece[0]) - 1]
+            if not start <= address < stop:
+                raise LookupError(f"the memory at {address:#x} is shared, is a file's, or is not mapped")
+            found.append((None if offset is None else offset + address - start, min(end, stop) - address))
+            address = stop
+    return found
+
+
+def _pieces(process: Process) -> list[tuple[int, int, int | None]]:
+    """The start, end and offset of each stretch of memory whose bytes the image knows."""
+    pieces: list[tuple[int, int, int | None]] = []
+    runs, offset = iter(process.runs), process.runs_at
+    for mapping in process.mappings:
+        at, last = mapping.start, offset + mapping.saved_bytes
+        while offset < last:
+            start, size = next(runs)
+            if mapping.source is None and at < start:
+                pieces.append((at, start, None))
+            pieces.append((start, start + size, offset))
+            at, offset = start + size, offset + size
+        if mapping.source is None and at < mapping.end:
+            pieces.append((at, mapping.end, None))
+    return pieces

@@ -1,14 +1,38 @@
-"""A rank as its worker sees it: a tree of processes that can be started, frozen, saved, restored and killed."""
+"""A rank as its worker sees it: a tree of processes that can be started, frozen, saved, restored and killed.
+
+Operations take effect in the order in which they are begun. The worker must never wait for "any child", since that
+would take stops from the tracers.
+"""
 
 import asyncio
+import os
+import signal
 from collections.abc import Callable, Iterable
+from concurrent.futures import Future
+from contextlib import suppress
+from typing import TypeVar
 
+import msgspec
 from msgspec import Struct
 
+from ebbtide.snapshot import file_calls, fitness
 from ebbtide.snapshot.buffer import Buffer
+from ebbtide.snapshot.capture import Capture
+from ebbtide.snapshot.errors import RankGone, Unfit, Unsavable
+from ebbtide.snapshot.head import decode
+from ebbtide.snapshot.host import this_host
 from ebbtide.snapshot.image import Image, MappedFile
-from ebbtide.snapshot.setup import Command, Ending, Setup
+from ebbtide.snapshot.launch import launch
+from ebbtide.snapshot.restore import restore
+from ebbtide.snapshot.setup import Command, Mode, Setup
+from ebbtide.snapshot.table import Refusal
 from ebbtide.snapshot.template import Template
+from ebbtide.snapshot.tracer import Tracer
+from ebbtide.snapshot.tree import Tree
+from ebbtide.snapshot.untraced import Untraced
+
+_T = TypeVar("_T")
+_WAKE_EVERY_S = 0.05
 
 
 class Captured(Struct, frozen=True):
@@ -17,56 +41,159 @@ class Captured(Struct, frozen=True):
 
 
 class Rank:
-    ended: asyncio.Future[Ending]  # once the first process has ended; others may live on
-    gone: asyncio.Future[None]  # once every process has ended, and the home is removed
-    pid: int  # this host's id for the first process
+    def __init__(self, keeper: Tracer | Untraced) -> None:
+        self._keeper = keeper
+        self._capture: Capture | None = None
+        self.pid = keeper.tree.main if isinstance(keeper, Tracer) else keeper.pid  # the host's id for the first process
+        self.ended = asyncio.wrap_future(keeper.ended)  # once the first process has ended; others may live on
+        self.gone = asyncio.wrap_future(keeper.gone)  # once every process has ended, and the home is removed
 
     @classmethod
     async def start(cls, setup: Setup, command: Command, template: Template | None = None) -> "Rank":
-        """Raises `OSError` if the program or the directory cannot be used."""
-        raise NotImplementedError
+        """Raises `OSError` if the program or the directory cannot be used. An untraced rank ignores the template."""
+        if setup.mode is Mode.UNTRACED:
+            return await cls._begun(Untraced(setup, command, _teller(setup)))
+        tree = Tree(setup)
+        rank = await cls._begun(Tracer(tree, lambda: launch(tree, command, template), _teller(setup)))
+        if template:
+            rank.pin(setup.cores or os.sched_getaffinity(0))
+        rank.thaw()
+        return rank
 
     @classmethod
     async def restore(cls, setup: Setup, image: Image, stored: Callable[[MappedFile], str]) -> "Rank":
         """Leaves the rank frozen. `stored` gives the path of a copy of each of `lacking_files(image.head)`."""
-        raise NotImplementedError
+        head = decode(image.head)
+        tree = Tree(msgspec.structs.replace(setup, mode=head.mode))
+
+        def begin() -> None:
+            try:
+                fitness.check_decoded(head)
+                restore(
+                    tree, head, image.pages, {source: stored(file) for source, file in fitness.lacking(head).items()}
+                )
+            except ProcessLookupError:
+                raise
+            except (OSError, MemoryError) as error:
+                raise Unfit(f"the rank could not be restored: {error}") from error
+
+        return await cls._begun(Tracer(tree, begin, _teller(setup)))
+
+    @classmethod
+    async def _begun(cls, keeper: Tracer | Untraced) -> "Rank":
+        try:
+            await asyncio.wrap_future(keeper.begun)
+        except asyncio.CancelledError:
+            keeper.kill()
+            raise
+        return cls(keeper)
 
     def pids(self) -> list[int]:
         """This host's ids for the living processes."""
-        raise NotImplementedError
+        return self._keeper.pids()
 
     def pin(self, cores: Iterable[int]) -> None:
         """Keeps every thread, and the tracer, to these cores."""
-        raise NotImplementedError
+        cores = set(cores)
+        if isinstance(self._keeper, Tracer):
+            self._keeper.order(lambda: os.sched_setaffinity(0, cores))
+        for pid in self.pids():
+            with suppress(FileNotFoundError, ProcessLookupError):
+                for tid in os.listdir(f"/proc/{pid}/task"):
+                    with suppress(ProcessLookupError):
+                        os.sched_setaffinity(int(tid), cores)
 
     def signal(self, number: int) -> None:
         """Sends a signal to every process."""
-        raise NotImplementedError
+        for pid in self.pids():
+            with suppress(ProcessLookupError):
+                os.kill(pid, number)
 
-    async def prepare(self, buffer: Buffer) -> None:
-        """Before a pause, and while the rank runs: sizes the buffer, and hashes the files that the rank maps."""
-        raise NotImplementedError
+    async def prepare(self, buffer: Buffer) -> Image:
+        """Before a pause, and while the rank runs: sizes the buffer, and hashes the files that the rank maps.
+
+        Returns an image with no pages, of which a new host can be asked `check_fit` and `lacking_files`.
+        """
+        return await asyncio.to_thread(Capture(self._tracer().tree).foresee, buffer)
 
     async def freeze(self) -> None:
-        """Stops every thread. After `Unsavable` the rank runs on. Freezing a frozen rank does nothing."""
-        raise NotImplementedError
+        """Stops every thread. After `Unsavable` the rank runs on. It does nothing to a rank that is frozen or gone."""
+        if isinstance(keeper := self._keeper, Untraced):
+            return keeper.signal(signal.SIGSTOP)
+        frozen = asyncio.wrap_future(order := keeper.order(keeper.freeze))
+        _wake_until_done(keeper.tree, order, first=True)
+        with suppress(RankGone):
+            await frozen
 
     async def capture(self) -> Captured:
         """Reads all of a frozen rank but its memory, or raises `Unsavable`. Either way the rank stays frozen."""
-        raise NotImplementedError
+        tree = self._tracer().tree
+
+        def read() -> Capture:
+            (capture := Capture(tree)).read()
+            return capture
+
+        self._capture = await self._while_frozen(read)
+        return Captured(self._capture.head.size, self._capture.holds_locks())
 
     async def copy(self, buffer: Buffer) -> Image:
         """Completes the capture. The image's pages lie in the buffer."""
-        raise NotImplementedError
+        capture = self._capture
+        assert capture, "the rank has not been captured since it was last thawed"
+        return await self._while_frozen(lambda: capture.copy(buffer))
 
     async def tell_maps(self) -> None:
         """Tells the watcher of each shared map that can be written, as a thaw does."""
-        raise NotImplementedError
+        if isinstance(keeper := self._keeper, Tracer):
+            await asyncio.wrap_future(keeper.order(lambda: file_calls.tell_maps(keeper.tree)))
 
     def thaw(self) -> None:
         """Lets the rank run, once earlier operations are done. Harmless on a rank that runs, or has gone."""
-        raise NotImplementedError
+        self._capture = None
+        if isinstance(self._keeper, Tracer):
+            self._keeper.order(self._keeper.thaw)
+        else:
+            self._keeper.signal(signal.SIGCONT)
 
     async def kill(self) -> None:
         """Ends every process, and waits until they are gone. An operation under way raises `RankGone`."""
-        raise NotImplementedError
+        self._keeper.kill()
+        await asyncio.wrap_future(self._keeper.gone)
+
+    def _tracer(self) -> Tracer:
+        if isinstance(self._keeper, Untraced):
+            raise Unsavable(this_host().why if this_host().mode is Mode.UNTRACED else "", Refusal.UNTRACED)
+        return self._keeper
+
+    async def _while_frozen(self, read: Callable[[], _T]) -> _T:
+        """What is read counts only if no process has been killed by the end, so an image is never torn."""
+        tracer = self._tracer()
+
+        def checked() -> _T:
+            tracer.check_frozen()
+            try:
+                found = read()
+            except (OSError, MemoryError) as error:
+                raise Unsavable(str(error), Refusal.UNREADABLE) from error
+            tracer.check_frozen()
+            return found
+
+        return await asyncio.wrap_future(tracer.order(checked))
+
+
+def _teller(setup: Setup) -> Callable[[int, int], None]:
+    loop = asyncio.get_running_loop()
+
+    def tell(pid: int, status: int) -> None:
+        if setup.on_process_end:
+            with suppress(RuntimeError):  # the loop has been closed
+                loop.call_soon_threadsafe(setup.on_process_end, pid, status)
+
+    return tell
+
+
+def _wake_until_done(tree: Tree, order: Future[None], first: bool = False) -> None:
+    if not order.done():
+        if not first:
+            tree.wake()
+        asyncio.get_running_loop().call_later(_WAKE_EVERY_S, _wake_until_done, tree, order)

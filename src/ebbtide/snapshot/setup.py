@@ -8,7 +8,7 @@ from msgspec import Struct
 from ebbtide.snapshot.file_events import FileWatcher
 
 # A traced rank finds its folders at these paths on every host, since its memory holds their names.
-HOME = "/ebbtide"
+HOME = "/ebbtide-rank"
 TEMPORARY = f"{HOME}/tmp"
 JOB_FOLDER = f"{HOME}/job"
 
@@ -24,12 +24,13 @@ class Setup(Struct, frozen=True, kw_only=True):
 
     number: int  # of the rank in its job; each rank gets process ids of its own
     mode: Mode  # `this_host().mode`, or a lesser one; a restored rank keeps the mode of its image
-    home: str  # a new folder, which is made for the rank and removed after it; what it holds travels in the image
+    home: str  # a folder that is made if need be, and removed after the rank; what it holds travels in the image
     job_folder: str  # not inside `home`; no file in it is in the image, so all must be in place before a restore
     given: Mapping[int, int]  # the rank's number for each of the worker's descriptors; the worker still owns these
     watcher: FileWatcher | None = None
     cores: frozenset[int] | None = None  # by default, the worker's
     on_process_end: Callable[[int, int], None] | None = None  # in the event loop, with the host's id and the status
+    before_process_end: Callable[[int], None] | None = None  # in the tracer's thread, when a process calls `exit`
 
     def inside(self, path: str) -> str:
         """The rank's name for a path of this host, as its arguments and environment should have it."""

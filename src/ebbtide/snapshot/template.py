@@ -1,6 +1,18 @@
-"""A process that has loaded common libraries, and forks ranks."""
+"""A process that has loaded common libraries, and forks ranks. They start sooner, and share its memory."""
 
-from collections.abc import Mapping, Sequence
+import json
+import os
+import select
+import socket
+import subprocess
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
+
+from ebbtide.base import linux
+from ebbtide.snapshot.errors import RankGone
+from ebbtide.snapshot.setup import Command
+
+_LOOK_EVERY_MS = 50
 
 
 class Template:
@@ -10,8 +22,43 @@ class Template:
     """
 
     def __init__(self, argv: Sequence[str], env: Mapping[str, str]) -> None:
-        raise NotImplementedError
+        self._requests, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        self._output, printing = os.pipe()
+        os.set_blocking(self._output, False)
+        self._printed = b""
+        with theirs, os.fdopen(printing, "wb") as output:
+            self._process = subprocess.Popen(
+                argv, env=env, cwd="/", stdin=theirs.fileno(), stdout=output, stderr=output
+            )
 
     def close(self) -> None:
         """Ends the template. Its ranks run on."""
-        raise NotImplementedError
+        self._process.kill()
+        self._process.wait()
+        if self._requests.fileno() >= 0:
+            self._requests.close()
+            os.close(self._output)
+
+    def fork(self, command: Command, channel: socket.socket) -> None:
+        """Asks for a child that has the channel as its descriptor 0."""
+        with os.fdopen(linux.memfd_create("command"), "w+") as file, suppress(ConnectionError):
+            json.dump([command.argv, command.env], file)
+            file.seek(0)
+            socket.send_fds(self._requests, [b"\0"], [channel.fileno(), file.fileno()])
+
+    def await_fork(self, channel: socket.socket, called_off: Callable[[], bool]) -> int:
+        """The child's id, from the other end of its channel."""
+        (poll := select.poll()).register(channel, select.POLLIN)
+        while not poll.poll(_LOOK_EVERY_MS):
+            self._read_output()
+            if called_off():
+                raise RankGone("the rank was killed before it had started")
+        if not (pid := channel.recv(32)):
+            raise OSError(f"the template for ranks has ended: {self._read_output()}")
+        return int(pid)
+
+    def _read_output(self) -> str:
+        if self._requests.fileno() >= 0:
+            with suppress(BlockingIOError):
+                self._printed = (self._printed + os.read(self._output, 1 << 16))[-2000:]
+        return self._printed.decode(errors="replace").strip()

@@ -1,0 +1,273 @@
+"""Reads a frozen rank into an image, or says by name why it cannot."""
+
+import ctypes
+import os
+import signal
+import time
+from contextlib import ExitStack, suppress
+
+import msgspec
+
+from ebbtide.snapshot import clocks, home, interrupted, limits, pages, plain, procfs, stub, table, vdso
+from ebbtide.snapshot.buffer import Buffer
+from ebbtide.snapshot.errors import Unsavable
+from ebbtide.snapshot.head import Head, Mapping, Named, PosixTimer, Process, RegularFile, Stored, Thread, encode
+from ebbtide.snapshot.image import Image
+from ebbtide.snapshot.ptrace import Task, syscall
+from ebbtide.snapshot.save_descriptors import DescriptorReader
+from ebbtide.snapshot.sources import Sources
+from ebbtide.snapshot.stub import DATA_AT
+from ebbtide.snapshot.table import Prctl, Refusal
+from ebbtide.snapshot.tree import Tree
+
+_KNOWN_FLAGS = table.MAPPED_FLAGS | set(table.ADVISED_FLAGS)
+# Fields of /proc/PID/stat, as proc(5) numbers them. The heap's start stands in for its end, which only `brk` tells.
+_LAYOUT_FIELDS, _HEAP_END = (26, 27, 45, 46, 47, 47, 28, 48, 49, 50, 51), 5
+_EXIT_STATUS_FIELD = 52
+_SIGEV_NONE, _SIGEV_THREAD_ID = 1, 4
+_MOST_READINGS = 50
+_AT_THE_STUB = "one lies at the addresses that a restore needs"
+
+
+class Capture:
+    def __init__(self, tree: Tree) -> None:
+        self._tree, self._plan = tree, pages.Plan()
+        self._statuses: dict[int, dict[str, str]] = {}
+        self.head = Head(
+            mode=tree.setup.mode,
+            processor=procfs.processor_class(),
+            started_ns=tree.started_ns,
+            clocks_ns={clock: tree.offsets.now_ns(clock) for clock in clocks.SHIFTED},
+            inherited_limits=tree.inherited_limits,
+            vdso=vdso.code(),
+            main=0,
+            repeated_calls=sorted(tree.repeated_calls),
+            aliases={os.fsencode(alias): os.fsencode(inside) for alias, inside in list(tree.view.aliases.items())},
+        )
+        self._home_paths: dict[int, str] = {}
+        self._sources = Sources(tree, self.head, self._plan, self._home_paths)
+
+    def foresee(self, buffer: Buffer) -> Image:
+        """What a running rank would need of a host, as an image with no pages. Any thread may call this."""
+        size = 0
+        for pid in self._tree.pids():
+            with suppress(OSError, KeyError):  # it has just ended
+                status = procfs.fields(f"/proc/{pid}/status")
+                size += sum(int(status[field].split()[0]) << 10 for field in ("RssAnon", "VmSwap"))
+                for area in procfs.detailed_areas(pid):
+                    with suppress(OSError, Unsavable):  # that is for the capture to say, if it is still so
+                        self._sources.of_mapped_name(area)
+        with suppress(OSError, Unsavable):
+            home.save(self._tree.view.home, self._plan)
+        with suppress(OSError):
+            buffer.reserve(size + self._plan.size)
+        return Image(encode(self.head), memoryview(b""), self._sources.files)
+
+    def read(self) -> None:
+        """Reads everything but the pages."""
+        tree, head = self._tree, self.head
+        self._refuse_the_plainly_unsavable()
+        self._statuses = {tid: task.status() for tid, task in tree.tasks.items()}
+        head.main = self._inner_id(tree.main)
+        head.home, home_paths = home.save(tree.view.home, self._plan)
+        self._home_paths.update(home_paths)
+        order = [tree.init.tid]
+        for parent in order:
+            order += [pid for pid in tree.pids() if int(self._statuses[pid]["PPid"]) == parent]
+        if len(order := order[1:]) != len(tree.pids()):
+            raise Unsavable("a process is ending", Refusal.BUSY)
+        descriptors = DescriptorReader(tree, head, self._sources)
+        head.processes = [self._process(pid, descriptors) for pid in order]
+        descriptors.check_peers()
+        for pid, process in zip(order, head.processes, strict=True):
+            self._memory(pid, process)
+        head.size = self._plan.size
+
+    def copy(self, buffer: Buffer) -> Image:
+        self._plan.copy(contents := buffer.reserve(self.head.size))
+        return Image(encode(self.head), contents, self._sources.files)
+
+    def holds_locks(self) -> bool:
+        view, files = self._tree.view, self.head.open_files
+        locked = (
+            files[each.file].state for process in self.head.processes for each in process.descriptors if each.locks
+        )
+        sources = (state.source for state in locked if isinstance(state, RegularFile))
+        return any(
+            isinstance(each, Named) and not view.at_home(view.outside(os.fsdecode(each.path))) for each in sources
+        )
+
+    def _refuse_the_plainly_unsavable(self) -> None:
+        tree = self._tree
+        if tree.refusal:
+            raise Unsavable(*tree.refusal)
+        if tree.plain and len(tree.pids()) > 1:
+            raise Unsavable(cause=Refusal.PLAIN_CHILDREN)
+        for task in tree.tasks.values():
+            if task.suspended:
+                raise Unsavable(cause=Refusal.STOPPED)
+            if task.unusual:
+                raise Unsavable(cause=Refusal.CLONE_FLAGS)
+            if tree.plain and plain.holds_robust_mutex(task):
+                raise Unsavable(cause=Refusal.PLAIN_MUTEX)
+
+    def _inner_id(self, tid: int) -> int:
+        return self._tree.old_ids.get(tid) or int(self._statuses[tid]["NSpid"].split()[-1])
+
+    def _process(self, pid: int, descriptors: DescriptorReader) -> Process:
+        tree, status, leader = self._tree, self._statuses[pid], self._tree.tasks[pid]
+        tasks = [leader, *(task for task in tree.tasks.values() if task.pid == pid != task.tid)]
+        if (cwd := tree.view.read_proc_link(f"/proc/{pid}/cwd")).endswith(procfs.DELETED):
+            raise Unsavable(cwd, Refusal.DELETED_FOLDER)
+        parent, stat = int(status["PPid"]), procfs.stat(pid)
+        syscall("clock_gettime", ~pid << 3 | 2, used := (ctypes.c_long * 2)())  # the process's CPU clock
+        process = Process(
+            id=self._inner_id(pid),
+            parent=self._inner_id(parent) if parent in tree.tasks else 0,
+            leads_session=self._leads(pid, parent, "NSsid"),
+            leads_group=self._leads(pid, parent, "NSpgid"),
+            ended_children=self._ended_children(tasks),
+            cwd=os.fsencode(cwd),
+            program=os.fsencode(tree.view.read_proc_link(f"/proc/{pid}/exe").removesuffix(procfs.DELETED)),
+            umask=int(status["Umask"], 8),
+            limits=limits.of(pid),
+            cpu_ns=used[0] * 10**9 + used[1] + tree.earlier_cpu_ns.get(pid, 0),
+            auxv=procfs.read_bytes(f"/proc/{pid}/auxv"),
+            layout=[int(stat[field]) for field in _LAYOUT_FIELDS],
+            threads=[self._thread(task) for task in tasks],
+        )
+        with ExitStack() as stack:
+            for task in tasks:
+                stack.enter_context(task.borrowed())
+            try:
+                stub.plant(leader)
+            except FileExistsError:
+                raise Unsavable(_AT_THE_STUB, Refusal.MAPPING) from None
+            process.descriptors = descriptors.read(leader)
+            self._ask(process, tasks)
+        return process
+
+    def _leads(self, pid: int, parent: int, field: str) -> bool:
+        """Whether it leads its session or group. A restore can otherwise give it only its parent's."""
+        own = int(self._statuses[pid][field].split()[0])
+        above = self._statuses.get(parent) or self._tree.init.status()
+        if own not in (pid, int(above[field].split()[0])):
+            raise Unsavable(cause=Refusal.PROCESS_GROUP)
+        return own == pid
+
+    def _ended_children(self, tasks: list[Task]) -> dict[int, int]:
+        found = {}
+        for task in tasks:
+            for child in map(int, procfs.read(f"/proc/{task.pid}/task/{task.tid}/children").split()):
+                if child not in self._tree.tasks:
+                    if self._tree.plain:
+                        raise Unsavable("one has ended, and has not been waited for", Refusal.PLAIN_CHILDREN)
+                    self._statuses[child] = procfs.fields(f"/proc/{child}/status")
+                    if not self._statuses[child]["State"].startswith("Z"):
+                        raise Unsavable("it is not traced", Refusal.CLONE_FLAGS)
+                    found[self._inner_id(child)] = int(procfs.stat(child)[_EXIT_STATUS_FIELD])
+        return found
+
+    def _thread(self, task: Task) -> Thread:
+        registers, rseq = task.registers(), task.rseq()
+        if (policy := os.sched_getscheduler(task.tid)) not in (os.SCHED_OTHER, os.SCHED_BATCH, os.SCHED_IDLE):
+            raise Unsavable(cause=Refusal.SCHEDULING)
+        if rseq[0] and (section := task.read_words(rseq[0] + 8, 1)[0]):
+            _, start, length, abort = task.read_words(section, 4)
+            if start <= registers.ip < start + length:  # the kernel would abort it, but for the calls made here
+                registers.ip = abort
+                task.set_registers(registers)
+        if (saved := interrupted.for_image(task, registers)) is None:
+            raise Unsavable("a thread is in a sleep that was restarted unseen", Refusal.BUSY)
+        return Thread(
+            id=self._inner_id(task.tid),
+            registers=bytes(saved),
+            vector_registers=task.vector_registers(),
+            unfinished=task.unfinished and msgspec.structs.replace(task.unfinished),
+            mask=task.mask(),
+            rseq=rseq,
+            robust_list=task.robust_list(),
+            name=procfs.read_bytes(f"/proc/{task.tid}/comm")[:-1],
+            nice=os.getpriority(os.PRIO_PROCESS, task.tid),
+            policy=policy,
+            personality=int(procfs.read(f"/proc/{task.tid}/personality"), 16),
+            cpu_ns=int(procfs.read(f"/proc/{task.tid}/schedstat").split()[0]) + task.earlier_cpu_ns,
+        )
+
+    def _ask(self, process: Process, tasks: list[Task]) -> None:
+        """Reads what the kernel tells only the process itself."""
+        leader, status = tasks[0], self._statuses[tasks[0].tid]
+
+        def number(task: Task, option: Prctl, size: int) -> int:
+            return int.from_bytes(stub.ask(task, size, "prctl", option, DATA_AT), "little")
+
+        for task, thread in zip(tasks, process.threads, strict=True):
+            thread.signal_stack = stub.ask(task, 24, "sigaltstack", 0, DATA_AT)
+            thread.tid_address = number(task, Prctl.GET_TID_ADDRESS, 8)
+            thread.death_signal = number(task, Prctl.GET_PDEATHSIG, 4)
+            thread.timer_slack_ns = task.call("prctl", Prctl.GET_TIMERSLACK)
+        # SIGCHLD's flags matter even without a handler.
+        changed = int(status["SigCgt"], 16) | int(status["SigIgn"], 16) | 1 << signal.SIGCHLD - 1
+        for which in (which for which in range(1, 65) if changed >> which - 1 & 1):
+            process.signal_actions[which] = stub.ask(leader, 32, "rt_sigaction", which, 0, DATA_AT, 8)
+        process.adopts_orphans = number(leader, Prctl.GET_CHILD_SUBREAPER, 4)
+        process.no_huge_pages = leader.call("prctl", Prctl.GET_THP_DISABLE)
+        process.layout[_HEAP_END] = leader.call("brk", 0)
+        self._timers_and_signals(process, tasks)
+
+    def _timers_and_signals(self, process: Process, tasks: list[Task]) -> None:
+        """A timer that fires meanwhile must be in the image once: as a timer, or as a signal."""
+        leader = tasks[0]
+
+        def pending() -> list[list[bytes]]:
+            return [leader.pending_signals(True), *(task.pending_signals(False) for task in tasks)]
+
+        before = pending()
+        for _ in range(_MOST_READINGS):
+            process.interval_timers = [stub.ask(leader, 32, "getitimer", which, DATA_AT) for which in range(3)]
+            process.timers = {timer.id: self._timer(leader, timer) for timer in procfs.timers(leader.tid)}
+            if before == (before := pending()):
+                break
+        else:
+            raise Unsavable("signals keep arriving", Refusal.BUSY)
+        process.pending_signals = before[0]
+        for thread, signals in zip(process.threads, before[1:], strict=True):
+            thread.pending_signals = signals
+
+    def _timer(self, leader: Task, timer: procfs.Timer) -> PosixTimer:
+        if timer.clock not in (time.CLOCK_REALTIME, clocks.MONOTONIC, clocks.BOOT):
+            raise Unsavable(f"it is on clock {timer.clock}", Refusal.TIMER)
+        if timer.thread and timer.thread not in self._tree.tasks:
+            raise Unsavable("its thread has ended", Refusal.TIMER)
+        how = _SIGEV_THREAD_ID if timer.thread else _SIGEV_NONE if timer.how == "none" else 0
+        event = plain.SIGNAL_EVENT.pack(timer.value, timer.signal, how, timer.thread and self._inner_id(timer.thread))
+        return PosixTimer(timer.clock, event, stub.ask(leader, 32, "timer_gettime", timer.id, DATA_AT))
+
+    def _memory(self, pid: int, process: Process) -> None:
+        areas = procfs.detailed_areas(pid)
+        if [(area.start, area.end) for area in areas if stub.overlaps(area.start, area.end)] != stub.AREAS:
+            raise Unsavable(_AT_THE_STUB, Refusal.MAPPING)
+        with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pagemap:
+            for area in areas:
+                if area.name == vdso.NAME:
+                    process.vdso_at = area.start
+                if not area.name.startswith((*vdso.PARTS, "[vsyscall")) and not stub.overlaps(area.start, area.end):
+                    process.mappings.append(self._mapping(pid, area, pagemap.fileno(), process.runs))
+        process.runs_at = self._plan.add_memory(pid, process.runs).offset
+
+    def _mapping(self, pid: int, area: procfs.Area, pagemap: int, all_runs: list[pages.Run]) -> Mapping:
+        source = self._sources.of_area(pid, area)
+        if unknown := set(area.flags.split()) - _KNOWN_FLAGS:
+            raise Unsavable(f"{area.name or 'memory'} has the flags {' '.join(sorted(unknown))}", Refusal.MAPPING)
+        # Some file systems show another number in a map than `stat` gives. A file that is replaced shows as deleted.
+        renumbered = isinstance(source, Stored) and self.head.stored[source.index].version.inode != area.inode[1]
+        if renumbered and os.readlink(f"/proc/{pid}/map_files/{area.start:x}-{area.end:x}") != area.name:
+            raise Unsavable(f"{area.name} has just been replaced", Refusal.BUSY)
+        runs = []
+        if source is None and area.inode[1] and area.name != "/dev/zero":  # such as a library that has been upgraded
+            runs = pages.whole_runs(area.start, area.end)
+        elif area.has_own_pages and area.permissions[3] == "p" and "dp" not in area.flags:
+            runs = pages.own_runs(pagemap, area.start, area.end)
+        all_runs += runs
+        saved_bytes = sum(size for _, size in runs)
+        return Mapping(area.start, area.end, area.permissions, area.flags, source, area.offset, saved_bytes)

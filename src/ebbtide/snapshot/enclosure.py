@@ -1,0 +1,164 @@
+"""Makes a rank's process 1, with the namespaces, the filter and the descriptors that the other processes inherit."""
+
+import array
+import os
+import re
+import signal
+import socket
+import stat
+import struct
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+
+from ebbtide.base import linux
+from ebbtide.snapshot import calls, clocks, limits, procfs, stub, x86_64
+from ebbtide.snapshot.ptrace import ALL_SIGNALS, Task
+from ebbtide.snapshot.seccomp import SET_MODE_FILTER, SPEC_ALLOW
+from ebbtide.snapshot.setup import HOME, JOB_FOLDER
+from ebbtide.snapshot.stub import Call
+from ebbtide.snapshot.table import Clone, Prctl
+from ebbtide.snapshot.tree import Tree
+from ebbtide.snapshot.view import EMPTY_PROGRAM, SHARED_MEMORY
+
+_MS_READ_ONLY, _MS_HARDENED, _MS_REMOUNT, _MS_BIND, _MS_MOVE = 1, 14, 0x20, 0x1000, 0x2000
+_MS_RECURSIVE, _MS_UNBINDABLE, _MS_SLAVE = 0x4000, 0x20000, 0x80000
+_LAST_DESCRIPTOR = 0xFFFFFFFF
+_CAPABILITIES_VERSION = 0x20080522
+
+
+def spawn_empty(tree: Tree, channel: socket.socket) -> Task:
+    """Starts and stops a process that has nothing but the channel, as its descriptor 0."""
+    with os.fdopen(linux.memfd_create(EMPTY_PROGRAM), "wb") as draft:
+        draft.write(x86_64.empty_program())
+        program = os.open(f"/proc/self/fd/{draft.fileno()}", os.O_RDONLY)  # what is open for writing cannot be run
+    try:
+        actions = [(os.POSIX_SPAWN_DUP2, channel.fileno(), 0)]
+        pid = os.posix_spawn(f"/proc/self/fd/{program}", [EMPTY_PROGRAM], {}, file_actions=actions, setpgroup=0)
+    finally:
+        os.close(program)
+    tree.stops.living.add(pid)
+    (task := Task(pid, tree.stops)).seize()
+    return task
+
+
+def build(tree: Tree, first: Task, channel: socket.socket, descriptors: Mapping[int, int]) -> Task:
+    """Turns `first`, whose descriptor 0 is the channel's other end, into process 1 or its parent.
+
+    Process 1 is left stopped, with every signal blocked. It has the tracer's `descriptors` under the numbers that they
+    are listed by, and 0 is free.
+    """
+    first.set_mask(ALL_SIGNALS)
+    tree.set_init(first)
+    if tree.restored:
+        limits.lift(first.tid)
+    stub.plant(first)
+    _hand_over(first, channel, descriptors)
+    if not tree.plain:
+        _enter_namespaces(tree, first)
+    init, code = tree.init, calls.filter_for(tree)
+    init.write(stub.DATA_AT, code)
+    # Not setsid: where autogroups are on, each session is scheduled as a group, and ranks that share a core slow down.
+    settings: list[Call] = [
+        ("setpgid", 0, 0),
+        ("prctl", Prctl.SET_CHILD_SUBREAPER, 1),
+        ("prctl", Prctl.SET_NO_NEW_PRIVS, 1),
+    ]
+    stub.run(
+        init, [*settings, ("seccomp", SET_MODE_FILTER, SPEC_ALLOW, struct.pack("HQ", len(code) // 8, stub.DATA_AT))]
+    )
+    return init
+
+
+def set_last_id(tree: Tree, last: int) -> None:
+    """The next process or thread gets the id after this one."""
+    if not tree.plain:
+        text = b"%d" % last
+        stub.run(
+            tree.init,
+            [("open", b"/proc/sys/kernel/ns_last_pid", os.O_WRONLY), ("write", 0, text, len(text)), ("close", 0)],
+        )
+
+
+def settle(tree: Tree) -> None:
+    """Leaves process 1 to pause, and to dispose of orphans."""
+    init = tree.init
+    stub.run(init, [close_from(0), ("chdir", tree.path_for_stub(HOME)), set_handler(signal.SIGCHLD, signal.SIG_IGN)])
+    registers = init.registers()
+    registers.ip, registers.number = x86_64.STUB_AT, -1
+    init.put_back(registers, bytes(8))
+    init.suspended = False
+    init.resume()
+
+
+def close_from(number: int) -> Call:
+    return "close_range", number, _LAST_DESCRIPTOR, 0
+
+
+def set_handler(number: int, handler: signal.Handlers) -> Call:
+    return "rt_sigaction", number, struct.pack("Q24x", handler), 0, 8
+
+
+def default_handlers() -> list[Call]:
+    """A signal that the worker ignores, as Python does SIGPIPE, is ignored in the empty program too."""
+    return [set_handler(number, signal.SIG_DFL) for number in set(range(1, 65)) - {signal.SIGKILL, signal.SIGSTOP}]
+
+
+def drop_capabilities() -> list[Call]:
+    """Those that an ordinary user gets with a user namespace. Otherwise only `exec` takes them away."""
+    return [("capset", struct.pack("Ii", _CAPABILITIES_VERSION, 0), bytes(24))] if os.geteuid() else []
+
+
+def _hand_over(task: Task, channel: socket.socket, descriptors: Mapping[int, int]) -> None:
+    theirs = min(set(range(1, len(descriptors) + 2)) - set(descriptors))
+    stub.run(task, [close_from(1), ("dup2", 0, theirs), ("close", 0)])
+    control_at, byte_at = stub.DATA_AT + 16, stub.DATA_AT + 64
+    task.write(stub.DATA_AT, struct.pack("2Q", byte_at, 1))
+    header = struct.pack("7Q", 0, 0, stub.DATA_AT, 1, control_at, socket.CMSG_SPACE(4), 0)
+    for number, descriptor in descriptors.items():
+        channel.sendmsg([b"\0"], [(socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", [descriptor]))])
+        stub.run(task, [("recvmsg", theirs, header, socket.MSG_DONTWAIT), ("dup2", 0, number), ("close", 0)])
+    task.call("close", theirs)
+
+
+def _enter_namespaces(tree: Tree, first: Task) -> None:
+    user, group, proc = os.geteuid(), os.getegid(), Path(f"/proc/{first.tid}")
+    first.call("unshare", (Clone.NEWUSER if user else 0) | Clone.NEWPID | Clone.NEWNS | Clone.NEWTIME | Clone.NEWIPC)
+    if user:
+        (proc / "setgroups").write_text("deny")
+        (proc / "uid_map").write_text(f"{user} {user} 1")
+        (proc / "gid_map").write_text(f"{group} {group} 1")
+    # The kernel counts offsets from the host's clocks, and the worker may have offsets of its own.
+    own = re.findall(r"(-?\d+) +(\d+)\n", procfs.read(f"{proc}/timens_offsets"))
+    lines = []
+    for clock, (seconds, nanoseconds) in zip((clocks.MONOTONIC, clocks.BOOT), own, strict=True):
+        whole, part = divmod(int(seconds) * 10**9 + int(nanoseconds) + tree.offsets.of(clock), 10**9)
+        lines.append(f"{clock} {whole} {part}\n")
+    (proc / "timens_offsets").write_text("".join(lines))
+    tree.set_init(stub.spawn(first, Clone.PARENT))
+    os.kill(first.tid, signal.SIGKILL)
+    stub.run(tree.init, list(_mounting_calls(tree)))
+
+
+def _mounting_calls(tree: Tree) -> Iterator[Call]:
+    """Only root can make a folder in /. So the rank gets a new root, with all of the host's entries and its own."""
+    mounts = {os.fsencode(inside): os.fsencode(outside) for inside, outside in tree.view.mounts.items()}
+    home, job_folder, shared_memory = map(os.fsencode, (HOME, JOB_FOLDER, SHARED_MEMORY))
+    root = mounts[home] + b"/tmp"  # any folder will do, since the mount is moved away
+    yield "mount", 0, b"/", 0, _MS_SLAVE | _MS_RECURSIVE  # what the host mounts later still arrives
+    yield "mount", b"tmpfs", root, b"tmpfs", 0, b"mode=755"
+    yield "mount", 0, root, 0, _MS_UNBINDABLE
+    for entry in os.scandir(b"/"):
+        if entry.is_symlink():
+            yield "symlink", os.readlink(entry.path), root + entry.path
+        elif entry.path not in (b"/proc", home):
+            yield ("mkdir", root + entry.path, 0o755) if entry.is_dir() else ("mknod", root + entry.path, stat.S_IFREG)
+            yield "mount", entry.path, root + entry.path, 0, _MS_BIND | _MS_RECURSIVE
+    yield from [("mkdir", root + b"/proc", 0o755), ("mkdir", root + home, 0o755)]
+    yield "mount", b"proc", root + b"/proc", b"proc", _MS_HARDENED
+    yield "mount", mounts[home], root + home, 0, _MS_BIND
+    for inside in job_folder, shared_memory:
+        yield "mount", mounts[inside], root + inside, 0, _MS_BIND | _MS_RECURSIVE
+    yield "chdir", root
+    yield "mount", b".", b"/", 0, _MS_MOVE
+    yield "chroot", b"."
+    yield "mount", 0, b"/", 0, _MS_REMOUNT | _MS_READ_ONLY  # a file that was made here would be lost at a move

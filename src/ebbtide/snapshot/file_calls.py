@@ -1,0 +1,151 @@
+"""Turns system calls into the events that a rank's watcher is told."""
+
+import mmap
+import os
+import stat
+from collections.abc import Iterator
+
+from ebbtide.snapshot import procfs
+from ebbtide.snapshot.file_events import END, Create, FileEvent, List, Open, Read, Remove, Rename, SetAttributes, Write
+from ebbtide.snapshot.path_calls import PATH_CALLS, NamedPath, open_flags
+from ebbtide.snapshot.ptrace import Task, as_int
+from ebbtide.snapshot.seccomp import ALWAYS, Test, When, has_any
+from ebbtide.snapshot.tree import Tree
+
+_WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
+_FICLONE, _FICLONERANGE = 0x40049409, 0x4020940D
+_RWF_APPEND = 0x10
+_KEEP_SIZE = 1
+_FIRST_IS_A_DESCRIPTOR = """write writev pwrite64 pwritev pwritev2 ftruncate fallocate sendfile ioctl fchmod fchown
+getdents getdents64"""
+# Which argument is the descriptor.
+_DESCRIPTORS = dict.fromkeys(_FIRST_IS_A_DESCRIPTOR.split(), 0) | {"splice": 2, "copy_file_range": 2, "mmap": 4}
+
+CHANGES: dict[str, When] = {
+    "open": [[has_any(1, _WRITING)]],
+    "openat": [[has_any(2, _WRITING)]],
+    "mmap": [[Test(3, [mmap.MAP_SHARED], mmap.MAP_SHARED | mmap.MAP_ANONYMOUS)]],
+    "ioctl": [[Test(1, [_FICLONE, _FICLONERANGE])]],
+}
+READS = dict.fromkeys([*PATH_CALLS, "getdents", "getdents64"], ALWAYS)
+
+
+def events(
+    tree: Tree, task: Task, name: str, arguments: tuple[int, ...], paths: list[NamedPath]
+) -> Iterator[FileEvent]:
+    """Each event is worked out only after the watcher has had the one before, since it may have made a file."""
+    if not paths:
+        if event := _on_descriptor(tree, task, name, arguments):
+            yield event
+    elif any(tree.view.is_watched(path.host) for path in paths):
+        yield from _on_paths(tree, name, arguments, paths[0].host, paths[-1].host)
+
+
+def tell_maps(tree: Tree) -> None:
+    """A store into a shared map makes no system call, so the watcher must take the whole map as written."""
+    for pid in tree.pids() if tree.maps_files_to_write else ():
+        try:
+            areas = procfs.detailed_areas(pid)
+        except (FileNotFoundError, ProcessLookupError):
+            continue
+        for area in areas:
+            if area.permissions[3] == "s" and "mw" in area.flags:
+                path = present_name(tree, tree.view.from_kernel(area.name), area.inode)
+                if tree.view.is_watched(path) and os.path.isfile(path):
+                    tree.tell(Write(path, path, 0, END))
+
+
+def present_name(tree: Tree, path: str, inode: procfs.Inode) -> str:
+    """The kernel shows a file as deleted once the name by which it was opened is gone, though it may have another."""
+    other = tree.linked.get(inode) if path.endswith(procfs.DELETED) else None
+    return other if other and os.path.lexists(other) and procfs.inode(os.lstat(other)) == inode else path
+
+
+def _on_paths(tree: Tree, name: str, arguments: tuple[int, ...], first: str, path: str) -> Iterator[FileEvent]:
+    if (flags := open_flags(name, arguments)) is not None:
+        yield from _on_open(tree, path, flags)
+        return
+    match name:
+        case "truncate":
+            if os.path.isfile(path):
+                yield Write(path, path, max(arguments[1], 0), END)
+        case "chmod" | "fchmodat" | "fchmodat2" | "chown" | "lchown" | "fchownat":
+            yield SetAttributes(path)
+        case "utime" | "utimes" | "futimesat" | "utimensat":
+            yield SetAttributes(path)
+        case "mkdir" | "mkdirat":
+            yield Create(path, folder=True)
+        case "mknod" | "mknodat" | "symlink" | "symlinkat" | "bind":
+            yield Create(path)
+        case "link" | "linkat":
+            tree.linked[procfs.inode(os.stat(first, follow_symlinks=first.startswith("/proc/")))] = path
+            yield Create(path, link_to=first)
+        case "unlink" | "unlinkat" | "rmdir":
+            yield Remove(path)
+        case "rename" | "renameat" | "renameat2":
+            yield Rename(first, path)
+        case _ if tree.watches_reads:
+            yield Read(path, opened=name.startswith("execve"))
+
+
+def _on_open(tree: Tree, path: str, flags: int) -> Iterator[FileEvent]:
+    if flags & os.O_TMPFILE == os.O_TMPFILE:
+        return
+    writes = flags & _WRITING and not flags & os.O_PATH
+    if writes:
+        yield Open(path, flags)
+    if tree.watches_reads and not flags & (os.O_WRONLY | os.O_TRUNC):
+        yield Read(path, opened=not flags & (os.O_PATH | os.O_DIRECTORY))
+    if writes and os.path.isfile(path):
+        yield Write(path, path, 0, END if flags & os.O_TRUNC else 0)
+    elif writes and flags & os.O_CREAT and not os.path.lexists(path):
+        yield Create(path)
+
+
+def _on_descriptor(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]) -> FileEvent | None:
+    if name not in _DESCRIPTORS:
+        return None
+    descriptor = as_int(arguments[_DESCRIPTORS[name]])
+    handle = f"/proc/{task.tid}/fd/{descriptor}"
+    path = tree.view.from_kernel(os.readlink(handle))
+    if not tree.view.is_watched(path):
+        return None
+    status = os.stat(handle)
+    if (inode := procfs.inode(status)) in tree.given:
+        return None
+    path = present_name(tree, path, inode)
+    unlinked = path.endswith(procfs.DELETED) and not os.path.lexists(path)
+    if name in ("fchmod", "fchown"):
+        return None if unlinked else SetAttributes(path)
+    position, flags = procfs.position_and_flags(task.tid, descriptor)
+    if name.startswith("getdents"):
+        return List(path, flags) if tree.watches_reads and not position and not unlinked else None
+    if not stat.S_ISREG(status.st_mode) or not flags & (os.O_WRONLY | os.O_RDWR):
+        return None
+    tree.maps_files_to_write |= name == "mmap"
+    start, size = _extent(task, name, arguments, position, status.st_size)
+    append = "write" in name and bool(flags & os.O_APPEND or (name == "pwritev2" and arguments[5] & _RWF_APPEND))
+    start = status.st_size if append else max(start, 0)
+    path = path.removesuffix(procfs.DELETED) if unlinked else path
+    return Write(path, handle, start, min(start + size, END) if size >= 0 else END, append, unlinked)
+
+
+def _extent(task: Task, name: str, arguments: tuple[int, ...], position: int, file_size: int) -> tuple[int, int]:
+    """The offset and number of the bytes that a call may change."""
+    match name:
+        case "write":
+            return position, arguments[2]
+        case "pwrite64":
+            return arguments[3], arguments[2]
+        case "writev" | "pwritev" | "pwritev2":
+            size = sum(size for _, size in task.read_spans(arguments[1], arguments[2]))
+            return position if name == "writev" or arguments[3] < 0 else arguments[3], size
+        case "sendfile":
+            return position, arguments[3]
+        case "splice" | "copy_file_range":
+            return task.read_words(arguments[3], 1)[0] if arguments[3] else position, arguments[4]
+        case "ftruncate":
+            return arguments[1], END
+        case "fallocate":  # unless it punches or shifts, it changes no byte that is there
+            return arguments[2] if as_int(arguments[1]) & ~_KEEP_SIZE else file_size, END
+    return 0, END

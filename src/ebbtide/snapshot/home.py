@@ -1,0 +1,63 @@
+"""A rank's home holds its temporary folder and its /dev/shm. It travels in the image."""
+
+import os
+import stat
+
+from ebbtide.snapshot import pages
+from ebbtide.snapshot.errors import Unsavable
+from ebbtide.snapshot.head import HomeEntry
+from ebbtide.snapshot.table import Refusal
+
+
+def make(home: str) -> None:
+    for name in "tmp", "shm", "job":  # the last is only a place to mount the job's folder at
+        os.makedirs(f"{home}/{name}", exist_ok=True)
+
+
+def save(home: str, plan: pages.Plan) -> tuple[list[HomeEntry], dict[int, str]]:
+    """Also returns a path for each inode."""
+    entries: list[HomeEntry] = []
+    paths: dict[int, str] = {}
+    folders = [home]
+    while folders:
+        folder = folders.pop()
+        for path in (f"{folder}/{name}" for name in sorted(os.listdir(folder))):
+            status = os.lstat(path)
+            entries.append(entry := HomeEntry(os.fsencode(path[len(home) :]), status.st_mode, status.st_mtime_ns))
+            first = paths.setdefault(status.st_ino, path)
+            match stat.S_IFMT(status.st_mode):
+                case stat.S_IFDIR:
+                    folders.append(path)
+                case stat.S_IFLNK:
+                    entry.target = os.fsencode(os.readlink(path))
+                case stat.S_IFREG if first != path:
+                    entry.target = os.fsencode(first[len(home) :])
+                case stat.S_IFREG:
+                    entry.contents = plan.add_file(path, status.st_size)
+                case stat.S_IFCHR | stat.S_IFBLK:
+                    raise Unsavable(path, Refusal.KERNEL_FILE)
+    return entries, paths
+
+
+def restore(home: str, entries: list[HomeEntry], contents: memoryview) -> None:
+    """A socket's name is left out, since binding its listener makes it again."""
+    top = os.fsencode(home)
+    entries = [entry for entry in entries if not stat.S_ISSOCK(entry.mode)]
+    os.makedirs(top)
+    for entry in entries:
+        path = top + entry.path
+        if entry.contents:
+            with open(path, "wb") as file:
+                file.write(pages.within(contents, entry.contents))
+        elif stat.S_ISREG(entry.mode):
+            os.link(top + entry.target, path)
+        elif stat.S_ISLNK(entry.mode):
+            os.symlink(entry.target, path)
+        elif stat.S_ISDIR(entry.mode):
+            os.mkdir(path)
+        else:
+            os.mkfifo(path)
+    for entry in reversed(entries):
+        os.utime(top + entry.path, ns=(entry.modified_ns, entry.modified_ns), follow_symlinks=False)
+        if not stat.S_ISLNK(entry.mode):
+            os.chmod(top + entry.path, stat.S_IMODE(entry.mode))

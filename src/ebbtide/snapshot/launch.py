@@ -1,0 +1,87 @@
+"""Starts a rank's first process: by executing a program, or by a fork of a template."""
+
+import os
+import socket
+import struct
+
+from ebbtide.snapshot import enclosure, home, plain, stub, x86_64
+from ebbtide.snapshot.ptrace import ALL_SIGNALS, Task
+from ebbtide.snapshot.setup import TEMPORARY, Command
+from ebbtide.snapshot.stub import Call
+from ebbtide.snapshot.template import Template
+from ebbtide.snapshot.tree import Tree
+
+_FIRST_ID, _IDS_APART = 300, 15  # so that 2,048 ranks stay under the lowest usual pid_max
+
+
+def launch(tree: Tree, command: Command, template: Template | None) -> None:
+    """Leaves the rank frozen."""
+    home.make(tree.view.home)
+    command = Command(list(command.argv), {**command.env, "TMPDIR": TEMPORARY}, command.cwd)
+    given = tree.setup.given
+    spare = dict(zip(given, sorted(set(range(1, 2 * len(given) + 1)) - set(given)), strict=False))
+    ours, theirs = socket.socketpair()
+    with ours:
+        with theirs:
+            if template:
+                template.fork(command, theirs)
+            else:
+                first = enclosure.spawn_empty(tree, theirs)
+        if template:
+            first = _seize_fork(tree, template, ours)
+        before = first.registers()
+        init = enclosure.build(tree, first, ours, {spare[number]: given[number] for number in given})
+    # Programs name files and seed generators by their process ids, so those of ranks must differ.
+    enclosure.set_last_id(tree, _FIRST_ID + _IDS_APART * tree.setup.number - 1)
+    if template:  # the template's own code forks, so that its libraries hear of it
+        init.put_back(before, ALL_SIGNALS)
+        init.run_to_birth()
+        init.run_to_syscall()
+        task = init.adopt_newborn()
+    else:
+        task = stub.spawn(init)
+    tree.main = tree.add(task).tid
+    enclosure.settle(tree)
+
+    registers = task.registers()
+    calls: list[Call] = [
+        call for number in given for call in (("dup2", spare[number], number), ("close", spare[number]))
+    ]
+    stub.run(task, [*calls, ("chdir", tree.path_for_stub(command.cwd)), *enclosure.drop_capabilities()])
+    if not template:
+        _execute(tree, task, command)
+        registers = task.registers()
+    task.put_back(registers, bytes(8))
+    task.held = True
+
+
+def _seize_fork(tree: Tree, template: Template, channel: socket.socket) -> Task:
+    """Stops the template's child at a known place: just after it has received a byte. See `forking`."""
+    task = Task(template.await_fork(channel, lambda: tree.killed), tree.stops)
+    task.seize()
+    channel.send(b"\0")
+    while True:
+        task.run_to_syscall()
+        registers = task.registers()
+        if (registers.number, registers.result) == (x86_64.CALL_NUMBERS["read"], 1) and not registers.arguments[0]:
+            return task
+
+
+def _execute(tree: Tree, task: Task, command: Command) -> None:
+    stub.run(task, enclosure.default_handlers())
+    strings, tables = bytearray(), []
+    for texts in command.argv, [f"{name}={value}" for name, value in command.env.items()]:
+        addresses = []
+        for text in texts:
+            addresses.append(stub.DATA_AT + len(strings))
+            strings += os.fsencode(text) + b"\0"
+        tables.append(struct.pack(f"{len(addresses) + 1}Q", *addresses, 0))
+    program = tree.path_for_stub(command.argv[0])
+    tree.view.note_script(os.fsdecode(program))
+    try:
+        task.write(stub.DATA_AT, bytes(strings))
+        stub.call(task, "execve", program, *tables)
+    except OSError as error:
+        raise OSError(error.errno, os.strerror(error.errno or 0), command.argv[0]) from None
+    if tree.plain:
+        plain.on_exec(tree, task)

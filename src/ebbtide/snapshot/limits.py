@@ -1,0 +1,38 @@
+"""Resource limits. One that a rank only inherited yields to its new host, and one that it set itself must be met."""
+
+import resource
+from collections.abc import Sequence
+
+from ebbtide.snapshot.errors import Unfit
+
+_NAMES = "CPU FSIZE DATA STACK CORE RSS NPROC NOFILE MEMLOCK AS LOCKS SIGPENDING MSGQUEUE NICE RTPRIO RTTIME"
+_KINDS = range(len(_NAMES.split()))
+_UNLIMITED = (1 << 64) - 1
+
+Limits = list[tuple[int, int]]  # soft and hard
+
+
+def of(pid: int) -> Limits:
+    return [(soft & _UNLIMITED, hard & _UNLIMITED) for soft, hard in (resource.prlimit(pid, kind) for kind in _KINDS)]
+
+
+def allowed(limits: Limits) -> Limits:
+    """As near to these as this host lets a process have."""
+    return [(min(soft, most), min(hard, most)) for (soft, hard), (_, most) in zip(limits, of(0), strict=True)]
+
+
+def check(limits: Limits, inherited: Sequence[int]) -> None:
+    for name, (soft, _), before, (_, most) in zip(_NAMES.split(), limits, inherited, of(0), strict=True):
+        if soft > most and soft != before:
+            wanted = "unlimited" if soft == _UNLIMITED else soft
+            raise Unfit(f"the rank has set RLIMIT_{name} to {wanted}, and this host allows only {most}")
+
+
+def apply(pid: int, limits: Limits) -> None:
+    for kind, pair in enumerate(allowed(limits)):
+        soft, hard = (resource.RLIM_INFINITY if value == _UNLIMITED else value for value in pair)
+        resource.prlimit(pid, kind, (soft, hard))
+
+
+def lift(pid: int) -> None:
+    apply(pid, [(_UNLIMITED, _UNLIMITED)] * len(_KINDS))

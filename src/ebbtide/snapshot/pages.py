@@ -1,0 +1,119 @@
+"""Lays out an image's pages, and copies them out of processes and into them."""
+
+import array
+import errno
+import itertools
+import os
+import re
+import struct
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+
+import numpy as np
+
+from ebbtide.snapshot.head import Span
+from ebbtide.snapshot.image import PAGE_BYTES
+from ebbtide.snapshot.ptrace import syscall
+
+Run = tuple[int, int]  # an address and a size
+
+_MOST_RUNS, _MOST_BYTES = 1024, 1 << 30  # in one call
+# The top byte of a page's entry in /proc/PID/pagemap: whether it is in memory or swapped, and is not a file's.
+_IS_OWN = bytes(bool(top & 0xC0 and not top & 0x20) for top in range(256))
+_OWN_RUN = re.compile(b"\1+")
+
+
+class Plan:
+    """What will go where. Nothing is copied until the whole rank is known to be savable."""
+
+    def __init__(self) -> None:
+        self.size = 0
+        self._parts: list[tuple[Span, Callable[[memoryview], None]]] = []
+
+    def add_memory(self, pid: int, runs: Sequence[Run]) -> Span:
+        return self._add(sum(size for _, size in runs), lambda view: _read_memory(pid, runs, view))
+
+    def add_file(self, path: str, size: int) -> Span:
+        return self._add(size, lambda view: _read_file(path, view))
+
+    def _add(self, size: int, fill: Callable[[memoryview], None]) -> Span:
+        self._parts.append((span := Span(self.size, size), fill))
+        self.size += size + -size % PAGE_BYTES
+        return span
+
+    def copy(self, pages: memoryview) -> None:
+        for span, fill in self._parts:
+            fill(within(pages, span))
+            end = span.offset + span.size
+            pages[end : end + -end % PAGE_BYTES] = bytes(-end % PAGE_BYTES)
+
+
+def within(pages: memoryview, span: Span) -> memoryview:
+    return pages[span.offset : span.offset + span.size]
+
+
+def own_runs(pagemap: int, start: int, end: int) -> list[Run]:
+    """The pages of a private mapping that the process has a copy of its own of."""
+    runs = []
+    for at in range(start, end, _MOST_BYTES):
+        entries = os.pread(pagemap, min(end - at, _MOST_BYTES) // PAGE_BYTES * 8, at // PAGE_BYTES * 8)
+        for match in _OWN_RUN.finditer(entries[7::8].translate(_IS_OWN)):
+            first, last = match.span()
+            runs.append((at + first * PAGE_BYTES, (last - first) * PAGE_BYTES))
+    return runs
+
+
+def whole_runs(start: int, end: int) -> list[Run]:
+    return [(at, min(end - at, _MOST_BYTES)) for at in range(start, end, _MOST_BYTES)]
+
+
+def write_memory(pid: int, runs: Sequence[Run], pages: memoryview) -> None:
+    for batch, view in _batches(runs, pages):
+        if _transfer("process_vm_writev", pid, batch, view) != len(view):
+            raise MemoryError("the rank's pages could not all be written")
+
+
+def _read_memory(pid: int, runs: Sequence[Run], pages: memoryview) -> None:
+    for batch, view in _batches(runs, pages):
+        done = 0
+        with suppress(OSError):
+            done = _transfer("process_vm_readv", pid, batch, view)
+        if done < len(view):
+            _read_protected(pid, batch, view, done)
+
+
+def _read_protected(pid: int, runs: Sequence[Run], view: memoryview, done: int) -> None:
+    """The slower way also reads what the process itself may not. Only a map beyond its file's end cannot be read."""
+    with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
+        end = 0
+        for address, size in runs:
+            if (end := end + size) > done:
+                count = 0
+                try:
+                    count = os.preadv(memory.fileno(), [view[end - size : end]], address)
+                except OSError as error:
+                    if error.errno != errno.EIO:
+                        raise
+                view[end - size + count : end] = bytes(size - count)
+
+
+def _batches(runs: Sequence[Run], pages: memoryview) -> Iterator[tuple[Sequence[Run], memoryview]]:
+    first = total = 0
+    for index, (_, size) in enumerate(runs):
+        if index - first == _MOST_RUNS or total + size > _MOST_BYTES:
+            yield runs[first:index], pages[:total]
+            first, total, pages = index, 0, pages[total:]
+        total += size
+    if total:
+        yield runs[first:], pages[:total]
+
+
+def _transfer(name: str, pid: int, runs: Sequence[Run], view: memoryview) -> int:
+    here = struct.pack("2Q", np.frombuffer(view, np.uint8).ctypes.data, len(view))
+    return syscall(name, pid, here, 1, array.array("Q", itertools.chain(*runs)).tobytes(), len(runs))
+
+
+def _read_file(path: str, view: memoryview) -> None:
+    with open(path, "rb") as file:
+        if file.readinto(view) != len(view):
+            raise OSError(f"{os.path.realpath(path)} has shrunk while the rank stood still")

@@ -1,0 +1,83 @@
+"""Finds the paths that a system call names."""
+
+import os
+import socket
+import struct
+
+from msgspec import Struct
+
+from ebbtide.snapshot.ptrace import Task, as_int
+from ebbtide.snapshot.view import AT_CWD, View
+
+_AT_SYMLINK_NOFOLLOW, _AT_SYMLINK_FOLLOW = 0x100, 0x400
+_ADDRESS_BYTES = 110
+UNIX_FAMILY = struct.pack("H", socket.AF_UNIX)
+
+
+class _Place(Struct, frozen=True):
+    argument: int
+    follows: bool  # a symbolic link at the path's end
+    after_folder: bool = False  # the argument before it is the descriptor at which a relative path begins
+    flags: int | None = None  # the argument that can turn `follows` round
+
+
+_PLACES = {
+    name: places
+    for names, places in {
+        "open creat stat access execve chdir statfs getxattr listxattr truncate chmod chown utime utimes": [
+            _Place(0, True)
+        ],
+        "lstat readlink lgetxattr llistxattr lchown mkdir mknod unlink rmdir": [_Place(0, False)],
+        "inotify_add_watch connect": [_Place(1, True)],
+        "symlink bind": [_Place(1, False)],
+        "link rename": [_Place(0, False), _Place(1, False)],
+        "openat faccessat fchmodat futimesat": [_Place(1, True, True)],
+        "readlinkat mkdirat mknodat unlinkat": [_Place(1, False, True)],
+        "statx": [_Place(1, True, True, 2)],
+        "newfstatat faccessat2 fchmodat2 utimensat": [_Place(1, True, True, 3)],
+        "execveat fchownat": [_Place(1, True, True, 4)],
+        "symlinkat": [_Place(2, False, True)],
+        "linkat": [_Place(1, False, True, 4), _Place(3, False, True)],
+        "renameat renameat2": [_Place(1, False, True), _Place(3, False, True)],
+    }.items()
+    for name in names.split()
+}
+PATH_CALLS = list(_PLACES)
+
+
+class NamedPath(Struct):
+    argument: int
+    text: str  # as the program gave it; empty if the call is about a descriptor
+    host: str
+    needs_namespaces: bool  # without them, the kernel would not arrive at `host`
+
+
+def open_flags(name: str, arguments: tuple[int, ...]) -> int | None:
+    if name == "creat":
+        return os.O_WRONLY | os.O_CREAT | os.O_TRUNC
+    return as_int(arguments[1 if name == "open" else 2]) if name in ("open", "openat") else None
+
+
+def named_paths(view: View, task: Task, name: str, arguments: tuple[int, ...]) -> list[NamedPath]:
+    found = []
+    for place in _PLACES.get(name, ()):
+        address, follows = arguments[place.argument], place.follows
+        if name in ("bind", "connect"):
+            if not (text := _socket_path(task, address, as_int(arguments[2]))):
+                break
+        else:
+            text = task.read_string(address) if address else ""
+        if not text and name in ("newfstatat", "statx"):  # it is `fstat`, which is too common to look further into
+            break
+        if place.flags and arguments[place.flags] & (_AT_SYMLINK_NOFOLLOW if follows else _AT_SYMLINK_FOLLOW):
+            follows = not follows
+        if (open_flags(name, arguments) or 0) & (os.O_NOFOLLOW | os.O_EXCL):
+            follows = False
+        folder = as_int(arguments[place.argument - 1]) if place.after_folder else AT_CWD
+        found.append(NamedPath(place.argument, text, *view.resolve(task, folder, text, follows)))
+    return found
+
+
+def _socket_path(task: Task, address: int, size: int) -> str:
+    raw = task.read(address, size) if 0 < size <= _ADDRESS_BYTES else b""
+    return os.fsdecode(raw[2:].partition(b"\0")[0]) if raw.startswith(UNIX_FAMILY) else ""

@@ -1,0 +1,319 @@
+"""Traced threads: their stops, registers and memory, and system calls made in their name.
+
+Only the thread that traces a task may use it.
+"""
+
+import ctypes
+import enum
+import errno
+import os
+import signal
+import struct
+from collections import deque
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
+
+from ebbtide.snapshot import procfs, x86_64
+from ebbtide.snapshot.head import Unfinished
+from ebbtide.snapshot.image import PAGE_BYTES
+from ebbtide.snapshot.x86_64 import CALL_NUMBERS, Registers
+
+_syscall = ctypes.CDLL(None, use_errno=True).syscall
+_syscall.restype, _syscall.argtypes = ctypes.c_long, [ctypes.c_long] + [ctypes.c_void_p] * 6
+
+_CONT, _GETREGS, _SETREGS, _SYSCALL = 7, 12, 13, 24
+_SETOPTIONS, _GETEVENTMSG, _GETSIGINFO, _SETSIGINFO, _GETREGSET, _SETREGSET = range(0x4200, 0x4206)
+_SEIZE, _INTERRUPT, _LISTEN, _PEEKSIGINFO, _GETSIGMASK, _SETSIGMASK = range(0x4206, 0x420C)
+_GET_RSEQ_CONFIGURATION = 0x420F
+_DIE_WITH_TRACER = 0x100000
+_FOLLOW_ALL = 0x9F  # forks, vforks, clones, execs and seccomp; and stops at system calls are told apart
+_OWN_TRACEES = 0x60000000  # __WALL | __WNOTHREAD
+_SIGINFO_BYTES = 128
+_RESTART_RESULTS = range(-516, -511)
+
+ALL_SIGNALS = b"\xff" * 8
+AT_SYSCALL = signal.SIGTRAP | 0x80
+
+
+class Event(enum.IntEnum):
+    FORK = 1
+    VFORK = 2
+    CLONE = 3
+    EXEC = 4
+    SECCOMP = 7
+    STOP = 128
+
+
+BIRTHS = Event.FORK, Event.VFORK, Event.CLONE
+
+
+def syscall(name: str, *arguments: object) -> int:
+    """Makes a system call in this process."""
+    result: int = _syscall(CALL_NUMBERS[name], *arguments, *(0,) * (6 - len(arguments)))
+    if result == -1:
+        raise call_error(name, ctypes.get_errno())
+    return result
+
+
+def call_error(name: str, number: int) -> OSError:
+    return OSError(number, f"{name}: {os.strerror(number)}")
+
+
+def failed(result: int) -> bool:
+    return -4096 < result < 0
+
+
+def as_int(word: int) -> int:
+    """The C `int` in a register, whose upper half may hold anything."""
+    return (word + 0x80000000 & 0xFFFFFFFF) - 0x80000000
+
+
+class Stops:
+    """The stops and ends of one thread's tracees, each as an id and a wait status.
+
+    It never waits for one id. The kernel holds back the end of a main thread until the others have been waited for,
+    so such a wait would hang if the process were killed.
+    """
+
+    def __init__(self) -> None:
+        self.vital = 0  # no wait outlasts the end of this process
+        self.living: set[int] = set()
+        self._put_off: deque[tuple[int, int]] = deque()
+
+    def _wait(self, flags: int = 0) -> tuple[int, int]:
+        tid, status = os.waitpid(-1, _OWN_TRACEES | flags)
+        if os.WIFSTOPPED(status):
+            self.living.add(tid)
+        else:
+            self.living.discard(tid)
+        return tid, status
+
+    def next(self) -> tuple[int, int]:
+        if not self._put_off:
+            self._put_off.append(self._wait())
+            # The kernel reports in a fixed order, so busy threads would starve the others unless all are taken.
+            with suppress(ChildProcessError):
+                while (found := self._wait(os.WNOHANG))[0]:
+                    self._put_off.append(found)
+        return self._put_off.popleft()
+
+    def next_of(self, wanted: int) -> int:
+        """Waits for a task to stop, and keeps the rest for `next`. Raises `ProcessLookupError` if it ends."""
+        index = 0
+        while True:
+            if index == len(self._put_off):
+                self._put_off.append(self._wait())
+            tid, status = self._put_off[index]
+            if tid in (wanted, self.vital) and not os.WIFSTOPPED(status):
+                raise call_error("waitpid", errno.ESRCH)
+            if tid == wanted:
+                del self._put_off[index]
+                return status
+            index += 1
+
+
+class Task:
+    """One traced thread."""
+
+    def __init__(self, tid: int, stops: Stops) -> None:
+        self.tid, self.stops = tid, stops
+        self.pid = tid  # of its process
+        self.unusual = False  # it was made with other flags than `fork`, `vfork` and `pthread_create` use
+        self.call_at = x86_64.STUB_CALL_AT  # the address of some instruction that makes a system call
+        self.held = False  # the tracer keeps it stopped
+        self.suspended = False  # by SIGSTOP or the like
+        self.vforked = False  # its parent cannot stop until it has called exec
+        self.has_executed = False
+        self.newborn = 0  # the task that it last made, in a call that the tracer ran
+        self.at_return: list[Callable[[Registers], None]] = []  # run, last first, when the present call returns
+        self.unfinished: Unfinished | None = None
+        self.earlier_cpu_ns = 0  # what it used before it was restored
+        self.scratch = 0  # the address of its room for rewritten arguments, once it has any
+
+    def status(self) -> dict[str, str]:
+        return procfs.fields(f"/proc/{self.tid}/status")
+
+    def _ptrace(self, request: int, address: object = 0, data: object = 0) -> int:
+        result: int = _syscall(CALL_NUMBERS["ptrace"], request, self.tid, address, data, 0, 0)
+        if result == -1:
+            raise call_error("ptrace", ctypes.get_errno())
+        return result
+
+    def _get(self, request: int, size: int) -> bytes:
+        self._ptrace(request, size, found := ctypes.create_string_buffer(size))
+        return found.raw
+
+    # Stopping and going on.
+
+    def seize(self) -> None:
+        """Begins to trace it, and stops it. It may still be inside `exec`, so events are asked for only then."""
+        self._ptrace(_SEIZE, 0, _DIE_WITH_TRACER)
+        self.interrupt()
+        self.wait()
+        self._ptrace(_SETOPTIONS, 0, _DIE_WITH_TRACER | _FOLLOW_ALL)
+
+    def interrupt(self) -> None:
+        """Asks for a stop at the place where signals are delivered. Any other stop cancels the request."""
+        self._ptrace(_INTERRUPT)
+
+    def resume(self, deliver: int = 0) -> None:
+        if self.suspended:
+            self._ptrace(_LISTEN)
+        else:
+            self._ptrace(_SYSCALL if self.at_return or self.unfinished else _CONT, 0, deliver)
+
+    def wait(self) -> int:
+        return self.stops.next_of(self.tid)
+
+    def _run_until(self, request: int, reached: Callable[[int, int], bool]) -> None:
+        deliver = 0
+        while True:
+            self._ptrace(request, 0, deliver)
+            event, number = divmod(self.wait() >> 8, 256)
+            if event == Event.STOP:
+                self.suspended = number != signal.SIGTRAP
+            elif event in BIRTHS:
+                self.newborn = self.event_message()
+            if reached(event, number):
+                return
+            # A SIGSTOP is delivered too. The kernel then counts the process as stopped, though the tracer runs it.
+            deliver = 0 if event else number
+
+    def run_to_syscall(self) -> None:
+        """Runs until a system call is next entered or left."""
+        self._run_until(_SYSCALL, lambda _, number: number == AT_SYSCALL)
+
+    def run_to_breakpoint(self) -> None:
+        self._run_until(_CONT, lambda event, number: not event and number == signal.SIGTRAP)
+
+    def run_to_birth(self) -> None:
+        self._run_until(_CONT, lambda event, _: event in BIRTHS)
+
+    def adopt_newborn(self) -> "Task":
+        child = Task(self.newborn, self.stops)
+        child.wait()
+        return child
+
+    # Registers and signals.
+
+    def registers(self) -> Registers:
+        self._ptrace(_GETREGS, 0, ctypes.addressof(registers := Registers()))
+        return registers
+
+    def set_registers(self, registers: Registers) -> None:
+        self._ptrace(_SETREGS, 0, ctypes.addressof(registers))
+
+    def _vector_registers(self, request: int, contents: bytes) -> bytes:
+        area = ctypes.create_string_buffer(contents, len(contents))
+        self._ptrace(
+            request, x86_64.VECTOR_REGISTER_SET, span := (ctypes.c_size_t * 2)(ctypes.addressof(area), len(area))
+        )
+        return area.raw[: span[1]]
+
+    def vector_registers(self) -> bytes:
+        return self._vector_registers(_GETREGSET, bytes(x86_64.VECTOR_REGISTER_BYTES))
+
+    def set_vector_registers(self, contents: bytes) -> None:
+        self._vector_registers(_SETREGSET, contents.ljust(x86_64.VECTOR_REGISTER_BYTES, b"\0"))
+
+    def event_message(self) -> int:
+        return int.from_bytes(self._get(_GETEVENTMSG, 8), "little")
+
+    def mask(self) -> bytes:
+        return self._get(_GETSIGMASK, 8)
+
+    def set_mask(self, mask: bytes) -> None:
+        self._ptrace(_SETSIGMASK, 8, mask)
+
+    def signal_info(self) -> bytes:
+        return self._get(_GETSIGINFO, _SIGINFO_BYTES)
+
+    def set_signal_info(self, info: bytes) -> None:
+        self._ptrace(_SETSIGINFO, 0, info)
+
+    def pending_signals(self, of_process: bool) -> list[bytes]:
+        found: list[bytes] = []
+        info = ctypes.create_string_buffer(_SIGINFO_BYTES)
+        while self._ptrace(_PEEKSIGINFO, struct.pack("QIi", len(found), of_process, 1), info):
+            found.append(info.raw)
+        return found
+
+    def rseq(self) -> tuple[int, int, int]:
+        """The address, size and signature with which it has registered restartable sequences."""
+        address, size, signature = struct.unpack("QII8x", self._get(_GET_RSEQ_CONFIGURATION, 24))
+        return address, size, signature
+
+    def robust_list(self) -> int:
+        syscall("get_robust_list", self.tid, head := (ctypes.c_size_t * 1)(), (ctypes.c_size_t * 1)())
+        return int(head[0])
+
+    # Memory.
+
+    def _copy(self, name: str, local: "ctypes.Array[ctypes.c_char]", address: int) -> None:
+        here, there = (struct.pack("qq", start, len(local)) for start in (ctypes.addressof(local), address))
+        if syscall(name, self.tid, here, 1, there, 1) != len(local):
+            raise call_error(name, errno.EFAULT)
+
+    def read(self, address: int, size: int) -> bytes:
+        self._copy("process_vm_readv", found := ctypes.create_string_buffer(size), address)
+        return found.raw
+
+    def write(self, address: int, data: bytes) -> None:
+        self._copy("process_vm_writev", ctypes.create_string_buffer(data, len(data)), address)
+
+    def read_words(self, address: int, count: int) -> tuple[int, ...]:
+        return struct.unpack(f"{count}q", self.read(address, 8 * count))
+
+    def read_spans(self, address: int, count: int) -> list[tuple[int, int]]:
+        """An array of `iovec`."""
+        if not 0 <= count <= 1024:
+            raise call_error("iovec", errno.EFAULT)
+        words = self.read_words(address, 2 * count)
+        return list(zip(words[::2], words[1::2], strict=True))
+
+    def read_string(self, address: int) -> str:
+        text = b""
+        while b"\0" not in text and len(text) <= PAGE_BYTES:
+            text += self.read(address + len(text), PAGE_BYTES - (address + len(text)) % PAGE_BYTES)
+        return os.fsdecode(text.partition(b"\0")[0])
+
+    # System calls.
+
+    def change_arguments(self, registers: Registers, values: Mapping[int, int]) -> None:
+        """For the call that it is entering. They are put back afterwards, since programs rely on that."""
+        before = {index: registers.arguments[index] for index in values}
+        registers.set_arguments(values)
+        self.set_registers(registers)
+        self.at_return.append(lambda after: after.set_arguments(before))
+
+    def call(self, name: str, *arguments: int) -> int:
+        """Has it make one system call. It must be stopped outside any call, and be a stub or be `borrowed`."""
+        registers = self.registers()
+        registers.ip, registers.result, registers.number = self.call_at, CALL_NUMBERS[name], -1
+        registers.set_arguments(dict(enumerate((*arguments, 0, 0, 0, 0, 0, 0)[:6])))
+        self.set_registers(registers)
+        result = _RESTART_RESULTS[0]
+        while result in _RESTART_RESULTS:
+            self.run_to_syscall()
+            self.run_to_syscall()
+            result = self.registers().result
+        if failed(result):
+            raise call_error(name, -result)
+        return result
+
+    @contextmanager
+    def borrowed(self) -> Iterator[None]:
+        """Lets the tracer make calls in a program's thread, and leaves it as it was."""
+        registers, mask = self.registers(), self.mask()
+        self.set_mask(ALL_SIGNALS)
+        try:
+            yield
+        finally:
+            self.put_back(registers, mask)
+
+    def put_back(self, registers: Registers, mask: bytes) -> None:
+        """Leaves it stopped where signals are delivered, since only from there is an interrupted call restarted."""
+        self.interrupt()
+        self._run_until(_CONT, lambda event, _: event == Event.STOP)
+        self.set_registers(registers)
+        self.set_mask(mask)

@@ -1,0 +1,174 @@
+"""Turns empty processes into those of an image."""
+
+import mmap
+import os
+import resource
+import signal
+import socket
+import struct
+from collections.abc import Mapping
+from contextlib import ExitStack, suppress
+
+from ebbtide.base.folders import remove_tree
+from ebbtide.snapshot import clocks, enclosure, home, known_files, limits, plain, procfs, stub, x86_64
+from ebbtide.snapshot.errors import Unfit
+from ebbtide.snapshot.file_events import Open
+from ebbtide.snapshot.head import Head, Named, Process, RegularFile, Stored, Thread
+from ebbtide.snapshot.image import PAGE_BYTES
+from ebbtide.snapshot.ptrace import ALL_SIGNALS, Task
+from ebbtide.snapshot.restore_descriptors import OpenFiles
+from ebbtide.snapshot.restore_memory import open_flags, restore_memory
+from ebbtide.snapshot.stub import Call
+from ebbtide.snapshot.table import Clone, Prctl
+from ebbtide.snapshot.tree import Tree
+from ebbtide.snapshot.x86_64 import Registers
+
+_PR_SET_MM, _PR_SET_MM_MAP = 35, 14
+_SS_ONSTACK = 1
+_ROBUST_LIST_BYTES = 24
+
+
+def restore(tree: Tree, head: Head, contents: memoryview, stand_ins: Mapping[Stored, str]) -> None:
+    """Leaves the rank frozen, so that all ranks can take their locks before any runs."""
+    if len(contents) != head.size:
+        raise Unfit(f"the image is damaged: it has {len(contents)} bytes of pages, and should have {head.size}")
+    _recall(tree, head, stand_ins)
+    remove_tree(tree.view.home)
+    home.restore(tree.view.home, head.home, contents)
+    _find_named_files(tree, head)
+    with ExitStack() as stack:
+        files = OpenFiles(tree, head, contents, stand_ins, stack)
+        ours, theirs = map(stack.enter_context, socket.socketpair())
+        init = enclosure.build(tree, enclosure.spawn_empty(tree, theirs), ours, files.to_hand)
+    stub.run(init, [*enclosure.default_handlers(), *files.opening_calls()])
+
+    leaders = {0: init}
+    for process in head.processes:
+        leaders[process.id] = leader = tree.add(stub.spawn(leaders[process.parent], 0, 0 if tree.plain else process.id))
+        if process.leads_session or process.leads_group:
+            leader.call("setsid" if process.leads_session else "setpgid")
+        for child, status in process.ended_children.items():
+            _make_ended_child(leader, child, status)
+    tree.main = leaders[head.main].tid
+    enclosure.set_last_id(tree, max(thread.id for process in head.processes for thread in process.threads))
+    enclosure.settle(tree)
+    for process in head.processes:
+        restore_memory(tree, leaders[process.id], head, process, files.numbers, contents)
+    for index, file in enumerate(head.stored):
+        if Stored(index) not in stand_ins and not known_files.is_here(file):
+            raise Unfit(f"{os.fsdecode(file.path)} was replaced during the restore")
+    for process in head.processes:
+        stub.run(
+            leaders[process.id], [*_process_calls(tree, leaders[process.id], process), *files.keeping_calls(process)]
+        )
+        _finish(tree, leaders[process.id], process)
+
+
+def _recall(tree: Tree, head: Head, stand_ins: Mapping[Stored, str]) -> None:
+    tree.restored, tree.started_ns, tree.repeated_calls = True, head.started_ns, set(head.repeated_calls)
+    tree.offsets = clocks.Offsets.continuing(head.clocks_ns)
+    tree.inherited_limits = [soft for soft, _ in limits.allowed([(soft, soft) for soft in head.inherited_limits])]
+    tree.stand_ins = {os.path.realpath(path): head.stored[source.index].path for source, path in stand_ins.items()}
+    tree.view.aliases = {os.fsdecode(alias): os.fsdecode(inside) for alias, inside in head.aliases.items()}
+    tree.view.program = next(os.fsdecode(process.program) for process in head.processes if process.id == head.main)
+
+
+def _find_named_files(tree: Tree, head: Head) -> None:
+    opened = [(file.state.source, file.flags) for file in head.open_files if isinstance(file.state, RegularFile)]
+    mapped = [(mapping.source, open_flags(mapping)) for process in head.processes for mapping in process.mappings]
+    for source, flags in dict.fromkeys([*opened, *mapped]):
+        if isinstance(source, Named) and tree.view.is_watched(path := tree.view.outside(os.fsdecode(source.path))):
+            tree.maps_files_to_write |= (source, os.O_RDWR) in mapped
+            tree.tell(Open(path, flags, restored=True))
+    for name, old in head.inodes.items():
+        if (now := procfs.inode(os.stat(tree.view.outside(os.fsdecode(name))))) != old:
+            tree.old_inodes[now] = old
+
+
+def _make_ended_child(parent: Task, child_id: int, status: int) -> None:
+    child = stub.spawn(parent, 0, child_id)
+    resource.prlimit(child.tid, resource.RLIMIT_CORE, (0, 0))
+    child.set_mask(bytes(8))
+    with suppress(ProcessLookupError):
+        if os.WIFSIGNALED(status):
+            child.call("kill", child_id, os.WTERMSIG(status))
+        child.call("exit", os.WEXITSTATUS(status))
+    stub.call(parent, *enclosure.set_handler(signal.SIGCHLD, signal.SIG_DFL))  # which discards the signal just sent
+
+
+def _process_calls(tree: Tree, leader: Task, process: Process) -> list[Call]:
+    leader.write(stub.DATA_AT, process.auxv)
+    # Without namespaces the kernel does not let a process choose what /proc shows as its program.
+    names_program = not tree.plain and os.access(tree.view.outside(os.fsdecode(process.program)), os.R_OK | os.X_OK)
+    layout = struct.pack("12QIi", *process.layout, stub.DATA_AT, len(process.auxv), 0 if names_program else -1)
+    calls: list[Call] = [("prctl", _PR_SET_MM, _PR_SET_MM_MAP, layout, len(layout))]
+    if names_program:
+        calls = [("open", process.program, os.O_RDONLY), *calls, ("close", 0)]
+    calls += [("chdir", tree.path_for_stub(process.cwd)), ("umask", process.umask)]
+    return [*calls, ("prctl", Prctl.SET_CHILD_SUBREAPER, process.adopts_orphans), *sorted(tree.repeated_calls)]
+
+
+def _finish(tree: Tree, leader: Task, process: Process) -> None:
+    tasks = [leader]
+    for thread in process.threads[1:]:
+        tasks.append(tree.add(stub.spawn(leader, Clone.PTHREAD | Clone.SYSVSEM, 0 if tree.plain else thread.id)))
+    for task, thread in zip(tasks, process.threads, strict=True):
+        task.pid, task.earlier_cpu_ns, task.unfinished = leader.tid, thread.cpu_ns, thread.unfinished
+        if tree.plain:
+            tree.old_ids[task.tid] = thread.id
+        stub.run(task, _thread_calls(thread))
+        task.set_mask(ALL_SIGNALS)
+        with suppress(PermissionError):  # this worker itself runs at a lower priority
+            os.sched_setscheduler(task.tid, thread.policy, os.sched_param(0))
+            os.setpriority(os.PRIO_PROCESS, task.tid, thread.nice)
+    tree.earlier_cpu_ns[leader.tid] = process.cpu_ns
+    _signals(tree, tasks, process)  # after the last list of calls, which would reset a handler of SIGTRAP
+    _timers(tree, leader, process)
+    leader.call("madvise", stub.ROOM_AT, x86_64.STUB_BYTES - PAGE_BYTES, mmap.MADV_DONTNEED)
+    limits.apply(leader.tid, process.limits)
+    for task, thread in zip(tasks, process.threads, strict=True):
+        task.put_back(Registers.from_buffer_copy(thread.registers), thread.mask)
+        task.set_vector_registers(thread.vector_registers)
+        task.held = True
+
+
+def _thread_calls(thread: Thread) -> list[Call]:
+    base, flags, size = struct.unpack("QiQ", thread.signal_stack)
+    calls: list[Call] = [
+        *enclosure.drop_capabilities(),
+        ("set_tid_address", thread.tid_address),
+        ("set_robust_list", thread.robust_list, _ROBUST_LIST_BYTES),
+        ("sigaltstack", struct.pack("QiQ", base, flags & ~_SS_ONSTACK, size), 0),
+        ("personality", thread.personality),
+        ("prctl", Prctl.SET_NAME, thread.name),
+        ("prctl", Prctl.SET_TIMERSLACK, thread.timer_slack_ns),
+        ("prctl", Prctl.SET_PDEATHSIG, thread.death_signal),
+    ]
+    address, size, signature = thread.rseq
+    return [*calls, ("rseq", address, size, 0, signature)] if address else calls
+
+
+def _signals(tree: Tree, tasks: list[Task], process: Process) -> None:
+    leader = tasks[0]
+    ids = [task.tid if tree.plain else thread.id for task, thread in zip(tasks, process.threads, strict=True)]
+    for number, action in process.signal_actions.items():
+        stub.call(leader, "rt_sigaction", number, action, 0, 8)
+    for task, tid, thread in zip(tasks, ids, process.threads, strict=True):
+        for info in thread.pending_signals:
+            stub.call(task, "rt_tgsigqueueinfo", ids[0], tid, info[0], info)
+    for info in process.pending_signals:
+        stub.call(leader, "rt_sigqueueinfo", ids[0], info[0], info)
+
+
+def _timers(tree: Tree, leader: Task, process: Process) -> None:
+    for number in range(max(process.timers, default=-1) + 1):  # the kernel counts their ids upwards
+        if timer := process.timers.get(number):
+            event = plain.translate_event(tree, timer.event) if tree.plain else timer.event
+            stub.call(leader, "timer_create", timer.clock, event, stub.DATA_AT)
+            stub.call(leader, "timer_settime", number, 0, timer.left, 0)
+        else:
+            leader.call("timer_create", clocks.MONOTONIC, 0, stub.DATA_AT)
+            leader.call("timer_delete", number)
+    for which, left in enumerate(process.interval_timers):
+        if any(left):
+            stub.call(leader, "setitimer", which, clocks.rearmed(left) if which == signal.ITIMER_REAL else left, 0)

@@ -1,0 +1,176 @@
+"""Makes an image's open files again.
+
+Process 1 gets each of them under a number that no process of the image uses. The others inherit them all, and each
+keeps its own under their old numbers.
+"""
+
+import fcntl
+import itertools
+import os
+import socket
+import struct
+import tempfile
+from collections.abc import Hashable, Iterator, Mapping
+from contextlib import ExitStack
+
+from ebbtide.base import linux
+from ebbtide.snapshot import pages, procfs, sockets, x86_64
+from ebbtide.snapshot.errors import Unfit
+from ebbtide.snapshot.head import (
+    Epoll,
+    EventFd,
+    Given,
+    GivenFile,
+    Head,
+    Listener,
+    Lock,
+    Named,
+    Nameless,
+    NamelessFile,
+    OpenFile,
+    PipeEnd,
+    Process,
+    RegularFile,
+    SignalFd,
+    SocketEnd,
+    Stored,
+    TimerFd,
+)
+from ebbtide.snapshot.path_calls import UNIX_FAMILY
+from ebbtide.snapshot.ptrace import syscall
+from ebbtide.snapshot.save_descriptors import F_SETPIPE_SZ
+from ebbtide.snapshot.stub import Call
+from ebbtide.snapshot.tree import Tree
+
+_CREATING = os.O_CREAT | os.O_EXCL | os.O_TRUNC | os.O_TMPFILE & ~os.O_DIRECTORY
+_F_OFD_SETLK = 37
+_TFD_IOC_SET_TICKS = 0x40085400
+_EPOLL_CTL_ADD = 1
+
+
+class OpenFiles:
+    """`stack` closes the tracer's own copies."""
+
+    def __init__(
+        self, tree: Tree, head: Head, contents: memoryview, stand_ins: Mapping[Stored, str], stack: ExitStack
+    ) -> None:
+        self._tree, self._head, self._stack = tree, head, stack
+        used = {descriptor.number for process in head.processes for descriptor in process.descriptors}
+        self._free = (number for number in itertools.count(1) if number not in used)
+        self.numbers: dict[Hashable, int] = {}  # by an open file's index, or by a mapping's source
+        self.to_hand: dict[int, int] = {}  # the tracer's descriptor for each number that the rank cannot open itself
+        self._filled_epolls: set[int] = set()
+
+        for number, descriptor in tree.setup.given.items():
+            self._hand(Given(number), descriptor)
+        for source, path in stand_ins.items():
+            self._hand(source, self._keep(os.open(path, os.O_RDONLY)))
+        for index, nameless in enumerate(head.nameless):
+            self._hand(Nameless(index), self._make_nameless(nameless, contents))
+        self._pipes = {key: self._make_pipe(pipe.capacity, pipe.unread) for key, pipe in head.pipes.items()}
+        self._sockets: dict[int, socket.socket] = {}
+        stack.callback(lambda: list(map(socket.socket.close, self._sockets.values())))
+        sockets.restore((file.state for file in head.open_files if isinstance(file.state, SocketEnd)), self._sockets)
+        for index, file in enumerate(head.open_files):
+            self._hand(index, self._make(file))
+
+    def opening_calls(self) -> Iterator[Call]:
+        """For process 1, in which descriptor 0 is free."""
+        for index, file in enumerate(self._head.open_files):
+            number = self.numbers[index]
+            match file.state:
+                case RegularFile(Named(path), position):
+                    yield "open", self._tree.path_for_stub(path), file.flags & ~_CREATING
+                    yield "dup2", 0, number
+                    yield "close", 0
+                    if position:
+                        yield "lseek", number, position, os.SEEK_SET
+                case Listener(path, _, backlog):
+                    yield "bind", number, UNIX_FAMILY + path, len(UNIX_FAMILY + path)
+                    yield "listen", number, backlog
+
+    def keeping_calls(self, process: Process) -> Iterator[Call]:
+        """For each process in the image's order, once it has mapped its files."""
+        for each in process.descriptors:
+            yield "dup3", self.numbers[each.file], each.number, os.O_CLOEXEC * each.close_on_exec
+        yield from (("close", number) for number in self.numbers.values())
+        for each in process.descriptors:  # locks come last, since closing any descriptor of a file drops some
+            yield from (_locking_call(each.number, lock) for lock in each.locks)
+            state = self._head.open_files[each.file].state
+            if isinstance(state, Epoll) and each.file not in self._filled_epolls:
+                self._filled_epolls.add(each.file)
+                for number, events, data in state.watched:
+                    yield "epoll_ctl", each.number, _EPOLL_CTL_ADD, number, x86_64.EPOLL_EVENT.pack(events, data)
+
+    def _hand(self, key: Hashable, descriptor: int | None) -> None:
+        self.numbers[key] = next(self._free)
+        if descriptor is not None:
+            self.to_hand[self.numbers[key]] = descriptor
+
+    def _keep(self, descriptor: int) -> int:
+        self._stack.callback(os.close, descriptor)
+        return descriptor
+
+    def _make_nameless(self, nameless: NamelessFile, contents: memoryview) -> int:
+        if nameless.on_disk:
+            file = self._stack.enter_context(tempfile.TemporaryFile(dir=self._tree.view.home))  # noqa: SIM115
+        else:
+            file = self._stack.enter_context(os.fdopen(linux.memfd_create("restored"), "r+b"))
+        for offset, span in nameless.parts.items():
+            file.seek(offset)
+            file.write(pages.within(contents, span))
+        file.truncate(nameless.size)
+        file.flush()
+        if nameless.inode:
+            self._tree.old_inodes[procfs.inode(os.fstat(file.fileno()))] = nameless.inode
+        return file.fileno()
+
+    def _make_pipe(self, capacity: int, unread: bytes) -> int:
+        out, into = map(self._keep, os.pipe())
+        fcntl.fcntl(into, F_SETPIPE_SZ, capacity)
+        os.write(into, unread)
+        return out
+
+    def _open_again(self, descriptor: int, flags: int) -> int:
+        return self._keep(os.open(f"/proc/self/fd/{descriptor}", flags & os.O_ACCMODE))
+
+    def _make(self, file: OpenFile) -> int | None:
+        """None for a file with a name, which the rank must open within its own mounts."""
+        match file.state:
+            case GivenFile(number):
+                if (made := self._tree.setup.given.get(number, -1)) < 0:
+                    raise Unfit(f"the rank needs descriptor {number} from its worker")
+                os.set_blocking(made, not file.flags & os.O_NONBLOCK)
+                return made
+            case RegularFile(source, position):
+                if isinstance(source, Named):
+                    return None
+                made = self._open_again(self.to_hand[self.numbers[source]], file.flags)
+                os.lseek(made, position, os.SEEK_SET)
+            case PipeEnd(pipe):
+                made = self._open_again(self._pipes[pipe], file.flags)
+            case SocketEnd(key):
+                made = self._sockets[key].fileno()
+            case Listener(_, socket_type):
+                made = self._keep(socket.socket(socket.AF_UNIX, socket_type).detach())
+            case Epoll():
+                made = self._keep(syscall("epoll_create1", os.O_CLOEXEC))
+            case EventFd(count, semaphore):
+                made = self._keep(syscall("eventfd2", 0, os.O_CLOEXEC | semaphore))
+                os.write(made, struct.pack("Q", count))
+            case TimerFd(clock, left, ticks):
+                made = self._keep(syscall("timerfd_create", clock, os.O_CLOEXEC))
+                syscall("timerfd_settime", made, 0, left, 0)
+                if ticks:
+                    fcntl.ioctl(made, _TFD_IOC_SET_TICKS, struct.pack("Q", ticks))
+            case SignalFd(mask):
+                made = self._keep(syscall("signalfd4", -1, struct.pack("Q", mask), 8, os.O_CLOEXEC))
+        fcntl.fcntl(made, fcntl.F_SETFL, file.flags & ~os.O_DIRECT)
+        return made
+
+
+def _locking_call(number: int, lock: Lock) -> Call:
+    if lock.kind == "FLOCK":
+        return "flock", number, (fcntl.LOCK_EX if lock.exclusive else fcntl.LOCK_SH) | fcntl.LOCK_NB
+    span = struct.pack("h6xqq8x", fcntl.F_WRLCK if lock.exclusive else fcntl.F_RDLCK, lock.start, lock.length)
+    return "fcntl", number, fcntl.F_SETLK if lock.kind == "POSIX" else _F_OFD_SETLK, span

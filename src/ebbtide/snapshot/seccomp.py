@@ -1,0 +1,87 @@
+"""Makes a seccomp filter from the table. It decides which system calls stop at the tracer."""
+
+import errno
+import itertools
+import struct
+from collections.abc import Mapping, Sequence
+
+from msgspec import Struct
+
+from ebbtide.snapshot import table, x86_64
+from ebbtide.snapshot.table import Treatment
+
+_LOAD, _AND, _IF_EQUAL, _IF_ABOVE, _RETURN = 0x20, 0x54, 0x15, 0x25, 0x06
+_NUMBER_AT, _ARCH_AT, _ARGUMENTS_AT = 0, 4, 16
+_ALLOW, _STOP, _FAIL, _KILL = 0x7FFF0000, 0x7FF00000, 0x50000, 0x80000000
+_VERDICTS = {
+    Treatment.HARMLESS: _ALLOW,
+    Treatment.CHANGES_FILES: _STOP,
+    Treatment.BY_OPTION: _STOP,
+    Treatment.ABSENT: _FAIL | errno.ENOSYS,
+    Treatment.UNSUPPORTED: _FAIL | errno.EOPNOTSUPP,
+    Treatment.REFUSED: _STOP,
+}
+_Instruction = tuple[int, int, int, int]  # the operation, how many to skip if it holds and if not, and its operand
+
+SET_MODE_FILTER = 1
+SPEC_ALLOW = 4  # without this flag, kernels before 5.16 slow every filtered process against speculation
+
+
+class Test(Struct, frozen=True):
+    """Whether the low half of an argument, under a mask, is one of some values."""
+
+    argument: int
+    values: Sequence[int]
+    mask: int = 0xFFFFFFFF
+    negated: bool = False
+
+
+def has_any(argument: int, bits: int) -> Test:
+    return Test(argument, [0], bits, negated=True)
+
+
+# A call stops if all the tests of any one of the lists hold.
+When = Sequence[Sequence[Test]]
+ALWAYS: When = [[]]
+
+
+def program(*stops: Mapping[str, When]) -> bytes:
+    """A call that is named in any of `stops` stops only as they say. The table decides for the rest."""
+    code: list[_Instruction] = [(_LOAD, 0, 0, _ARCH_AT), (_IF_EQUAL, 1, 0, x86_64.AUDIT_ARCH), _return(_KILL)]
+    code.append((_LOAD, 0, 0, _NUMBER_AT))
+    code += _for_call("madvise", [[Test(2, [table.ABSENT_ADVICE])]], _FAIL | errno.EINVAL)
+    verdicts = {number: _VERDICTS[table.treatment(name)] for number, name in x86_64.CALL_NAMES.items()}
+    for name in dict.fromkeys(itertools.chain(*stops)):
+        when = [tests for each in stops for tests in each.get(name, [])]
+        if all(when):
+            code += _for_call(name, when, _STOP)
+        else:
+            verdicts[x86_64.CALL_NUMBERS[name]] = _STOP
+    absent = _VERDICTS[Treatment.ABSENT]
+    for verdict, numbers in itertools.groupby(range(max(verdicts) + 1), lambda number: verdicts.get(number, absent)):
+        code += [(_IF_ABOVE, 1, 0, max(numbers)), _return(verdict)]
+    return _assemble([*code, _return(absent)])
+
+
+def _assemble(code: list[_Instruction]) -> bytes:
+    return b"".join(struct.pack("HBBI", *instruction) for instruction in code)
+
+
+def _return(verdict: int) -> _Instruction:
+    return _RETURN, 0, 0, verdict
+
+
+def _for_call(name: str, when: When, verdict: int) -> list[_Instruction]:
+    code = [instruction for tests in when for instruction in _if_all(tests, verdict)] + [_return(_ALLOW)]
+    return [(_IF_EQUAL, 0, len(code), x86_64.CALL_NUMBERS[name]), *code]
+
+
+def _if_all(tests: Sequence[Test], verdict: int) -> list[_Instruction]:
+    """Returns the verdict if all the tests hold, and otherwise goes on to what follows."""
+    code = [_return(verdict)]
+    for test in reversed(tests):
+        if_found, if_not = (len(code), 0) if test.negated else (0, len(code))
+        for later, value in enumerate(test.values):
+            code.insert(0, (_IF_EQUAL, later + if_found, 0 if later else if_not, value))
+        code[:0] = [(_LOAD, 0, 0, _ARGUMENTS_AT + 8 * test.argument), (_AND, 0, 0, test.mask)]
+    return code

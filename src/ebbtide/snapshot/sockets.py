@@ -1,0 +1,91 @@
+"""Unix sockets within a rank: pairs, with what they hold unread, and listeners in its home."""
+
+import errno
+import os
+import socket
+import struct
+from collections.abc import Iterable
+
+from ebbtide.snapshot import stub
+from ebbtide.snapshot.errors import Unfit, Unsavable
+from ebbtide.snapshot.head import Listener, SocketEnd
+from ebbtide.snapshot.ptrace import Task
+from ebbtide.snapshot.table import Refusal
+from ebbtide.snapshot.view import View
+
+_OPTIONS = socket.SO_SNDBUF, socket.SO_PASSCRED, socket.SO_RCVLOWAT, socket.SO_RCVTIMEO, socket.SO_SNDTIMEO
+_NETLINK_SOCK_DIAG, _BY_FAMILY = 4, 20
+_NAME, _PEER, _QUEUES, _SHUTDOWN = 0, 2, 4, 6  # attributes of the kernel's description
+_SHOW_NAME_PEER_AND_QUEUES = 0x15
+_LISTENING = 10
+_SHUT_BOTH_WAYS = 3
+
+
+def save(view: View, task: Task, number: int, inode: int, descriptors_in_flight: int) -> SocketEnd | Listener:
+    def option(which: int) -> bytes:
+        size = 16 if which in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO) else 4
+        return stub.ask(
+            task, size, "getsockopt", number, socket.SOL_SOCKET, which, stub.DATA_AT, struct.pack("i", size)
+        )
+
+    protocol = os.getxattr(f"/proc/{task.tid}/fd/{number}", "system.sockprotoname").rstrip(b"\0").decode()
+    if not protocol.startswith("UNIX"):
+        raise Unsavable(f"descriptor {number} is {protocol}", Refusal.NETWORK)
+    socket_type, state, facts = _describe(inode)
+    waiting, backlog = struct.unpack("2I", facts[_QUEUES])
+    peer, shut = int.from_bytes(facts.get(_PEER, b""), "little"), facts[_SHUTDOWN][0]
+    if descriptors_in_flight or (waiting and (state == _LISTENING or socket_type != socket.SOCK_STREAM)):
+        raise Unsavable(f"descriptor {number}", Refusal.IN_FLIGHT)
+    if state == _LISTENING:
+        if not view.at_home(view.outside(os.fsdecode(path := facts[_NAME].partition(b"\0")[0]))):
+            raise Unsavable(f"descriptor {number} listens outside TMPDIR", Refusal.FOREIGN_SOCKET)
+        return Listener(path, socket_type, backlog)
+    if not peer and shut != _SHUT_BOTH_WAYS:
+        raise Unsavable(f"descriptor {number}", Refusal.FOREIGN_SOCKET)
+    try:
+        flags = socket.MSG_PEEK | socket.MSG_DONTWAIT
+        unread = task.read(stub.DATA_AT, task.call("recvfrom", number, stub.DATA_AT, waiting, flags))
+    except OSError as error:
+        if error.errno != errno.EAGAIN:
+            raise
+        unread = b""
+    else:  # a look stops at credentials, and an empty datagram is not counted as waiting
+        if len(unread) != waiting or (socket_type != socket.SOCK_STREAM and not shut):
+            raise Unsavable(f"descriptor {number}", Refusal.IN_FLIGHT)
+    return SocketEnd(inode, peer, socket_type, {which: option(which) for which in _OPTIONS}, shut, unread)
+
+
+def restore(ends: Iterable[SocketEnd], made: dict[int, socket.socket]) -> None:
+    """Puts the new sockets into `made`, by their ids. A peer that had been closed has the negative of the id."""
+    ends = list(ends)
+    for end in ends:
+        peer = end.peer or -end.id
+        if end.id not in made:
+            made[end.id], made[peer] = socket.socketpair(type=end.socket_type)
+        if end.unread:
+            made[peer].setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 24)
+            if made[peer].send(end.unread, socket.MSG_DONTWAIT) != len(end.unread):
+                raise Unfit("a socket held more than this host allows; see net.core.wmem_max")
+    for end in ends:
+        for which, value in end.options.items():
+            if which == socket.SO_SNDBUF:  # the kernel doubles what it is given
+                value = struct.pack("i", struct.unpack("i", value)[0] // 2)
+            made[end.id].setsockopt(socket.SOL_SOCKET, which, value)
+        if end.shut:
+            made[end.id].shutdown(end.shut - 1)
+
+
+def _describe(inode: int) -> tuple[int, int, dict[int, bytes]]:
+    """A socket's type, state and attributes, from sock_diag(7)."""
+    request = struct.pack("2BHiIIii", socket.AF_UNIX, 0, 0, -1, inode, _SHOW_NAME_PEER_AND_QUEUES, -1, -1)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, _NETLINK_SOCK_DIAG) as kernel:
+        kernel.send(struct.pack("IHH8x", 16 + len(request), _BY_FAMILY, 1) + request)
+        reply = kernel.recv(4096)
+    if reply[4] != _BY_FAMILY:
+        raise Unsavable("this kernel lacks the module unix_diag", Refusal.UNREADABLE)
+    at, attributes = 32, {}
+    while at < len(reply):
+        size, kind = struct.unpack_from("HH", reply, at)
+        attributes[kind] = reply[at + 4 : at + size]
+        at += size + -size % 4
+    return reply[17], reply[18], attributes

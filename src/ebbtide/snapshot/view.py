@@ -1,0 +1,123 @@
+"""How a rank's names for files relate to this host's."""
+
+import errno
+import os
+from collections.abc import Callable
+
+from ebbtide.snapshot.ptrace import Task
+from ebbtide.snapshot.setup import HOME, JOB_FOLDER, Mode, Setup, is_within
+
+SHARED_MEMORY = "/dev/shm"
+AT_CWD = -100
+EMPTY_PROGRAM = "ebbtide-rank"
+_MOST_LINKS = 40
+
+
+class View:
+    def __init__(self, setup: Setup, host_id: Callable[[int], int]) -> None:
+        self.home, self.job_folder = os.path.realpath(setup.home), os.path.realpath(setup.job_folder)
+        self.mounts = {JOB_FOLDER: self.job_folder, SHARED_MEMORY: f"{self.home}/shm", HOME: self.home}
+        # Without namespaces, the kernel tells a script this host's name for it. Such names must outlast a move.
+        self.aliases: dict[str, str] = {}
+        self.program = ""  # what a restored process runs, where the kernel has only the empty program for it
+        self._mounted = setup.mode is Mode.NAMESPACES
+        self._host_id = host_id
+
+    def outside(self, path: str) -> str:
+        """This host's name for a path of the rank's."""
+        if path.startswith((HOME, SHARED_MEMORY)):
+            for inside, outside in self.mounts.items():
+                if is_within(path, inside):
+                    return outside + path[len(inside) :]
+        return path
+
+    def inside(self, path: str) -> str:
+        for inside, outside in self.mounts.items():
+            if is_within(path, outside):
+                return inside + path[len(outside) :]
+        return path
+
+    def from_kernel(self, path: str) -> str:
+        """This host's name for a path that /proc shows for the rank."""
+        return self.outside(path) if self._mounted else path
+
+    def is_watched(self, path: str) -> bool:
+        """Whether the watcher is told of this path of the host's."""
+        if is_within(path, self.job_folder):
+            return True
+        return path[0] == "/" and not (path.startswith(("/proc/", "/sys/", "/dev/", "/memfd:")) or self.at_home(path))
+
+    def mount_of(self, path: str) -> str | None:
+        """Which of the rank's own folders this path of the host's lies in."""
+        return next((inside for inside, outside in self.mounts.items() if is_within(path, outside)), None)
+
+    def note_script(self, path: str) -> None:
+        """The kernel is about to run a program under this name of the host's."""
+        if not self._mounted and (mount := self.mount_of(path)):
+            self.aliases[self.mounts[mount]] = mount
+
+    def at_home(self, path: str) -> bool:
+        return is_within(path, self.home)
+
+    def read_proc_link(self, link: str) -> str:
+        """The rank's name for the target of a link in /proc."""
+        target = os.readlink(link)
+        if target.startswith(f"/memfd:{EMPTY_PROGRAM} "):
+            return self.program
+        return self.inside(self.from_kernel(target))
+
+    def resolve(self, task: Task, folder: int, path: str, follow: bool) -> tuple[str, bool]:
+        """Walks a path as the kernel would for the rank. `folder` is the descriptor at which a relative one begins.
+
+        Returns this host's name for it, and whether the kernel needs namespaces to arrive there by itself.
+        """
+        for alias, inside in self.aliases.items():
+            if is_within(path, alias):
+                path = inside + path[len(alias) :]
+        absolute, differs, links, at = path.startswith("/"), False, 0, ""
+        if not absolute:
+            start = "cwd" if folder == AT_CWD else f"fd/{folder}"
+            at = self.read_proc_link(f"/proc/{task.tid}/{start}").rstrip("/")
+        left = path.split("/")[::-1]
+        while left:
+            if (part := left.pop()) in ("", "."):
+                continue
+            if part == "..":
+                differs |= at in self.mounts
+                at = at.rpartition("/")[0]
+                continue
+            if in_proc := is_within(at, "/proc"):
+                differs |= bool(self.program)
+                part = self._proc_entry(task, at, part) if follow or left else part
+            step = f"{at}/{part}"
+            differs |= step in self.mounts
+            try:
+                target = self._target(step, in_proc) if follow or any(left) else None
+            except OSError:  # the call fails here too, or makes this name
+                at = "/".join([step, *filter(None, reversed(left))])
+                break
+            if target is None or (links := links + 1) > _MOST_LINKS:
+                at = step
+            else:
+                at = "" if target.startswith("/") else at
+                left += target.split("/")[::-1]
+        return self.outside(at) or "/", differs
+
+    def _proc_entry(self, task: Task, folder: str, name: str) -> str:
+        if folder == "/proc" and name in ("self", "thread-self"):
+            return str(task.pid if name == "self" else task.tid)
+        if name.isdecimal() and (folder == "/proc" or folder.endswith("/task")):
+            return str(self._host_id(int(name)))
+        return name
+
+    def _target(self, path: str, in_proc: bool) -> str | None:
+        """Where a symbolic link leads. None for anything else, and for a link in /proc to what has no name."""
+        try:
+            if not in_proc:
+                return os.readlink(self.outside(path))
+            target = self.read_proc_link(path)
+        except OSError as error:
+            if error.errno == errno.EINVAL:
+                return None
+            raise
+        return target if target.startswith("/") and os.path.lexists(self.outside(target)) else None

@@ -1,0 +1,190 @@
+"""All that depends on the processor: the numbers of system calls, the registers, and a little machine code.
+
+The code is given as bytes, so that no compiler is needed.
+"""
+
+import ctypes
+import re
+import struct
+from collections.abc import Mapping, Sequence
+
+MACHINE = "x86_64"
+AUDIT_ARCH = 0xC000003E
+
+_FROM_0 = """
+read write open close stat fstat lstat poll lseek mmap mprotect munmap brk rt_sigaction rt_sigprocmask rt_sigreturn
+ioctl pread64 pwrite64 readv writev access pipe select sched_yield mremap msync mincore madvise shmget shmat shmctl dup
+dup2 pause nanosleep getitimer alarm setitimer getpid sendfile socket connect accept sendto recvfrom sendmsg recvmsg
+shutdown bind listen getsockname getpeername socketpair setsockopt getsockopt clone fork vfork execve exit wait4 kill
+uname semget semop semctl shmdt msgget msgsnd msgrcv msgctl fcntl flock fsync fdatasync truncate ftruncate getdents
+getcwd chdir fchdir rename mkdir rmdir creat link unlink symlink readlink chmod fchmod chown fchown lchown umask
+gettimeofday getrlimit getrusage sysinfo times ptrace getuid syslog getgid setuid setgid geteuid getegid setpgid getppid
+getpgrp setsid setreuid setregid getgroups setgroups setresuid getresuid setresgid getresgid getpgid setfsuid setfsgid
+getsid capget capset rt_sigpending rt_sigtimedwait rt_sigqueueinfo rt_sigsuspend sigaltstack utime mknod uselib
+personality ustat statfs fstatfs sysfs getpriority setpriority sched_setparam sched_getparam sched_setscheduler
+sched_getscheduler sched_get_priority_max sched_get_priority_min sched_rr_get_interval mlock munlock mlockall munlockall
+vhangup modify_ldt pivot_root _sysctl prctl arch_prctl adjtimex setrlimit chroot sync acct settimeofday mount umount2
+swapon swapoff reboot sethostname setdomainname iopl ioperm create_module init_module delete_module get_kernel_syms
+query_module quotactl nfsservctl getpmsg putpmsg afs_syscall tuxcall security gettid readahead setxattr lsetxattr
+fsetxattr getxattr lgetxattr fgetxattr listxattr llistxattr flistxattr removexattr lremovexattr fremovexattr tkill time
+futex sched_setaffinity sched_getaffinity set_thread_area io_setup io_destroy io_getevents io_submit io_cancel
+get_thread_area lookup_dcookie epoll_create epoll_ctl_old epoll_wait_old remap_file_pages getdents64 set_tid_address
+restart_syscall semtimedop fadvise64 timer_create timer_settime timer_gettime timer_getoverrun timer_delete
+clock_settime clock_gettime clock_getres clock_nanosleep exit_group epoll_wait epoll_ctl tgkill utimes vserver mbind
+set_mempolicy get_mempolicy mq_open mq_unlink mq_timedsend mq_timedreceive mq_notify mq_getsetattr kexec_load waitid
+add_key request_key keyctl ioprio_set ioprio_get inotify_init inotify_add_watch inotify_rm_watch migrate_pages openat
+mkdirat mknodat fchownat futimesat newfstatat unlinkat renameat linkat symlinkat readlinkat fchmodat faccessat pselect6
+ppoll unshare set_robust_list get_robust_list splice tee sync_file_range vmsplice move_pages utimensat epoll_pwait
+signalfd timerfd_create eventfd fallocate timerfd_settime timerfd_gettime accept4 signalfd4 eventfd2 epoll_create1 dup3
+pipe2 inotify_init1 preadv pwritev rt_tgsigqueueinfo perf_event_open recvmmsg fanotify_init fanotify_mark prlimit64
+name_to_handle_at open_by_handle_at clock_adjtime syncfs sendmmsg setns getcpu process_vm_readv process_vm_writev kcmp
+finit_module sched_setattr sched_getattr renameat2 seccomp getrandom memfd_create kexec_file_load bpf execveat
+userfaultfd membarrier mlock2 copy_file_range preadv2 pwritev2 pkey_mprotect pkey_alloc pkey_free statx io_pgetevents
+rseq
+"""
+_FROM_424 = """
+pidfd_send_signal io_uring_setup io_uring_enter io_uring_register open_tree move_mount fsopen fsconfig fsmount fspick
+pidfd_open clone3 close_range openat2 pidfd_getfd faccessat2 process_madvise epoll_pwait2 mount_setattr quotactl_fd
+landlock_create_ruleset landlock_add_rule landlock_restrict_self memfd_secret process_mrelease futex_waitv
+set_mempolicy_home_node cachestat fchmodat2
+"""
+CALL_NAMES = dict(enumerate(_FROM_0.split())) | dict(enumerate(_FROM_424.split(), 424))
+CALL_NUMBERS = {name: number for number, name in CALL_NAMES.items()}
+
+# Options of arch_prctl: those that touch only the registers or read a setting, and the request for AMX.
+HARMLESS_ARCH_PRCTL = {0x1001, 0x1002, 0x1003, 0x1004, 0x1011, 0x1021, 0x1022, 0x3001, 0x5005}
+REPEATED_ARCH_PRCTL = {0x1023}
+VECTOR_REGISTER_SET = 0x202  # NT_X86_XSTATE
+VECTOR_REGISTER_BYTES = 16384  # at most
+EPOLL_EVENT = struct.Struct("<IQ")
+
+_REGISTERS = """r15 r14 r13 r12 rbp batch_at r11 r10 r9 r8 result rcx rdx rsi rdi number ip cs eflags sp ss fs_base
+gs_base ds es fs gs"""
+_ARGUMENTS = "rdi", "rsi", "rdx", "r10", "r8", "r9"
+_RED_ZONE_BYTES = 128
+
+
+class Registers(ctypes.Structure):
+    """The kernel's `user_regs_struct`. Other files use only the fields that are declared here."""
+
+    _fields_ = [(name, ctypes.c_long) for name in _REGISTERS.split()]
+    ip: int
+    sp: int
+    number: int  # of the system call under way, or -1
+    result: int  # also the number of a call that is about to be made
+    batch_at: int  # the stub's place in its list
+
+    @property
+    def arguments(self) -> tuple[int, ...]:
+        return self.rdi, self.rsi, self.rdx, self.r10, self.r8, self.r9
+
+    def set_arguments(self, values: Mapping[int, int]) -> None:
+        for index, value in values.items():
+            setattr(self, _ARGUMENTS[index], value)
+
+    def below_stack(self, size: int) -> int:
+        """An address for a few bytes that the program cannot be using, since a signal could overwrite them."""
+        return self.sp - _RED_ZONE_BYTES - size
+
+
+SYSCALL = bytes.fromhex("0f05")
+
+# The stub is copied to this address, which the kernel does not give out unasked. Room for its lists follows it.
+STUB_AT = 0x2000_0000_0000
+STUB_BYTES = 32 << 20
+STUB_CALL_AT = STUB_AT + 5
+STUB_BATCH_AT = STUB_AT + 9
+STUB = bytes.fromhex(
+    # Pauses for ever. A rank's process 1 stays here.
+    "b822000000"  # 1: mov eax, pause
+    "0f05"  # syscall
+    "ebf7"  # jmp 1b
+    # Runs a list of calls of 8 words each: the number, six arguments and the result. Stops at -1, or at an error.
+    "488b03"  # 2: mov rax, [rbx]
+    "4885c0"  # test rax, rax
+    "782c"  # js 3f
+    "488b7b08"  # mov rdi, [rbx + 8]
+    "488b7310"  # mov rsi, [rbx + 16]
+    "488b5318"  # mov rdx, [rbx + 24]
+    "4c8b5320"  # mov r10, [rbx + 32]
+    "4c8b4328"  # mov r8, [rbx + 40]
+    "4c8b4b30"  # mov r9, [rbx + 48]
+    "0f05"  # syscall
+    "48894338"  # mov [rbx + 56], rax
+    "483d00f0ffff"  # cmp rax, -4096
+    "7706"  # ja 3f
+    "4883c340"  # add rbx, 64
+    "ebcc"  # jmp 2b
+    "cc"  # 3: int3
+)
+SPARE_VDSO_AT = 0x2100_0000_0000  # where the vdso goes if the image came from another kernel
+
+_WAIT_FOR_INPUT = bytes.fromhex(
+    "31c0"  # xor eax, eax (read)
+    "31ff"  # xor edi, edi
+    "4889e6"  # mov rsi, rsp
+    "ba01000000"  # mov edx, 1
+    "0f05"  # syscall
+    "b83c000000"  # mov eax, exit
+    "0f05"  # syscall
+)
+
+
+def empty_program() -> bytes:
+    """An executable that reads its input and exits. A rank grows out of it, and so has nothing of the worker's."""
+    at, headers = 0x400000, 64 + 56
+    size = headers + len(_WAIT_FOR_INPUT)
+    file_header = struct.pack("<16sHHIQQQIHHH6x", b"\x7fELF\2\1\1", 2, 62, 1, at + headers, 64, 0, 0, 64, 56, 1)
+    return file_header + struct.pack("<II6Q", 1, 5, 0, at, at, size, size, 4096) + _WAIT_FOR_INPUT
+
+
+SHIFTED_CLOCK_MARK = 0x65626274  # as a third argument of clock_gettime, it tells the filter to let the call pass
+_SHIFTED_CLOCK = bytes.fromhex(
+    "ba74626265"  # mov edx, SHIFTED_CLOCK_MARK
+    "b8e4000000"  # mov eax, clock_gettime
+    "0f05"  # syscall
+    "85c0"  # test eax, eax
+    "7536"  # jnz 2f
+    "83ff07"  # cmp edi, 7
+    "7731"  # ja 2f
+    "c1e704"  # shl edi, 4
+    "488d0d2a000000"  # lea rcx, [the table, which follows the code]
+    "488b543908"  # mov rdx, [rcx + rdi + 8]
+    "488b0c39"  # mov rcx, [rcx + rdi]
+    "48035608"  # add rdx, [rsi + 8]
+    "4881fa00ca9a3b"  # cmp rdx, 1000000000
+    "720a"  # jb 1f
+    "4881ea00ca9a3b"  # sub rdx, 1000000000
+    "48ffc1"  # inc rcx
+    "48010e"  # 1: add [rsi], rcx
+    "48895608"  # mov [rsi + 8], rdx
+    "31d2"  # 2: xor edx, edx
+    "c3"  # ret
+)
+
+
+def shifted_clock(offsets_ns: Sequence[int]) -> bytes:
+    """A `clock_gettime` that adds an offset to each of the clocks 0 to 7."""
+    return _SHIFTED_CLOCK + b"".join(struct.pack("2q", *divmod(offset, 10**9)) for offset in offsets_ns)
+
+
+def near_jump(at: int, goal: int) -> bytes:
+    return b"\xe9" + struct.pack("i", goal - at - 5)
+
+
+def far_jump(goal: int) -> bytes:
+    return b"\x48\xb8" + struct.pack("Q", goal) + b"\xff\xe0"  # mov rax, goal; jmp rax
+
+
+def function_that_calls(number: int) -> bytes:
+    return b"\xb8" + struct.pack("i", number) + SYSCALL + b"\xc3"  # mov eax, number; syscall; ret
+
+
+_INSTRUCTIONS = re.compile(
+    r"s+e\d|avx|amx|fma|f16c|bmi|xsave|v?aes|sha|v?pclmul|gfni|adx|abm|movbe|rtm$|rd[rsp]|pku|apx"
+)
+
+
+def processor_class(cpuinfo: Mapping[str, str]) -> str:
+    """Libraries choose their code once, so a rank stays among processors of one vendor with the same instructions."""
+    return " ".join([cpuinfo["vendor_id"], *sorted(filter(_INSTRUCTIONS.match, cpuinfo["flags"].split()))])

@@ -1,0 +1,53 @@
+"""Each kind of kernel state is restored, or is refused by name and runs on unharmed."""
+
+import asyncio
+import re
+import traceback
+from pathlib import Path
+
+from ebbtide.snapshot.errors import Unsavable
+from ebbtide.snapshot.host import this_host
+from ebbtide.snapshot.setup import Mode
+from tests.snapshot.rig import Run, from_another_kernel
+
+CASES = re.findall(r"^CASE\((\w+), (\w+), (\w+)\)", Path(__file__).with_name("states.c").read_text(), re.M)
+
+
+async def disturb(run):
+    await run.checkpoint()
+    saved = await run.checkpoint()
+    for act in run.move, lambda: run.restore(*saved), lambda: run.move(from_another_kernel), run.move:
+        await asyncio.sleep(0.02)
+        await act()
+
+
+async def verdict(states, name, turns):
+    async with turns, Run(states, name) as run:
+        try:
+            async with asyncio.timeout(120):
+                await run.until_printed()
+                found = "RESTORED"
+                try:
+                    await disturb(run)
+                except Unsavable as refusal:
+                    found = f"{refusal.cause.name} {refusal}"
+                output = await run.finish()
+                return found if output == "right" else output
+        except Exception:
+            return traceback.format_exc()
+
+
+async def verdicts(states, names):
+    turns = asyncio.Semaphore(3)
+    return this_host(), await asyncio.gather(*(verdict(states, name, turns) for name in names))
+
+
+def test_each_kind_of_state_is_restored_or_refused_by_name(host, states):
+    allowed, found = host.run(verdicts, states, [name for name, _, _ in CASES])
+    assert allowed.mode is (Mode.PLAIN if host.denied else Mode.NAMESPACES), allowed.why
+    wrong = [
+        f"{name}: {outcome}"
+        for (name, with_namespaces, plain), outcome in zip(CASES, found, strict=True)
+        if outcome.partition(" ")[0] != (plain if host.denied else with_namespaces)
+    ]
+    assert not wrong, "\n".join(wrong)
