@@ -63,6 +63,13 @@ class JobSpec(Struct, frozen=True):
         return "rank" if self.program else "block"
 
 
+class Ending(Struct, frozen=True):
+    """How a program has ended."""
+
+    status: int  # as `mpiexec` would exit
+    cause: str = ""  # names the rank, unless every rank has exited with 0
+
+
 class CheckpointRef(Struct, frozen=True):
     """Names a stored manifest, which holds the state after `iteration` whole iterations."""
 
@@ -76,6 +83,7 @@ class CheckpointRef(Struct, frozen=True):
     size_bytes: int = 0  # of the objects that a later checkpoint replaces; 0 if not known
     unused_libraries: tuple[str, ...] = ()  # as in its manifest
     running_s: float | None = None  # for how long its attempt had iterated
+    ending: Ending | None = None  # in a program's final checkpoint
 
     @property
     def job(self) -> str:

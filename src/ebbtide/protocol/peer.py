@@ -6,14 +6,16 @@ may overtake one another, so a receiver keeps any that has come early.
 
 An **epoch** is a run of iterations with one partition map. The coordinator announces each iteration's epoch once, one
 iteration ahead: `Go` for k+1 leaves when every member has finished k-1. So no worker has to wait for the announcement,
-and no two workers are more than one iteration apart.
+and no two workers are more than one iteration apart. Only at a boundary where ranks are held does the `Go` come later:
+see `runtime/coordinator/holds.py`.
 """
 
 from msgspec import Struct, field
 
 from ebbtide.autoscale.priority import Priority
 from ebbtide.job.engine.collectives import CollectiveResult, Contribution
-from ebbtide.protocol.control import Change
+from ebbtide.job.spec import Ending
+from ebbtide.protocol.control import Blame, Change
 from ebbtide.protocol.files import CarriedFile
 from ebbtide.store.checkpoint import Extent, Manifest, Piece
 from ebbtide.store.files import StoredFile
@@ -48,6 +50,8 @@ class SaveOrder(Struct, frozen=True, array_like=True):
 
     constants: bool  # store the blocks' constant data too, since no checkpoint has yet
     inline_bytes: int  # a part this small goes to the coordinator, which stores many as one object
+    previous: list[Extent] = []  # the images of the worker's ranks, in the checkpoint that this one follows
+    keep_from: int = 0  # as in `Directive`
 
 
 class FilesLeft(Struct, frozen=True, array_like=True):
@@ -109,6 +113,47 @@ class Proceed(_Message, frozen=True):
     iteration: int
 
 
+class EndRound(_Message, frozen=True):
+    """To a program's worker: report on this round now. The ranks run on."""
+
+    iteration: int
+
+
+class OpenPlacement(_Message, frozen=True):
+    """Get segments and listeners ready for the ranks to go on with these owners. Answered by `PlacementOpen`."""
+
+    number: int  # never used twice in an attempt, since keys are derived from it
+    owners: list[int]
+
+
+class Hold(_Message, frozen=True):
+    """Every member is at a boundary. Drain the ranks, and capture some or all of them. Answered by `Held`."""
+
+    number: int
+    movers: list[int]  # the ranks that are to move; if there are none, the hold is for a checkpoint
+    images: bool  # that checkpoint is to hold the ranks whole, and not only their states
+
+
+class Attach(_Message, frozen=True):
+    """The ranks go on in this placement. It ends a hold, and comes after whatever was made of that hold."""
+
+    number: int
+    contacts: dict[int, bytes]  # from each worker's `PlacementOpen`
+
+
+class PassFence(_Message, frozen=True):
+    """Every rank has sent `AtFence`."""
+
+    fence: int
+    values: dict[str, str]
+
+
+class Halt(_Message, frozen=True):
+    """The program is cut short. Kill its ranks, and vote to stop."""
+
+    ending: Ending
+
+
 class SaveStates(_Message, frozen=True):
     """The job stands still before `iteration`, so that it can be suspended. Its `Go` may still follow at any time."""
 
@@ -165,6 +210,43 @@ class Ready(_Message, frozen=True):
     handoff_id: int
 
 
+class Unready(_Message, frozen=True):
+    """The worker's machine cannot run a rank that `Prepare` has named."""
+
+    handoff_id: int
+    cause: str
+
+
+class PlacementOpen(_Message, frozen=True):
+    """The worker has opened its part of a placement, and has restored all its ranks."""
+
+    number: int
+    contact: bytes
+
+
+class Held(_Message, frozen=True):
+    """The worker's ranks are captured, unless there is a `refusal`."""
+
+    number: int
+    refusal: str | None
+
+
+class AtFence(_Message, frozen=True):
+    """A rank waits for all others to come as far, and brings them these values."""
+
+    block: int
+    fence: int
+    values: dict[str, str]
+
+
+class Crashed(_Message, frozen=True):
+    """One of the worker's ranks was killed, has lost a link, or cannot be restored. The attempt must end."""
+
+    cause: str
+    blame: Blame
+    is_unfit: bool = False  # the next attempt should avoid the worker's machine
+
+
 class Delayed(_Message, frozen=True):
     """`Ready` may take this much longer, since blocks are being built or new workers are warming up."""
 
@@ -193,6 +275,9 @@ class Done(_Message, frozen=True):
     turns: int = 0  # stretches of computing, each ended by a wait for other workers
     sent_bytes: int = 0  # to other workers
     memory_bytes: int = 0  # the worker's own memory; in some iterations only
+    progressed: bool = True  # one of a program's ranks has computed, sent, received or printed in this round
+    statuses: dict[int, int] = {}  # of a program's ranks that have ended, in this round or before
+    ending: Ending | None = None  # why the program is cut short, in every round from then on
 
 
 class Blocked(_Message, frozen=True):
@@ -359,6 +444,14 @@ class Prefetch(_Message, frozen=True):
     may_build: bool = True  # before the block itself comes
 
 
+class Lacking(_Message, frozen=True):
+    """Answers a `Prefetch`: the rank's future machine needs more, which another `Prefetch` is to bring."""
+
+    handoff_id: int
+    block: int
+    what: bytes
+
+
 class Move(_Message, frozen=True):
     """Heads a payload: a block's state and variables, to compute `iteration` from, and then its belongings."""
 
@@ -419,6 +512,8 @@ class Succeed(_Message, frozen=True):
     save_in_s: float
     bandwidth: tuple[float, bool]  # how slow moves have been, and whether any was timed
     eligible_s: float = 0.0  # until the job is within its claim again
+    placement: int = 0  # the highest number used
+    fence: int = 0  # the first that has not been passed
     files_left: list[FilesLeft] = []  # which no checkpoint lists yet
     unpublished: Unpublished = field(default_factory=Unpublished)
 
@@ -428,6 +523,12 @@ PeerMessage = (
     | Go
     | Resolve
     | Proceed
+    | EndRound
+    | OpenPlacement
+    | Hold
+    | Attach
+    | PassFence
+    | Halt
     | SaveStates
     | SaveFinalStates
     | Finish
@@ -435,6 +536,11 @@ PeerMessage = (
     | GiveUpSave
     | Probe
     | Ready
+    | Unready
+    | PlacementOpen
+    | Held
+    | AtFence
+    | Crashed
     | Delayed
     | Contribute
     | Done
@@ -457,6 +563,7 @@ PeerMessage = (
     | Wake
     | Slice
     | Payload
+    | Lacking
     | Warmed
     | Acknowledge
     | BulkPort

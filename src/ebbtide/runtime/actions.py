@@ -5,12 +5,13 @@ A shell carries actions out in order. In particular a `Note` is written before a
 
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from ebbtide.job.spec import CheckpointRef
+from ebbtide.launcher.interface import Order, RankCopy
 from ebbtide.protocol.control import JobReport
 from ebbtide.protocol.files import CarriedFile
-from ebbtide.protocol.peer import Fragment, Move, PeerMessage, Place, Prefetch, WarmUp
+from ebbtide.protocol.peer import Fragment, Go, Move, PeerMessage, Place, Prefetch, SaveOrder, WarmUp
 from ebbtide.runtime.worker.file_copies import FileCopy
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.checkpoint import Draft, Extent, Kind, Manifest, Piece
@@ -104,6 +105,40 @@ class Fetch:
 
 
 @dataclass(slots=True)
+class OrderRanks:
+    """Give an order to the worker's ranks."""
+
+    order: Order
+
+
+@dataclass(slots=True)
+class StorePart:
+    """Upload a worker's part of a checkpoint. Answered by `on_stored`, after any number of `on_store_delayed`."""
+
+    iteration: int
+    order: SaveOrder
+    pieces: list[Piece] = field(default_factory=list)  # output and the result, which no other checkpoint will hold
+    copies: Sequence[RankCopy] = ()
+    files: list[object] = field(default_factory=list)
+    copy_s: float = 0.0
+
+    @property
+    def size(self) -> int:
+        """At most how many bytes there are to upload, besides files."""
+        data = [piece.data for piece in self.pieces]
+        data += filter(None, (copy.saved.image.pages if copy.saved else copy.state for copy in self.copies))
+        return sum(one.nbytes for one in data)
+
+
+@dataclass(slots=True)
+class FetchRanks:
+    """Read these ranks from the checkpoint that a `Go` names. Answered by `on_fetched` or `on_damaged`."""
+
+    go: Go
+    ranks: list[int]
+
+
+@dataclass(slots=True)
 class SendReport:
     """Send a report to the controller."""
 
@@ -154,4 +189,5 @@ WorkerAction = Send | Stream | Connect | Note | SendPayload | Copy | Store | Sto
 CoordinatorAction = (
     Send | Connect | Note | SendReport | FetchManifest | Commit | WriteMarker | DiscardRolledBack | Sweep
 )
-Action = WorkerAction | CoordinatorAction
+RankWorkerAction = Send | Connect | Note | SendPayload | OrderRanks | StorePart | FetchRanks
+Action = WorkerAction | RankWorkerAction | CoordinatorAction

@@ -28,9 +28,12 @@ If the assignment names another coordinator, that one takes over at a later boun
 The other modules
     rounds.py        the iterations in progress, and which workers have finished them
     checkpointer.py  when to take a checkpoint, and the one in progress; unrecorded.py holds it until it is recorded
+    holds.py         drains and captures ranks that are processes, before a wave or a checkpoint is announced
+    fences.py        the exchanges in which all ranks wait for each other, such as PMI's
+    program.py       whether an MPI program gets anywhere, and its exit status
     file_list.py     the job's files in each checkpoint, and who gets them back at a restore
     notices.py       saves before a preempted machine ends, or gives up a save that would hold the job on it
-    meter.py         turns the workers' timings into input for the performance model
+    meter.py         turns the workers' timings into input for the performance model; work_units.py does a program's
     claim.py         the job's priority for shared cores
     watchdog.py      detects deadlocks and stalls
     shell.py         the sockets, store and clock; no other module here does I/O

@@ -34,7 +34,7 @@ from ebbtide.runtime.coordinator.rounds import EpochLayout
 from ebbtide.runtime.coordinator.unrecorded import Unrecorded
 from ebbtide.store.blobs import means_full
 from ebbtide.store.checkpoint import Draft, Extent, Manifest, Piece
-from ebbtide.store.files import StoredFile, streams_of
+from ebbtide.store.files import StoredFile
 from ebbtide.transport.pacing import UploadPriority
 
 COPY_SHARE = 0.005  # the share of a worker's core that copying and storing may take
@@ -125,7 +125,7 @@ class Checkpointer:
         self._kept = {iteration: manifest for iteration, manifest in self._kept.items() if iteration >= keep_from}
         if (oldest := self._kept.get(keep_from)) is None:
             return Sweep(keep_from)
-        before, self._swept_streams = self._swept_streams, streams_of(oldest.files)
+        before, self._swept_streams = self._swept_streams, oldest.streams
         replaced = bool(self._swept_streams) if before is None else not before <= self._swept_streams
         return Sweep(keep_from, oldest if replaced else None, directive.keeps_output)
 
@@ -200,16 +200,30 @@ class Checkpointer:
         return min(wanted_at, self.due_at + max(self.interval_s, self._gap_s, for_move_s))
 
     def order(
-        self, iteration: int, members: list[int], stopped: bool = False, leavers: Iterable[tuple[int, int]] = ()
+        self,
+        iteration: int,
+        members: list[int],
+        stopped: bool = False,
+        leavers: Iterable[tuple[int, int]] = (),
+        final: bool = False,
     ) -> SaveOrder:
         """Begins a checkpoint. `stopped` says that the iterations are over.
 
+        The one after the final states is final. With `final` this one is, though none has held the final states.
         `leavers` are former members that have yet to send `Cleared`, each with the boundary that it is for.
         """
-        final = self.result_ordered = self.has_final_states
+        final = self.result_ordered = final or self.has_final_states
         self._save = _Save(iteration, final, stopped, set(members), set(leavers))
         constants = not final and (self.base is None or self.base.term == ORIGIN_TERM)
         return SaveOrder(constants, INLINE_BYTES // len(members))
+
+    def share_out(self, save: SaveOrder, layout: EpochLayout, keep_from: int) -> dict[int, SaveOrder]:
+        """Each member's order. It names the last images of that member's ranks, so that only changes are stored."""
+        previous: dict[int, list[Extent]] = {task: [] for task in layout.members}
+        for extent in self.base.extents if self.base and self.base.term != ORIGIN_TERM else ():
+            if extent.kind == "image":
+                previous[layout.epoch.owners[extent.block]].append(extent)
+        return {task: replace(save, previous=images, keep_from=keep_from) for task, images in previous.items()}
 
     def pace_upload(self, now: float, awaited: bool, moving: bool, leaving: bool, job_bytes: float) -> list[Send]:
         """Tells the workers, on any change, how much of the network a large upload may take.
@@ -287,9 +301,8 @@ class Checkpointer:
             self._save = self.trouble = None
             return None
         self.unpublished = Unpublished()
-        if save.final:
-            assert self.base
-            save.extents += self.base.blocks
+        if self.base and self.has_final_states:
+            save.extents += (extent for extent in self.base.blocks if extent.kind != "image")
         facts = save.final, save.stopped, save.unused_libraries, self.files.at_boundary(save.iteration, save.files)
         return Draft(save.iteration, self._attempt, pieces, save.extents, self.base, save.model, *facts)
 

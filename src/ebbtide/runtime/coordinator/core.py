@@ -7,8 +7,12 @@ no others. If a needed task is lost, the coordinator reports the attempt as brok
 For a suspension, the coordinator holds the next `Go` back, and saves while the blocks stand still. So a resumed job
 repeats no step. The job goes on if the suspension is called off, or if the controller goes away.
 
+Ranks that are processes are also held for each wave of moves and each checkpoint: see holds.py. A program has no steps,
+so the coordinator ends a round at each tick, unless the last one brought no progress.
+
 Finishing takes two checkpoints. The first saves the final states. Only then does the job's `result` run, and the second
-adds what it returned. An attempt that is restored from the first goes straight to the result.
+adds what it returned. An attempt that is restored from the first goes straight to the result. A program has only
+the second, which holds its files and output.
 
     waiting ──first directive, as founder──> starting ──> running ──> finishing
        └──Succeed──────────────────────────────────────────┘ └──> succeeded (another coordinator has taken over)
@@ -19,14 +23,18 @@ import math
 from msgspec import structs
 
 from ebbtide.job.engine.collectives import when
-from ebbtide.job.spec import CheckpointRef, JobSpec
+from ebbtide.job.spec import CheckpointRef, Ending, JobSpec
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import Broken, Directive, Phase, TaskOrder
 from ebbtide.runtime.actions import Commit, Connect, CoordinatorAction, Note, Send
 from ebbtide.runtime.coordinator.checkpointer import Checkpointer
 from ebbtide.runtime.coordinator.claim import JobClaim
+from ebbtide.runtime.coordinator.fences import Fences
+from ebbtide.runtime.coordinator.handoff import Wave
+from ebbtide.runtime.coordinator.holds import Hold, Holds, Purpose, Stage
 from ebbtide.runtime.coordinator.meter import Meter
 from ebbtide.runtime.coordinator.notices import Notices
+from ebbtide.runtime.coordinator.program import DEADLOCK_S, DEADLOCK_STATUS, SHORTEST_ROUND_S, ProgramRun
 from ebbtide.runtime.coordinator.reconfiguration import Reconfiguration
 from ebbtide.runtime.coordinator.reporting import Reporter
 from ebbtide.runtime.coordinator.rounds import EpochLayout, Round, Rounds
@@ -37,6 +45,7 @@ from ebbtide.transport.link import UNANSWERED
 
 CONTROLLER_AWAY_S = 5.0  # with no directive for this long, the controller is taken to be away
 HOLD_S = 15.0  # a job that is being suspended stands still for this long with no controller, which covers a takeover
+CAUSE_S = 2.0  # a rank that aborts also breaks its links, so a broken link waits this long for the better cause
 
 
 class Coordinator:
@@ -52,12 +61,15 @@ class Coordinator:
         self._created_at = self._directive_heard_at = now
         self._is_past_limit = False  # on time or cost, with no controller there to suspend the job
         self._owes_checkpoint = False  # of the work up to that limit
-        self._held_at: int | None = None  # the iteration whose `Go` is held back for a suspension
+        self._held_at: int | None = None  # the iteration whose `Go` is held back
+        self._has_processes, self._is_program = spec.runtime == "processes", spec.program is not None
+        self._broken_link: tuple[str, float] | None = None  # between two ranks: the cause, and when it was heard of
         self._out: list[CoordinatorAction] = []
 
         self.rounds = Rounds(now)
         self.reconfig = Reconfiguration(order.task, self._out)
         self.checkpointer = Checkpointer(order.term, speed)
+        self._holds, self._fences, self._program = Holds(self._out), Fences(spec.blocks), ProgramRun()
         self._meter = Meter(spec, speed)
         self._claim = JobClaim(speed, now)
         self._notices = Notices()
@@ -84,6 +96,10 @@ class Coordinator:
         offer, rounds = self.checkpointer.unrecorded.offer, self.rounds
         is_at_offer = offer is not None and offer.iteration == rounds.iteration and rounds.current is None
         return self.live and (self.checkpointer.result_ordered or not is_at_offer)
+
+    @property
+    def unsavable(self) -> str | None:
+        return self._holds.unsavable
 
     def take_actions(self) -> list[CoordinatorAction]:
         actions = self._out[:]
@@ -115,7 +131,7 @@ class Coordinator:
                 if not self._on_done(now, sender, message):
                     return
             case peer.Blocked() | peer.Listening():
-                self._watchdog.answered(sender, message)
+                self._on_probe_answered(sender, message)
                 return
             case peer.AwaitsStore():
                 self._watchdog.awaits_store(now)
@@ -126,6 +142,17 @@ class Coordinator:
             case peer.Delayed():
                 self.reconfig.extend_deadline(message.handoff_id, now + message.for_s)
                 return
+            case peer.AtFence():
+                self._fences.add(message)
+                self._review_fence()
+                return
+            case peer.Unready():
+                self.reconfig.unready(sender, message)
+            case peer.PlacementOpen() | peer.Held():
+                if not self._holds.add(now, sender, message):
+                    return
+            case peer.Crashed():
+                self._on_crashed(now, sender, message)
             case peer.Cleared():
                 self._out.append(Note("cleared", {"iteration": message.iteration, "seat": sender}))
                 self.reconfig.cleared(sender, message, self._meter)
@@ -175,7 +202,8 @@ class Coordinator:
     def on_committed(self, now: float, ref: CheckpointRef, manifest: Manifest) -> None:
         facts = {"iteration": ref.iteration, "key": ref.key, "final": ref.final, "digest": manifest.digest}
         self._out.append(Note("offer", facts))
-        ref = structs.replace(ref, running_s=self._reporter.running_s(now))
+        ending = self._program.ending if self._is_program and ref.final else None
+        ref = structs.replace(ref, running_s=self._reporter.running_s(now), ending=ending)
         self._out += self.checkpointer.committed(now, ref, manifest)
         self._review(now)
 
@@ -206,6 +234,8 @@ class Coordinator:
         if self.live:
             self._check_limit(now)
             self._check_progress(now)
+        if self.live and self._is_program:
+            self._end_timed_round(now)
         self._out += self.checkpointer.unrecorded.tick()
         heartbeat = self._reporter.tick(self._directive.report_every if self._directive else 1)
         if heartbeat and self.live and self.phase != "starting":
@@ -243,6 +273,8 @@ class Coordinator:
         self._out.append(Send(layout.members, peer.Prepare(0, places, [], {}, [])))
         go = self._claim.with_priority(peer.Go(first, 0, layout.epoch), now, model, len(layout.members))
         self._out += checkpointer.start(now, go, layout)
+        if self._has_processes:
+            self._holds.place(layout)
         if checkpointer.base:
             self._reporter.start_clock(now)
         if checkpointer.has_final_states:
@@ -254,7 +286,7 @@ class Coordinator:
         self.phase = "running"
         self.rounds.start(now, layout)
         _, silence_s, sleep_s = self._meter.model.waits_s
-        self._watchdog = Watchdog(now, self._stall_s, silence_s, sleep_s)
+        self._watchdog = Watchdog(now, self._stall_s, silence_s, sleep_s, DEADLOCK_S * self._is_program)
 
     def _on_message_while_not_in_charge(self, now: float, sender: int, message: peer.PeerMessage) -> None:
         if self.phase == "succeeded":
@@ -272,6 +304,7 @@ class Coordinator:
         self._reporter.start_clock(now - state.running_s)
         self._meter.restore(state.model)
         self._claim.restore(now + state.eligible_s)
+        self._holds.placement_number, self._fences.number = state.placement, state.fence
         self._take_charge(now, self.reconfig.layout)
         self._schedule_or_hold(now, state.epoch.first + 1)
         self._apply_directive(now)
@@ -283,12 +316,13 @@ class Coordinator:
         running_s = self._reporter.running_s(now)
         assert running_s is not None
         self.phase = "succeeded"
-        self._succession.hand_over(now, running_s, self._meter.model.snapshot(), self._claim.eligible_s(now))
+        model, eligible_s = self._meter.model.snapshot(), self._claim.eligible_s(now)
+        self._succession.hand_over(now, running_s, model, eligible_s, self._holds.placement_number, self._fences.number)
 
     # The iterations.
 
     def _schedule_or_hold(self, now: float, iteration: int) -> None:
-        if iteration > 0 and self._is_suspending(now):
+        if iteration > 0 and (self._plan_hold(now, iteration) if self._has_processes else self._is_suspending(now)):
             self._held_at = iteration
         else:
             self._schedule(now, iteration)
@@ -312,23 +346,34 @@ class Coordinator:
             checkpointer.reach(now, self._meter.model.snapshot())
             self._out += [Note("held", {"iteration": iteration}), Send(members, peer.SaveStates(iteration, save))]
 
-    def _schedule(self, now: float, iteration: int) -> None:
-        """Sends the `Go` for an iteration while the one before it runs. This fixes the iteration's epoch for good."""
-        reconfig, old = self.reconfig, self.reconfig.layout
+    def _schedule(self, now: float, iteration: int, wave: Wave | None = None) -> None:
+        """Sends the `Go` for an iteration while the one before it runs. This fixes the iteration's epoch for good.
+
+        `wave` is the moves for which ranks have been captured.
+        """
+        reconfig, checkpointer, old, was_held = (
+            self.reconfig,
+            self.checkpointer,
+            self.reconfig.layout,
+            self._holds.current,
+        )
         epoch = save = None
         if iteration > 0:
-            epoch = reconfig.next_epoch(iteration, self._meter, may_succeed=self.checkpointer.all_recorded)
+            wave = wave if self._has_processes else reconfig.next_wave(self._meter)
+            epoch = reconfig.next_epoch(iteration, wave, self._meter, checkpointer.all_recorded and not was_held)
         layout = reconfig.layout
         if layout.epoch.coordinator == self._task:
-            save = self._order_checkpoint(now, iteration, old.members)
-            self.rounds.open(iteration, Round(layout, disturbed=bool(epoch or save)))
+            if not self._has_processes and self._is_checkpoint_due(now, iteration, old.members):
+                self._owes_checkpoint = False
+                save = checkpointer.order(iteration, old.members, leavers=self._leavers(old.members))
+            self.rounds.open(iteration, Round(layout, disturbed=bool(epoch or save or was_held)))
         tasks = sorted({*old.members, *layout.members}) if epoch else old.members
-        save_soon, serving = self.checkpointer.near(now), not self._is_past_limit
+        save_soon, serving = checkpointer.near(now), not self._is_past_limit and not self._program.is_quiet
         go = peer.Go(iteration, layout.epoch.number, epoch, save, save_soon=save_soon, serving=serving)
         self._out.append(Send(tasks, self._claim.with_priority(go, now, self._meter.model, len(layout.members))))
 
-    def _order_checkpoint(self, now: float, iteration: int, members: list[int]) -> peer.SaveOrder | None:
-        """Orders a checkpoint at the boundary before `iteration`, if one is due."""
+    def _is_checkpoint_due(self, now: float, iteration: int, members: list[int]) -> bool:
+        """Whether to take a checkpoint at the boundary before `iteration`."""
         reconfig, checkpointer, directive = self.reconfig, self.checkpointer, self._directive
         worker_bytes = self._meter.sizes.sum() / len(members)
         due = checkpointer.due(now, reconfig.resizing(iteration), worker_bytes, reconfig.lengthy)
@@ -336,10 +381,7 @@ class Coordinator:
         staying = {*pending.workers, pending.coordinator} if pending else tasks
         due |= self._notices.calls_for_save(now, tasks, staying, checkpointer.copied_at, checkpointer.store_s)
         may_save = iteration > 0 and checkpointer.may_begin and not checkpointer.has_stored(iteration)
-        if not (directive and may_save and (due or self._owes_checkpoint)):
-            return None
-        self._owes_checkpoint = False
-        return checkpointer.order(iteration, members, leavers=self._leavers(members))
+        return directive is not None and may_save and (due or self._owes_checkpoint)
 
     def _give_up_late_checkpoint(self, now: float) -> None:
         """Gives up the checkpoint in progress, if that alone ties the job to a machine which is about to end."""
@@ -355,7 +397,10 @@ class Coordinator:
 
     def _on_done(self, now: float, sender: int, done: peer.Done) -> bool:
         """Returns whether the message ended a round."""
-        self._watchdog.progressed()
+        if done.progressed:
+            self._watchdog.progressed()
+        self._program.add(done)
+        self._halt(done.ending)
         self._out += self.rounds.add(sender, done)
         self._meter.describe(done)
         any_ended = False
@@ -366,7 +411,9 @@ class Coordinator:
 
     def _end_round(self, now: float, ended: Round) -> None:
         reconfig, checkpointer, iteration = self.reconfig, self.checkpointer, self.rounds.iteration
-        self._watchdog.next_round()
+        self._program.is_quiet = iteration != peer.SETUP and not any(done.progressed for done in ended.dones.values())
+        if not self._program.is_quiet:
+            self._watchdog.next_round()
         self._claim.charge(now, ended)
         if ended.final or iteration == peer.SETUP:
             self._meter.observe_setup(ended, now - self._created_at)
@@ -415,6 +462,7 @@ class Coordinator:
 
     def _begin_finishing(self, now: float) -> None:
         self.phase, self._held_at = "finishing", None
+        self._holds.release(now, self.reconfig.layout)
         self._reporter.stop_clock(now)
         self.rounds.cancel()
 
@@ -425,15 +473,129 @@ class Coordinator:
         if self.checkpointer.has_final_states and not self.checkpointer.all_recorded and self._is_suspending(now):
             return  # or `result` would be cut short, and run again
         layout, iteration = self.reconfig.layout, self.rounds.iteration
-        save = self.checkpointer.order(iteration, layout.members, stopped=True)
+        hold = None
+        if self._has_processes and not self._is_program and not self.checkpointer.has_final_states:
+            if (hold := self._capture_final_states(now)).stage is not Stage.CAPTURED:
+                return
+            if hold.images:
+                self._save_captured(now, hold, stopped=True)
+                self._holds.release(now, layout)
+                return
+        save = self.checkpointer.order(iteration, layout.members, stopped=True, final=self._has_processes)
         self.checkpointer.reach(now, self._meter.model.snapshot())
         if self.checkpointer.result_ordered:
             self.rounds.open(iteration, Round(layout, final=True))
             self._out.append(Send(layout.members, peer.Finish(iteration, save)))
         else:
             self._out.append(Send(layout.members, peer.SaveFinalStates(iteration, save)))
+        self._holds.release(now, layout)
+
+    # Holding ranks that are processes.
+
+    def _plan_hold(self, now: float, iteration: int) -> bool:
+        """Returns whether the ranks are to be held before `iteration`. Moves and checkpoints take turns."""
+        holds, reconfig, is_suspending = self._holds, self.reconfig, self._is_suspending(now)
+        names_successor = reconfig.awaits_succession and self.checkpointer.all_recorded and not is_suspending
+        if self._program.abort or names_successor:
+            return False
+        saves = is_suspending or self._is_checkpoint_due(now, iteration, reconfig.layout.members)
+        saves &= holds.may_try(now, Purpose.SAVE)
+        may_move = holds.may_try(now, Purpose.MOVE) and not is_suspending
+        wave = (
+            reconfig.next_wave(self._meter) if may_move and (holds.last_purpose is Purpose.SAVE or not saves) else None
+        )
+        if wave or saves:
+            holds.plan(iteration, reconfig.layout, wave)
+        return holds.current is not None
+
+    def _review_held_ranks(self, now: float, hold: Hold) -> None:
+        """Has the ranks captured once they stand at the boundary, uses the capture, and then lets them go on."""
+        reconfig, checkpointer, is_suspending = self.reconfig, self.checkpointer, self._is_suspending(now)
+        stands = self.rounds.iteration == hold.iteration
+        if hold.wave:
+            is_wanted, may_begin = hold.wave.handoff is reconfig.handoff, True
+        else:
+            is_wanted = is_suspending or checkpointer.may_begin
+            may_begin = checkpointer.all_recorded or not is_suspending
+        if is_wanted := is_wanted and not self._program.abort:
+            self._holds.advance(now, stands and may_begin and not reconfig.unacknowledged)
+            if hold.stage is Stage.CAPTURED and not hold.wave:
+                self._save_captured(now, hold)
+            awaits_record = hold.stage is Stage.SAVING and is_suspending and not checkpointer.all_recorded
+            hold.was_suspended |= awaits_record
+            if hold.stage in (Stage.PLANNED, Stage.CAPTURING) or awaits_record:
+                return
+        if hold.wave and hold.stage is Stage.REFUSED:
+            reconfig.refused(now, hold.wave, hold.refusal, self._meter)
+        self._held_at = None
+        self._schedule(now, hold.iteration, hold.wave if hold.stage is Stage.CAPTURED else None)
+        self._holds.release(now, reconfig.layout)
+        if hold.was_suspended:
+            self.rounds.restart_clock(now)
+        if stands:
+            self._begin_round(now)
+
+    def _save_captured(self, now: float, hold: Hold, stopped: bool = False) -> None:
+        checkpointer, kind = self.checkpointer, peer.SaveFinalStates if stopped else peer.SaveStates
+        hold.stage, self._owes_checkpoint = Stage.SAVING, False
+        save = checkpointer.order(hold.iteration, hold.layout.members, stopped)
+        checkpointer.reach(now, self._meter.model.snapshot())
+        orders = checkpointer.share_out(save, hold.layout, self._directive.keep_from if self._directive else 0)
+        self._out += [Send([task], kind(hold.iteration, order)) for task, order in orders.items()]
+
+    def _capture_final_states(self, now: float) -> Hold:
+        """Ranks that cannot be saved whole still give their states. Those are stored only with the result, since a job
+        that went on from states alone might lack something."""
+        holds, layout, iteration = self._holds, self.reconfig.layout, self.rounds.iteration
+        hold = holds.current or holds.plan(iteration, layout)
+        holds.advance(now, may_capture=True)
+        if hold.stage is Stage.REFUSED and hold.images:
+            holds.release(now, layout)
+            hold = holds.plan(iteration, layout, images=False)
+            holds.advance(now, may_capture=True)
+        elif hold.stage is Stage.REFUSED:
+            self.broken = Broken(f"its final states cannot be saved: {hold.refusal}", blame="job")
+        return hold
+
+    def _review_fence(self) -> None:
+        if self._holds.are_detached or not self._fences.waiting:
+            return
+        if message := self._fences.take_complete():
+            self._out.append(Send(self.reconfig.layout.members, message))
+        else:
+            self._halt(self._program.early_end())
+
+    # A program's rounds and its end.
+
+    def _end_timed_round(self, now: float) -> None:
+        """A quiet program gets a boundary only if one is asked for, so that hanging never looks like progress."""
+        current = self.rounds.current
+        if self.phase != "running" or current is None or self.rounds.age_s(now) < SHORTEST_ROUND_S:
+            return
+        if not self._program.is_quiet or self.reconfig.pending or self._is_suspending(now):
+            self._out.append(Send(current.layout.members, peer.EndRound(self.rounds.iteration)))
+
+    def _halt(self, ending: Ending | None) -> None:
+        if ending and self._program.abort is None:
+            self._program.abort = ending
+            self._out.append(Send(self.reconfig.layout.members, peer.Halt(ending)))
+
+    def _on_probe_answered(self, sender: int, answer: peer.Blocked | peer.Listening) -> None:
+        self._watchdog.answered(sender, answer)
+        if isinstance(answer, peer.Listening):
+            self._program.is_quiet &= not answer.working
+        elif answer.waits and self._program.is_quiet:
+            self._halt(self._program.early_end())
 
     # Failures, and what the controller is told.
+
+    def _on_crashed(self, now: float, sender: int, crash: peer.Crashed) -> None:
+        if crash.is_unfit:
+            self.reconfig.unreachable = [sender]
+        if crash.is_unfit or crash.blame != "machine":
+            self.broken = Broken(crash.cause, blame=crash.blame)
+        else:
+            self._broken_link = self._broken_link or (crash.cause, now)
 
     def _check_limit(self, now: float) -> None:
         limit_s = self._directive.limit_s if self._directive else None
@@ -447,6 +609,9 @@ class Coordinator:
     def _check_progress(self, now: float) -> None:
         current, iteration = self.rounds.current, self.rounds.iteration
         controller_away = now - self._directive_heard_at > CONTROLLER_AWAY_S
+        if self._broken_link and now > self._broken_link[1] + CAUSE_S and not self._program.abort:
+            self.broken = Broken(self._broken_link[0])
+            return
         if is_held := self._held_at == iteration:
             self._watchdog.rests(members := self.reconfig.layout.members)
             self._out.append(Send(members, peer.Probe(self._watchdog.probe_id, iteration, serving=False)))
@@ -461,7 +626,12 @@ class Coordinator:
         finding = self._watchdog.tick(now, current, self._meter.iteration_s, guaranteed)
         if isinstance(finding, Deadlock):
             waits = "\n  ".join(finding.waits)
-            self.failed = f"deadlock in {when(iteration)}: the blocks' calls do not match\n  {waits}"
+            if self._is_program:
+                self._halt(
+                    Ending(DEADLOCK_STATUS, f"deadlock: every rank waits, and no message is on its way\n  {waits}")
+                )
+            else:
+                self.failed = f"deadlock in {when(iteration)}: the blocks' calls do not match\n  {waits}"
         elif isinstance(finding, Stall) and is_held:
             self.broken = Broken(f"its blocks were not copied in {self._stall_s:g} s (the job's stall_s)", blame="job")
         elif isinstance(finding, Stall):
@@ -502,7 +672,7 @@ class Coordinator:
     def _review(self, now: float, heartbeat: bool = False) -> None:
         """Runs after an event: takes any step that has become possible, releases tasks, and reports what changed."""
         reconfig, checkpointer, directive = self.reconfig, self.checkpointer, self._directive
-        if self.live and self._held_at is not None:
+        if self.live and self._held_at is not None and not self._has_processes:
             self._review_hold(now, self._held_at)
         if self.live:
             if self.phase == "running" and not self.rounds.in_first:
@@ -510,6 +680,9 @@ class Coordinator:
                 self._give_up_late_checkpoint(now)
             elif self.phase == "finishing" and checkpointer.idle and not checkpointer.result_ordered:
                 self._order_closing_checkpoint(now)
+            if self.phase == "running" and self._holds.current:
+                self._review_held_ranks(now, self._holds.current)
+            self._review_fence()
             if directive:
                 self._out += checkpointer.make_room(directive)
             awaited = self.phase == "finishing" or bool(directive and directive.save_now)

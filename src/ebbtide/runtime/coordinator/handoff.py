@@ -43,6 +43,7 @@ class Handoff:
     moved_blocks: int = 0
     lengthy: bool = False  # its waves will take longer than `LENGTHY_S`
     pause_s: float = 0.0
+    refused_at: float | None = None  # when its next wave was first refused
 
     @property
     def tasks(self) -> set[int]:
@@ -95,3 +96,12 @@ class Handoff:
         if self.coordinator != layout.epoch.coordinator:
             orders[self.coordinator] = Prepare(self.handoff_id, everyone, sorted(self.workers), {}, [])
         return orders
+
+
+@dataclass(frozen=True)
+class Wave:
+    """The moves that a handoff would make at one boundary. Nothing is fixed until their epoch is announced."""
+
+    handoff: Handoff
+    owners: NDArray[np.int32]  # after those moves
+    expected_s: float

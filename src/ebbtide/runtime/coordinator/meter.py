@@ -11,6 +11,7 @@ from ebbtide.model.timing import Phases
 from ebbtide.protocol.control import Directive
 from ebbtide.protocol.peer import Done, Place
 from ebbtide.runtime.coordinator.rounds import EpochLayout, Round
+from ebbtide.runtime.coordinator.work_units import Timed, WorkUnits
 
 SMOOTHING = 0.1
 
@@ -28,6 +29,7 @@ class Meter:
         self._timings = np.ones((1, spec.blocks), np.float32)
         self._overhead_s: float | None = None
         self._unexplained_s = 0.0  # the usual wall time beyond the critical path, less the wait for cores
+        self._units = WorkUnits(speed) if spec.program else None
         self._placed: EpochLayout | None = None
         self._ideal_s: float | None = None  # the latest of the workers' critical-path clocks after the last round
 
@@ -70,6 +72,7 @@ class Meter:
             self._placed = layout
             self.model.place(layout.owners, {task: places[task].machine for task in layout.members})
         cold = layout is not before and not set(before.members if before else ()).issuperset(layout.members)
+        cold &= self._spec.runtime != "processes"  # a rank takes what it has compiled with it
         timings, busiest_s, timed_s = layout.timings(current.dones)
         ideal_s = self._critical_path_s(current) or timed_s
         dones = current.dones.values()
@@ -86,7 +89,8 @@ class Meter:
             max(done.memory_bytes for done in dones),
         )
         scaled, messages_s = timings * np.float32(speed), (ideal_s - timed_s) * speed
-        doubted_s = self.model.observe(wall_s * speed, scaled, current.disturbed, messages_s, cold, usage)
+        timed = Timed(wall_s * speed, scaled, current.disturbed, messages_s, cold, usage)
+        doubted_s = sum(self.model.observe(*one) for one in (self._units.add(timed) if self._units else [timed]))
         self._timings, self.iteration_s = timings, wall_s
         overhead_s = wall_s - core_wait_s - busiest_s + doubted_s / speed
         usual_s = overhead_s if self._overhead_s is None else self._overhead_s

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import Assignment, Change, Directive
 from ebbtide.runtime.actions import Connect, CoordinatorAction, Note, Send
-from ebbtide.runtime.coordinator.handoff import Handoff, Step
+from ebbtide.runtime.coordinator.handoff import Handoff, Step, Wave
 from ebbtide.runtime.coordinator.meter import Meter
 from ebbtide.runtime.coordinator.rounds import EpochLayout, Rounds
 from ebbtide.runtime.coordinator.waves import SHORTEST_WAVE_S, BandwidthModel
@@ -19,6 +19,7 @@ from ebbtide.transport.sockets import split_address
 # The time allowed for preparing, besides a few iterations. It doubles after each miss, since blocks may be slow to
 # build.
 PREPARE_S = 20.0
+REFUSED_S = 10.0  # a handoff is dropped once its ranks have refused to move for this long
 CHANGES_KEPT = 8
 LENGTHY_S = 10.0  # a checkpoint waits for the end of a handoff whose waves take longer
 
@@ -165,32 +166,63 @@ class Reconfiguration:
             self._out.append(Note("declined", {"plan": self.handoff.handoff_id, "reason": reason}))
             self._close_handoff(reason)
 
-    def next_epoch(self, iteration: int, meter: Meter, may_succeed: bool) -> peer.Epoch | None:
+    def unready(self, task: int, message: peer.Unready) -> None:
+        handoff = self.handoff
+        if handoff and handoff.handoff_id == message.handoff_id and handoff.step is Step.PREPARING:
+            self.unreachable = [task]
+            self._decline(f"task {task} {message.cause}")
+
+    def refused(self, now: float, wave: Wave, cause: str, meter: Meter) -> None:
+        """The wave was called off. If that goes on, the job keeps whatever map it has reached."""
+        handoff = wave.handoff
+        handoff.refused_at = now if handoff.refused_at is None else handoff.refused_at
+        if handoff is self.handoff and now - handoff.refused_at >= REFUSED_S:
+            if handoff.switching:
+                self._record_change(handoff, len(self.layout.members), self.layout.epoch.first, meter)
+            self._decline(f"its ranks cannot move: {cause}")
+
+    @property
+    def _ready_handoff(self) -> Handoff | None:
+        """The handoff, if every party is ready and it has an epoch left to announce."""
+        handoff = self.handoff
+        if handoff is None or handoff.step in (Step.ASKED, Step.PREPARING) or handoff.last is not None:
+            return None
+        return handoff
+
+    @property
+    def awaits_succession(self) -> bool:
+        """Whether all that is left of the handoff is to name the next coordinator."""
+        handoff = self._ready_handoff
+        return handoff is not None and bool((self.layout.owners == handoff.target).all())
+
+    def next_wave(self, meter: Meter) -> Wave | None:
+        """The moves that could be made at the next boundary."""
+        handoff = self._ready_handoff
+        if handoff is None or self.awaits_succession:
+            return None
+        assert handoff.target is not None
+        costs = meter.sizes, meter.costs, self._hosts(handoff)
+        return Wave(handoff, *self.bandwidth.wave(self.layout.owners, handoff.target, *costs, handoff.order))
+
+    def next_epoch(self, iteration: int, wave: Wave | None, meter: Meter, may_succeed: bool) -> peer.Epoch | None:
         """Returns the epoch that begins at `iteration`, if one does. It cannot be taken back.
 
         Each wave of moves gets an epoch. A change of coordinator gets one more, but only if `may_succeed`.
         """
         handoff, old = self.handoff, self.layout
-        if handoff is None or handoff.step in (Step.ASKED, Step.PREPARING) or handoff.last is not None:
-            return None
-        assert handoff.target is not None
-        if (old.owners != handoff.target).any():
-            hosts = self._hosts(handoff)
-            owners, wave_s = self.bandwidth.wave(
-                old.owners, handoff.target, meter.sizes, meter.costs, hosts, handoff.order
-            )
-            moved = owners != old.owners
+        if handoff and wave:
+            owners, moved = wave.owners, wave.owners != old.owners
             self.unacknowledged[iteration] = set(old.owners[moved].tolist())
-            self._waves[iteration] = wave_s, 0.0
+            self._waves[iteration] = wave.expected_s, 0.0
             if not handoff.moved_blocks:
                 handoff.first = iteration
-            handoff.moved_blocks += int(moved.sum())
+            handoff.moved_blocks, handoff.refused_at = handoff.moved_blocks + int(moved.sum()), None
             waves_left = int((owners != handoff.target).sum()) / int(moved.sum())
             handoff.lengthy |= waves_left * meter.iteration_s > LENGTHY_S
             if (owners == handoff.target).all():
                 handoff.last = iteration
             epoch = peer.Epoch(old.epoch.number + 1, iteration, owners.tolist(), self._task)
-        elif may_succeed and not self.unacknowledged:
+        elif handoff and self.awaits_succession and may_succeed and not self.unacknowledged:
             handoff.last = iteration
             epoch = peer.Epoch(old.epoch.number + 1, iteration, old.epoch.owners, handoff.coordinator)
         else:
@@ -222,8 +254,15 @@ class Reconfiguration:
         handoff.pause_s += extra_s
         if handoff.last != iteration:
             return
+        self._record_change(handoff, len(handoff.workers), iteration, meter)
+        if handoff.coordinator == self._task:
+            self._close_handoff(None)
+        else:  # the change of coordinator needs a boundary of its own, and can be dropped until then
+            handoff.step, handoff.last = Step.READY, None
+
+    def _record_change(self, handoff: Handoff, workers: int, iteration: int, meter: Meter) -> None:
         number = handoff.assignment.number if handoff.assignment else None
-        sizes = handoff.from_workers, len(handoff.workers)
+        sizes = handoff.from_workers, workers
         pause_s = max(handoff.pause_s, 0.0)
         epoch = self.layout.epoch.number
         self.changes.append(Change(epoch, number, handoff.first, *sizes, handoff.moved_blocks, pause_s))
@@ -232,10 +271,6 @@ class Reconfiguration:
         if handoff.assignment:
             self._resized_at = iteration
         meter.moved(pause_s, handoff.moved_blocks)
-        if handoff.coordinator == self._task:
-            self._close_handoff(None)
-        else:  # the change of coordinator needs a boundary of its own, and can be dropped until then
-            handoff.step, handoff.last = Step.READY, None
 
     def stop(self, iteration: int, layout: EpochLayout) -> None:
         """The job has ended under `layout`, so whatever was scheduled for `iteration` never happens."""

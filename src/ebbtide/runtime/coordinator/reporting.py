@@ -28,6 +28,9 @@ class AttemptStatus(Protocol):
     @property
     def runs_on(self) -> bool: ...
 
+    @property
+    def unsavable(self) -> str | None: ...
+
 
 class Reporter:
     """Builds each `JobReport`. It owns the attempt's running time, the last load reading and the set of held tasks."""
@@ -87,7 +90,8 @@ class Reporter:
         offer, has_newer = checkpointer.unrecorded.offer, checkpointer.unrecorded.newest is not None
         # Reporting a failure ends the job at once, so that waits until the newest checkpoint can be offered with it.
         failed = None if has_newer else status.failed
-        trouble, times = (checkpointer.trouble, status.broken, failed), (self._started_at, self._load_read_at)
+        trouble = checkpointer.trouble, status.unsavable, status.broken, failed
+        times = self._started_at, self._load_read_at
         summary = phase, seen, reconfig.settled, self.holding, offer, has_newer, trouble, times
         changed, self._reported = summary != self._reported, summary
         if not changed and not heartbeat:
@@ -113,6 +117,7 @@ class Reporter:
             has_newer=has_newer,
             runs_on=status.runs_on,
             save_trouble=checkpointer.trouble,
+            unsavable=status.unsavable,
             is_storing=checkpointer.is_storing,
             unreachable=reconfig.unreachable,
             broken=status.broken,

@@ -38,7 +38,9 @@ class Succession:
                 self._connecting = None
                 self._out.append(Send([asker], peer.Ready(handoff_id)))
 
-    def hand_over(self, now: float, running_s: float, model: bytes, eligible_s: float) -> None:
+    def hand_over(
+        self, now: float, running_s: float, model: bytes, eligible_s: float, placement: int, fence: int
+    ) -> None:
         """Sends this coordinator's state to the successor that the newest epoch names."""
         reconfig = self._reconfig
         assert reconfig.handoff and reconfig.handoff.assignment
@@ -54,6 +56,8 @@ class Succession:
             save_in_s=self._checkpointer.due_at - now,
             bandwidth=astuple(reconfig.bandwidth),
             eligible_s=eligible_s,
+            placement=placement,
+            fence=fence,
             files_left=self._checkpointer.files.left,
             unpublished=self._checkpointer.unpublished,
         )

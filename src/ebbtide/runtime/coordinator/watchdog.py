@@ -48,10 +48,15 @@ class Watchdog:
     That takes an answer from every worker, since one that computes may still hold what it has sent.
     """
 
-    def __init__(self, now: float, stall_s: float, silence_s: float = 0.0, sleep_s: float = 0.0) -> None:
-        """`silence_s` and `sleep_s` are the `longest_gaps_s` that earlier coordinators have seen."""
+    def __init__(
+        self, now: float, stall_s: float, silence_s: float = 0.0, sleep_s: float = 0.0, deadlock_s: float = 0.0
+    ) -> None:
+        """`silence_s` and `sleep_s` are the `longest_gaps_s` that earlier coordinators have seen.
+
+        A deadlock is named only once no worker has got further for `deadlock_s`.
+        """
         self.probe_id = 0
-        self._stall_s = stall_s
+        self._stall_s, self._deadlock_s = stall_s, deadlock_s
         self._ticked = now
         self._quiet_s = self._round_s = self._still_s = 0.0
         self._stalled_s = 0.0  # the part of `_round_s` in which the workers were guaranteed cores
@@ -163,9 +168,10 @@ class Watchdog:
 
         counts = None
         if answers and len(answers.keys() | current.dones.keys()) == len(current.layout.members):
-            counts = {task: (answer.sent, answer.received) for task, answer in (answers | current.dones).items()}
+            counts = {task: (answer.sent, answer.received) for task, answer in (current.dones | answers).items()}
         if counts and counts == self._before:
-            if sum(sent - received for sent, received in counts.values()) == 0:
+            have_arrived = sum(sent - received for sent, received in counts.values()) == 0
+            if have_arrived and self._silence.present_s >= self._deadlock_s:
                 waits = [wait for _, answer in sorted(answers.items()) for wait in answer.waits][:12]
                 if current.dones:
                     waits.append(f"the blocks of {len(current.dones)} workers have finished the iteration")

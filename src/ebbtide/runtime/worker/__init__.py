@@ -1,7 +1,7 @@
 """A worker: one process that holds many blocks, and computes them in turn.
 
 core.py              the state machine; shell.py connects it to I/O, and driver.py is its inner loop
-migration.py         moves blocks in a handoff; builder.py builds them ahead, and bulk_channel.py sends large ones
+migration.py         moves blocks in a handoff; builder.py builds them ahead
 copies.py            copies blocks for a checkpoint; spool.py stores large output
 workdir.py           the job's files; file_users.py finds their blocks, and open_files.py flushes them
 file_events.py       the kernel's reports of which of them are opened
@@ -16,5 +16,4 @@ file_copies.py       copies the files for a checkpoint, and stores them
 traffic.py           carries the blocks' messages and collectives; rendezvous.py carries the large messages
 shared_memory.py     does that within a machine; shared_allreduce.py is a faster path for sums of one number
 usage.py             measures what the worker has used
-lease_renewal.py     keeps the machine on while the job makes progress
 """

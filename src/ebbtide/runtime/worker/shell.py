@@ -13,17 +13,17 @@ from ebbtide.launcher.cores.table import CoreTable
 from ebbtide.launcher.cores.turns import Turns
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Action, Copy, Fetch, FetchFiles, Note, Send, SendPayload, Store, StoreFiles, Stream
+from ebbtide.runtime.bulk_channel import BulkChannel
 from ebbtide.runtime.context import TaskContext
+from ebbtide.runtime.lease_renewal import LeaseRenewal
 from ebbtide.runtime.shell import Shell
 from ebbtide.runtime.store_io import BackgroundStore, store_waits
 from ebbtide.runtime.warmup.barrier import WarmUpBarrier
 from ebbtide.runtime.worker import copies
 from ebbtide.runtime.worker.builder import Builder
-from ebbtide.runtime.worker.bulk_channel import BulkChannel
 from ebbtide.runtime.worker.core import Host, Worker
 from ebbtide.runtime.worker.driver import Driver
 from ebbtide.runtime.worker.file_copies import FileCopy
-from ebbtide.runtime.worker.lease_renewal import LeaseRenewal
 from ebbtide.runtime.worker.shared_memory import SharedMemoryTransport
 from ebbtide.runtime.worker.spool import OutputSpool
 from ebbtide.runtime.worker.usage import Queueing, Usage

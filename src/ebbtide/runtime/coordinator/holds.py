@@ -1,0 +1,183 @@
+"""Holds a job's ranks at a boundary, for one wave of moves or for one checkpoint. See journal/holding-ranks.md.
+
+A `Go` is never taken back, but a rank's snapshot may be refused. So the coordinator first keeps the `Go` back, and has
+the ranks drained and captured. It announces the epoch or the checkpoint only once every member has succeeded.
+
+    PLANNED ──every member is at the boundary: `Hold`──> CAPTURING ──every `Held`──> CAPTURED ──> SAVING
+                                                             └──a refusal, or time is up──> REFUSED
+
+However a hold ends, the ranks go on in a *placement* with a new number: new segments, links and keys. Its workers open
+it while the hold is only planned, so the ranks stand for one round trip: `Hold`, `Held`, and then `Go` with `Attach`.
+"""
+
+import math
+from dataclasses import dataclass, field
+from enum import Enum, auto
+
+import numpy as np
+
+from ebbtide.protocol import peer
+from ebbtide.runtime.actions import CoordinatorAction, Note, Send
+from ebbtide.runtime.coordinator.handoff import Wave
+from ebbtide.runtime.coordinator.rounds import EpochLayout
+
+CAPTURE_S = 20.0  # the time allowed for a capture. It doubles after each miss, since a drain may have much to send
+OPEN_S = 2.0  # the longest that captured ranks wait for a new worker to open their placement
+REFUSED_SHARE = 0.02  # the share of a job's time that refused holds may take
+LONGEST_RETRY_S = 60.0
+
+
+class Purpose(Enum):
+    MOVE = "move"
+    SAVE = "save"
+
+
+class Stage(Enum):
+    """Where a hold is in the diagram above."""
+
+    PLANNED = auto()
+    CAPTURING = auto()
+    CAPTURED = auto()
+    SAVING = auto()
+    REFUSED = auto()
+
+
+@dataclass
+class Hold:
+    iteration: int  # it is at the boundary before this one
+    layout: EpochLayout  # up to that boundary
+    wave: Wave | None  # None for a checkpoint
+    images: bool  # every rank is to be saved whole
+    stage: Stage = Stage.PLANNED
+    number: int = 0  # that of the placement which is to follow it, once that is being opened
+    unanswered: set[int] = field(default_factory=set)
+    began: float = 0.0
+    answered_at: float = math.inf
+    refusal: str = ""
+    was_suspended: bool = False  # the ranks have stood still until the checkpoint was recorded
+
+    @property
+    def purpose(self) -> Purpose:
+        return Purpose.MOVE if self.wave else Purpose.SAVE
+
+
+@dataclass
+class _Placement:
+    owners: list[int]
+    unopened: set[int]
+    contacts: dict[int, bytes] = field(default_factory=dict)
+    is_chosen: bool = False  # the ranks attach to it as soon as it is open
+
+
+class Holds:
+    """Owns the one hold in progress, the placement that will follow it, and when to try again after a refusal."""
+
+    def __init__(self, out: list[CoordinatorAction]) -> None:
+        self.current: Hold | None = None
+        self.placement_number = 0  # the highest that this attempt has used
+        self.last_purpose = Purpose.MOVE
+        self.unsavable: str | None = None  # why the last hold for a checkpoint was refused, if it was
+        self._out = out
+        self._placement: _Placement | None = None  # the newest, until the ranks are told to attach to it
+        self._retry_at = dict.fromkeys(Purpose, -math.inf)
+        self._capture_s = CAPTURE_S
+
+    @property
+    def are_detached(self) -> bool:
+        """Whether ranks may be frozen, so that they must not be told anything."""
+        return self.current is not None and self.current.stage is not Stage.PLANNED
+
+    def may_try(self, now: float, purpose: Purpose) -> bool:
+        return now >= self._retry_at[purpose]
+
+    def place(self, layout: EpochLayout) -> None:
+        """Has the ranks attach to a new placement, as soon as it is open."""
+        self._open(layout.epoch.owners).is_chosen = True
+
+    def plan(self, iteration: int, layout: EpochLayout, wave: Wave | None = None, images: bool = True) -> Hold:
+        self.current = hold = Hold(iteration, layout, wave, images and wave is None)
+        self.last_purpose = hold.purpose
+        self._open_for(hold)
+        return hold
+
+    def advance(self, now: float, may_capture: bool) -> None:
+        """Takes the hold as far as it can go. `may_capture` says that every member stands at its boundary."""
+        hold = self.current
+        if hold is None or (placement := self._open_for(hold)) is None:
+            return
+        if hold.stage is Stage.PLANNED and may_capture:
+            hold.stage, hold.began, hold.unanswered = Stage.CAPTURING, now, set(hold.layout.members)
+            movers = np.flatnonzero(hold.wave.owners != hold.layout.owners).tolist() if hold.wave else []
+            self._out.append(Note("hold", {"iteration": hold.iteration, "purpose": hold.purpose.value}))
+            self._out.append(Send(hold.layout.members, peer.Hold(hold.number, movers, hold.images)))
+        elif hold.stage is not Stage.CAPTURING:
+            return
+        elif not hold.unanswered and not placement.unopened:
+            hold.stage = Stage.CAPTURED
+            self.unsavable = None if hold.images else self.unsavable
+        elif now > hold.answered_at + OPEN_S:
+            self._refuse(now, hold, f"tasks {sorted(placement.unopened)} were not ready for their ranks in time")
+        elif hold.unanswered and now > hold.began + self._capture_s:
+            late = sorted(hold.unanswered)
+            self._refuse(now, hold, f"the ranks of tasks {late} did not come to rest in {self._capture_s:g} s")
+            self._capture_s *= 2
+
+    def add(self, now: float, task: int, answer: peer.PlacementOpen | peer.Held) -> bool:
+        """Takes a worker's answer. Returns False if it is stale, or if others are still awaited."""
+        hold, placement = self.current, self._placement
+        if placement is None or answer.number != self.placement_number:
+            return False
+        if isinstance(answer, peer.PlacementOpen):
+            placement.unopened.remove(task)
+            placement.contacts[task] = answer.contact
+            self._attach_if_open()
+            return not placement.unopened
+        if hold is None or hold.stage is not Stage.CAPTURING:
+            return False
+        hold.unanswered.remove(task)
+        hold.answered_at = math.inf if hold.unanswered else now
+        if answer.refusal is not None:
+            self._refuse(now, hold, answer.refusal)
+        return answer.refusal is not None or not hold.unanswered
+
+    def release(self, now: float, layout: EpochLayout) -> None:
+        """Ends the hold. The ranks go on under `layout`, which every worker has been told of."""
+        hold, placement, were_detached = self.current, self._placement, self.are_detached
+        self.current = None
+        if not (hold and placement and were_detached):
+            return
+        self._out.append(Note("resumed", {"iteration": hold.iteration, "held_s": round(now - hold.began, 6)}))
+        if placement.owners == layout.epoch.owners:
+            placement.is_chosen = True
+            self._attach_if_open()
+        else:
+            self.place(layout)
+
+    def _refuse(self, now: float, hold: Hold, cause: str) -> None:
+        hold.stage, hold.refusal = Stage.REFUSED, cause
+        self.unsavable = self.unsavable if hold.wave else cause
+        self._retry_at[hold.purpose] = now + min((now - hold.began) / REFUSED_SHARE, LONGEST_RETRY_S)
+        self._out.append(
+            Note("hold_refused", {"iteration": hold.iteration, "purpose": hold.purpose.value, "cause": cause})
+        )
+
+    def _open_for(self, hold: Hold) -> _Placement | None:
+        """The placement that is to follow the hold. None while the ranks have yet to attach to the one before."""
+        if self._placement and self._placement.is_chosen:
+            return None
+        if not hold.number:
+            self._open(hold.wave.owners.tolist() if hold.wave else hold.layout.epoch.owners)
+            hold.number = self.placement_number
+        return self._placement
+
+    def _open(self, owners: list[int]) -> _Placement:
+        self.placement_number += 1
+        self._placement = _Placement(owners, set(owners))
+        self._out.append(Send(sorted(set(owners)), peer.OpenPlacement(self.placement_number, owners)))
+        return self._placement
+
+    def _attach_if_open(self) -> None:
+        placement = self._placement
+        if placement and placement.is_chosen and not placement.unopened:
+            self._placement = None
+            self._out.append(Send(sorted(placement.contacts), peer.Attach(self.placement_number, placement.contacts)))

@@ -1,0 +1,8 @@
+"""A worker whose ranks are processes. It is their parent, and speaks for them to the job's coordinator.
+
+core.py         the state machine, which reaches its ranks only through `launcher.interface`
+moves.py        its part that gives ranks to other workers, and takes them
+unsaved.py      what the ranks have printed and emitted since the last checkpoint
+checkpoints.py  stores a worker's part of a checkpoint, and fetches it
+shell.py        connects all these to sockets, the store and real ranks
+"""

@@ -1,0 +1,80 @@
+"""Runs the state machine of a worker whose ranks are processes, on sockets and real ranks."""
+
+import time
+from collections.abc import Callable
+
+from ebbtide.base.history import History
+from ebbtide.launcher import interface as ranks
+from ebbtide.protocol import peer
+from ebbtide.runtime.actions import Action, FetchRanks, OrderRanks, SendPayload, StorePart
+from ebbtide.runtime.bulk_channel import BulkChannel
+from ebbtide.runtime.context import TaskContext
+from ebbtide.runtime.lease_renewal import LeaseRenewal
+from ebbtide.runtime.rank_worker.checkpoints import PartWriter, fetch
+from ebbtide.runtime.rank_worker.core import RankWorker
+from ebbtide.runtime.shell import Shell
+from ebbtide.runtime.store_io import BackgroundStore, store_waits
+
+MakeRanks = Callable[[TaskContext, History, Callable[[ranks.Event], None]], ranks.Ranks]
+
+
+class RankWorkerShell(Shell):
+    """Feeds `RankWorker` its messages and its ranks' events, and carries out its actions."""
+
+    _core: RankWorker
+
+    def __init__(self, context: TaskContext, history: History, make_ranks: MakeRanks) -> None:
+        super().__init__(context, history)
+        is_program = context.launch.spec.program is not None
+        self._ranks = make_ranks(context, history, self._on_event)
+        self._core = core = RankWorker(context.order.task, is_program, self._ranks, time.perf_counter)
+        self._store_io = BackgroundStore(context, core.on_store_delayed, core.on_damaged, self._act)
+        self._writer = PartWriter(context.order.term)
+        self._bulk = BulkChannel(context, self.mesh, self._on_messages, self._on_lost)
+        self._lease_renewal = LeaseRenewal(context.serving, time.perf_counter())
+        self._coordinators: dict[int, str] = {}  # their addresses
+        store_waits.report_to(self._report_store_wait)
+
+    def _on_messages(self, sender: int, messages: list[peer.PeerMessage]) -> None:
+        for message in messages:
+            match message:
+                case peer.BulkPort(port):
+                    self._bulk.on_port(sender, port)
+                case peer.Introduce(address):
+                    self._coordinators[sender] = address
+                case peer.PaceUpload(priority):
+                    self._store_io.upload_rate.set_priority(priority)
+                case peer.GiveUpSave():
+                    self._store_io.cancel_upload()
+                case peer.Go(new=peer.Epoch(coordinator=task)) if task in self._coordinators:
+                    self._context.coordinated_by(self._coordinators[task], task)
+            if isinstance(message, peer.Go | peer.Probe) and message.serving:
+                self._lease_renewal.heard(time.perf_counter())
+            self._core.on_message(sender, message)
+        self._act()
+
+    def _on_event(self, event: ranks.Event) -> None:
+        self._core.on_event(event)
+        self._act()
+
+    def _on_lost(self, task: int, cause: str) -> None:
+        self._bulk.forget(task)
+        self._core.on_link_lost(task, cause)
+        self._act()
+
+    def _report_store_wait(self) -> None:
+        self._core.on_store_awaited()
+        self._act()
+
+    def _perform(self, action: Action) -> None:
+        core, io = self._core, self._store_io
+        match action:
+            case OrderRanks(order):
+                self._ranks.order(order)
+            case SendPayload():
+                self._bulk.send(action)
+            case StorePart() as part:
+                io.upload(lambda store: io.answer(core.on_stored, part, self._writer.store(store, part)), part.size)
+            case FetchRanks() as wanted:
+                retry = io.retrying_store().retry
+                io.start(lambda store: io.answer(core.on_fetched, fetch(store, wanted, retry)), blocks_wait=True)
