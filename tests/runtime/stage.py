@@ -16,7 +16,7 @@ class Stage:
         self.kernel = Kernel(seed)
         self.ground = Ground(self.kernel)
         self.checkpoints = CheckpointStore(self.ground.blobs, "j")
-        self.spec = JobSpec("j", "", {}, job.blocks, Limits(workers, 1, job.blocks), "fixed", stall_s=stall_s)
+        self.spec = self._spec(workers, stall_s)
         self.tasks = {}
         self.saves = []
         self.report = None
@@ -76,10 +76,16 @@ class Stage:
         order = TaskOrder("j", self.term, len(self.tasks), role)
         host = f"host{order.task // 3}"
         if role == "worker":
-            self.tasks[order.task] = WorkerShell(self.ground, host, order, self.job)
+            self.tasks[order.task] = self._worker(host, order)
         else:
             self.tasks[order.task] = CoordinatorShell(self.ground, host, order, self.spec, self._post)
         return order.task
+
+    def _spec(self, workers, stall_s):
+        return JobSpec("j", "", {}, self.job.blocks, Limits(workers, 1, self.job.blocks), "fixed", stall_s=stall_s)
+
+    def _worker(self, host, order):
+        return WorkerShell(self.ground, host, order, self.job)
 
     def _assign(self, workers, coordinator):
         hosts = {task: self.tasks[task].host for task in workers}

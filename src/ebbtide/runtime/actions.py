@@ -137,6 +137,11 @@ class FetchRanks:
     go: Go
     ranks: list[int]
 
+    @property
+    def uses_images(self) -> bool:
+        """Another job's images are never used, since they hold that job's code and parameters."""
+        return not self.go.new_constants and any(extent.kind == "image" for extent in self.go.restore or ())
+
 
 @dataclass(slots=True)
 class SendReport:

@@ -80,12 +80,14 @@ class Holds:
         self._out = out
         self._placement: _Placement | None = None  # the newest, until the ranks are told to attach to it
         self._retry_at = dict.fromkeys(Purpose, -math.inf)
+        self._refusals = dict.fromkeys(Purpose, 0)  # in a row
         self._capture_s = CAPTURE_S
 
     @property
     def are_detached(self) -> bool:
         """Whether ranks may be frozen, so that they must not be told anything."""
-        return self.current is not None and self.current.stage is not Stage.PLANNED
+        is_held = self.current is not None and self.current.stage is not Stage.PLANNED
+        return is_held or (self._placement is not None and self._placement.is_chosen)
 
     def may_try(self, now: float, purpose: Purpose) -> bool:
         return now >= self._retry_at[purpose]
@@ -113,7 +115,7 @@ class Holds:
         elif hold.stage is not Stage.CAPTURING:
             return
         elif not hold.unanswered and not placement.unopened:
-            hold.stage = Stage.CAPTURED
+            hold.stage, self._refusals[hold.purpose] = Stage.CAPTURED, 0
             self.unsavable = None if hold.images else self.unsavable
         elif now > hold.answered_at + OPEN_S:
             self._refuse(now, hold, f"tasks {sorted(placement.unopened)} were not ready for their ranks in time")
@@ -142,9 +144,8 @@ class Holds:
 
     def release(self, now: float, layout: EpochLayout) -> None:
         """Ends the hold. The ranks go on under `layout`, which every worker has been told of."""
-        hold, placement, were_detached = self.current, self._placement, self.are_detached
-        self.current = None
-        if not (hold and placement and were_detached):
+        hold, placement, self.current = self.current, self._placement, None
+        if hold is None or placement is None or hold.stage is Stage.PLANNED:
             return
         self._out.append(Note("resumed", {"iteration": hold.iteration, "held_s": round(now - hold.began, 6)}))
         if placement.owners == layout.epoch.owners:
@@ -156,7 +157,10 @@ class Holds:
     def _refuse(self, now: float, hold: Hold, cause: str) -> None:
         hold.stage, hold.refusal = Stage.REFUSED, cause
         self.unsavable = self.unsavable if hold.wave else cause
-        self._retry_at[hold.purpose] = now + min((now - hold.began) / REFUSED_SHARE, LONGEST_RETRY_S)
+        # Most causes soon pass, so the next boundary tries again. Only later tries are spaced out.
+        gap = min(self._refusals[hold.purpose] ** 3, 1 / REFUSED_SHARE)
+        self._retry_at[hold.purpose] = now + min((now - hold.began) * gap, LONGEST_RETRY_S)
+        self._refusals[hold.purpose] += 1
         self._out.append(
             Note("hold_refused", {"iteration": hold.iteration, "purpose": hold.purpose.value, "cause": cause})
         )

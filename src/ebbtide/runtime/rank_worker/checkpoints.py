@@ -35,15 +35,12 @@ class PartWriter:
 
 
 def fetch(reader: CheckpointReader, wanted: FetchRanks, retry: Retry) -> Restore:
-    """`retry` repeats a later read until the store answers: that of a mapped file which this machine lacks.
-
-    Another job's images are never used, since they hold that job's code and parameters.
-    """
+    """`retry` repeats a later read until the store answers: that of a mapped file which this machine lacks."""
     go, by_rank = wanted.go, defaultdict[int, list[Extent]](list)
     assert go.restore is not None
     for extent in go.restore:
         by_rank[extent.block].append(extent)
-    if not go.new_constants and any(extent.kind == "image" for extent in go.restore):
+    if wanted.uses_images:
         return Restore([_read_whole(StoredImage(reader, by_rank[rank], rank), rank, retry) for rank in wanted.ranks])
     pieces = go.pieces or reader.read([extent for extent in go.restore if extent.kind != "image"])
     data = {(piece.kind, piece.block): piece.data for piece in pieces}

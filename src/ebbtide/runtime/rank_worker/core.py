@@ -66,7 +66,7 @@ class RankWorker:
         self._scheduled: dict[int, peer.Go] = {}  # by iteration, until the worker enters them
         self._mine: list[int] = []  # the ranks that it owns in this epoch
         self._absent: set[int] = set()  # those of them that are not restored yet
-        self._is_attached = False
+        self._began_from_images = self._is_attached = False
         self._hold: peer.Hold | None = None  # until it is used or called off
         self._votes: dict[int, bool] = {}  # of the Python ranks that have finished this round
         self._ended_round = peer.SETUP  # the last of a program's rounds that the coordinator has ended
@@ -212,8 +212,8 @@ class RankWorker:
 
     def _advance(self) -> None:
         """Runs after an event, and takes every step that has become possible."""
-        if self._opened and not self._absent:
-            # So no rank runs until all are restored. It might take a lock, or rename a file, that another must reopen.
+        # No rank runs until every image is restored. It might take a lock, or rename a file, that another must reopen.
+        if self._opened and not (self._absent and self._began_from_images):
             self._out.append(Send([self._opener], self._opened))
             self._opened = None
         while True:
@@ -241,7 +241,8 @@ class RankWorker:
         if go.restore is not None:
             keys = sorted({extent.key for extent in go.restore if extent.kind in ("state", "image")})
             self._out.append(Note("restoring", {"iteration": go.iteration, "blocks": self._mine, "keys": keys}))
-            self._out.append(FetchRanks(go, self._mine))
+            self._out.append(fetch := FetchRanks(go, self._mine))
+            self._began_from_images = fetch.uses_images
         elif go.iteration == peer.SETUP:
             self._absent.clear()
             self._order(ranks.Start(self._mine))

@@ -1,0 +1,138 @@
+"""Ranks move only when every one could be captured, and a refusal or a newcomer's trouble costs no rollback."""
+
+import pytest
+
+from ebbtide.launcher import interface as ranks
+from ebbtide.protocol import peer
+from ebbtide.runtime.coordinator import waves
+from tests.rank_worker.stage import KINDS, RankStage
+
+pytestmark = pytest.mark.parametrize("model", KINDS)
+
+
+def refuse_moves(shell, rank, capture):
+    return f"rank {rank} has a socket" if capture.movers else None
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_any_resizes_and_changes_of_coordinator_give_the_answer_with_no_rollback(model, seed):
+    stage = RankStage(model, seed=seed, iterations=120)
+    draw = stage.kernel.random
+    stage.habits.refusal = lambda *_: "a child is ending" if draw.random() < 0.05 else None
+    stage.run_to(1)
+    while not stage.run(draw.uniform(0.05, 6)):
+        size = draw.randint(1, 6)
+        stage.resize(size, keep=draw.randint(0, size), move_coordinator=draw.random() < 0.3)
+    stage.finish_right()
+    assert stage.term == 1 and stage.notes("gave")
+
+
+def test_a_refused_move_is_never_announced_and_a_later_boundary_makes_it(model):
+    stage = RankStage(model)
+    stage.run_to(1)
+    stage.habits.refusal = lambda *args: len(stage.notes("hold_refused")) < 2 and refuse_moves(*args)
+    stage.resize(6)
+    assert stage.run(until=lambda: len(stage.notes("hold_refused")) == 2)
+    assert len(stage.notes("epoch")) == 1 and not stage.notes("gave")
+    stage.settle()
+    assert (len(stage.members), stage.report.declined) == (6, None)
+    stage.finish_right()
+    assert stage.term == 1
+
+
+def test_a_job_that_can_never_move_declines_with_the_cause_and_still_saves(model):
+    stage = RankStage(model)
+    stage.run_to(1)
+    stage.habits.refusal = refuse_moves
+    newcomers = stage.resize(6)
+    stage.settle()
+    assert "has a socket" in stage.report.declined
+    assert stage.saved and not any(newcomer.alive for newcomer in newcomers)
+    stage.finish_right()
+    assert stage.term == 1
+
+
+def test_a_job_whose_later_wave_is_refused_keeps_the_map_that_it_has_reached(model, monkeypatch):
+    monkeypatch.setattr(waves, "REMOTE_BYTES_PER_S", 100)
+    stage = RankStage(model, workers=2)
+    stage.run_to(1)
+    stage.habits.refusal = lambda *args: stage.notes("gave") and refuse_moves(*args)
+    stage.resize(2, keep=0)
+    stage.settle()
+    assert "has a socket" in stage.report.declined
+    assert stage.report.changes[-1].to_workers == len(stage.members) > 2
+    stage.finish_right()
+    assert stage.term == 1
+
+
+def test_a_rank_that_cannot_be_saved_does_not_keep_others_from_moving(model):
+    stage = RankStage(model, iterations=12)
+    stage.habits.cost_s = lambda *_: 6.0  # so that a checkpoint is due at every boundary of a Python job
+    stage.habits.refusal = lambda shell, rank, capture: "it has a socket" if capture.images else None
+    stage.run_to(2)
+    stage.resize(6)
+    stage.settle()
+    assert len(stage.members) == 6 and not stage.saved
+
+
+def test_only_movers_are_captured_and_each_stays_until_it_is_acknowledged(model):
+    stage = RankStage(model)
+    stage.run_to(1)
+    captures = []
+    stage.before(ranks.Capture, None, lambda _, order: captures.append(order))
+    (newcomer,) = stage.resize(4)
+    stage.before(ranks.Pack, lambda _: newcomer.pause())
+    assert stage.run(until=lambda: stage.notes("gave"))
+    stage.run(3)
+    (gave,) = stage.notes("gave")
+    giver = stage.tasks[gave["seat"]]
+    assert [rank for order in captures for rank in order.movers] == gave["blocks"] == list(giver.ranks.packed)
+    assert not any(order.images or order.states for order in captures) and not stage.notes("cleared")
+    left = []
+    stage.before(peer.Cleared, lambda task: left.append(dict(task.ranks.packed)))
+    newcomer.resume()
+    stage.finish_right()
+    assert (left, stage.term) == ([{}], 1)
+
+
+@pytest.mark.parametrize("blow", ["kill", "pause"])
+@pytest.mark.parametrize("moment", [peer.OpenPlacement, peer.PlacementOpen])
+def test_a_newcomer_that_fails_while_ranks_are_held_for_it_costs_no_rollback(model, moment, blow):
+    stage = RankStage(model)
+    stage.run_to(1)
+    (newcomer,) = stage.resize(4)
+    hits = stage.before(moment, lambda _: getattr(newcomer, blow)())
+    stage.settle()
+    assert hits and stage.report.declined and len(stage.members) == 3
+    assert all(note["held_s"] < 4 for note in stage.notes("resumed"))
+    stage.finish_right()
+    assert stage.term == 1
+
+
+def test_a_machine_that_cannot_run_a_rank_is_found_before_any_rank_is_held(model):
+    stage = RankStage(model)
+    stage.run_to(1)
+    (newcomer,) = stage.resize(4)
+    stage.habits.unfitness = lambda shell, rank: "it lacks AVX-512" if shell is newcomer else None
+    stage.settle()
+    assert "lacks AVX-512" in stage.report.declined and stage.report.unreachable == [newcomer.order.task]
+    assert not stage.notes("hold")
+    stage.finish_right()
+    assert stage.term == 1
+
+
+def test_no_rank_is_held_until_the_last_moves_are_cleared(model):
+    """Or a rank could come back to a worker that still has its old process."""
+    stage = RankStage(model)
+    stage.run_to(1)
+    (newcomer,) = stage.resize(4)
+    send, late = newcomer.send, []
+    newcomer.send = lambda *args, **how: late.append(args) if type(args[1]) is peer.Acknowledge else send(*args, **how)
+    stage.settle()
+    stage.resize(2, keep=0)
+    stage.run(8)
+    assert len(stage.notes("hold")) == 1
+    for args in late:
+        send(*args)
+    stage.finish_right()
+    assert (len(stage.members), stage.term) == (2, 1)
