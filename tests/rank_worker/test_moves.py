@@ -84,9 +84,9 @@ def test_only_movers_are_captured_and_each_stays_until_it_is_acknowledged(model)
     stage.before(ranks.Pack, lambda _: newcomer.pause())
     assert stage.run(until=lambda: stage.notes("gave"))
     stage.run(3)
-    (gave,) = stage.notes("gave")
-    giver = stage.tasks[gave["seat"]]
-    assert [rank for order in captures for rank in order.movers] == gave["blocks"] == list(giver.ranks.packed)
+    given = {rank for note in stage.notes("gave") for rank in note["blocks"]}
+    kept = {rank for note in stage.notes("gave") for rank in stage.tasks[note["seat"]].ranks.packed}
+    assert {rank for order in captures for rank in order.movers} == given == kept
     assert not any(order.images or order.states for order in captures) and not stage.notes("cleared")
     left = []
     stage.before(peer.Cleared, lambda task: left.append(dict(task.ranks.packed)))

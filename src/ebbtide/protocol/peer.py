@@ -19,6 +19,7 @@ from ebbtide.protocol.control import Blame, Change
 from ebbtide.protocol.files import CarriedFile
 from ebbtide.store.checkpoint import Extent, Manifest, Piece
 from ebbtide.store.files import StoredFile
+from ebbtide.store.trees import SavedTree
 from ebbtide.transport.pacing import UploadPriority
 
 SETUP = -1  # the number of the round in which the blocks are set up
@@ -105,6 +106,7 @@ class Go(_Message, frozen=True):
     share: float = 1.0  # with `priority`: the job's claim, divided among its workers
     files: list[CarriedFile] | None = None  # with `restore`, and without their contents
     serving: bool = True  # as in `Probe`
+    trees: list[SavedTree] = []  # with `restore`: all the checkpoint's
 
 
 class Proceed(_Message, frozen=True):
@@ -319,6 +321,8 @@ class Part(_Message, frozen=True):
     unused_libraries: tuple[str, ...] = ()  # see `arithmetic.libraries`
     files: list[StoredFile] = []  # all that the job has written in this worker's working directory, stored already
     files_s: float = 0.0  # how long copying and storing those took
+    trees: list[SavedTree] = []  # in place of `files`, if its ranks are processes
+    uses: bytes = b""  # which files those have used: see `directory/sharing.py`
 
 
 class SaveDelayed(_Message, frozen=True):

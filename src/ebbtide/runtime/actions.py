@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
+from ebbtide.directory.job_directory import Boundary
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.launcher.interface import Order, RankCopy
 from ebbtide.protocol.control import JobReport
@@ -119,7 +120,7 @@ class StorePart:
     order: SaveOrder
     pieces: list[Piece] = field(default_factory=list)  # output and the result, which no other checkpoint will hold
     copies: Sequence[RankCopy] = ()
-    files: list[object] = field(default_factory=list)
+    files: list[Boundary] = field(default_factory=list)  # each builds on the one before, and the last one counts
     copy_s: float = 0.0
 
     @property

@@ -135,7 +135,7 @@ MUTANTS = [
         "succession-mid-save",
         "It does not hand over in the middle of a checkpoint",
         "tests/runtime/test_handoff.py::test_a_coordinator_does_not_hand_over_while_a_checkpoint_is_being_stored",
-        (RECONFIGURATION, "elif may_succeed and not self.unacknowledged:", "elif not self.unacknowledged:"),
+        (RECONFIGURATION, "and may_succeed and not self.unacknowledged:", "and not self.unacknowledged:"),
     ),
     mutant(
         "copy-after-move",

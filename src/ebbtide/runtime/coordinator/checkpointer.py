@@ -35,6 +35,7 @@ from ebbtide.runtime.coordinator.unrecorded import Unrecorded
 from ebbtide.store.blobs import means_full
 from ebbtide.store.checkpoint import Draft, Extent, Manifest, Piece
 from ebbtide.store.files import StoredFile
+from ebbtide.store.trees import SavedTree
 from ebbtide.transport.pacing import UploadPriority
 
 COPY_SHARE = 0.005  # the share of a worker's core that copying and storing may take
@@ -66,6 +67,7 @@ class _Save:
     crawled_s: float = 0.0
     files_s: float = 0.0
     files: dict[int, list[StoredFile]] = field(default_factory=dict)  # by member
+    trees: list[SavedTree] = field(default_factory=list)
     pieces: list[Piece] = field(default_factory=list)
     extents: list[Extent] = field(default_factory=list)
 
@@ -168,7 +170,7 @@ class Checkpointer:
         go = replace(go, stopped=self.has_final_states, new_constants=self.base.term == ORIGIN_TERM)
         files = self.files.share_out(layout.epoch.owners)
         return [
-            Send([task], replace(go, restore=where, pieces=pieces, files=files.get(task)))
+            Send([task], replace(go, restore=where, pieces=pieces, files=files.get(task), trees=self.base.trees))
             for task, (where, pieces) in shares.items()
         ]
 
@@ -274,6 +276,7 @@ class Checkpointer:
         save.unstored.remove(task)
         save.pieces += part.pieces
         save.extents += part.extents
+        save.trees += part.trees
         save.cpu_s = max(save.cpu_s, part.cpu_s)
         save.files[task], save.files_s = part.files, max(save.files_s, part.files_s)
         save.unused_libraries = unused_by_both(save.unused_libraries, part.unused_libraries)
@@ -304,7 +307,7 @@ class Checkpointer:
         if self.base and self.has_final_states:
             save.extents += (extent for extent in self.base.blocks if extent.kind != "image")
         facts = save.final, save.stopped, save.unused_libraries, self.files.at_boundary(save.iteration, save.files)
-        return Draft(save.iteration, self._attempt, pieces, save.extents, self.base, save.model, *facts)
+        return Draft(save.iteration, self._attempt, pieces, save.extents, self.base, save.model, *facts, trees=save.trees)
 
     def marker_written(self, closed: bool) -> None:
         self.unrecorded.marker_written(closed)

@@ -31,7 +31,12 @@ class PartWriter:
             pieces += [] if copy.variables is None else [Piece("variables", copy.rank, copy.variables)]
         if sum(piece.data.nbytes for piece in pieces) > part.order.inline_bytes:
             extents, pieces = extents + checkpoints.store(part.iteration, self._attempt, pieces), []
-        return peer.Part(part.iteration, extents, pieces, part.copy_s + time.thread_time() - began)
+        cpu_s, files_began = part.copy_s + time.thread_time() - began, time.monotonic()
+        trees, uses = [], b""
+        for boundary in part.files:
+            trees, uses = boundary.store(checkpoints), boundary.uses
+        files_s = time.monotonic() - files_began
+        return peer.Part(part.iteration, extents, pieces, cpu_s, files_s=files_s, trees=trees, uses=uses)
 
 
 def fetch(reader: CheckpointReader, wanted: FetchRanks, retry: Retry) -> Restore:
@@ -41,7 +46,7 @@ def fetch(reader: CheckpointReader, wanted: FetchRanks, retry: Retry) -> Restore
     for extent in go.restore:
         by_rank[extent.block].append(extent)
     if wanted.uses_images:
-        return Restore([_read_whole(StoredImage(reader, by_rank[rank], rank), rank, retry) for rank in wanted.ranks])
+        return Restore([_read_whole(StoredImage(reader, by_rank[rank], rank), rank, retry) for rank in wanted.ranks], go.trees)
     pieces = go.pieces or reader.read([extent for extent in go.restore if extent.kind != "image"])
     data = {(piece.kind, piece.block): piece.data for piece in pieces}
     copies = [
@@ -53,7 +58,7 @@ def fetch(reader: CheckpointReader, wanted: FetchRanks, retry: Retry) -> Restore
         )
         for rank in wanted.ranks
     ]
-    return Restore(copies, is_inherited=go.new_constants)
+    return Restore(copies, go.trees, is_inherited=go.new_constants)
 
 
 def _read_whole(stored: StoredImage, rank: int, retry: Retry) -> RankCopy:

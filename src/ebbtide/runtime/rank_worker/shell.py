@@ -4,6 +4,9 @@ import time
 from collections.abc import Callable
 
 from ebbtide.base.history import History
+from ebbtide.directory.errors import CannotKeepFiles, Fenced
+from ebbtide.store.checkpoint import CheckpointStore
+from ebbtide.store.images import ChangedFileError
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Action, FetchRanks, OrderRanks, SendPayload, StorePart
@@ -74,7 +77,17 @@ class RankWorkerShell(Shell):
             case SendPayload():
                 self._bulk.send(action)
             case StorePart() as part:
-                io.upload(lambda store: io.answer(core.on_stored, part, self._writer.store(store, part)), part.size)
+                io.upload(lambda store: self._store(store, part), part.size)
             case FetchRanks() as wanted:
                 retry = io.retrying_store().retry
                 io.start(lambda store: io.answer(core.on_fetched, fetch(store, wanted, retry)), blocks_wait=True)
+
+    def _store(self, checkpoints: CheckpointStore, part: StorePart) -> None:
+        """Runs in a thread."""
+        core, io = self._core, self._store_io
+        try:
+            io.answer(core.on_stored, part, self._writer.store(checkpoints, part))
+        except CannotKeepFiles as error:
+            io.answer(core.on_event, ranks.Failed(str(error)))
+        except (ChangedFileError, Fenced) as error:
+            io.answer(core.on_event, ranks.Crashed(str(error), "machine"))
