@@ -12,9 +12,8 @@ import msgspec
 from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import TaskOrder
-from ebbtide.runtime import mesh
+from ebbtide.runtime import bulk_channel, mesh
 from ebbtide.runtime.actions import SendPayload
-from ebbtide.runtime import bulk_channel
 from ebbtide.transport import link, sockets
 from ebbtide.transport.network import Network
 from tests.transport.conftest import authority, host  # noqa: F401

@@ -29,7 +29,7 @@ from ebbtide.cluster.deployment import (
     read_deployment,
 )
 from ebbtide.cluster.services import SETTINGS, Kind, Service, find_service, list_services, locked
-from ebbtide.cluster.shutdown import Shutdown, shut_down
+from ebbtide.cluster.shutdown import Shutdown, UnsavableError, shut_down
 from ebbtide.protocol.api import Health
 from ebbtide.store import disk, sqlite
 from ebbtide.store.records import RecordsError
@@ -69,7 +69,13 @@ class Cluster:
         return self
 
     def __exit__(self, *_: object) -> None:
-        self.down()
+        try:
+            self.down()
+        except UnsavableError:  # nothing may outlive the `with` block, but its owner must hear of the loss
+            with self.client() as client:
+                client.teardown(0, save=False)
+            self.down()
+            raise
 
     @property
     def provider(self) -> ProviderSpec:

@@ -13,7 +13,7 @@ from ebbtide.client import Client, ClientError
 from ebbtide.cluster import ClusterError, deployment
 from ebbtide.cluster.processes import await_supervisors, marked
 from ebbtide.cluster.services import SETTINGS, stop_all
-from ebbtide.protocol.api import unanswered_launch
+from ebbtide.protocol.api import UNSAVABLE_S, unanswered_launch
 from ebbtide.store.blobs import means_full
 
 if TYPE_CHECKING:
@@ -29,6 +29,10 @@ DOUBT_S = 75.0  # the machines of a launch that got no answer are looked for thi
 STRAY_S = 10.0
 FULL_STORE_S = 30.0  # for the operator to make room for the jobs' checkpoints
 POLL_S = 0.1
+
+
+class UnsavableError(ClusterError):
+    """The deployment is still up, since taking it down would lose work that cannot be saved."""
 
 
 class Shutdown(Struct):
@@ -112,10 +116,19 @@ def _await_saving(client: Client, report: Callable[[str], None], waited: dict[st
     `tuning.suspend_s` bounds the wait. It ends sooner if the store has no room for any of the jobs that are left, and
     then those are returned.
     """
-    full_since = None
+    full_since, began = None, time.monotonic()
     while saving := [job for job in client.fleet().jobs if job.state == "suspending"]:
         for job in saving:
             waited[job.id] = waited[job.id][0] if job.id in waited else job.iteration, job.reason
+        if (
+            all(job.unsavable and job.stop_cause == "shutdown" for job in saving)
+            and time.monotonic() > began + UNSAVABLE_S
+        ):
+            raise UnsavableError(
+                "the cluster is still up, and these jobs run on:\n"
+                + "".join(f"  {job.id}: {job.unsavable}\n" for job in saving)
+                + "Run `ebbtide down` again once they have ended, or `ebbtide down --now` to give that work up"
+            )
         others = f" (and {len(saving) - 1} more)" if len(saving) > 1 else ""
         news = saving[0].reason
         if all(means_full(client.job(job.id).save_trouble) for job in saving):

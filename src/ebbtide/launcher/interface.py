@@ -19,10 +19,12 @@ from pathlib import Path
 from typing import Protocol
 
 from ebbtide.autoscale.priority import Priority
+from ebbtide.directory.job_directory import Boundary
 from ebbtide.job.output import Emitted
 from ebbtide.protocol.control import Blame
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.images import SavedRank
+from ebbtide.store.trees import SavedTree
 
 
 @dataclass(frozen=True)
@@ -56,7 +58,7 @@ class Restore:
     """
 
     copies: Sequence[RankCopy]
-    trees: Sequence[object] = ()  # the job's files
+    trees: Sequence[SavedTree] = ()  # the job's files
     is_inherited: bool = False  # the state is another job's
 
 
@@ -228,7 +230,7 @@ class Stepped:
 @dataclass(frozen=True)
 class Concluded:
     result: bytes | None = None  # what block 0's `result` returned, if that block is here
-    files: object | None = None
+    files: Boundary | None = None
 
 
 @dataclass(frozen=True)
@@ -256,7 +258,7 @@ class Refused:
 class Copied:
     copies: Sequence[RankCopy]
     cpu_s: float
-    files: object | None = None
+    files: Boundary | None = None
 
 
 @dataclass(frozen=True)

@@ -64,6 +64,7 @@ CANCEL_S = 15.0  # how long a cancellation waits for the job to save
 JobState = Literal[
     "queued", "starting", "running", "recovering", "suspending", "suspended", "completed", "failed", "cancelled"
 ]
+UNSAVABLE_S = 10.0  # a suspension or a shutdown gives up on a job whose ranks have been refused for this long
 ENDED: frozenset[JobState] = frozenset({"completed", "failed", "cancelled"})
 StopCause = Literal["request", "limit", "shutdown", "full_store", "cancel"]
 
@@ -116,6 +117,8 @@ class JobSummary(Struct, frozen=True, kw_only=True):
     stored_bytes: int | None = None  # in the checkpoint store; None until it has been measured
     claim: float | None = None  # the cores that it is guaranteed, if it shares them; None if each worker has its own
     how_to_resume: str | None = None  # if it has failed, or is cancelled or suspended: what is saved, and the command
+    exit_status: int | None = None  # of a program that has ended, as `mpiexec` gives it. Any but 0 fails the job
+    unsavable: str | None = None  # while its ranks cannot be saved: why, and what a stop would lose
 
     @property
     def has_stopped(self) -> bool:

@@ -322,7 +322,6 @@ class Part(_Message, frozen=True):
     files: list[StoredFile] = []  # all that the job has written in this worker's working directory, stored already
     files_s: float = 0.0  # how long copying and storing those took
     trees: list[SavedTree] = []  # in place of `files`, if its ranks are processes
-    uses: bytes = b""  # which files those have used: see `directory/sharing.py`
 
 
 class SaveDelayed(_Message, frozen=True):

@@ -226,6 +226,10 @@ class Commands:
             job = self._writable(name)
             if job.record.state == "completed":
                 raise ConflictError(f"job {job.id} has ended (completed); `submit --from` can start from it")
+            if job.exit_status is not None:
+                raise ConflictError(
+                    f"the program of job {job.id} has ended, with status {job.exit_status}; run it anew"
+                )
             if job.ended:
                 self._check_room_for_a_job()
             if change.new_arithmetic and job.has_tasks:

@@ -28,10 +28,10 @@ from ebbtide.control.core.store_requests import Failed
 from ebbtide.control.core.tasks import Membership, TaskSet
 from ebbtide.control.settings import Tuning
 from ebbtide.directory.shared_folder import NO_SHARED_FOLDER, SharedFolder
-from ebbtide.job.spec import CheckpointRef, Limits
+from ebbtide.job.spec import CheckpointRef, Ending, Limits
 from ebbtide.model.lateness import Times, cautious_slack_s, lateness
 from ebbtide.model.load import Load
-from ebbtide.protocol.api import CANCEL_S, ENDED, Resize, Sample, StopCause
+from ebbtide.protocol.api import CANCEL_S, ENDED, UNSAVABLE_S, Resize, Sample, StopCause
 from ebbtide.protocol.control import Blame, Broken, Change, Loss, Phase, TaskStatus
 from ebbtide.scheduler.plan import Demand, Grant, Stage, Wait, demand_of
 from ebbtide.store.blobs import means_full
@@ -40,6 +40,7 @@ from ebbtide.store.chunks import with_parity
 
 # What a job's own code can put in its record is bounded, so that the record always fits one write.
 _ERROR_CHARS = 16_000
+_ENDING_CHARS = 2000
 _REF_CHARS = 1000
 _MOST_RETURNS = 3  # a checkpoint that is all there may yet be damaged
 _LINKS_BYTES = 2000
@@ -116,6 +117,7 @@ class Job:
         # The rest describes the current attempt, and is cleared when the attempt ends.
         self.phase: Phase | None = None
         self.save_trouble: str | None = None
+        self.unsavable: str | None = None  # why its ranks were refused, the last time that it tried to save them
         self.broken: Broken | None = None  # once set, the attempt is rolled back as soon as its roll call ends
         self._trouble_since: float | None = None  # since when saving has been delayed, in this phase
         self._crash: str | None = None  # the stack of the first crash, which is too long for the tasks' record
@@ -156,6 +158,12 @@ class Job:
     def is_immovable(self) -> bool:
         """Whether its blocks must stay on the workers that they have, since a move would lose a variable."""
         return self.record.lost_variable is not None and self.has_tasks
+
+    @property
+    def exit_status(self) -> int | None:
+        """That of a program which has ended."""
+        ending = self.record.checkpoints[-1].ending if self.record.checkpoints else None
+        return ending.status if ending else None
 
     @property
     def rebalances(self) -> bool:
@@ -478,6 +486,12 @@ class Job:
             self.log.event(now, "saving", "its older checkpoint is given up, to make room for the next")
             self.save()
 
+    def update_unsavable(self, now: float, cause: str | None) -> None:
+        cause = cause and cause[:_REF_CHARS]
+        if bool(cause) != bool(self.unsavable):
+            self.log.decision(now, "saving", f"it cannot be saved: {cause}" if cause else "it can be saved again")
+        self.unsavable = cause
+
     def update_progress(self, now: float, iteration: int, running_s: float | None) -> None:
         """`running_s` is the time since the attempt's first iteration began, if it has."""
         record = self.record
@@ -523,6 +537,8 @@ class Job:
         own = ref.key.startswith(f"jobs/{self.full_id}/") and len(ref.key + ref.checksum) <= _REF_CHARS
         if ref.term != self._saving_attempt or not own or ref.size_bytes < 0 or (newest and ref.rank <= newest.rank):
             return
+        if ref.ending:
+            ref = structs.replace(ref, ending=Ending(ref.ending.status, ref.ending.cause[:_ENDING_CHARS]))
         self.context.save_budget.count_deleted(now, record.checkpoints[:-1])
         record.checkpoints = [*(old for old in record.checkpoints if old.iteration < ref.iteration), ref][-2:]
         if record.set_aside and (ref.final or ref.iteration >= record.set_aside.iteration):
@@ -541,7 +557,10 @@ class Job:
         if ref.final:
             if record.term_began_at is not None and running_s is not None:
                 record.finished_at = min(now, record.term_began_at + running_s)
-            self._end(now, Event.COMPLETE)
+            if ref.ending and ref.ending.status:
+                self.fail(now, f"exit status {ref.ending.status}: {ref.ending.cause}")
+            else:
+                self._end(now, Event.COMPLETE)
         elif record.state == "suspending" and ref.iteration >= record.suspend_from and self.search.is_current(now):
             if not runs_on or self._has_longer_steps_than_a_stop:
                 self._finish_stop(now, "suspended")
@@ -965,6 +984,10 @@ class Job:
         skips_search = record.stop_cause == "cancel" and (self.search.found_store_down or self.search.is_slow(now))
         if is_saved and self.search.is_current(now):
             self._finish_stop(now, "suspended")
+        elif self.unsavable and record.stop_by is None and (on_request or record.stop_cause == "shutdown"):
+            # Nobody has asked for its work to be dropped. A shutdown waits, while the job runs on and tries again.
+            if on_request and now - (record.suspending_at or now) > UNSAVABLE_S:
+                self._call_off_stop(now, f"the suspension is called off, since it cannot be saved: {self.unsavable}")
         elif is_overdue and on_request and record.stop_by is None and not self._saved_while_stopping:
             self._call_off_stop(now, f"the suspension is called off, since nothing was saved in {patience_s:g} s")
         elif must_stop and (skips_search or self.search.may_end_attempt(now, record.term, self.resume_point)):
@@ -1048,7 +1071,7 @@ class Job:
             self.record.late = self.lateness(now, foretell=False)
         self.former_slots = dict(self.tasks.member_slots or self.tasks.held)
         self.tasks.free_all(now)
-        self.phase = self.save_trouble = self.broken = self._trouble_since = self._crash = None
+        self.phase = self.save_trouble = self.unsavable = self.broken = self._trouble_since = self._crash = None
         self.loading, self._is_storing, self._was_refused = {}, False, False
         self._expect_report(None)
         self.search.forget()

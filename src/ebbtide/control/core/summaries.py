@@ -42,7 +42,9 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
         time_s=job.time_s(now) * job.context.speed,
         late=job.lateness(now),
         claim=job.tasks.record.claim if job.has_tasks else None,
-        how_to_resume=_how_to_resume(job.id, record.state, resumes_from, at_limit),
+        how_to_resume=None if job.exit_status else _how_to_resume(job.id, record.state, resumes_from, at_limit),
+        exit_status=job.exit_status,
+        unsavable=_unsavable(job),
     )
     if job.broken and job.awaits_store(now) and record.state != "suspending":  # the rollback is not recorded yet
         reason = f"attempt {record.term} has broken ({job.broken.cause:.300}), and waits for the checkpoint store"
@@ -52,7 +54,7 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
 
 def archived_summary(job: api.JobSummary) -> api.JobSummary:
     """An archived summary as `summary` would give it. Release 0.3.0 kept the last load, and not how to resume."""
-    how = job.how_to_resume or _how_to_resume(job.id, job.state, job.saved, at_limit=False)
+    how = None if job.exit_status else job.how_to_resume or _how_to_resume(job.id, job.state, job.saved, at_limit=False)
     return structs.replace(job, load=None, upper=None, lower=None, slack_s=None, how_to_resume=how)
 
 
@@ -64,6 +66,11 @@ def _how_to_resume(id: str, state: api.JobState, saved: int | None, at_limit: bo
         return f"nothing is saved; start it again with {resume}"
     amount = "1 iteration" if saved == 1 else f"{saved} iterations"
     return f"{amount} saved; go on with {resume}, or with other code or parameters: `ebbtide submit --from {id} ...`"
+
+
+def _unsavable(job: Job) -> str | None:
+    since = f"since iteration {job.saved_iteration}" if job.resume_point else "so far"
+    return job.unsavable and f"it cannot be saved ({job.unsavable}), so a stop would lose all its work {since}"
 
 
 def _reason(job: Job) -> str:
@@ -96,6 +103,8 @@ def obstacle(job: Job) -> str | None:
         return "it waits for the checkpoint store, which may hold later work of its last attempt"
     if job.save_trouble:
         return f"{'it waits to save its end' if job.phase == 'finishing' else 'saving is delayed'}: {job.save_trouble}"
+    if unsavable := _unsavable(job):
+        return unsavable
     if record.failed_starts > 1:
         return f"{record.failed_starts} attempts in a row could not start; the last: {record.last_failure}"
     if sizing.wait is not None:
@@ -121,7 +130,7 @@ def _stop_reason(job: Job) -> str | None:
     """Why the job is suspending or suspended, if it is."""
     record = job.record
     if record.state == "suspending":
-        trouble = f": {job.save_trouble}" if job.save_trouble else ""
+        trouble = f": {cause}" if (cause := job.save_trouble or _unsavable(job)) else ""
         doing = "it waits for the checkpoint store" if job.search.is_under_way else "saving"
         return f"{doing} before it {'is cancelled' if record.stop_cause == 'cancel' else 'suspends'}{trouble}"
     if record.state != "suspended":

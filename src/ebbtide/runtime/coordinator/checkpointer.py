@@ -307,7 +307,9 @@ class Checkpointer:
         if self.base and self.has_final_states:
             save.extents += (extent for extent in self.base.blocks if extent.kind != "image")
         facts = save.final, save.stopped, save.unused_libraries, self.files.at_boundary(save.iteration, save.files)
-        return Draft(save.iteration, self._attempt, pieces, save.extents, self.base, save.model, *facts, trees=save.trees)
+        return Draft(
+            save.iteration, self._attempt, pieces, save.extents, self.base, save.model, *facts, trees=save.trees
+        )
 
     def marker_written(self, closed: bool) -> None:
         self.unrecorded.marker_written(closed)

@@ -32,11 +32,11 @@ class PartWriter:
         if sum(piece.data.nbytes for piece in pieces) > part.order.inline_bytes:
             extents, pieces = extents + checkpoints.store(part.iteration, self._attempt, pieces), []
         cpu_s, files_began = part.copy_s + time.thread_time() - began, time.monotonic()
-        trees, uses = [], b""
+        trees = []
         for boundary in part.files:
-            trees, uses = boundary.store(checkpoints), boundary.uses
+            trees = boundary.store(checkpoints)
         files_s = time.monotonic() - files_began
-        return peer.Part(part.iteration, extents, pieces, cpu_s, files_s=files_s, trees=trees, uses=uses)
+        return peer.Part(part.iteration, extents, pieces, cpu_s, files_s=files_s, trees=trees)
 
 
 def fetch(reader: CheckpointReader, wanted: FetchRanks, retry: Retry) -> Restore:
@@ -46,7 +46,9 @@ def fetch(reader: CheckpointReader, wanted: FetchRanks, retry: Retry) -> Restore
     for extent in go.restore:
         by_rank[extent.block].append(extent)
     if wanted.uses_images:
-        return Restore([_read_whole(StoredImage(reader, by_rank[rank], rank), rank, retry) for rank in wanted.ranks], go.trees)
+        return Restore(
+            [_read_whole(StoredImage(reader, by_rank[rank], rank), rank, retry) for rank in wanted.ranks], go.trees
+        )
     pieces = go.pieces or reader.read([extent for extent in go.restore if extent.kind != "image"])
     data = {(piece.kind, piece.block): piece.data for piece in pieces}
     copies = [

@@ -4,9 +4,7 @@ import time
 from collections.abc import Callable
 
 from ebbtide.base.history import History
-from ebbtide.directory.errors import CannotKeepFiles, Fenced
-from ebbtide.store.checkpoint import CheckpointStore
-from ebbtide.store.images import ChangedFileError
+from ebbtide.directory.errors import CannotKeepFiles, DirectoryError
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Action, FetchRanks, OrderRanks, SendPayload, StorePart
@@ -17,6 +15,8 @@ from ebbtide.runtime.rank_worker.checkpoints import PartWriter, fetch
 from ebbtide.runtime.rank_worker.core import RankWorker
 from ebbtide.runtime.shell import Shell
 from ebbtide.runtime.store_io import BackgroundStore, store_waits
+from ebbtide.store.checkpoint import CheckpointStore
+from ebbtide.store.images import ChangedFileError
 
 MakeRanks = Callable[[TaskContext, History, Callable[[ranks.Event], None]], ranks.Ranks]
 
@@ -89,5 +89,5 @@ class RankWorkerShell(Shell):
             io.answer(core.on_stored, part, self._writer.store(checkpoints, part))
         except CannotKeepFiles as error:
             io.answer(core.on_event, ranks.Failed(str(error)))
-        except (ChangedFileError, Fenced) as error:
+        except (ChangedFileError, DirectoryError) as error:
             io.answer(core.on_event, ranks.Crashed(str(error), "machine"))
