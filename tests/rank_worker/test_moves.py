@@ -17,7 +17,7 @@ def refuse_moves(shell, rank, capture):
 @pytest.mark.parametrize("seed", range(12))
 def test_any_resizes_and_changes_of_coordinator_give_the_answer_with_no_rollback(model, seed):
     stage = RankStage(model, seed=seed, iterations=120)
-    draw = stage.kernel.random
+    draw, stage.habits.shares_files = stage.kernel.random, seed % 2 == 1
     stage.habits.refusal = lambda *_: "a child is ending" if draw.random() < 0.05 else None
     stage.run_to(1)
     while not stage.run(draw.uniform(0.05, 6)):
@@ -136,3 +136,18 @@ def test_no_rank_is_held_until_the_last_moves_are_cleared(model):
         send(*args)
     stage.finish_right()
     assert (len(stage.members), stage.term) == (2, 1)
+
+
+def test_ranks_that_share_files_stand_still_until_every_mover_is_restored(model):
+    stage = RankStage(model)
+    stage.habits.shares_files = True
+    stage.run_to(1)
+    (newcomer,) = stage.resize(4)
+    stage.before(ranks.Unpack, lambda _: newcomer.pause(), lambda task, _: task is newcomer)
+    attached = stage.before(ranks.Attach, lambda _: None)
+    assert stage.run(until=lambda: stage.notes("took"))
+    stage.run(5)
+    assert not attached
+    newcomer.resume()
+    stage.finish_right()
+    assert stage.term == 1

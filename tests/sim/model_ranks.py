@@ -36,6 +36,7 @@ class Habits:
     status: object = lambda shell, rank: 0  # with which a program's rank ends
     cost_s: object = lambda shell, rank, step: STEP_S
     has_typo: object = lambda shell: False  # in the job's `result`
+    shares_files: bool = False
 
 
 @dataclass
@@ -173,7 +174,7 @@ class ModelRanks:
             self._tell(ranks.Refused(order.hold, refusal))
         else:
             self._images = order, {rank: pickle.dumps(self.here[rank]) for rank in frozen}
-            self._tell(ranks.Captured(order.hold))
+            self._tell(ranks.Captured(order.hold, self.habits.shares_files))
 
     def _copy(self, order):
         (capture, images), copies = self._images, []

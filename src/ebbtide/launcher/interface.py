@@ -244,6 +244,7 @@ class Captured:
     """All that the frozen ranks have printed or emitted has been passed on before this."""
 
     hold: int
+    shares_files: bool = False  # a rank could change a file that a mover must reopen, so none runs until all are back
 
 
 @dataclass(frozen=True)

@@ -231,6 +231,7 @@ class Held(_Message, frozen=True):
 
     number: int
     refusal: str | None
+    shares_files: bool = False  # no rank may run until every one that moves is restored
 
 
 class AtFence(_Message, frozen=True):

@@ -54,6 +54,7 @@ class Hold:
     began: float = 0.0
     answered_at: float = math.inf
     refusal: str = ""
+    shares_files: bool = False  # as in `peer.Held`
     was_suspended: bool = False  # the ranks have stood still until the checkpoint was recorded
 
     @property
@@ -137,6 +138,7 @@ class Holds:
         if hold is None or hold.stage is not Stage.CAPTURING:
             return False
         hold.unanswered.remove(task)
+        hold.shares_files |= answer.shares_files
         hold.answered_at = math.inf if hold.unanswered else now
         if answer.refusal is not None:
             self._refuse(now, hold, answer.refusal)
@@ -148,7 +150,8 @@ class Holds:
         if hold is None or placement is None or hold.stage is Stage.PLANNED:
             return
         self._out.append(Note("resumed", {"iteration": hold.iteration, "held_s": round(now - hold.began, 6)}))
-        if placement.owners == layout.epoch.owners:
+        # A placement that is opened after the `Go` is open only once all the movers are restored.
+        if placement.owners == layout.epoch.owners and not (hold.wave and hold.shares_files):
             placement.is_chosen = True
             self._attach_if_open()
         else:

@@ -66,7 +66,8 @@ class RankWorker:
         self._scheduled: dict[int, peer.Go] = {}  # by iteration, until the worker enters them
         self._mine: list[int] = []  # the ranks that it owns in this epoch
         self._absent: set[int] = set()  # those of them that are not restored yet
-        self._began_from_images = self._is_attached = False
+        self._starts_from_states = False  # so those are new processes, which need their placement to start
+        self._is_attached = False
         self._hold: peer.Hold | None = None  # until it is used or called off
         self._votes: dict[int, bool] = {}  # of the Python ranks that have finished this round
         self._ended_round = peer.SETUP  # the last of a program's rounds that the coordinator has ended
@@ -150,7 +151,7 @@ class RankWorker:
             case ranks.Opened(number, contact):
                 self._opened = peer.PlacementOpen(number, contact)
             case ranks.Captured(number) if self._hold and self._hold.number == number:
-                self._tell_coordinator(peer.Held(number, self._obstacle))
+                self._tell_coordinator(peer.Held(number, self._obstacle, event.shares_files))
             case ranks.Refused(number, cause) if self._hold and self._hold.number == number:
                 self._tell_coordinator(peer.Held(number, cause))
             case ranks.Copied() | ranks.Concluded():
@@ -213,7 +214,7 @@ class RankWorker:
     def _advance(self) -> None:
         """Runs after an event, and takes every step that has become possible."""
         # No rank runs until every image is restored. It might take a lock, or rename a file, that another must reopen.
-        if self._opened and not (self._absent and self._began_from_images):
+        if self._opened and (self._starts_from_states or not self._absent):
             self._out.append(Send([self._opener], self._opened))
             self._opened = None
         while True:
@@ -234,7 +235,7 @@ class RankWorker:
                 return
 
     def _enter(self, go: peer.Go) -> None:
-        self.iteration, self._votes = go.iteration, {}
+        self.iteration, self._votes, self._starts_from_states = go.iteration, {}, False
         if go.new:
             self._begin_epoch(go.new)
         assert self.epoch and self.epoch.number == go.epoch, "every member is told of every new epoch"
@@ -242,7 +243,7 @@ class RankWorker:
             keys = sorted({extent.key for extent in go.restore if extent.kind in ("state", "image")})
             self._out.append(Note("restoring", {"iteration": go.iteration, "blocks": self._mine, "keys": keys}))
             self._out.append(fetch := FetchRanks(go, self._mine))
-            self._began_from_images = fetch.uses_images
+            self._starts_from_states = not fetch.uses_images
         elif go.iteration == peer.SETUP:
             self._absent.clear()
             self._order(ranks.Start(self._mine))
