@@ -12,6 +12,8 @@ from ebbtide.protocol import peer
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.coordinator.shell import CoordinatorShell
 from ebbtide.runtime.mesh import Mesh
+from ebbtide.runtime.rank_setup import make_ranks
+from ebbtide.runtime.rank_worker.shell import RankWorkerShell
 from ebbtide.runtime.worker.shell import WorkerShell
 
 
@@ -34,10 +36,12 @@ def run(context: TaskContext) -> None:
 async def _serve(context: TaskContext, ended: asyncio.Future[None]) -> None:
     order = context.order
     history = History(order.role, job=order.job, term=order.term, seat=order.task, machine=context.machine)
-    if order.role == "coordinator" or context.ranks is None:
+    if order.role == "coordinator":
         mesh = CoordinatorShell(context, history).mesh
     elif isinstance(context.ranks, str):
         mesh = _refusing(context, context.ranks)
+    elif context.ranks is None:
+        mesh = RankWorkerShell(context, history, make_ranks).mesh
     else:
         mesh = WorkerShell(context, context.ranks, history).mesh
     await mesh.listen()

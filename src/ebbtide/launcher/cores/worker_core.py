@@ -33,7 +33,8 @@ class Tenants(Protocol):
 
     def pin(self, cpu: int) -> None: ...
 
-    def pause(self, paused: bool) -> None: ...
+    def follow_core(self) -> None:
+        """`WorkerCore.is_paused` has changed."""
 
     def wake(self, rank: int, held_s: float) -> None:
         """The rank's sleep has ended, after this long on a core."""
@@ -43,6 +44,7 @@ class CoreUse(NamedTuple):
     """What a worker has had of the machine's cores in one round."""
 
     held_s: float
+    slept_s: float  # the part of that which went to sleeps that have ended
     borrowed_s: float  # processor time that its ranks used while it held no core
     waited_s: float
     turns: int
@@ -58,11 +60,12 @@ class WorkerCore:
         self._sleeps = Sleeps()
         self.only_sleeps = False  # the job's costs are sleeps, so its arithmetic needs no turn
         self.cpu: int | None = None
-        self._is_running = self._is_member = self._is_paused = False
+        self.is_paused = False  # the ranks must stand still, since the worker waits for a core
+        self._is_running = self._is_member = False
         self._sleeping_since: float | None = None
         self._timer: asyncio.TimerHandle | None = None
         self._look_gap_s = LEAST_LOOK_GAP_S
-        self._borrowed_s = self._cpu_s = 0.0
+        self._borrowed_s = self._slept_s = self._cpu_s = 0.0
         self._borrows_from_s: float | None = 0.0  # the ranks' processor time when the worker's last turn ended
         self._accounted_at = perf_counter()
 
@@ -98,7 +101,8 @@ class WorkerCore:
             self._pin(linux.current_cpu())
         self._look_gap_s = min(max((now - self._accounted_at) / LOOKS_A_ROUND, LEAST_LOOK_GAP_S), MOST_LOOK_GAP_S)
         self._accounted_at, self._cpu_s, self._borrowed_s = now, cpu_s, 0.0
-        return CoreUse(held_s, borrowed_s, waited_s, turns, spans)
+        slept_s, self._slept_s = self._slept_s, 0.0
+        return CoreUse(held_s, slept_s, borrowed_s, waited_s, turns, spans)
 
     @property
     def _is_undisputed(self) -> bool:
@@ -122,15 +126,16 @@ class WorkerCore:
             self._pin(linux.current_cpu())
         self._sleeping_since = perf_counter() if holds and self._sleeps else None  # a grant is later than `now`
         self._count_borrowing(holds)
-        if self._is_paused != (must_wait := wants and not holds and not self.only_sleeps):
-            self._is_paused = must_wait
-            self._tenants.pause(must_wait)
+        if self.is_paused != (must_wait := wants and not holds and not self.only_sleeps):
+            self.is_paused = must_wait
+            self._tenants.follow_core()
         self._set_timer(holds)
 
     def _pass_time(self, now: float) -> None:
         if self._sleeping_since is not None:
             held_s, self._sleeping_since = now - self._sleeping_since, now
             for rank, slept_s in self._sleeps.advance(held_s):
+                self._slept_s += slept_s
                 self._tenants.wake(rank, slept_s)
 
     def _count_borrowing(self, holds: bool) -> None:
@@ -147,7 +152,7 @@ class WorkerCore:
         if holds and self._sleeps:
             gap_s = self._sleeps.next_s if self._turns.whole else min(self._sleeps.next_s, MOST_LOOK_GAP_S)
             self._timer = self._loop.call_later(max(gap_s, TIMER_S) if gap_s else 0.0, self._review)
-        elif self._is_running and not (self.only_sleeps or self._is_undisputed or self._is_paused):
+        elif self._is_running and not (self.only_sleeps or self._is_undisputed or self.is_paused):
             self._timer = self._loop.call_later(self._look_gap_s, self._review)
 
     def _pin(self, cpu: int) -> None:

@@ -1,0 +1,48 @@
+"""What each rank runs, and in which environment."""
+
+import errno
+import os
+import shutil
+from pathlib import Path
+
+from ebbtide.directory.caches import cache_variables
+from ebbtide.fabric.environment import job_environment, link_mpi, rank_environment
+from ebbtide.launcher.hooks import HOOKS_FD
+from ebbtide.launcher.settings import Settings
+from ebbtide.rank import worker_end
+from ebbtide.snapshot.setup import HOME, Command, Setup
+from ebbtide.snapshot.template import Template
+
+# Each rank is a node of its own to its MPI, wherever it runs.
+_ALONE_ON_A_NODE = {
+    "MPI_LOCALRANKID": "0",
+    "MPI_LOCALNRANKS": "1",
+    "OMPI_COMM_WORLD_LOCAL_RANK": "0",
+    "OMPI_COMM_WORLD_LOCAL_SIZE": "1",
+}
+
+
+def command_for(settings: Settings, setup: Setup, cwd: str) -> Command:
+    """`cwd` is this host's name for the rank's directory. Raises `OSError` if there is no such program."""
+    program, mpi_folder = settings.spec.program, os.path.join(setup.home, "mpi")
+    link_mpi(Path(mpi_folder))  # a Python job may load a compiled library that uses MPI
+    inherited = dict(settings.environment) | cache_variables(setup.inside(setup.home))
+    environment = job_environment(settings.spec.blocks, inherited, setup.inside(mpi_folder))
+    environment |= rank_environment(setup.number) | _ALONE_ON_A_NODE | {"PWD": setup.inside(cwd)}
+    if program is None:
+        return Command(worker_end.command(HOOKS_FD), environment, setup.inside(cwd))
+    name, *arguments = program.command
+    path = name if os.sep in name else setup.inside(_search(name, environment.get("PATH", os.defpath), cwd))
+    return Command([path, *arguments], environment, setup.inside(cwd))
+
+
+def python_template(settings: Settings) -> Template:
+    inherited = dict(settings.environment) | cache_variables(HOME)
+    return Template(worker_end.template_command(), job_environment(settings.spec.blocks, inherited, f"{HOME}/mpi"))
+
+
+def _search(name: str, search_path: str, cwd: str) -> str:
+    folders = [os.path.join(cwd, folder) for folder in search_path.split(os.pathsep)]
+    if found := shutil.which(name, path=os.pathsep.join(folders)):
+        return found
+    raise FileNotFoundError(errno.ENOENT, "it is not on the machine's PATH")

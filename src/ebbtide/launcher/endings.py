@@ -1,0 +1,50 @@
+"""What the end of a rank's process means for its job. A status is an exit code, or minus the number of a signal."""
+
+import re
+import signal
+from contextlib import suppress
+from pathlib import Path
+
+from ebbtide.fabric.formats import PMI_FD
+from ebbtide.job.process import crashes
+from ebbtide.job.process.position import Position
+from ebbtide.launcher.interface import Aborted, Crashed, Failed
+
+_MPI_LIBRARY = re.compile(rb"/libmpi(ch|_abi)?\.so")
+
+
+def killed(rank: int, status: int, memory_ran_out: bool) -> Crashed | None:
+    """A kill from outside is no fault of the job's, and costs a rollback. None for any other ending."""
+    if status == -signal.SIGKILL and memory_ran_out:
+        return Crashed(f"rank {rank} was {_describe(status)}, out of memory", "job")
+    if status < 0 and crashes.was_killed(-status):
+        return Crashed(f"rank {rank} was {_describe(status)}", "kill")
+    return None
+
+
+def cut_short(rank: int, status: int) -> Aborted:
+    """A program's rank has died of its own signal, or has left without `MPI_Finalize`."""
+    how = f"was {_describe(status)}" if status < 0 else f"exited with status {status}, without calling MPI_Finalize"
+    return Aborted(abs(status) or 1, f"rank {rank} {how}")
+
+
+def block_crashed(rank: int, status: int, position: Position | None) -> Crashed:
+    where = f"in {position}" if position else f"in block {rank}, between two hooks"
+    return Crashed(f"the job's process ended, {_describe(status)} {where}", "job")
+
+
+def ran_alone(pid: int) -> Failed | None:
+    """An MPI that finds no launcher in its environment makes a world of one rank, and says nothing."""
+    with suppress(OSError):
+        process = Path(f"/proc/{pid}")
+        has_launcher = f"PMI_FD={PMI_FD}".encode() in (process / "environ").read_bytes().split(b"\0")
+        if not has_launcher and _MPI_LIBRARY.search((process / "maps").read_bytes()):
+            return Failed(
+                f"{(process / 'exe').readlink().name} was started without the job's variable PMI_FD, so each rank "
+                "would run it as a separate one-rank program. A script must pass its environment on, without mpiexec"
+            )
+    return None
+
+
+def _describe(status: int) -> str:
+    return crashes.describe(-status if status < 0 else status << 8)

@@ -1,0 +1,209 @@
+"""One worker's ranks as real processes: the implementation of `interface.Ranks`."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
+
+from ebbtide.fabric.port import Waiting
+from ebbtide.job.process.position import Position
+from ebbtide.launcher import interface
+from ebbtide.launcher.background import Background
+from ebbtide.launcher.commands import python_template
+from ebbtide.launcher.cores.worker_core import WorkerCore
+from ebbtide.launcher.hold import Hold
+from ebbtide.launcher.metering import Meter
+from ebbtide.launcher.moving import Arrivals, Departures, Shipment
+from ebbtide.launcher.placements import Placements
+from ebbtide.launcher.resident import Household, Record, Resident
+from ebbtide.launcher.settings import Settings
+from ebbtide.snapshot.errors import SnapshotError
+from ebbtide.snapshot.setup import Mode
+from ebbtide.snapshot.template import Template
+from ebbtide.store.trees import SavedTree
+
+# For how long a waiting rank polls before it sleeps: on a core of the job's own, on one that others may want, and when
+# the job's costs are sleeps, so that its ranks far outnumber the real processors.
+OWN_SPIN_S, SHARED_SPIN_S, REPLAY_SPIN_S = 0.02, 0.0002, 0.0
+
+
+class ProcessRanks:
+    """Carries out a worker's orders, each after the earlier ones for the same rank. Create it on the event loop."""
+
+    def __init__(self, settings: Settings, on_event: Callable[[interface.Event], None]) -> None:
+        self._settings, self._background = settings, Background(on_event, self._flush_output)
+        self._residents: dict[int, Resident] = {}
+        self._packed: dict[int, Resident] = {}
+        self._placements = Placements(settings)
+        self._meter = Meter(self._residents, len(settings.cores.holder))
+        self._core = WorkerCore(settings.cores, settings.job, settings.speed, self)
+        self._household = Household(settings, self._background, self._placements, self._core, self._follow_ranks)
+        self._departures, self._arrivals = Departures(self._household), Arrivals(self._household)
+        self._hold: Hold | None = None
+        self._template: Template | None = None  # it ends with the worker
+        self._reserving: asyncio.Task[None] | None = None
+
+    def order(self, order: interface.Order) -> None:
+        residents, run = self._residents, self._background.run
+        match order:
+            case interface.Start(ranks):
+                self._start(self._found(dict.fromkeys(ranks, Record()), []))
+            case interface.Restore():
+                self._restore(order)
+            case interface.Step(iteration, ranks):
+                for rank in ranks:
+                    residents[rank].then(partial(residents[rank].step, iteration))
+            case interface.Conclude(iteration):
+                ends = [resident.then(partial(resident.conclude, iteration)) for resident in residents.values()]
+                run(self._conclude(iteration, ends))
+            case interface.Open():
+                self._background.emit(interface.Opened(order.placement, self._placements.open(order)))
+            case interface.Attach():
+                self._attach(order)
+            case interface.Reserve():
+                if self._reserving is None or self._reserving.done():
+                    self._reserving = run(self._reserve())
+            case interface.Capture():
+                self._capture(order)
+            case interface.Copy():
+                assert self._hold
+                self._hold.copy(order)
+            case interface.Describe(rank, lacks):
+                if rank in residents:
+                    run(self._departures.describe(residents[rank], lacks))
+            case interface.Expect(rank, description):
+                run(self._arrivals.expect(rank, Shipment.decode(description)))
+            case interface.Pack(ranks):
+                assert self._hold
+                for rank in ranks:
+                    leaver = self._packed[rank] = residents.pop(rank)
+                    leaver.then(partial(self._departures.pack, leaver, self._hold.records[rank]))
+            case interface.Unpack(rank, body):
+                shipment = Shipment.decode(body)
+                newcomer = self._admit(rank, Record.decode(shipment.record))
+                newcomer.then(partial(self._arrivals.restore, newcomer, shipment))
+            case interface.Drop(ranks):
+                for rank in ranks:
+                    run(self._drop(self._packed.pop(rank)))
+            case interface.Halt():
+                for resident in residents.values():
+                    resident.dismiss()
+            case interface.PassFence(fence, values):
+                for resident in residents.values():
+                    resident.ports.fabric.pass_fence(fence, values)
+            case interface.Prioritise(priority, share):
+                self._core.prioritise(priority, share)
+                self._set_waiting()
+
+    def usage(self, iteration: int) -> interface.Usage:
+        return self._meter.usage(iteration, self._core)
+
+    def activity(self) -> interface.Activity:
+        return self._meter.activity()
+
+    def positions(self) -> list[Position]:
+        return [] if self._core.is_paused else self._meter.positions()
+
+    # What the worker's core needs of its tenants.
+
+    def are_computing(self) -> bool:
+        return any(resident.is_computing for resident in self._residents.values())
+
+    def cpu_s(self) -> float:
+        return self._meter.cpu_s()
+
+    def pin(self, cpu: int) -> None:
+        for resident in self._residents.values():
+            if resident.process:
+                resident.process.pin([cpu])
+
+    def follow_core(self) -> None:
+        for resident in self._residents.values():
+            resident.then(resident.follow_core)
+
+    def wake(self, rank: int, held_s: float) -> None:
+        if hooks := self._residents[rank].hooks:
+            hooks.wake(held_s)
+
+    # The orders.
+
+    def _admit(self, rank: int, record: Record) -> Resident:
+        resident = self._residents[rank] = Resident(rank, self._household, record)
+        self._meter.add(resident)
+        return resident
+
+    def _found(self, records: dict[int, Record], trees: Sequence[SavedTree]) -> list[Resident]:
+        """Admits the ranks with which an attempt begins. Each first waits for the job's directory."""
+        settings = self._settings
+        begun = self._background.run(asyncio.to_thread(settings.retry, partial(settings.directory.begin, trees)))
+        founders = [self._admit(rank, record) for rank, record in records.items()]
+        for resident in founders:
+            resident.then(lambda: begun)
+        return founders
+
+    def _start(self, founders: list[Resident]) -> None:
+        settings = self._settings
+        is_untraced = settings.host.mode is Mode.UNTRACED
+        forks = settings.spec.program is None and len(founders) > 1 and not is_untraced
+        self._template = python_template(settings) if forks else None
+        for resident in founders:
+            resident.then(partial(resident.start, self._template))
+
+    def _restore(self, order: interface.Restore) -> None:
+        records = {copy.rank: Record.decode(copy.saved.record) if copy.saved else Record() for copy in order.copies}
+        founders = self._found(records, order.trees)
+        self._start([resident for resident, copy in zip(founders, order.copies, strict=True) if not copy.saved])
+        for resident, copy in zip(founders, order.copies, strict=True):
+            if copy.saved:
+                resident.then(partial(self._arrivals.restore, resident, Shipment(copy.saved.image, {}), copy.copy_file))
+            else:
+                assert resident.hooks
+                resident.then(partial(resident.hooks.adopt, copy, order.is_inherited))
+
+    def _capture(self, order: interface.Capture) -> None:
+        self._placements.leave()
+        self._core.follow(is_running=False, is_member=bool(self._residents))  # a paused rank could not drain
+        self._hold = Hold(order, list(self._residents.values()), self._household)
+
+    def _attach(self, order: interface.Attach) -> None:
+        if self._hold:
+            self._hold.end()
+        self._hold, close_earlier = None, self._placements.enter(order)
+        self._set_waiting()
+        attached = [resident.then(resident.attach) for resident in self._residents.values()]
+        asyncio.gather(*attached, return_exceptions=True).add_done_callback(lambda _: close_earlier())
+        self._follow_ranks()
+
+    async def _reserve(self) -> None:
+        for resident in list(self._residents.values()):
+            if resident.process and not resident.is_held and not (resident.hooks and resident.hooks.is_state_only):
+                with suppress(SnapshotError):  # the capture will name it
+                    await resident.process.prepare(resident.buffer)
+
+    async def _drop(self, resident: Resident) -> None:
+        await resident.dismiss()
+        resident.ports.close()
+        await asyncio.to_thread(self._settings.directory.drop, resident.rank)
+        self._background.emit(interface.Dropped(resident.rank))
+
+    async def _conclude(self, iteration: int, ends: list[asyncio.Task[None]]) -> None:
+        await asyncio.gather(*ends)
+        directory, first = self._settings.directory, self._residents.get(0)
+        await asyncio.to_thread(directory.flush)
+        result = first.hooks.take_payload() if first and first.hooks else None
+        self._background.emit(interface.Concluded(result, directory.mark(iteration, final=True)))
+
+    def _flush_output(self) -> None:
+        for resident in self._residents.values():
+            resident.ports.flush_output()
+
+    def _follow_ranks(self) -> None:
+        is_running = self._hold is None and any(resident.is_active for resident in self._residents.values())
+        self._core.follow(is_running, is_member=bool(self._residents))
+
+    def _set_waiting(self) -> None:
+        is_own = self._core.is_whole and self._settings.cores.cpus is not None
+        spin_s = REPLAY_SPIN_S if self._core.only_sleeps else OWN_SPIN_S if is_own else SHARED_SPIN_S
+        waiting = Waiting(spin_s, crowded=len(self._residents) > 1 or not is_own)
+        for resident in self._residents.values():
+            resident.ports.fabric.set_waiting(waiting)

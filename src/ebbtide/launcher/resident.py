@@ -1,0 +1,352 @@
+"""One rank, for as long as it is on this worker: its processes, its ports and its files."""
+
+import asyncio
+import os
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+
+import msgspec
+from msgspec import Struct
+
+from ebbtide.base import linux
+from ebbtide.directory.rank_files import RankFiles
+from ebbtide.directory.shipped import SHIPPED_AT
+from ebbtide.fabric import events
+from ebbtide.launcher import endings, interface
+from ebbtide.launcher.background import Background
+from ebbtide.launcher.commands import command_for
+from ebbtide.launcher.cores.worker_core import WorkerCore
+from ebbtide.launcher.hooks import Hooks
+from ebbtide.launcher.placements import Placements
+from ebbtide.launcher.ports import Ports, SavedPorts
+from ebbtide.launcher.settings import Settings
+from ebbtide.rank import messages
+from ebbtide.snapshot.buffer import Buffer
+from ebbtide.snapshot.errors import RankGone, SnapshotError, Unsavable
+from ebbtide.snapshot.file_events import FileEvent, FileWatcher, Rename
+from ebbtide.snapshot.image import Image, MappedFile
+from ebbtide.snapshot.rank import Rank
+from ebbtide.snapshot.setup import Ending, Setup, is_within
+from ebbtide.snapshot.template import Template
+
+# A script whose MPI program has died may run on for this long, to end with a status of its own.
+SCRIPT_GRACE_S = 1.5
+NO_IMAGE = Image(b"", memoryview(b""), [])  # that of a rank which has ended
+
+
+class Record(Struct, frozen=True):
+    """What a worker knows of a rank, beside its image. This is a stored format, so a new field needs a default."""
+
+    ports: SavedPorts = SavedPorts()
+    status: int | None = None  # if the rank has ended
+    mpi_process: int | None = None  # the id, as the rank sees it, of the process that is in MPI
+    is_state_only: bool = False
+
+    @classmethod
+    def decode(cls, encoded: bytes) -> "Record":
+        return msgspec.msgpack.decode(encoded, type=cls)
+
+
+@dataclass(frozen=True)
+class Household:
+    """What the ranks of one worker have in common."""
+
+    settings: Settings
+    background: Background
+    placements: Placements
+    core: WorkerCore
+    on_change: Callable[[], None]  # some rank may have begun or ceased to be active
+
+
+@dataclass(frozen=True)
+class _Except:
+    """Tells a watcher of all files but those in one folder."""
+
+    folder: str
+    watcher: FileWatcher
+
+    @property
+    def watches_reads(self) -> bool:
+        return self.watcher.watches_reads
+
+    def before(self, event: FileEvent) -> Callable[[int], None] | None:
+        path = event.new if isinstance(event, Rename) else event.path
+        return None if is_within(path, self.folder) else self.watcher.before(event)
+
+
+class Resident:
+    """Whatever takes time goes through `then`, so that a rank's operations never overlap."""
+
+    def __init__(self, rank: int, household: Household, record: Record) -> None:
+        self.rank, self.status = rank, record.status
+        self.process: Rank | None = None
+        self.buffer = Buffer()  # for checkpoints
+        self.is_held = False  # frozen for a capture or by a restore, until the next placement
+        self._household, self._emit = household, household.background.emit
+        self._is_dismissed = self._holds_locks = False
+        self._files: RankFiles | None = None
+        self._mpi_pid: int | None = None
+        self._mpi_status: int | None = None  # of an MPI process that has ended without `MPI_Finalize`
+        self._ran_alone: interface.Failed | None = None
+        self._memory_kills = linux.out_of_memory_kills()
+        self._changed, self._has_ended = asyncio.Event(), asyncio.Event()
+        self._last: asyncio.Task[None] | None = None
+        settings = household.settings
+        self.hooks: Hooks | None = None
+        if settings.spec.program is None:
+            self.hooks = Hooks(rank, settings, household.background, self.notify, household.core.spend)
+            self.hooks.is_state_only = record.is_state_only
+        self.ports = Ports(rank, settings, record.ports, self.hooks, self._emit, self._on_fabric)
+        self._record = record
+
+    @property
+    def is_alive(self) -> bool:
+        return self.process is not None and not self.process.ended.done() and self._mpi_status is None
+
+    @property
+    def is_active(self) -> bool:
+        """Whether the job's code has been let run."""
+        return self.is_alive and not self.is_held and not (self.hooks and self.hooks.at_boundary)
+
+    @property
+    def is_computing(self) -> bool:
+        return self.is_active and not self.ports.fabric.counters().idle_s
+
+    @property
+    def shares_files(self) -> bool:
+        """Whether another rank could change a file that this one must open again after a move, or take its lock."""
+        return self._holds_locks or not (self._files and self._files.is_private)
+
+    def pids(self) -> list[int]:
+        return self.process.pids() if self.process else []
+
+    def then(self, operation: Callable[[], Awaitable[None] | None] = lambda: None) -> asyncio.Task[None]:
+        """Runs the operation after all earlier ones. If one fails, those after it are cancelled."""
+        before = self._last
+
+        async def run() -> None:
+            if before:
+                await before
+            if waiting := operation():
+                await waiting
+
+        self._last = self._household.background.run(run())
+        return self._last
+
+    async def until(self, condition: Callable[[], bool]) -> None:
+        """Also returns if the rank dies."""
+        while self.is_alive and not condition():
+            self._changed.clear()
+            await self._changed.wait()
+
+    def notify(self) -> None:
+        self._changed.set()
+        self._household.on_change()
+
+    async def start(self, template: Template | None) -> None:
+        setup, cwd = await self._set_up(None)
+        settings = self._household.settings
+        try:
+            self._adopt(await Rank.start(setup, command_for(settings, setup, cwd), template))
+        except OSError as error:
+            if settings.spec.program is None:
+                raise
+            self._emit(interface.Failed(f"{settings.spec.program.command[0]} cannot be started: {error.strerror}"))
+            raise asyncio.CancelledError from error
+        if self.hooks:
+            self.hooks.load(setup.inside(os.path.join(setup.job_folder, SHIPPED_AT)))
+        self.attach()
+
+    async def restore(self, image: Image, parcel: memoryview | None, stored: Callable[[MappedFile], str]) -> None:
+        """The rank stays frozen until it has a placement. Raises `Unfit`."""
+        setup, _ = await self._set_up(parcel)
+        if self.status is None:
+            self.is_held = True
+            self._adopt(process := await Rank.restore(setup, image, stored))
+            in_mpi = (pid for pid in process.pids() if linux.innermost_pid(pid) == self._record.mpi_process)
+            self._mpi_pid = next(in_mpi, process.pid) if self.ports.fabric.is_joined else None
+        else:
+            self._emit(interface.Ended(self.rank, self.status))
+        if fence := self.ports.fabric.fence:
+            self._on_fabric(fence)
+        self._emit(interface.Restored(self.rank))
+        self.attach()
+
+    def attach(self) -> None:
+        """Joins the placement that is in force, if there is one, and runs on."""
+        if seat := self._household.placements.seat(self.rank):
+            self.ports.fabric.attach(*seat)
+            self.is_held = False
+            self._thaw_if_free()
+        self.notify()
+
+    def step(self, iteration: int) -> None:
+        assert self.hooks
+        self._tell_directory(iteration)
+        self.hooks.step(iteration)
+
+    async def conclude(self, iteration: int) -> None:
+        """Has a Python job's rank run `result` and exit. A program's has ended already."""
+        if hooks := self.hooks:
+            self._tell_directory(iteration)
+            hooks.order(messages.Result(iteration))
+            await self.until(lambda: hooks.at_boundary)
+            if self.is_alive:
+                hooks.order(messages.Exit())
+            await self._has_ended.wait()
+
+    async def follow_core(self) -> None:
+        """Stands still for as long as the worker waits for a core."""
+        if self._household.core.is_paused and self.process:
+            with suppress(SnapshotError):  # the kernel then shares the core out
+                await self.process.freeze()
+        self._thaw_if_free()
+
+    async def freeze(self) -> None:
+        """Until the next placement. Raises `SnapshotError`."""
+        if self.process and self.status is None:
+            self.is_held = True
+            await self.process.freeze()
+            self.ports.read()
+            if not self.is_alive:
+                raise RankGone("it is ending")
+
+    async def capture(self) -> bytes:
+        """Returns the record of a rank that is detached and frozen. Raises `SnapshotError`."""
+        if self.process and self.status is None:
+            if self.check_company():
+                raise Unsavable("it has not joined the other ranks")
+            self._holds_locks = (await self.process.capture()).holds_locks
+        mpi_process = self._mpi_pid and linux.innermost_pid(self._mpi_pid)
+        record = Record(self.ports.save(), self.status, mpi_process, bool(self.hooks and self.hooks.is_state_only))
+        return msgspec.msgpack.encode(record)
+
+    async def copy(self, buffer: Buffer) -> Image:
+        if self.process is None or self.status is not None:
+            return NO_IMAGE
+        return await self.process.copy(buffer)
+
+    def check_company(self) -> interface.Failed | None:
+        """Fails the job if the rank has never joined the others, though one of its processes has loaded an MPI."""
+        if self.hooks or self.ports.fabric.generation or self._household.settings.spec.blocks == 1:
+            return None
+        if failure := self._ran_alone or next(filter(None, map(endings.ran_alone, self.pids())), None):
+            self._emit(failure)
+        return failure
+
+    def dismiss(self) -> asyncio.Task[None]:
+        """Kills the rank, which then counts neither as an ending nor as a crash."""
+
+        async def kill() -> None:
+            if self.process:
+                await self.process.kill()
+            self.ports.read()
+
+        self._is_dismissed = True
+        return self.then(kill)
+
+    async def _set_up(self, parcel: memoryview | None) -> tuple[Setup, str]:
+        settings, cpu = self._household.settings, self._household.core.cpu
+        self._files = files = await asyncio.to_thread(
+            settings.retry, partial(settings.directory.add_rank, self.rank, parcel)
+        )
+        setup = Setup(
+            number=self.rank,
+            mode=settings.host.mode,
+            home=str(settings.scratch / f"home-{self.rank}-{os.urandom(4).hex()}"),
+            job_folder=str(files.job_folder),
+            given=self.ports.given,
+            watcher=_Except(str(settings.shared_arrays), files),
+            cores=None if cpu is None else frozenset([cpu]),
+            on_process_end=self._on_process_end,
+            before_process_end=self._before_process_end,
+        )
+        return setup, str(files.cwd)
+
+    def _adopt(self, process: Rank) -> None:
+        self.process = process
+        if (cpu := self._household.core.cpu) is not None:
+            process.pin([cpu])
+        self._household.background.run(self._see_out(process))
+
+    def _tell_directory(self, iteration: int) -> None:
+        assert self._files
+        self._files.step(iteration, lambda: self.ports.fabric.counters().messages_taken)
+
+    def _thaw_if_free(self) -> None:
+        if self.process and not (self.is_held or self._household.core.is_paused):
+            self.process.thaw()
+
+    def _on_fabric(self, event: events.Event) -> None:
+        if self._is_dismissed:
+            return
+        match event:
+            case events.Joined(pid):
+                self._mpi_pid = pid
+            case events.Left():
+                self._mpi_pid = None
+            case events.Fence(number, values):
+                self._emit(interface.Fenced(self.rank, number, values))
+            case events.Aborted(status):
+                self._emit(interface.Aborted(status, f"rank {self.rank} called MPI_Abort with status {status}"))
+            case events.Unsupported(cause):
+                self._emit(interface.Failed(cause))
+            case events.Broken():
+                self._emit(interface.Crashed(event.cause, "machine"))
+        self.notify()
+
+    def _before_process_end(self, pid: int) -> None:
+        """Called on the tracer's thread."""
+        if not self.ports.fabric.generation:
+            self._ran_alone = self._ran_alone or endings.ran_alone(pid)
+
+    def _on_process_end(self, pid: int, status: int) -> None:
+        if self._is_dismissed:
+            return
+        self.ports.read()
+        if pid == self._mpi_pid:
+            self._mpi_status = status
+            self.notify()
+
+    async def _see_out(self, process: Rank) -> None:
+        """Waits for the rank's end, and reports what it means."""
+        process.ended.add_done_callback(lambda _: self.notify())
+        await self.until(lambda: False)
+        if self._mpi_status is not None and not self._as_kill(self._mpi_status):
+            await asyncio.wait([process.ended], timeout=SCRIPT_GRACE_S)
+        if self._is_dismissed:
+            return
+        self.ports.read()
+        ending = process.ended.result() if process.ended.done() else Ending(self._mpi_status or 0)
+        if ending.error:
+            raise ending.error
+        if event := self._judge(ending.status):
+            self._emit(event)
+            return
+        if not self.hooks:
+            await self.ports.until_silent()
+        await process.kill()
+        if event := self._judge(ending.status):  # a script may have left its MPI program in the background
+            self._emit(event)
+        elif not self._is_dismissed:
+            self.ports.flush_output()
+            self.status = ending.status
+            if not self.hooks and not self.check_company():
+                self._emit(interface.Ended(self.rank, ending.status))
+            self._has_ended.set()
+
+    def _judge(self, status: int) -> interface.Event | None:
+        """None for an orderly end."""
+        if crash := self._as_kill(self._mpi_status or 0) or self._as_kill(status):
+            return crash
+        if self.hooks:
+            is_orderly = self.hooks.is_exiting and status == 0
+            return None if is_orderly else endings.block_crashed(self.rank, status, self.hooks.position)
+        if status < 0 or self._mpi_status is not None:
+            return endings.cut_short(self.rank, status or self._mpi_status or 0)
+        return None
+
+    def _as_kill(self, status: int) -> interface.Crashed | None:
+        return endings.killed(self.rank, status, linux.out_of_memory_kills() > self._memory_kills)

@@ -1,0 +1,101 @@
+"""A rank's standard input, output and error. All three are pipes, as under `mpiexec`."""
+
+import asyncio
+import fcntl
+import os
+import struct
+import termios
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+_PIPE_BYTES = 1 << 16
+LONGEST_LINE_BYTES = 1 << 16  # a longer one is passed on in parts
+
+
+class Input:
+    """Feeds a file to a rank, from an offset on. With no file, the rank finds its input at an end."""
+
+    def __init__(self, path: Path | None, offset: int) -> None:
+        self._loop, self._fed = asyncio.get_running_loop(), offset
+        self.theirs, self._ours = os.pipe()
+        self._source: int | None = os.open(path or os.devnull, os.O_RDONLY)
+        os.set_blocking(self._ours, False)
+        self._loop.add_writer(self._ours, self._feed, self._source)
+
+    @property
+    def offset(self) -> int:
+        """How much a frozen rank has read."""
+        unread: int = struct.unpack("i", fcntl.ioctl(self.theirs, termios.FIONREAD, bytes(4)))[0]
+        return self._fed - unread
+
+    def close(self) -> None:
+        self._stop_feeding()
+        os.close(self.theirs)
+
+    def _feed(self, source: int) -> None:
+        with suppress(BlockingIOError):
+            if data := os.pread(source, _PIPE_BYTES, self._fed):
+                self._fed += os.write(self._ours, data)
+            else:
+                self._stop_feeding()
+
+    def _stop_feeding(self) -> None:
+        if self._source is not None:
+            self._loop.remove_writer(self._ours)
+            os.close(self._ours)
+            os.close(self._source)
+            self._source = None
+
+
+class Output:
+    """Passes on what a rank prints to one stream in whole lines, so that the lines of different ranks never mix."""
+
+    def __init__(self, on_lines: Callable[[bytes], None]) -> None:
+        self._unfinished = b""  # the start of a line
+        self._on_lines, self._loop = on_lines, asyncio.get_running_loop()
+        self._ours, self.theirs = os.pipe()
+        self._holds_theirs = True
+        self._has_ended = asyncio.Event()
+        os.set_blocking(self._ours, False)
+        self._loop.add_reader(self._ours, self._read)
+
+    def _read(self) -> None:
+        """One call empties the pipe."""
+        try:
+            data = os.read(self._ours, fcntl.fcntl(self._ours, fcntl.F_GETPIPE_SZ))
+        except BlockingIOError:
+            return
+        if not data:
+            self._loop.remove_reader(self._ours)
+            self._has_ended.set()
+        text = self._unfinished + data
+        cut = text.rfind(b"\n") + 1
+        if len(text) - cut > LONGEST_LINE_BYTES:
+            cut = len(text)
+        self._unfinished = text[cut:]
+        if cut:
+            self._on_lines(text[:cut])
+
+    async def until_unused(self) -> None:
+        """Returns once no process can write to the stream any more."""
+        self._let_go()
+        await self._has_ended.wait()
+
+    def flush(self) -> None:
+        """Passes on all that has been written, even half a line, as a checkpoint, a move or an ending needs."""
+        self._read()
+        if self._unfinished:
+            self._on_lines(self._unfinished)
+        self._unfinished = b""
+
+    def close(self) -> None:
+        self._let_go()
+        self._loop.remove_reader(self._ours)
+        os.close(self._ours)
+        self._has_ended.set()
+
+    def _let_go(self) -> None:
+        if self._holds_theirs:
+            self._holds_theirs = False
+            os.close(self.theirs)

@@ -1,0 +1,85 @@
+"""Gives a worker real ranks, and keeps from them what only the worker may have."""
+
+import asyncio
+import hmac
+import os
+from collections.abc import Callable
+
+from ebbtide.base.history import History
+from ebbtide.directory.job_directory import JobDirectory, Site
+from ebbtide.job.process.position import tracker
+from ebbtide.launcher.cores.table import CoreTable
+from ebbtide.launcher.interface import Event, Ranks
+from ebbtide.launcher.ranks import ProcessRanks
+from ebbtide.launcher.settings import Settings
+from ebbtide.protocol.control import HEARTBEAT_S, LaunchSpec
+from ebbtide.runtime.context import TaskContext
+from ebbtide.runtime.store_io import RetryingStore
+from ebbtide.runtime.store_settings import open_store
+from ebbtide.runtime.stored_inputs import StoredInputs
+from ebbtide.snapshot.host import this_host
+from ebbtide.snapshot.setup import Mode
+from ebbtide.store.blobs import S3Spec
+
+SHOW_EVERY_S = HEARTBEAT_S / 2
+
+
+def make_ranks(context: TaskContext, history: History, on_event: Callable[[Event], None]) -> Ranks:
+    order, launch, host = context.order, context.launch, this_host()
+    inputs = StoredInputs(launch, context.network, context.code)
+    store = RetryingStore(launch.blobs, context.network, lambda _: None)  # the agent hears of each failed call
+    is_traced = host.mode is not Mode.UNTRACED
+    context.scratch.mkdir(exist_ok=True)
+    settings = Settings(
+        job=order.job,
+        spec=launch.spec,
+        task=order.task,
+        machine=context.machine,
+        address=context.listener.getsockname()[0],
+        host=host,
+        secret=hmac.digest(launch.identity.secret.encode(), f"ranks of attempt {order.term}".encode(), "sha256"),
+        environment=_environment(launch),
+        code=context.code,
+        scratch=context.scratch,
+        mapped_files=context.scratch.parent / "mapped",
+        shared_arrays=context.scratch.parent / f"arrays-{order.term}",
+        directory=JobDirectory(_site(context, is_traced), open_store(launch.blobs)),
+        cores=CoreTable(context.cores, history),
+        speed=launch.speed,
+        slowdown=context.slowdown,
+        retry=store.retry,
+        open_input=lambda request: inputs.find(request.path, request.names, request.dataset),
+    )
+    ranks = ProcessRanks(settings, on_event)
+    _show_position(ranks)
+    return ranks
+
+
+def _site(context: TaskContext, is_traced: bool) -> Site:
+    launch = context.launch
+    return Site(
+        job=context.order.job,
+        attempt=context.order.term,
+        code=context.code,
+        scratch=context.scratch,
+        shared=launch.shared,
+        mode="shared" if (launch.spec.program and launch.shared) or not is_traced else "private",
+        start=os.path.dirname(launch.spec.entry) or ".",
+        watched=is_traced,
+    )
+
+
+def _environment(launch: LaunchSpec) -> dict[str, str]:
+    """The worker's own, without any variable that holds a secret of the cluster. An image would keep it for good."""
+    secrets = [launch.identity.secret, *([launch.blobs.secret_key] if isinstance(launch.blobs, S3Spec) else [])]
+    return {name: value for name, value in os.environ.items() if value not in secrets}
+
+
+def _show_position(ranks: ProcessRanks) -> None:
+    """Tells the agent where in the job's code the worker is, so that it can end a stall and say where that was.
+
+    Busy blocks share the core, so each is shown in turn. The agent thus holds only the last one to the job's `stall_s`.
+    """
+    loop, positions = asyncio.get_running_loop(), ranks.positions()
+    tracker.show(positions[int(loop.time() / (2 * HEARTBEAT_S)) % len(positions)] if positions else None)
+    loop.call_later(SHOW_EVERY_S, _show_position, ranks)
