@@ -92,6 +92,8 @@ class Departures:
         described = {file.sha256 for file in plan.described.files}
         enclosed = await asyncio.to_thread(_read, [file for file in image.files if file.sha256 not in described])
         private_files = await asyncio.to_thread(self._directory.pack, resident.rank)
+        if resident.holds_locks:  # the new process must find them free
+            await resident.kill()
         self._emit(interface.Packed(resident.rank, Shipment(image, enclosed, record, private_files).encode()))
 
 

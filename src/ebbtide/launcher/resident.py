@@ -85,7 +85,8 @@ class Resident:
         self.buffer = Buffer()  # for checkpoints
         self.is_held = False  # frozen for a capture or by a restore, until the next placement
         self._household, self._emit = household, household.background.emit
-        self._is_dismissed = self._holds_locks = False
+        self.holds_locks = False  # on files, as of its last capture
+        self._is_dismissed = False
         self._files: RankFiles | None = None
         self._mpi_pid: int | None = None
         self._mpi_status: int | None = None  # of an MPI process that has ended without `MPI_Finalize`
@@ -117,7 +118,7 @@ class Resident:
     @property
     def shares_files(self) -> bool:
         """Whether another rank could change a file that this one must open again after a move, or take its lock."""
-        return self._holds_locks or not (self._files and self._files.is_private)
+        return self.holds_locks or not (self._files and self._files.is_private)
 
     def pids(self) -> list[int]:
         return self.process.pids() if self.process else []
@@ -218,7 +219,7 @@ class Resident:
         if self.process and self.status is None:
             if self.check_company():
                 raise Unsavable("it has not joined the other ranks")
-            self._holds_locks = (await self.process.capture()).holds_locks
+            self.holds_locks = (await self.process.capture()).holds_locks
         mpi_process = self._mpi_pid and linux.innermost_pid(self._mpi_pid)
         record = Record(self.ports.save(), self.status, mpi_process, bool(self.hooks and self.hooks.is_state_only))
         return msgspec.msgpack.encode(record)
@@ -237,15 +238,15 @@ class Resident:
         return failure
 
     def dismiss(self) -> asyncio.Task[None]:
-        """Kills the rank, which then counts neither as an ending nor as a crash."""
-
-        async def kill() -> None:
-            if self.process:
-                await self.process.kill()
-            self.ports.read()
-
+        """Kills the rank after its other operations. From now on, its end is neither an ending nor a crash."""
         self._is_dismissed = True
-        return self.then(kill)
+        return self.then(self.kill)
+
+    async def kill(self) -> None:
+        self._is_dismissed = True
+        if self.process:
+            await self.process.kill()
+        self.ports.read()
 
     async def _set_up(self, parcel: memoryview | None) -> tuple[Setup, str]:
         settings, cpu = self._household.settings, self._household.core.cpu
