@@ -36,14 +36,14 @@ COUNTERS = struct.Struct("=14q")
 _COUNTS = 9  # the counters after these are nanoseconds
 
 # version, kind, serial, rank, ranks, generation, spin_us, crowded, report_at[2], hold_at[2], key, counters
-ORDER = struct.Struct(f"=8I4q32s{COUNTERS.size}s")
+ORDER = struct.Struct(f"=3I4x5I4x4q32s{COUNTERS.size}s")
 # version, kind, three details, counters
 REPORT = struct.Struct(f"=2I3q{COUNTERS.size}s")
 
 # A segment has a head, a place for each rank of the job, and then a box and a ring for each rank of the machine.
 SEGMENT_HEAD = struct.Struct("=4IQ40x")  # version, boxes, epoch, patience_ms, salt
 PLACE = struct.Struct("=3i2H16s")  # box, its worker's first box, node, address family, port, address
-BOXES_AT, BOX_BYTES = 128 << 10, 1 << 10
+BOXES_AT, BOX_BYTES = 68 << 10, 1 << 10
 RINGS_AT, RING_BYTES = BOXES_AT + MAX_RANKS * BOX_BYTES, 512 << 10
 # Within a box:
 IS_LIVE_AT, COUNTERS_AT, PARTNERS_AT = 512, 520, 768

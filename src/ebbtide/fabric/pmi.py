@@ -11,11 +11,9 @@ from ebbtide.fabric.events import Aborted, Fence, Unsupported
 MAX_LINE_BYTES = 1 << 16
 
 _FIXED_REPLIES = {
-    "init": "response_to_init rc=0 pmi_version=1 pmi_subversion=1",
     "get_maxes": "maxes rc=0 kvsname_max=256 keylen_max=64 vallen_max=1024",
     "get_appnum": "appnum rc=0 appnum=0",
     "get_my_kvsname": "my_kvsname rc=0 kvsname=job",
-    "finalize": "finalize_ack rc=0",
     # MPI turns these three into errors that the program can handle.
     "publish_name": "publish_result rc=1 msg=Ebbtide_has_no_name_service",
     "unpublish_name": "unpublish_result rc=1 msg=Ebbtide_has_no_name_service",
@@ -32,6 +30,7 @@ class Pmi(Struct):
     values: dict[str, str] = {}  # of all ranks, up to the last fence
     unshared: dict[str, str] = {}  # what this rank has put since then
     fences_passed: int = 0
+    is_greeted: bool = False  # an MPI has begun to speak, and has not yet finished
     is_fenced: bool = False
     partial_line: bytes = b""
 
@@ -63,6 +62,12 @@ class Pmi(Struct):
         match dict(word.partition("=")[::2] for word in line.split()):
             case {"cmd": command} if command in _FIXED_REPLIES:
                 return _FIXED_REPLIES[command]
+            case {"cmd": "init"}:
+                self.is_greeted = True
+                return "response_to_init rc=0 pmi_version=1 pmi_subversion=1"
+            case {"cmd": "finalize"}:
+                self.is_greeted = False
+                return "finalize_ack rc=0"
             case {"cmd": "get_universe_size"}:
                 return f"universe_size rc=0 size={self.ranks}"
             case {"cmd": "put", "key": key, "value": value}:

@@ -28,6 +28,7 @@ from ebbtide.fabric.placement import CREDENTIALS, Segment
 from ebbtide.fabric.pmi import Pmi
 
 _READ_BYTES = 1 << 16
+_SUPPORTED = "Build it against the shared library of MPICH or of Open MPI 4.1"
 _FAULTS = {
     LinkFault.CUT: "lost its link to",
     LinkFault.FORGED: "was sent an altered or replayed record on its link to",
@@ -99,7 +100,7 @@ class Port:
         return self._state.pmi.fence
 
     def attach(self, segment: Segment, listener: socket.socket) -> None:
-        """Puts the rank in a placement. Both arguments must stay open until the next `drain`.
+        """Puts the rank in a placement. The listener must stay open until the next `drain`.
 
         During or after a drain, this calls the drain off. The old segment will do for that, if no rank has moved and no
         image of that drain is kept.
@@ -167,6 +168,8 @@ class Port:
             replies, asked = self._state.pmi.receive(request)
             self._pmi.sendall(replies)
             events += asked
+            if self.fence and not self.is_joined:
+                return [Unsupported(f"the program's MPI does not load libfabric, or is linked in. {_SUPPORTED}")]
         return events
 
     def save(self) -> bytes:
@@ -215,6 +218,8 @@ class Port:
     def _welcome(self, pid: int) -> Event:
         if self._state.is_joined:
             return Unsupported(f"rank {self.rank} starts a second MPI program before its first has called MPI_Finalize")
+        if not self._state.pmi.is_greeted:  # each rank would take itself for a whole job
+            return Unsupported(f"the program's MPI does not speak PMI-1, as is so with Open MPI 5. {_SUPPORTED}")
         self._state.is_joined = True
         self._state.generation += 1
         self._order(OrderKind.WELCOME)
@@ -222,7 +227,7 @@ class Port:
         return Joined(pid)
 
     def _attach_if_joined(self) -> None:
-        if self._state.is_joined and self._segment and self._listener:
+        if self._state.is_joined and self._listener and self._segment and self.rank in self._segment:
             self._serial += 1
             self.is_detached = False
             self._order(OrderKind.ATTACH, self._segment.key, [self._segment.descriptor, self._listener.fileno()])

@@ -1,0 +1,133 @@
+/* Sorts a rank's time into work, waiting, and this library's own, and keeps the critical-path clock.
+ *
+ * That clock is logical. It advances only by the program's work and by what an ideal MPI would spend on messages. Each
+ * message carries the time at which it would arrive, and its receiver cannot go on before then. Ranks of one worker take
+ * turns on that worker's clock, as they do on its core. So the largest reading in a job is what the epoch would have
+ * taken on the same workers, with none of Ebbtide's overhead. No result depends on it.
+ */
+#include "fabric.h"
+#include <time.h>
+
+enum {
+    CALL_NS = 100,                /* for the sender of a message, and again for its receiver */
+    COPY_BYTES_PER_NS = 10,       /* the one copy that any MPI makes */
+    NETWORK_NS = 15 * MICROSECOND, /* the latency of TCP between two machines */
+    NETWORK_BITS_PER_NS = 10,
+    SWITCH_NS = 2 * MICROSECOND, /* in less than this, a thread cannot have lost its core and got it back */
+    TURN_NS = 10 * MICROSECOND,  /* MPI comes back sooner than this from a poll that found nothing, if it is waiting */
+};
+
+static PER_THREAD struct {
+    int64_t wall_ns, cpu_ns; /* at the thread's last entry or exit */
+    int64_t turn_ns;         /* an absence shorter than this is part of a wait */
+} thread;
+bool is_threaded;
+static int64_t network_free_ns; /* when the rank's last message to another machine would have left */
+static int64_t seen_unused_ns;
+
+static int64_t read_clock(clockid_t which) {
+    struct timespec time;
+    clock_gettime(which, &time);
+    return time.tv_sec * SECOND + time.tv_nsec;
+}
+
+int64_t now_ns(void) { return read_clock(CLOCK_MONOTONIC); }
+
+/* The time since the thread's last lap. Reading its processor time is a system call, which a short lap is spared. */
+struct lap {
+    int64_t wall_ns, cpu_ns;
+};
+static struct lap end_lap(void) {
+    int64_t wall_ns = now_ns() - thread.wall_ns;
+    int64_t cpu_ns = wall_ns < SWITCH_NS ? wall_ns : read_clock(CLOCK_THREAD_CPUTIME_ID) - thread.cpu_ns;
+    thread.wall_ns += wall_ns;
+    thread.cpu_ns += cpu_ns;
+    if (cpu_ns < -MILLISECOND) cpu_ns = thread.cpu_ns; /* a restored thread's processor time starts again from zero */
+    return (struct lap){wall_ns, clamp(cpu_ns, 0, wall_ns)};
+}
+
+static struct box* worker_box(void) { return &segment->boxes[segment->places[settings.rank].worker_box]; }
+
+/* Work is booked when it ends. Meanwhile another rank of the worker may have moved the worker's clock on to a message's
+ * arrival, over time that only seemed unused. The work fills that time first. */
+static void advance(int64_t work_ns) {
+    struct counters* counters = &own->counters;
+    if (!segment) {
+        counters->clock_ns += work_ns;
+        return;
+    }
+    struct box* worker = worker_box();
+    int64_t filled_ns = clamp(worker->worker_unused_ns - seen_unused_ns, 0, work_ns);
+    int64_t free_ns = worker->worker_clock_ns, start_ns;
+    do start_ns = larger(free_ns - filled_ns, counters->clock_ns);
+    while (!atomic_compare_exchange_weak(&worker->worker_clock_ns, &free_ns, start_ns + work_ns));
+    counters->clock_ns = start_ns + work_ns;
+    seen_unused_ns = start_ns == free_ns ? worker->worker_unused_ns : (worker->worker_unused_ns += start_ns - free_ns);
+}
+
+static void count_wait(struct lap lap) {
+    own->counters.wait_ns += lap.wall_ns;
+    own->counters.wait_cpu_ns += lap.cpu_ns;
+}
+
+int64_t clock_enter(void) {
+    static void* last_thread;
+    is_threaded |= last_thread && last_thread != &thread;
+    last_thread = &thread;
+    struct lap lap = end_lap();
+    if (lap.cpu_ns < thread.turn_ns) {
+        count_wait(lap);
+        return 0;
+    }
+    own->counters.work_ns += lap.cpu_ns;
+    advance(lap.cpu_ns);
+    return lap.cpu_ns;
+}
+
+/* A program may do a little work between two tests, so only a tight loop of them counts as a wait. */
+int64_t clock_leave(bool waited) {
+    struct lap lap = end_lap();
+    if (waited) count_wait(lap);
+    thread.turn_ns = !waited || has_completion() ? 0 : test_depth ? MICROSECOND : TURN_NS;
+    return thread.wall_ns;
+}
+
+void clock_attach(void) {
+    if (own->counters.epoch != segment->epoch) {
+        own->counters.clock_ns = network_free_ns = 0;
+        own->counters.epoch = segment->epoch;
+    }
+    advance(0);
+}
+
+struct arrival clock_send(int to, int64_t bytes) {
+    advance(CALL_NS);
+    struct arrival arrival = {own->counters.clock_ns, own->counters.epoch};
+    if (segment && segment->places[to].node != segment->places[settings.rank].node) {
+        network_free_ns = larger(network_free_ns, arrival.clock_ns) + bytes * 8 / NETWORK_BITS_PER_NS;
+        arrival.clock_ns = network_free_ns + NETWORK_NS;
+    }
+    return arrival;
+}
+
+void clock_receive(struct arrival arrival, int64_t bytes) {
+    struct counters* counters = &own->counters;
+    if (arrival.epoch == counters->epoch) counters->clock_ns = larger(counters->clock_ns, arrival.clock_ns);
+    advance(CALL_NS + bytes / COPY_BYTES_PER_NS);
+}
+
+/* For Python jobs. Brings the counters up to date, and adds time that stands for work but used no processor. */
+EXPORT void ebbtide_add_work(int64_t nanoseconds) {
+    lock();
+    int64_t work_ns = end_lap().cpu_ns + nanoseconds;
+    own->counters.work_ns += work_ns;
+    advance(work_ns);
+    unlock();
+}
+
+EXPORT int64_t ebbtide_wait_cpu_ns(void) {
+    lock();
+    int64_t nanoseconds = own->counters.wait_cpu_ns;
+    unlock();
+    return nanoseconds;
+}

@@ -1,0 +1,139 @@
+/* Ebbtide's replacement for libfabric.so.1.
+ *
+ * Between each two ranks runs one ordered stream of bytes in each direction. A stream can be cut at any byte and go on
+ * over another path, so messages need not know of drains or placements.
+ *
+ *   provider.c   libfabric's interface, as far as MPICH and Open MPI use it
+ *   hooks.c      the few MPI calls that we wrap: tests, which must not sleep, and the doors of collectives
+ *   messages.c   messages over the streams, and matching them with receives
+ *   waiting.c    polling, yielding and sleeping
+ *   clock.c      a rank's times, and its critical-path clock
+ *   inbox.c      streams within a machine, in shared memory
+ *   link.c       streams between machines, in encrypted records over TCP
+ *   handshake.c  making those links
+ *   cipher.c     libcrypto
+ *   keeper.c     the lock, and the thread that takes the worker's orders
+ *   pmi.c        a separate small library, which Open MPI needs at start-up
+ *
+ * One lock guards all of this library's private memory. Each function here needs it held, unless it says otherwise.
+ */
+#pragma once
+#include "formats.h"
+#include <stdbool.h>
+#include <sys/uio.h>
+
+#define EXPORT __attribute__((visibility("default")))
+#define PER_THREAD __thread __attribute__((tls_model("initial-exec")))
+enum { MICROSECOND = 1000, MILLISECOND = 1000 * MICROSECOND, SECOND = 1000 * MILLISECOND };
+
+static inline int64_t smaller(int64_t a, int64_t b) { return a < b ? a : b; }
+static inline int64_t larger(int64_t a, int64_t b) { return a > b ? a : b; }
+static inline int64_t clamp(int64_t value, int64_t least, int64_t most) { return larger(least, smaller(value, most)); }
+
+/* keeper.c */
+extern struct settings settings;
+extern int job_ranks;          /* as in the settings, but needs no lock */
+extern _Atomic bool is_joined; /* between MPI_Init and MPI_Finalize, and not in a forked child */
+void join_job(void);           /* these two take the lock themselves */
+void leave_job(void);
+void lock(void);
+void unlock(void);
+bool is_lock_wanted(void);
+void call_keeper(void); /* there is work that must get done even if the program now leaves MPI */
+void wake_keeper(void);
+void report(enum report_kind kind, int64_t first, int64_t second, int64_t third);
+_Noreturn void die(const char* what);
+void* allocate(size_t bytes);
+
+/* hooks.c */
+extern PER_THREAD int test_depth, collective_depth; /* above zero within those calls */
+
+/* messages.c */
+enum { INJECT_BYTES = 64 }; /* a message this short may be copied, so that its send needs no completion */
+enum channel { PLAIN, TAGGED, FAREWELL, CHANNELS };
+struct transfer { /* a send or a receive, as MPI asks for it */
+    enum channel channel;
+    int peer; /* -1 in a receive from any rank */
+    char* buffer;
+    int64_t size;
+    uint64_t flags;
+    void* context;
+    uint64_t tag, ignored_bits, data;
+};
+struct fi_cq_err_entry;
+void post_send(struct transfer send);
+void post_receive(struct transfer receive);
+void cancel_receive(void* context);
+bool progress(void); /* true if any byte moved */
+bool has_completion(void);
+bool take_completion(bool failed, struct fi_cq_err_entry* entry); /* only if the oldest one is of that kind */
+bool has_backlog(void);
+int awaited_rank(void);
+void stream_arrived(int from, const char* bytes, int64_t size);
+
+/* waiting.c */
+enum sleep { AWAKE, ON_FUTEX, ON_SOCKETS };
+void poll_or_rest(void);
+void after_poll(void); /* without the lock */
+void end_wait(void);
+bool nap(int64_t nanoseconds); /* true if any byte moved */
+void wake(struct box* box);
+
+/* clock.c */
+struct arrival { /* when a message would arrive under an ideal MPI */
+    int64_t clock_ns;
+    uint32_t epoch;
+} __attribute__((packed));
+extern bool is_threaded; /* more than one of the program's threads has called */
+int64_t now_ns(void);
+int64_t clock_enter(void);       /* returns the processor time that the program has worked since its last call */
+int64_t clock_leave(bool waited); /* returns the time */
+void clock_attach(void);
+struct arrival clock_send(int to, int64_t bytes);
+void clock_receive(struct arrival arrival, int64_t bytes);
+
+/* inbox.c */
+extern struct segment* segment; /* NULL unless the rank is attached */
+extern struct box* _Atomic own; /* in the segment, or else a private stand-in */
+void inbox_open(int descriptor);
+void inbox_close(void);
+void inbox_forget(void);
+int64_t inbox_put(int box, const struct iovec parts[2]); /* takes as many bytes as fit now */
+bool inbox_poll(void);
+
+/* link.c */
+extern int link_poller; /* -1 while the rank needs no sockets */
+void links_open(void);
+void links_end(void);
+void links_close(void);
+void link_adopt(int peer, int socket, void* sealer, void* opener, bool must_end);
+bool has_link(int peer);
+bool has_links(void);
+bool has_ending_links(void);
+bool has_unsent_records(void);
+int64_t link_put(int peer, const struct iovec parts[2]); /* takes as many bytes as fit now */
+bool links_poll(void);
+void ring_bell(uint64_t address);
+void watch_socket(int poller, int operation, int socket, uint32_t events, void* owner);
+void close_socket(int poller, int socket);
+
+/* handshake.c */
+extern int handshake_poller; /* -1 while the rank needs no sockets */
+void handshakes_open(int listener, const unsigned char key[KEY_BYTES]);
+void handshakes_end(void);
+void handshakes_close(void);
+bool has_handshakes(void);
+void handshakes_poll(void); /* only on the keeper's thread, whose stack is scrubbed of keys */
+void dial(int peer);
+
+/* cipher.c */
+enum { TAG_BYTES = 16 };
+void cipher_load(void);
+void cipher_require(void);
+void keyed_hash(const unsigned char key[KEY_BYTES], const void* text, size_t size, unsigned char hash[KEY_BYTES]);
+bool is_same_hash(const unsigned char a[KEY_BYTES], const unsigned char b[KEY_BYTES]);
+void* cipher_new(const unsigned char key[KEY_BYTES], bool seals);
+void cipher_free(void* cipher);
+void cipher_seal(void* cipher, uint64_t number, const struct iovec parts[2], char* sealed);
+bool cipher_open(void* cipher, uint64_t number, char* text, int size);
+void scrub_thread(void);

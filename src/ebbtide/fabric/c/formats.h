@@ -1,0 +1,72 @@
+/* The bytes that this library and its worker exchange. ../formats.py is the worker's copy, and says when VERSION rises. */
+#pragma once
+#include <stdatomic.h>
+#include <stddef.h>
+#include <stdint.h>
+
+enum { VERSION = 1, MAX_RANKS = 2048, CONTROL_FD = 900, PMI_FD = 901 };
+enum { KEY_BYTES = 32, CACHE_LINE = 64, RING_BYTES = 512 << 10 };
+enum order_kind { WELCOME = 1, ATTACH, DRAIN, SET };
+enum report_kind { JOINED = 1, DETACHED, AT_DOOR, BROKEN, LEFT };
+enum door_kind { COLLECTIVE, PCONTROL, DOOR_KINDS };
+enum link_fault { CUT, FORGED, UNREACHABLE };
+
+struct counters { /* ../events.py explains each one */
+    int64_t messages_sent, messages_taken, bytes_sent, bytes_taken, doors[DOOR_KINDS], waits, awaited, epoch;
+    int64_t work_ns, wait_ns, wait_cpu_ns, clock_ns, idle_ns;
+};
+
+struct settings {
+    int32_t rank, ranks;
+    uint32_t generation; /* which of the rank's MPI programs this is; only programs of one generation talk */
+    uint32_t spin_us, crowded;
+    int64_t report_at[DOOR_KINDS], hold_at[DOOR_KINDS];
+};
+
+struct order {
+    uint32_t version, kind, serial;
+    struct settings settings;
+    unsigned char key[KEY_BYTES]; /* with ATTACH */
+    struct counters counters;     /* with WELCOME: the totals of the rank's earlier MPI programs */
+};
+
+struct report {
+    uint32_t version, kind;
+    int64_t details[3];
+    struct counters counters;
+};
+
+struct place {
+    int32_t box;        /* -1 if the rank is on another machine */
+    int32_t worker_box; /* the box that holds the clock of the rank's worker */
+    int32_t node;       /* the machine on which mpiexec would have put the rank's worker */
+    uint16_t family, port;
+    unsigned char address[16];
+};
+
+/* One rank's part of the segment, other than its ring. All zeros is a closed box. */
+struct box {
+    _Alignas(CACHE_LINE) _Atomic uint64_t head; /* where the next record goes; its lowest bit says that the box is open */
+    _Atomic uint64_t seen_tail;                 /* the writers' copy of tail, which spares them a cache miss */
+    _Atomic uint32_t generation;
+    _Alignas(CACHE_LINE) _Atomic uint64_t tail;
+    _Alignas(CACHE_LINE) _Atomic uint32_t asleep;
+    _Atomic uint64_t bell; /* the address of the socket that wakes the rank, if it sleeps on sockets */
+    _Alignas(CACHE_LINE) _Atomic int64_t worker_clock_ns; /* clock.c explains these two */
+    _Atomic int64_t worker_unused_ns;
+    _Alignas(CACHE_LINE) _Atomic uint64_t waiters[MAX_RANKS / 64]; /* the boxes of ranks that could not write here */
+    uint64_t is_live;                                              /* the counters are up to date */
+    struct counters counters;
+    _Alignas(256) uint64_t partners[MAX_RANKS / 64];
+};
+
+struct segment {
+    uint32_t version, box_count, epoch, patience_ms;
+    uint64_t salt;
+    _Alignas(CACHE_LINE) struct place places[MAX_RANKS];
+    _Alignas(4096) struct box boxes[MAX_RANKS];
+    char rings[][RING_BYTES];
+};
+
+_Static_assert(sizeof(struct box) == 1024 && offsetof(struct box, is_live) == 512, "formats.py relies on this");
+_Static_assert(offsetof(struct segment, boxes) == 68 << 10 && sizeof(struct order) == 216, "formats.py relies on this");

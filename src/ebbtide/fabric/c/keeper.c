@@ -1,0 +1,265 @@
+/* The keeper is a thread that takes the worker's orders, whatever the program is doing. It also answers handshakes, and
+ * sends what the program has left behind. Once a rank is detached, its keeper waits on the control socket alone.
+ *
+ * The program's threads are never shut out. While the rank is detached, their sends queue up and their waits sleep.
+ */
+#include "fabric.h"
+#include "libfabric_abi.h"
+#include <errno.h>
+#include <poll.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/timerfd.h>
+#include <unistd.h>
+
+enum { FAILURE_STATUS = 70, STACK_BYTES = 256 << 10, PROGRAMS_DESCRIPTORS = 1024 };
+enum { SOONEST_ALARM = MILLISECOND, LATEST_ALARM = 16 * MILLISECOND };
+
+struct settings settings;
+int job_ranks;
+_Atomic bool is_joined;
+static pthread_t keeper;
+static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER, turnstile = PTHREAD_MUTEX_INITIALIZER;
+static _Atomic int lock_waiters;
+static int alarm_timer = -1; /* -1 while the rank is detached */
+static bool is_alarm_set, is_draining, is_leaving;
+static uint32_t drain_serial;
+
+_Noreturn void die(const char* what) {
+    dprintf(STDERR_FILENO, "ebbtide: rank %d: %s: %m\n", settings.rank, what);
+    _exit(FAILURE_STATUS);
+}
+
+void* allocate(size_t bytes) {
+    void* memory = malloc(bytes);
+    if (!memory) die("has no room for a message");
+    return memory;
+}
+
+void report(enum report_kind kind, int64_t first, int64_t second, int64_t third) {
+    struct report message = {VERSION, kind, {first, second, third}, own->counters};
+    while (send(CONTROL_FD, &message, sizeof message, MSG_NOSIGNAL) < 0)
+        if (errno != EINTR) die("cannot reach its worker");
+}
+
+/* The lock */
+
+/* A thread that polls would take the mutex again before a waiter has woken. The turnstile puts it behind the waiter. */
+static void wait_for_lock(bool wakes_sleeper) {
+    lock_waiters++;
+    if (wakes_sleeper) wake(own); /* only the keeper can be sure that the box stays mapped */
+    pthread_mutex_lock(&turnstile);
+    pthread_mutex_lock(&mutex);
+    pthread_mutex_unlock(&turnstile);
+    lock_waiters--;
+}
+
+void lock(void) {
+    if (lock_waiters || pthread_mutex_trylock(&mutex)) wait_for_lock(false);
+}
+
+void unlock(void) { pthread_mutex_unlock(&mutex); }
+
+bool is_lock_wanted(void) { return lock_waiters; }
+
+/* Orders */
+
+static void set_alarm(int64_t nanoseconds) {
+    if (is_alarm_set || alarm_timer < 0) return;
+    is_alarm_set = true;
+    timerfd_settime(alarm_timer, 0, &(struct itimerspec){.it_value = {0, nanoseconds}}, NULL);
+}
+
+void call_keeper(void) { set_alarm(SOONEST_ALARM); }
+
+void wake_keeper(void) {
+    is_alarm_set = false;
+    set_alarm(1);
+}
+
+/* Links take a while to end, and may outlast the next attach. They carry nothing new meanwhile. */
+static void leave_placement(void) {
+    handshakes_end();
+    links_end();
+    inbox_close();
+}
+
+static void attach(const unsigned char key[KEY_BYTES], int segment_descriptor, int listener) {
+    if (alarm_timer < 0) alarm_timer = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC);
+    if (alarm_timer < 0) die("cannot make a timer");
+    inbox_open(segment_descriptor);
+    close(segment_descriptor);
+    clock_attach();
+    if ((int)segment->box_count < settings.ranks) {
+        links_open();
+        handshakes_open(listener, key);
+    } else {
+        close(listener);
+    }
+}
+
+static void close_everything(void) {
+    handshakes_close();
+    links_close();
+    inbox_forget();
+    if (alarm_timer >= 0) close(alarm_timer);
+    alarm_timer = -1;
+    is_alarm_set = false;
+}
+
+/* An ATTACH brings two descriptors. The kernel closes them if there is no place for them here. */
+static void receive_order(struct order* order, int descriptors[2]) {
+    union {
+        struct cmsghdr head;
+        char room[CMSG_SPACE(2 * sizeof(int))];
+    } rights;
+    struct msghdr message = {.msg_iov = &(struct iovec){order, sizeof *order}, .msg_iovlen = 1};
+    if (descriptors) {
+        message.msg_control = &rights;
+        message.msg_controllen = sizeof rights;
+    }
+    ssize_t got;
+    do got = recvmsg(CONTROL_FD, &message, MSG_CMSG_CLOEXEC);
+    while (got < 0 && errno == EINTR);
+    if (got >= 0) errno = got ? EPROTO : EPIPE;
+    if (got != sizeof *order || order->version != VERSION) die("cannot take orders from its worker");
+    if (!descriptors || order->kind != ATTACH) return;
+    errno = EMFILE;
+    if (message.msg_flags & MSG_CTRUNC) die("cannot take its placement");
+    memcpy(descriptors, CMSG_DATA(&rights.head), 2 * sizeof(int));
+}
+
+static void obey(void) {
+    struct order order;
+    int descriptors[2];
+    receive_order(&order, descriptors);
+    settings = order.settings;
+    if (order.kind == ATTACH || order.kind == DRAIN) {
+        leave_placement();
+        is_draining = order.kind == DRAIN;
+        drain_serial = order.serial;
+    }
+    if (order.kind == ATTACH) attach(order.key, descriptors[0], descriptors[1]);
+    explicit_bzero(order.key, KEY_BYTES);
+}
+
+/* Sends on for a program that may have left MPI. The alarm slows down while that gains nothing. */
+static void assist(void) {
+    static int64_t pause_ns;
+    if (!has_backlog() && !has_unsent_records() && !has_ending_links()) return;
+    pause_ns = progress() ? SOONEST_ALARM : clamp(2 * pause_ns, SOONEST_ALARM, LATEST_ALARM);
+    if (has_backlog() || has_unsent_records()) set_alarm(pause_ns);
+}
+
+static void* keep(void* unused) {
+    enum { ORDERS, HANDSHAKES, ALARM, LINKS, SOURCES };
+    lock();
+    while (is_joined) {
+        struct pollfd sources[SOURCES] = {{CONTROL_FD, POLLIN}, {handshake_poller, POLLIN}, {alarm_timer, POLLIN},
+                                          {has_ending_links() ? link_poller : -1, POLLIN}};
+        unlock();
+        poll(sources, SOURCES, -1);
+        wait_for_lock(true);
+        if (sources[ALARM].revents && read(alarm_timer, &(uint64_t){0}, sizeof(uint64_t)) > 0) is_alarm_set = false;
+        if (sources[HANDSHAKES].revents) handshakes_poll();
+        if (sources[ORDERS].revents) obey();
+        if (is_leaving) leave_placement();
+        assist();
+        if ((is_draining || is_leaving) && !has_links() && !has_handshakes()) {
+            close_everything();
+            report(is_leaving ? LEFT : DETACHED, drain_serial, 0, 0);
+            is_draining = false;
+            is_joined = !is_leaving;
+        }
+    }
+    unlock();
+    return NULL;
+}
+
+/* Joining and leaving */
+
+static void after_fork_in_child(void) {
+    close_everything();
+    is_joined = false;
+    lock_waiters = 0;
+    pthread_mutex_init(&turnstile, NULL);
+    unlock();
+}
+
+/* A rank may need two sockets for each other rank, and those must not come out of the program's usual allowance. */
+static void make_room_for_sockets(void) {
+    struct rlimit limit;
+    rlim_t wanted = PROGRAMS_DESCRIPTORS + 2 * settings.ranks;
+    if (getrlimit(RLIMIT_NOFILE, &limit) || limit.rlim_cur >= wanted) return;
+    limit.rlim_cur = wanted < limit.rlim_max ? wanted : limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+static void start_keeper(void) {
+    sigset_t all, before;
+    pthread_attr_t small_stack;
+    pthread_attr_init(&small_stack);
+    pthread_attr_setstacksize(&small_stack, STACK_BYTES);
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &before); /* the program's signals are for its own threads */
+    /* Thread-local variables come out of the stack, and a Fortran program's may not fit in a small one. */
+    if (pthread_create(&keeper, &small_stack, keep, NULL) && (errno = pthread_create(&keeper, NULL, keep, NULL)))
+        die("cannot start a thread");
+    pthread_sigmask(SIG_SETMASK, &before, NULL);
+    pthread_attr_destroy(&small_stack);
+}
+
+void join_job(void) {
+    struct order order;
+    lock();
+    report(JOINED, 0, 0, 0);
+    cipher_load();
+    do receive_order(&order, NULL);
+    while (order.kind != WELCOME); /* any other was meant for the rank's last MPI program */
+    settings = order.settings;
+    job_ranks = settings.ranks;
+    own->counters = order.counters;
+    is_joined = true;
+    make_room_for_sockets();
+    start_keeper();
+    unlock();
+    pthread_atfork(lock, unlock, after_fork_in_child);
+}
+
+/* Sends or receives an empty message, and waits for that. MPI has no more use for other completions. */
+static void exchange_farewell(void (*post)(struct transfer), int peer) {
+    struct fi_cq_err_entry entry = {0};
+    post((struct transfer){FAREWELL, peer, .flags = FI_COMPLETION, .context = &entry});
+    while (entry.op_context != &entry) {
+        unlock();
+        after_poll();
+        lock();
+        poll_or_rest();
+        if (!take_completion(false, &entry)) take_completion(true, &entry);
+    }
+}
+
+/* No rank leaves before all have come here, so none is still needed by another. This barrier is a binomial tree. */
+void leave_job(void) {
+    if (!is_joined) return;
+    lock();
+    collective_depth++;
+    int rank = settings.rank, parent = rank & (rank - 1);
+    int span = smaller(rank ? rank - parent : settings.ranks, settings.ranks - rank);
+    for (int step = 1; step < span; step *= 2) exchange_farewell(post_receive, rank + step);
+    if (rank) {
+        exchange_farewell(post_send, parent);
+        exchange_farewell(post_receive, parent);
+    }
+    for (int step = 1; step < span; step *= 2) exchange_farewell(post_send, rank + step);
+    collective_depth--;
+    is_leaving = true;
+    wake_keeper(); /* a detached keeper has no alarm, and sees this at its next order */
+    unlock();
+    pthread_join(keeper, NULL);
+}

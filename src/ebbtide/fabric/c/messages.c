@@ -1,0 +1,260 @@
+/* Messages over the streams. Each is an envelope and then its bytes, and is sent without waiting for its receive.
+ * One that arrives before its receive is "early", and is kept in private memory. MPICH limits their size. */
+#include "fabric.h"
+#include "libfabric_abi.h"
+#include <errno.h>
+#include <stdlib.h>
+#include <string.h>
+
+enum { SOCKET_TURNS = 16 }; /* while the inbox is busy, the sockets are polled once in so many turns */
+
+struct envelope {
+    uint64_t tag, data;
+    int64_t size;
+    struct arrival arrival;
+    uint32_t channel;
+};
+
+/* A send, a receive or an early message. */
+struct operation {
+    struct operation* next;
+    struct transfer asked;
+    struct envelope envelope;
+    int64_t done_bytes; /* in a send, this counts the envelope too */
+    int error;
+    bool is_early;
+    struct operation* taker; /* the receive that waits for this early message's last byte */
+    char small[INJECT_BYTES];
+};
+
+struct queue {
+    struct operation *first, **end;
+};
+
+static struct stream {
+    struct queue outgoing;
+    struct envelope envelope; /* of the message that is coming in */
+    int64_t envelope_bytes;
+    struct operation* incoming;
+} streams[MAX_RANKS];
+
+static struct queue posted[CHANNELS], early[CHANNELS], completed;
+static int backlog[MAX_RANKS], backlog_count; /* the ranks for which there are outgoing bytes */
+static struct operation* spares;
+
+static void append(struct queue* queue, struct operation* operation) {
+    operation->next = NULL;
+    *(queue->first ? queue->end : &queue->first) = operation;
+    queue->end = &operation->next;
+}
+
+static struct operation* take_out(struct queue* queue, struct operation** at) {
+    struct operation* operation = *at;
+    *at = operation->next;
+    if (!*at) queue->end = at;
+    return operation;
+}
+
+static struct operation* new_operation(struct transfer asked) {
+    struct operation* operation = spares;
+    if (operation) spares = operation->next;
+    else operation = allocate(sizeof *operation);
+    operation->asked = asked;
+    operation->envelope = (struct envelope){0};
+    operation->done_bytes = operation->error = operation->is_early = 0;
+    operation->taker = NULL;
+    return operation;
+}
+
+static void release(struct operation* operation) {
+    if (operation->is_early && operation->asked.buffer != operation->small) free(operation->asked.buffer);
+    operation->next = spares;
+    spares = operation;
+}
+
+/* Sending */
+
+/* An old link comes first even if the rank is now a neighbour, since its bytes must arrive before any others. */
+static int64_t stream_put(int to, const struct iovec parts[2]) {
+    if (has_link(to)) return link_put(to, parts);
+    if (!segment) return 0;
+    if (segment->places[to].box >= 0) return inbox_put(segment->places[to].box, parts);
+    dial(to);
+    return 0;
+}
+
+static bool push(int to) {
+    struct queue* outgoing = &streams[to].outgoing;
+    bool has_moved = false;
+    for (struct operation* send; (send = outgoing->first); has_moved = true) {
+        int64_t head = smaller(send->done_bytes, sizeof send->envelope), body = send->done_bytes - head;
+        struct iovec parts[2] = {{(char*)&send->envelope + head, sizeof send->envelope - head},
+                                 {send->asked.buffer + body, send->asked.size - body}};
+        int64_t taken = stream_put(to, parts);
+        if (!taken) break;
+        send->done_bytes += taken;
+        if (send->done_bytes < (int64_t)sizeof send->envelope + send->asked.size) continue;
+        take_out(outgoing, &outgoing->first);
+        if (send->asked.flags & FI_COMPLETION) append(&completed, send);
+        else release(send);
+    }
+    return has_moved;
+}
+
+void post_send(struct transfer asked) {
+    int to = asked.peer;
+    struct operation* send = new_operation(asked);
+    send->asked.flags |= FI_SEND;
+    send->envelope = (struct envelope){asked.tag, asked.data, asked.size, clock_send(to, asked.size), asked.channel};
+    if (asked.flags & FI_INJECT && asked.size) send->asked.buffer = memcpy(send->small, asked.buffer, asked.size);
+    struct box* box = own;
+    box->counters.messages_sent++;
+    box->counters.bytes_sent += asked.size;
+    if (!collective_depth) box->partners[to / 64] |= 1UL << to % 64;
+    end_wait();
+    bool is_backlogged = streams[to].outgoing.first;
+    append(&streams[to].outgoing, send);
+    if (is_backlogged) return;
+    push(to);
+    if (!streams[to].outgoing.first) return;
+    backlog[backlog_count++] = to;
+    call_keeper();
+}
+
+bool has_backlog(void) { return backlog_count; }
+
+bool progress(void) {
+    static unsigned turn;
+    bool has_moved = false;
+    for (int i = backlog_count; i--;) {
+        has_moved |= push(backlog[i]);
+        if (!streams[backlog[i]].outgoing.first) backlog[i] = backlog[--backlog_count];
+    }
+    bool has_read = segment && inbox_poll();
+    if (link_poller >= 0 && (!has_read || ++turn % SOCKET_TURNS == 0)) has_moved |= links_poll();
+    return has_moved || has_read;
+}
+
+/* Receiving */
+
+static bool matches(const struct transfer* receive, int from, uint64_t tag) {
+    return (receive->peer < 0 || receive->peer == from) && !((receive->tag ^ tag) & ~receive->ignored_bits);
+}
+
+static void complete_receive(struct operation* receive) {
+    if (receive->envelope.size > receive->asked.size) receive->error = FI_ETRUNC;
+    append(&completed, receive);
+}
+
+static void hand_over(struct operation* message, struct operation* receive) {
+    if (message->done_bytes < message->envelope.size) {
+        message->taker = receive;
+        return;
+    }
+    int64_t size = smaller(receive->asked.size, message->envelope.size);
+    if (size) memcpy(receive->asked.buffer, message->asked.buffer, size);
+    receive->envelope = message->envelope;
+    release(message);
+    complete_receive(receive);
+}
+
+/* Where a message goes whose envelope has just come. */
+static struct operation* destination(int from, const struct envelope* envelope) {
+    struct operation *found, **at = &posted[envelope->channel].first;
+    while (*at && !matches(&(*at)->asked, from, envelope->tag)) at = &(*at)->next;
+    if (*at) {
+        found = take_out(&posted[envelope->channel], at);
+    } else {
+        found = new_operation((struct transfer){.peer = from, .size = envelope->size});
+        found->asked.buffer = envelope->size > INJECT_BYTES ? allocate(envelope->size) : found->small;
+        found->is_early = true;
+        append(&early[envelope->channel], found);
+    }
+    found->envelope = *envelope;
+    return found;
+}
+
+void stream_arrived(int from, const char* bytes, int64_t size) {
+    struct stream* stream = &streams[from];
+    for (int64_t taken; size; size -= taken, bytes += taken) {
+        struct operation* into = stream->incoming;
+        if (into) {
+            taken = smaller(size, into->envelope.size - into->done_bytes);
+            int64_t fitting = smaller(taken, into->asked.size - into->done_bytes);
+            if (fitting > 0) memcpy(into->asked.buffer + into->done_bytes, bytes, fitting);
+            into->done_bytes += taken;
+            own->counters.bytes_taken += taken;
+        } else {
+            taken = smaller(size, sizeof stream->envelope - stream->envelope_bytes);
+            memcpy((char*)&stream->envelope + stream->envelope_bytes, bytes, taken);
+            stream->envelope_bytes += taken;
+            if (stream->envelope_bytes < (int64_t)sizeof stream->envelope) return;
+            into = stream->incoming = destination(from, &stream->envelope);
+        }
+        if (into->done_bytes < into->envelope.size) continue;
+        stream->incoming = NULL;
+        stream->envelope_bytes = 0;
+        own->counters.messages_taken++;
+        if (!into->is_early) complete_receive(into);
+        else if (into->taker) hand_over(into, into->taker);
+    }
+}
+
+/* FI_PEEK only looks for an early message. With FI_CLAIM it also sets the message aside, in the caller's context,
+ * for a later receive that has FI_CLAIM alone. */
+void post_receive(struct transfer asked) {
+    bool is_peek = asked.flags & FI_PEEK, is_claim = asked.flags & FI_CLAIM;
+    if (!is_peek || progress()) end_wait(); /* a peek that finds nothing may be one turn of MPI_Probe's wait */
+    struct operation *receive = new_operation(asked), **claimed = asked.context;
+    if (is_claim && !is_peek) return hand_over(*claimed, receive);
+    struct queue* queue = &early[asked.channel];
+    struct operation** at = &queue->first;
+    while (*at && !matches(&asked, (*at)->asked.peer, (*at)->envelope.tag)) at = &(*at)->next;
+    if (!is_peek) {
+        if (*at) hand_over(take_out(queue, at), receive);
+        else append(&posted[asked.channel], receive);
+        return;
+    }
+    if (*at) {
+        receive->envelope = (*at)->envelope;
+        receive->asked.size = receive->envelope.size;
+        if (is_claim) *claimed = take_out(queue, at);
+    } else {
+        receive->error = ENOMSG;
+    }
+    complete_receive(receive);
+}
+
+void cancel_receive(void* context) {
+    struct operation** at = &posted[TAGGED].first;
+    while (*at && (*at)->asked.context != context) at = &(*at)->next;
+    if (!*at) return;
+    (*at)->error = ECANCELED;
+    append(&completed, take_out(&posted[TAGGED], at));
+}
+
+int awaited_rank(void) { return posted[TAGGED].first ? posted[TAGGED].first->asked.peer : -1; }
+
+/* Completions */
+
+bool has_completion(void) { return completed.first; }
+
+bool take_completion(bool failed, struct fi_cq_err_entry* entry) {
+    if (!completed.first || (completed.first->error != 0) != failed) return false;
+    struct operation* done = take_out(&completed, &completed.first);
+    const struct envelope* envelope = &done->envelope;
+    bool is_tagged = done->asked.channel == TAGGED;
+    /* A buffer for many messages is given back after its first, which FI_MULTI_RECV in the completion says. */
+    uint64_t flags = (is_tagged ? FI_TAGGED : FI_MSG) | (done->asked.flags & (FI_SEND | FI_MULTI_RECV));
+    int64_t size = smaller(done->asked.size, envelope->size);
+    if (!(flags & FI_SEND)) {
+        flags |= is_tagged ? FI_RECV | FI_REMOTE_CQ_DATA : FI_RECV;
+        if (!failed) clock_receive(envelope->arrival, done->asked.flags & FI_PEEK ? 0 : size);
+    }
+    if (done->error != ENOMSG) end_wait();
+    *entry = (struct fi_cq_err_entry){.op_context = done->asked.context, .flags = flags, .len = size,
+                                      .buf = done->asked.buffer, .data = envelope->data, .tag = envelope->tag,
+                                      .olen = envelope->size - size, .err = done->error};
+    release(done);
+    return true;
+}

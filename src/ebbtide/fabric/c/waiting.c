@@ -1,0 +1,109 @@
+/* MPI never tells a provider that it waits. It only polls, so a run of polls that find nothing, with no work between
+ * them, is taken for a wait. The rank spins for as long as its worker allows, and then sleeps between polls.
+ * Every poll returns to MPI, which may have work of its own, such as a rank's messages to itself. */
+#include "fabric.h"
+#include <linux/futex.h>
+#include <poll.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+enum {
+    POLLS_BEFORE_NAP = 32, /* before the first, and again between any two */
+    POLLS_A_YIELD = 64,    /* on a core of its own, a rank still lets its keeper and its worker in */
+    TESTS_A_YIELD = 8,
+    SHORTEST_NAP = 100 * MICROSECOND,
+    LONGEST_NAP = 100 * MILLISECOND,
+    LONGEST_THREADED_NAP = MILLISECOND, /* MPICH holds its lock over a poll, so a nap stalls the other threads */
+    IDLE_NS = 500 * MILLISECOND,
+};
+
+static struct {
+    int64_t polls, polls_at_nap;
+    int64_t began_ns, lasted_ns;
+    bool is_announced;
+} wait;
+static void (*_Atomic on_idle)(void);
+static PER_THREAD bool skips_yield, announces_idle;
+
+void end_wait(void) { wait.polls = 0; }
+
+void wake(struct box* box) {
+    if (box->asleep == AWAKE) return;
+    enum sleep how = atomic_exchange(&box->asleep, AWAKE);
+    if (how == ON_FUTEX) syscall(SYS_futex, &box->asleep, FUTEX_WAKE, 1);
+    if (how == ON_SOCKETS) ring_bell(box->bell);
+}
+
+/* The sleeper keeps the lock, so nothing is unmapped or closed under it. The keeper wakes it to get the lock. */
+bool nap(int64_t nanoseconds) {
+    struct timespec time = {0, nanoseconds};
+    struct box* box = own;
+    box->asleep = link_poller >= 0 ? ON_SOCKETS : ON_FUTEX;
+    bool has_moved = progress();
+    if (!has_moved && !has_completion() && !is_lock_wanted()) {
+        box->counters.awaited = awaited_rank();
+        box->counters.idle_ns = wait.polls ? wait.lasted_ns : 0;
+        if (link_poller < 0) syscall(SYS_futex, &box->asleep, FUTEX_WAIT, ON_FUTEX, &time);
+        else if (box->asleep) ppoll(&(struct pollfd){link_poller, POLLIN}, 1, &time, NULL);
+        box->counters.idle_ns = 0; /* MPI may end the wait for a reason of its own, and we would not hear of that */
+    }
+    box->asleep = AWAKE;
+    return has_moved || progress();
+}
+
+/* MPICH yields after every poll of a wait, even the one that ends it. That is three switches a message in place of one. */
+EXPORT int sched_yield(void) {
+    if (!skips_yield) return syscall(SYS_sched_yield);
+    skips_yield = false;
+    return 0;
+}
+
+/* The lock is let go, since the core may be gone for long, and the keeper has handshakes to answer. */
+static bool yield(void) {
+    unlock();
+    syscall(SYS_sched_yield);
+    lock();
+    return progress();
+}
+
+/* What follows a poll that found nothing. Returns whether any byte has moved since. */
+static bool rest(void) {
+    static unsigned tests;
+    if (test_depth) {
+        end_wait();
+        return settings.crowded && ++tests % TESTS_A_YIELD == 0 && yield();
+    }
+    if (wait.polls++ == 0) {
+        wait.polls_at_nap = wait.lasted_ns = wait.is_announced = 0;
+        return false;
+    }
+    if (wait.polls == 2) own->counters.waits++;
+    bool has_spun = !segment || wait.lasted_ns >= (int64_t)settings.spin_us * MICROSECOND;
+    if (!has_spun) return (settings.crowded || wait.polls % POLLS_A_YIELD == 0) && yield();
+    if (wait.polls - wait.polls_at_nap < POLLS_BEFORE_NAP) return false;
+    wait.polls_at_nap = wait.polls;
+    if (nap(clamp(wait.lasted_ns / 4, SHORTEST_NAP, is_threaded ? LONGEST_THREADED_NAP : LONGEST_NAP))) return true;
+    skips_yield = false; /* a thread that has not called us yet may be waiting for MPICH's lock */
+    if (wait.lasted_ns > IDLE_NS && !wait.is_announced) wait.is_announced = announces_idle = true;
+    return false;
+}
+
+void poll_or_rest(void) {
+    if (clock_enter()) end_wait();
+    skips_yield = !is_threaded && !test_depth;
+    bool is_fruitless = !has_completion() && !progress();
+    if (!is_fruitless || rest()) end_wait();
+    int64_t time_ns = clock_leave(is_fruitless);
+    if (wait.polls == 1) wait.began_ns = time_ns;
+    wait.lasted_ns = time_ns - wait.began_ns;
+}
+
+void after_poll(void) {
+    if (!announces_idle) return;
+    announces_idle = false;
+    if (on_idle) on_idle();
+}
+
+/* For Python jobs, which say what a block waits for. The waiting thread calls back once in each long wait. */
+EXPORT void ebbtide_on_idle(void (*callback)(void)) { on_idle = callback; }
