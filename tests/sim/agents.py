@@ -6,6 +6,8 @@ from ebbtide.protocol.agent_settings import Timeouts
 from ebbtide.protocol.control import HEARTBEAT_S, Directive, MachineReport, Orders
 from ebbtide.runtime.lease_renewal import LeaseRenewal
 from tests.sim.kernel import Process
+from tests.sim.model_ranks import Habits, RankWorkerShell
+from tests.sim.ring import Ring
 from tests.sim.tangle import Tangle
 from tests.sim.tasks import CoordinatorShell, WorkerShell
 from tests.sim.uplinks import Uplink
@@ -22,14 +24,9 @@ class Mistyped(Tangle):
         return super().result(block, state)
 
 
-class Worker(WorkerShell):
-    def __init__(self, agent, order, launch_spec):
-        job = Mistyped(**launch_spec.spec.params)
-        job.has_typo = lambda: order.job in agent.world.typos
-        super().__init__(agent.world.ground, agent.host, order, job)
+class RenewsLease:
+    def join(self, agent):
         self.agent, self.speed = agent, agent.speed
-        if order.task % 5 == 2:
-            self.write_files(upload_s=0.2)
         self._lease_renewal = LeaseRenewal(lambda: agent.core.serving(self.kernel.now), self.kernel.now)
         self._deliver, self.on_message = self.on_message, self._on_message
 
@@ -37,6 +34,28 @@ class Worker(WorkerShell):
         if type(message) in (peer.Go, peer.Probe) and message.serving:
             self._lease_renewal.heard(self.kernel.now)
         self._deliver(sender, message)
+
+
+class Worker(RenewsLease, WorkerShell):
+    def __init__(self, agent, order, launch_spec):
+        job = Mistyped(**launch_spec.spec.params)
+        job.has_typo = lambda: order.job in agent.world.typos
+        super().__init__(agent.world.ground, agent.host, order, job)
+        self.join(agent)
+        if order.task % 5 == 2:
+            self.write_files(upload_s=0.2)
+
+
+class RankWorker(RenewsLease, RankWorkerShell):
+    def __init__(self, agent, order, launch_spec):
+        world, job = agent.world, Ring(**launch_spec.spec.params)
+        habits = Habits(
+            refusal=lambda shell, rank, capture: "a child is ending" if (capture.hold + world.seed) % 7 == 0 else None,
+            has_typo=lambda shell: order.job in world.typos and job.model != "program",
+            shares_files=world.seed % 3 == 0,
+        )
+        super().__init__(world.ground, agent.host, order, job, habits)
+        self.join(agent)
 
 
 class Coordinator(CoordinatorShell):
@@ -179,7 +198,8 @@ class Agent(Process):
             return
         task = None
         if order:
-            kind = Worker if order.role == "worker" else Coordinator
+            has_processes = self._launch_specs[order.job].spec.runtime == "processes"
+            kind = Coordinator if order.role == "coordinator" else RankWorker if has_processes else Worker
             task = self.children[number] = kind(self, order, self._launch_specs[order.job])
             task.number = number
         self._carry_out(self.core.announced(number, number, task.port if task else 0, self.kernel.now))

@@ -4,6 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 from ebbtide.control.core.outbox import Adopt
+from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
 from ebbtide.runtime import actions
 
@@ -60,12 +61,31 @@ STEPS = {
 }
 AIMS = [(step, party) for step, parties in STEPS.items() for party in parties]
 
+# For runs whose ranks are processes.
+_HOLD = ("coordinator", "worker", "rank", "machine")
+RANK_STEPS = {
+    "hold: opening a placement": (*_HOLD, "taker"),
+    "hold: ordering it": (*_HOLD, "controller"),
+    "hold: draining for a move": (*_HOLD, "giver", "taker"),
+    "hold: draining for a checkpoint": (*_HOLD, "controller"),
+    "hold: answering": _HOLD,
+    "hold: calling it off": _HOLD,
+    "hold: attaching": _HOLD,
+    "handoff: restoring a rank": (*_HOLD, "giver", "taker"),
+    "handoff: killing the old rank": (*_HOLD, "giver", "taker"),
+    "checkpoint: restoring the ranks": _HOLD,
+    "fence: passing": _HOLD,
+    **{step: parties for step, parties in STEPS.items() if not step.startswith(("launch", "release"))},
+}
+RANK_AIMS = [(step, party) for step, parties in RANK_STEPS.items() for party in parties]
+
 # The first of each is what a crash is for that party.
 _TASK_BLOWS = ("crash_task", "pause_task", "pause_task", "reset_link")
 _BLOWS = {
     "controller": ("crash_controller", "pause_controller", "partition_controller"),
     "agent": ("restart_agent", "pause_machine"),
     "machine": ("crash_machine", "partition_machine"),
+    "rank": ("kill_rank", "break_rank_link"),
     "records": ("stop_records",),
     "cloud": ("hang_cloud",),
     "store": ("stop_store",),
@@ -80,14 +100,25 @@ _NOTES = {
     "released": "handoff: letting tasks go",
     "succeeded": "succession: handing over",
     "copied": "checkpoint: copying",
+    "hold": "hold: ordering it",
+    "hold_refused": "hold: calling it off",
     "offer": "checkpoint: offering",
     "restoring": "checkpoint: restoring",
 }
 _ACTIONS = {
     actions.Store: "checkpoint: storing a part",
+    actions.StorePart: "checkpoint: storing a part",
     actions.Commit: "checkpoint: storing the manifest",
     actions.WriteMarker: "adoption: announcing",
     actions.Sweep: "checkpoint: sweeping",
+}
+_ORDERS = {
+    ranks.Open: "hold: opening a placement",
+    ranks.Attach: "hold: attaching",
+    ranks.Unpack: "handoff: restoring a rank",
+    ranks.Drop: "handoff: killing the old rank",
+    ranks.Restore: "checkpoint: restoring the ranks",
+    ranks.PassFence: "fence: passing",
 }
 _COMMITS = {
     "assignment": ("handoff: deciding an assignment", "handoff: assignment recorded"),
@@ -180,6 +211,16 @@ class Aims:
                 return "handoff: saying cleared"
             case actions.Send(_, peer.Go() as go) if go.save:
                 return "checkpoint: ordering"
+            case actions.Send(_, peer.SaveStates()) if self.world.client.jobs[order.job].runtime == "processes":
+                return "checkpoint: ordering"
+            case actions.Send(_, peer.Held()):
+                return "hold: answering"
+            case actions.OrderRanks(ranks.Capture(movers=movers)):
+                return "hold: draining for a move" if movers else "hold: draining for a checkpoint"
+            case actions.OrderRanks(ranks.Open(placement=1) | ranks.Attach(placement=1)):
+                return None
+            case actions.OrderRanks(given):
+                return _ORDERS.get(type(given))
             case actions.Send(_, peer.SaveFinalStates()):
                 return "checkpoint: ordering the final states"
             case actions.Send(_, peer.Finish()):
@@ -209,6 +250,8 @@ class Aims:
         if party in ("coordinator", "worker"):
             tasks = [task for task in tasks if task.order.role == party and task.order.task not in cast["successor"]]
             tasks = tasks or [task for task in world.tasks(job) if task.order.role == party]
+        elif party == "rank":
+            tasks = [task for task in tasks if task.order.role == "worker"]
         elif party in ("giver", "taker", "successor"):
             tasks = [task for task in tasks if task.order.task in cast[party]]
         victim = actor if actor in tasks else tasks and world.kernel.random.choice(tasks)

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 from msgspec import structs
 
-from ebbtide.job.spec import JobSpec, Limits
+from ebbtide.job.spec import JobSpec, Limits, Program
 from ebbtide.protocol.api import ScaleStatus, job_id
 from tests.sim.kernel import Process
 
@@ -50,6 +50,10 @@ class Client(Process):
         key, params = f"key-{next(self.world.numbers)}", {"blocks": blocks, "iterations": iterations}
         params |= {"chatty": True} if self.world.chatty else {}
         spec = JobSpec(key, "tangle.py:Tangle", params, blocks, Limits(workers, least, blocks), policy, {}, stall_s)
+        if model := next(self.world.models, None):
+            program = Program(["ring"]) if model == "program" else None
+            params = {"blocks": blocks, "iterations": iterations * (2 if program else 1), "model": model}
+            spec = structs.replace(spec, entry="ring.py:Ring", params=params, runtime="processes", program=program)
         job = job_id(key)
         self.jobs[job] = spec
         self._make(Request(key, "submit", (spec, "checksum"), then and (lambda: then(job))))

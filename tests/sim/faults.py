@@ -253,6 +253,20 @@ class Faults:
         self.world.reaper.kill()
         self._heal(self._span(), lambda: setattr(self.world, "reaper", Reaper(self.world)))
 
+    # Only aims strike these two, since only some runs have ranks that are processes.
+
+    def kill_rank(self, task):
+        if not task.ranks.here:
+            return False
+        self._excuse_task(task, math.inf)
+        task.ranks.kill_rank(self.draw.choice(sorted(task.ranks.here)))
+
+    def break_rank_link(self, task):
+        if not task.ranks.here:
+            return False
+        self._excuse_task(task, math.inf)
+        task.ranks.break_link()
+
     def _pick(self, choices):
         return self.draw.choice(choices) if choices else None
 

@@ -9,10 +9,12 @@ from itertools import combinations
 
 import ebbtide
 from ebbtide.control.core import outbox, records
-from ebbtide.job.spec import CheckpointRef
+from ebbtide.job.spec import CheckpointRef, Ending
 from ebbtide.protocol.api import ENDED, ScaleStatus, job_id
 from ebbtide.scheduler import ledger_records as pool
 from ebbtide.store.checkpoint import CheckpointStore
+from tests.sim.model_ranks import is_consistent
+from tests.sim.ring import Ring, by_rank
 from tests.sim.tangle import Tangle
 from tests.sim.tasks import MemoryBlobs, TaskShell, published
 
@@ -34,8 +36,8 @@ def demand(holds, complaint, *details):
 
 
 @functools.cache
-def reference(blocks, iterations, chatty=False):
-    return ebbtide.run(Tangle(blocks, iterations, chatty=chatty))
+def reference(blocks, iterations, chatty=False, model=None):
+    return ebbtide.run(Ring(blocks, iterations) if model else Tangle(blocks, iterations, chatty=chatty))
 
 
 @dataclass
@@ -196,12 +198,17 @@ class Judge:
                 job.record.checkpoints[-1],
                 reference(**spec.params),
             )
-            demand(final.final and final.iteration == right.iterations, "%s ended at %s", name, final)
+            is_at_end = final.ending == Ending(0) if spec.program else final.iteration == right.iterations
+            demand(final.final and is_at_end, "%s ended at %s", name, final)
             result, outputs = published(checkpoints, final, job.record.kept_output)
             demand(result == right.result, "%s has the wrong result", name)
             since = job.origin.iteration if job.origin else -1
             emitted = [(one.iteration, one.block, one.value) for one in right.outputs if one.iteration >= since]
-            demand(outputs == emitted, "%s published the wrong output", name)
+            demand(
+                by_rank(outputs) == by_rank(emitted) if spec.program else outputs == emitted,
+                "%s published the wrong output",
+                name,
+            )
         demand(self.jobs.keys() == self.world.client.jobs.keys(), "the jobs are not those submitted")
 
     def _check_room(self, machine, verb, tasks):
@@ -296,7 +303,8 @@ class Judge:
                 task.unacknowledged.remove((iteration, facts["block"]))
             case "copied" | "finishing":
                 task.unsaved.add(iteration)
-                attempt.in_last_round = iteration == self.world.client.jobs[order.job].params["iterations"]
+                spec = self.world.client.jobs[order.job]
+                attempt.in_last_round = event == "finishing" if spec.program else iteration == spec.params["iterations"]
             case "part":
                 job.tasks[facts["seat"]].unsaved.remove(iteration)
             case "started":
@@ -396,7 +404,12 @@ class Judge:
         manifest, params = CheckpointStore(self.blobs, name).manifest(ref), self.world.client.jobs[name].params
         job.needs[ref.key] += [extent.key + (".0" if extent.span else "") for extent in manifest.extents]
         demand(job.damaged or all(key in self.blobs.objects for key in job.needs[ref.key]), "%s is not whole", ref)
-        demand(manifest.digest == reference(**params | {"iterations": ref.iteration}).digest, "%s has wrong bits", ref)
+        if params.get("model") != "program":
+            right = reference(**params | {"iterations": ref.iteration})
+            demand(manifest.digest == right.digest, "%s has wrong bits", ref)
+        if not job.damaged and any(extent.kind == "image" for extent in manifest.extents):
+            is_cut = is_consistent(CheckpointStore(self.blobs, name), manifest, params["blocks"])
+            demand(is_cut, "%s is no consistent cut", ref)
 
     def _tasks_recorded(self, job, new):
         record, now = job.record, self.kernel.now

@@ -18,7 +18,7 @@ from ebbtide.runtime import actions
 from ebbtide.runtime.rank_worker.checkpoints import PartWriter, fetch
 from ebbtide.runtime.rank_worker.core import RankWorker
 from ebbtide.snapshot.image import PAGE_BYTES, Image
-from ebbtide.store.images import SavedRank
+from ebbtide.store.images import SavedRank, StoredImage
 from tests.sim import ring
 from tests.sim.tasks import TaskShell
 
@@ -90,6 +90,13 @@ class ModelRanks:
     def kill_rank(self, rank):
         self.here[rank].is_stuck = True
         self._tell(ranks.Crashed(f"rank {rank} was killed by signal 9", "kill"))
+
+    def break_link(self):
+        """What the link carried is lost."""
+        for memory in self.here.values():
+            memory.received -= len(memory.inbox)
+            memory.inbox.clear()
+        self._tell(ranks.Crashed("a link between ranks was reset", "machine"))
 
     def _tell(self, event):
         self.shell.kernel.stream(self.shell, self.shell, self.shell.core.on_event, event, lane="ranks")
@@ -272,7 +279,12 @@ class ModelRanks:
 
     def _computed(self, rank, memory, cost_s):
         self._computing = None
-        if self._placement and self.here.get(rank) is memory and not (self._is_halted or memory.is_stuck):
+        if (
+            self._placement
+            and self.here.get(rank) is memory
+            and not self._is_halted
+            and self._can_compute(rank, memory)
+        ):
             step, partners = memory.step, ring.sources(rank, self.job.blocks, memory.step)
             memory.x = ring.mix(memory.x, [memory.inbox.pop((step, partner)) for partner in partners])
             memory.step, memory.has_sent, memory.busy_s = step + 1, False, memory.busy_s + cost_s
@@ -289,6 +301,12 @@ class ModelRanks:
         memory.is_stuck, memory.status = True, fate.status if isinstance(fate, ranks.Ended) else None
         if fate != "hang":
             self._tell(fate)
+
+
+def is_consistent(checkpoints, manifest, blocks):
+    """Whether every message that a checkpoint's ranks have sent is one that they have received."""
+    memories = [pickle.loads(StoredImage(checkpoints, manifest.extents, rank).read().pages) for rank in range(blocks)]
+    return sum(memory.sent - memory.received for memory in memories) == 0 and len({one.fences for one in memories}) == 1
 
 
 class RankWorkerShell(TaskShell):

@@ -55,7 +55,7 @@ def mend_a_typo(world, job, wait_s):
 @story
 def start_another_from_it(world, job, wait_s):
     def follow():
-        if checkpoints := world.judge.jobs[job].record.checkpoints:
+        if (checkpoints := world.judge.jobs[job].record.checkpoints) and not world.client.jobs[job].program:
             ref = checkpoints[-1]
             try:
                 world.client.submit_from(job, lambda new: copy_states(world.judge.blobs, ref, new, "1", ref.stopped))

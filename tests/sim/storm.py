@@ -6,7 +6,7 @@ import traceback
 from collections import Counter
 from dataclasses import dataclass
 
-from tests.sim.aims import AIMS, SETTLING, SETTLING_PARTIES
+from tests.sim.aims import AIMS, RANK_AIMS, SETTLING, SETTLING_PARTIES
 from tests.sim.faults import KINDS
 from tests.sim.judge import Violation
 from tests.sim.owners import STORIES
@@ -15,6 +15,7 @@ from tests.sim.world import BEGINNING, BOOT_S, World
 STORM_S = 14.0
 POLICIES = ("fixed", "fixed", "balanced", "adaptive", "adaptive", "static", "hpa")
 SHARING_POLICIES = ("fickle", "fickle", "fickle", "fixed")
+MODELS = ("python", "python", "state only", "program", "program")
 REQUESTS = {"scale": 10, "drain": 4, "suspend": 2, "unpin": 1, "cancel": 0.5}
 
 
@@ -27,6 +28,7 @@ class Outcome:
     story: list[str]
     chatty: bool
     sharing: bool
+    ranks: bool
 
     @property
     def fingerprint(self):
@@ -34,20 +36,22 @@ class Outcome:
 
     def __str__(self):
         command = f"python -m tests.sim {self.seed} --story" + " --chatty" * self.chatty + " --sharing" * self.sharing
+        command += " --ranks" * self.ranks
         return f"seed {self.seed}: {self.failure}\nto see it again: {command}"
 
 
-def play(seed, story=False, chatty=False, sharing=False):
+def play(seed, story=False, chatty=False, sharing=False, ranks=False):
     """Seeds take the aims in turn, so any `len(AIMS)` running seeds try every party at every step."""
     draw = random.Random(f"storm {seed}")
-    step, party = AIMS[seed % len(AIMS)]
+    aims, models = (RANK_AIMS, draw.sample(MODELS, 3)) if ranks else (AIMS, ())
+    step, party = aims[seed % len(aims)]
     speed = draw.choice((1, 2, 4, 4, 4, 4))
-    world = World(seed, speed, draw.randint(2, 4), draw.randint(4, 7), draw.randint(1, 3), chatty)
+    world = World(seed, speed, draw.randint(2, 4), draw.randint(4, 7), draw.randint(1, 3), chatty, models)
     in_waves, large_parts = "wave" in step or draw.random() < 0.25, "a part" in step or draw.random() < 0.4
     fierce = draw.random() < 0.12
     failure = None
     with world.running(in_waves, large_parts, small_commits=draw.random() < 0.3):
-        for aim in draw.sample(AIMS, 8 if fierce else draw.randint(0, 2)):
+        for aim in draw.sample(aims, 8 if fierce else draw.randint(0, 2)):
             world.aims.arm(*aim, chance=0.5, crash=draw.random() < 0.3)
         world.aims.arm(step, party, chance=0.8)
         _order_work(world, draw, step, fierce, SHARING_POLICIES if sharing else POLICIES)
@@ -61,7 +65,7 @@ def play(seed, story=False, chatty=False, sharing=False):
         except Exception as error:
             failure = f"{error!r}\n{traceback.format_exc(limit=-4)}"
     lines = list(world.lines()) if story else []
-    return Outcome(seed, failure, +world.marks, world.kernel.now - BEGINNING, lines, chatty, sharing)
+    return Outcome(seed, failure, +world.marks, world.kernel.now - BEGINNING, lines, chatty, sharing, ranks)
 
 
 def _order_work(world, draw, step, fierce, policies):
@@ -72,7 +76,7 @@ def _order_work(world, draw, step, fierce, policies):
         blocks, workers = draw.choice((4, 5, 6)), draw.randint(1, 4)
         iterations = draw.choice((14, 20, 26) if first else (1, 5, 9, 14))
         requests = draw.choices(list(REQUESTS), list(REQUESTS.values()), k=draw.randint(0, 10 if fierce else 2))
-        if first and step.startswith(("handoff", "succession")):
+        if first and step.startswith(("handoff", "hold", "succession")):
             requests += ["drain", "drain"] if "succession" in step else ["drain", "scale"]
             iterations += round(3 * boot_s)
         iterations *= 2 if first and fierce else 1

@@ -34,7 +34,9 @@ PATIENCE_S = 600.0  # from the healing of the last fault to the end of everythin
 
 
 class World:
-    def __init__(self, seed, speed=4.0, slots=3, quota=6, controllers=2, chatty=False):
+    def __init__(self, seed, speed=4.0, slots=3, quota=6, controllers=2, chatty=False, models=()):
+        """With `models`, jobs have ranks that are processes, and are of these kinds in turn: see `Ring`."""
+        self.models = itertools.cycle(models)
         self.seed, self.slots, self.chatty = seed, slots, chatty
         self.kernel = Kernel(seed)
         self.kernel.now = BEGINNING

@@ -45,6 +45,7 @@ from ebbtide.transport.link import UNANSWERED
 
 CONTROLLER_AWAY_S = 5.0  # with no directive for this long, the controller is taken to be away
 HOLD_S = 15.0  # a job that is being suspended stands still for this long with no controller, which covers a takeover
+FINAL_TRIES = 3  # to save the ranks whole after the last iteration, before the job settles for their states
 CAUSE_S = 2.0  # a rank that aborts also breaks its links, so a broken link waits this long for the better cause
 
 
@@ -63,6 +64,7 @@ class Coordinator:
         self._owes_checkpoint = False  # of the work up to that limit
         self._held_at: int | None = None  # the iteration whose `Go` is held back
         self._has_processes, self._is_program = spec.runtime == "processes", spec.program is not None
+        self._final_refusals = 0
         self._broken_link: tuple[str, float] | None = None  # between two ranks: the cause, and when it was heard of
         self._out: list[CoordinatorAction] = []
 
@@ -551,7 +553,8 @@ class Coordinator:
         holds.advance(now, may_capture=True)
         if hold.stage is Stage.REFUSED and hold.images:
             holds.release(now, layout)
-            hold = holds.plan(iteration, layout, images=False)
+            self._final_refusals += 1
+            hold = holds.plan(iteration, layout, images=self._final_refusals < FINAL_TRIES)
             holds.advance(now, may_capture=True)
         elif hold.stage is Stage.REFUSED:
             self.broken = Broken(f"its final states cannot be saved: {hold.refusal}", blame="job")
