@@ -38,7 +38,7 @@ class Meter:
         """Each block's time in the last iteration's parallel phases. A serial phase has no work to hide a move."""
         phases = Phases()
         phases.classify(self._timings, self._spec.limits.workers)
-        return np.maximum(phases.parallel @ self._timings, np.float32(TINY_S))  # a program's rank may only have waited
+        return (phases.parallel @ self._timings).clip(min=TINY_S)  # a program's rank may only have waited
 
     def restore(self, snapshot: bytes | None) -> None:
         """Continues from the model in a checkpoint, or from the previous coordinator's."""
