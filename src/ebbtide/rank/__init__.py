@@ -10,4 +10,5 @@ wire            carries the messages of those calls over MPI
 hook            the running hook's unfinished requests and its timings
 inputs          reads an `ebbtide.Input` through the worker
 adopting        begins from a saved state; `variables` names what else the saved block had changed
+older_variables reads what releases 0.4.0 and 0.5.0 saved beside a state
 """

@@ -169,7 +169,7 @@ class Rank:
     def _adopt(self, order: messages.Adopt, payload: memoryview) -> Reply:
         saved = adopting.Saved(order, payload)
         self._build("constant or cache", lambda: self._job.constant(self._block))
-        if refusal := saved.refusal(self._job, self._block):
+        if refusal := saved.apply(self._job, self._block):
             self._stop(refusal)
         self._state = values.loads_apart(saved.state)
         return self._hook.end()
