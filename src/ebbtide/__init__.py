@@ -13,7 +13,8 @@ if TYPE_CHECKING:
     from ebbtide.job.graph import Graph
     from ebbtide.job.grid import Grid
     from ebbtide.job.inputs import Input
-    from ebbtide.job.local import Outcome, run
+    from ebbtide.job.local import run
+    from ebbtide.job.outcome import Outcome
     from ebbtide.job.ranks.inventory import scratch
     from ebbtide.job.ranks.native import scratch_library
     from ebbtide.job.ranks.sharing import once
@@ -48,7 +49,7 @@ _LAZY = {
     "Graph": "job.graph",
     "Grid": "job.grid",
     "Input": "job.inputs",
-    "Outcome": "job.local",
+    "Outcome": "job.outcome",
     "Sweep": "job.sweep",
     "once": "job.ranks.sharing",
     "run": "job.local",
@@ -56,7 +57,7 @@ _LAZY = {
     "scratch_library": "job.ranks.native",
     "shared": "job.sharing",
 }
-_WITH_PROCESSES = dict.fromkeys(["once", "scratch", "scratch_library"], "job.sharing")
+_WITH_PROCESSES = dict.fromkeys(["once", "scratch", "scratch_library"], "job.sharing") | {"run": "rank.local"}
 
 
 def __getattr__(name: str) -> Any:

@@ -12,7 +12,8 @@ from pathlib import Path
 import ebbtide
 from ebbtide.job import values
 from ebbtide.job.engine.core import Engine, Stage
-from ebbtide.job.local import decode_outputs, perform
+from ebbtide.job.local import perform
+from ebbtide.job.outcome import decode_outputs
 
 EXAMPLES = Path(ebbtide.__file__).with_name("examples")
 

@@ -8,9 +8,10 @@ For the author:
     api         `Job`, `Block` and the calls that blocks communicate with
     grid, graph, sweep      helpers that cut a problem into blocks
     inputs      large input files, of which each block reads its own part
-    local       `ebbtide.run`, which runs a whole job in the caller's process
+    local       `ebbtide.run`, which runs a whole job in the caller's process; `outcome` is what it returns
     sharing     `ebbtide.once`, `shared` and `scratch`, for blocks that are processes
     check/      `ebbtide check`, which finds out whether moving the blocks changes the answer
+    differences, advice     what a check reports
     mpi_guard   refuses the mpi4py calls that a port has left behind
 
 For the rest of Ebbtide:

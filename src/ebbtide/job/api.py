@@ -277,6 +277,10 @@ def count_blocks(job: Job) -> int:
     return blocks
 
 
+def when(iteration: int) -> str:
+    return "setup" if iteration < 0 else f"iteration {iteration}"
+
+
 def clipped(text: str, limit: int = CAUSE_CHARS) -> str:
     """Makes a text fit to send and to store: valid UTF-8 of about `limit` characters, from its start and its end."""
     if len(text) > limit:

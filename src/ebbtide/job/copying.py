@@ -148,6 +148,10 @@ def construct(constructor: Callable[..., None], job: Job, args: tuple[Any, ...],
     weakref.finalize(job, _records.pop, id(job), None)
 
 
+class _ReachedRun(BaseException):
+    """Ends the import of a script that calls `ebbtide.run` outside a main block."""
+
+
 @dataclass(frozen=True)
 class _Import:
     """How the caller's process came by the user's modules."""
@@ -163,7 +167,8 @@ class _Import:
         tracker.enter("load")
         try:
             if self.script:
-                run_as_main(self.script, self.package)
+                with suppress(_ReachedRun):
+                    run_as_main(self.script, self.package)
             return _globals_of(list(map(importlib.import_module, self.modules)))
         except BaseException as error:
             raise JobError.caused_by(error, "a new process could not import the job") from error
@@ -191,6 +196,8 @@ class _Copy:
 
 def pack(job: Job) -> bytes:
     """Raises JobError if a change cannot be carried."""
+    if tracker.in_job:
+        raise _ReachedRun('importing the job calls ebbtide.run; put that under `if __name__ == "__main__":`')
     if not (record := _records.get(id(job))):  # its class has no constructor, or the object is a copy
         record = _Record(bare := object.__new__(type(job)), ((), {}))
         record.conclude(bare)
@@ -206,7 +213,7 @@ def pack(job: Job) -> bytes:
     main = vars(sys.modules["__main__"]) if "__main__" in modules else {}
     path = list(map(os.path.abspath, sys.path))
     importing = _Import(path, sys.argv, main.get("__file__"), main.get("__package__"), modules)
-    imported, in_script = fresh.call(partial(_probe, importing), "")
+    imported, in_script = fresh.call(partial(_probe, importing), "") if modules else ({}, set())
 
     class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         """It sends by value what a fresh import does not define, such as a notebook's classes."""

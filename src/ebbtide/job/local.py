@@ -2,12 +2,10 @@
 
 import threading
 import time
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
-from dataclasses import dataclass, field
-from typing import Any, NamedTuple
+from typing import Any
 
-from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits  # type: ignore[import-untyped]
 
 from ebbtide.job import values
@@ -15,34 +13,13 @@ from ebbtide.job.api import Job, JobError
 from ebbtide.job.engine import collectives
 from ebbtide.job.engine.core import Engine, Stage
 from ebbtide.job.mpi_guard import refuse_earlier_calls, refusing_mpi
-from ebbtide.job.output import Emitted, Placement
+from ebbtide.job.outcome import Outcome, decode_outcome
+from ebbtide.job.outcome import Output as Output  # checkpoints may name it here
 from ebbtide.job.ranks.cloning import cloned_ranks
 from ebbtide.job.ranks.writers import flushing_new_files
-from ebbtide.job.tiles import ReadBytes, TiledArray, bytes_reader, whole
 
 _WAITS_SHOWN = 12
 _ONE_AT_A_TIME = threading.RLock()  # a process has one current block, and one number of BLAS threads
-
-
-class Output(NamedTuple):
-    """One value that a block has emitted."""
-
-    iteration: int
-    block: int
-    value: Any
-
-
-@dataclass(frozen=True)
-class Outcome:
-    """All that `ebbtide.run` has computed."""
-
-    result: Any
-    iterations: int
-    outputs: list[Output]  # by iteration, then block, then the order emitted
-    states: list[Any]  # by block, as they were after the last iteration
-    digest: str  # of those states; a run on a cluster reports the same one
-    # From `Block.write`, by name and iteration.
-    arrays: dict[str, dict[int, NDArray[Any]]] = field(default_factory=dict)
 
 
 def perform(stage: Stage, iteration: int, engines: Mapping[Engine, Sequence[int]]) -> bool:
@@ -74,25 +51,6 @@ def encode_state(state: Any, block: int, iteration: int) -> bytearray:
         return bytearray().join(values.dump_state(state))
     except JobError as error:
         raise JobError(f"block {block} cannot be moved or saved after {collectives.when(iteration)}: {error}") from None
-
-
-def decode_outputs(emitted: Iterable[Emitted]) -> list[Output]:
-    ordered = sorted(emitted, key=lambda item: (item.iteration, item.block))
-    return [Output(item.iteration, item.block, values.loads(item.value)) for item in ordered if item.part is None]
-
-
-def assemble_arrays(emitted: Iterable[Emitted]) -> dict[str, dict[int, NDArray[Any]]]:
-    """The arrays that blocks have written in parts: by name, and then by iteration."""
-    parts: dict[tuple[str, int], list[tuple[Placement, ReadBytes, int]]] = {}
-    for item in sorted(emitted, key=lambda item: (item.iteration, item.block)):
-        if item.part:
-            part = item.part, bytes_reader(item.value), len(item.value)
-            parts.setdefault((item.part.name, item.iteration), []).append(part)
-    arrays: dict[str, dict[int, NDArray[Any]]] = {}
-    for (name, iteration), its_parts in parts.items():
-        array = TiledArray.from_parts(iteration, its_parts)
-        arrays.setdefault(name, {})[iteration] = array.read(whole(array.shape))
-    return arrays
 
 
 @contextmanager
@@ -129,9 +87,7 @@ def _run(engine: Engine, max_iterations: int | None) -> Outcome:
                 encode_state(engine.held[index].state, index, 0)
         iterations += 1
     encoded = [encode_state(engine.held[index].readable_state, index, iterations - 1) for index in blocks]
-    digest = values.digest(values.checksum([state]) for state in encoded)
     perform(Stage.RESULT, iterations, engines)
     assert engine.result is not None
     emitted = [item for held in engine.held.values() for item in held.outputs]
-    result, states = values.loads(engine.result), [values.loads(state) for state in encoded]
-    return Outcome(result, iterations, decode_outputs(emitted), states, digest, assemble_arrays(emitted))
+    return decode_outcome(engine.result, iterations, emitted, encoded)

@@ -14,9 +14,9 @@ import msgspec
 import numpy as np
 
 from ebbtide.job import buffers, reductions, values
-from ebbtide.job.api import Array, Group, JobError, Op
+from ebbtide.job.api import Array, Group, JobError, Op, when
 from ebbtide.job.reductions import REDUCTIONS
-from ebbtide.rank.hook import Hook, call, when
+from ebbtide.rank.hook import Hook, call
 from ebbtide.rank.point_to_point import PointToPoint
 from ebbtide.rank.wire import CHUNK_BYTES, COLLECTED, ROUND, SHORT_BYTES, Sends, Wire, mismatch
 

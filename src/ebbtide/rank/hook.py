@@ -6,6 +6,8 @@ from threading import get_ident
 from time import process_time, thread_time_ns
 from typing import Any, Concatenate, NoReturn, ParamSpec, Protocol, TypeVar
 
+import numpy as np
+
 from ebbtide.job.api import Array, JobError
 from ebbtide.rank.messages import MAX_PHASES, Finished, Waiting
 
@@ -13,8 +15,14 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 
-def when(iteration: int) -> str:
-    return "setup" if iteration < 0 else f"iteration {iteration}"
+def vote(stop: object) -> bool:
+    """Accepts only a flag from `step`. A new state or a residual is true too, and would silently end the job early."""
+    if stop is None or (isinstance(stop, int | np.integer | np.bool_) and stop in (0, 1)):
+        return bool(stop)
+    raise JobError(
+        f"`step` returned a value of type {type(stop).__name__}. Return True to stop, and False or None to go on; "
+        "change `state` in place"
+    )
 
 
 class Hook:

@@ -15,15 +15,16 @@ import numpy as np
 from msgspec.structs import replace
 
 from ebbtide.job import copying, selection, sharing, values
-from ebbtide.job.api import Job, JobError
+from ebbtide.job.api import Job, JobError, when
 from ebbtide.job.frozen import freeze, thawed
-from ebbtide.job.inputs import FilesBesideOriginal, Source
+from ebbtide.job.inputs import FilesBesideOriginal
 from ebbtide.job.loading.program import Program
 from ebbtide.job.process.crashes import print_by_line
 from ebbtide.rank import adopting, messages
 from ebbtide.rank.block import RankBlock
 from ebbtide.rank.channel import Channel, current
-from ebbtide.rank.hook import Hook, when
+from ebbtide.rank.checked import CheckedJob, take_watch
+from ebbtide.rank.hook import Hook, vote
 from ebbtide.rank.inputs import InputsFromWorker, RelayedInputs
 from ebbtide.rank.listings import mark_listings_by_imports
 from ebbtide.rank.messages import Failed, Finished, Reply, StateLocated, Waiting
@@ -33,16 +34,6 @@ if TYPE_CHECKING:
     from mpi4py.MPI import Intracomm
 
 SERVE_EVERY_MS = 100
-
-
-def _vote(stop: object) -> bool:
-    """Accepts only a flag from `step`. A new state or a residual is true too, and would silently end the job early."""
-    if stop is None or (isinstance(stop, int | np.integer | np.bool_) and stop in (0, 1)):
-        return bool(stop)
-    raise JobError(
-        f"`step` returned a value of type {type(stop).__name__}. Return True to stop, and False or None to go on; "
-        "change `state` in place"
-    )
 
 
 def _is_allocated(data: object) -> bool:
@@ -119,10 +110,8 @@ class Rank:
             case messages.Step():
                 return self._step(order), ()
             case messages.Start():
-                program = Program(order.folder, order.entry).__enter__()
-                self._inputs.use(self._source_of_inputs(order.local_inputs, program))
                 with sharing.constructing(order.shared_folder):
-                    return self._start(program.build(values.loads_apart(payload))), ()
+                    return self._start(self._load(order, values.loads_apart(payload))), ()
             case messages.StartCopy():
                 with sharing.constructing(order.shared_folder):
                     return self._start(copying.unpack(payload)), ()
@@ -146,10 +135,13 @@ class Rank:
                 return self._hook.end(), () if self._block.index else values.dump_parts(result, "result")
         raise ValueError(f"a rank has no order {order!r}")
 
-    def _source_of_inputs(self, local: messages.LocalInputs | None, program: Program) -> Source:
-        if local:
-            return FilesBesideOriginal(list(map(Path, local.folders)), program.file.parent, local.known)
-        return InputsFromWorker(self._channel, program.folder, program.file.parent)
+    def _load(self, order: messages.Start, params: dict[str, Any]) -> Job:
+        program, watch = Program(order.folder, order.entry).__enter__(), take_watch(params)
+        if not watch:
+            self._inputs.use(InputsFromWorker(self._channel, program.folder, program.file.parent))
+            return program.build(params)
+        self._inputs.use(FilesBesideOriginal(list(map(Path, watch.input_folders)), program.file.parent, watch.inputs))
+        return CheckedJob.around(program.build(params), watch)
 
     def _start(self, job: Job) -> Reply:
         self._end_if_forked(None)
@@ -179,7 +171,7 @@ class Rank:
         self._block._begin(order.iteration)
         stop = self._job.step(self._block, self._state)
         self._block._conclude()
-        finished = self._hook.end(_vote(stop))
+        finished = self._hook.end(vote(stop))
         return replace(finished, state_bytes=sum(map(len, self._encode_state()))) if order.describe else finished
 
     def _encode_state(self) -> values.Parts:
@@ -244,6 +236,8 @@ class Rank:
 
 def main(descriptor: int) -> None:
     os.environ[selection.VARIABLE] = "processes"
+    # The rank may have been forked. Python then seeds its own generator afresh, but NumPy does not.
+    np.random.set_bit_generator(np.random.MT19937())  # type: ignore[attr-defined]
     mark_listings_by_imports()
     print_by_line()
     faulthandler.enable(2)

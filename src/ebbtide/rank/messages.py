@@ -16,7 +16,6 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
-from ebbtide.job.inputs import InputFile
 from ebbtide.job.output import Placement
 from ebbtide.job.spec import Variables
 from ebbtide.job.values import Buffer
@@ -31,13 +30,6 @@ class _Message(Struct, frozen=True, tag=True, omit_defaults=True):
     pass
 
 
-class LocalInputs(Struct, frozen=True):
-    """Where a rank on the user's own computer finds its inputs, as `job.inputs.FilesBesideOriginal` takes them."""
-
-    folders: list[str]
-    known: list[InputFile] = []
-
-
 # Orders.
 
 
@@ -46,7 +38,6 @@ class Start(_Message, frozen=True):
 
     folder: str  # the top of the job's files, as the rank sees it
     entry: str  # as in `JobSpec`
-    local_inputs: LocalInputs | None = None  # None if the worker reads the inputs
     # For `ebbtide.shared`: a folder that all of the attempt's ranks on this machine see, and that is never saved.
     shared_folder: str | None = None
 
@@ -137,7 +128,7 @@ class Output(_Message, frozen=True):
 class Waiting(_Message, frozen=True):
     """What the rank has been waiting for, in case the job turns out to be deadlocked."""
 
-    call: str  # such as "Recv for block 3 with tag 7"
+    call: str  # such as "Recv for block 3 with tag 7"; empty if its hook has returned, and it waits for the others
     collective: bool = False  # it is a collective call of all blocks
 
 

@@ -166,4 +166,5 @@ def _set_twister(image: tuple[bytes, bytes]) -> None:
     if len(image[0]) != _TWISTER.size:
         raise ValueError("the job had chosen another bit generator")
     words, place = _TWISTER.unpack(image[0])
-    np.random.set_state(("MT19937", np.frombuffer(words, np.uint32), place, *struct.unpack("id", image[1])))
+    has_spare_normal, spare_normal = struct.unpack("id", image[1])
+    np.random.set_state(("MT19937", np.frombuffer(words, np.uint32), place, has_spare_normal, spare_normal))

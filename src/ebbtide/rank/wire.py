@@ -12,8 +12,9 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
+from ebbtide.job.api import when
 from ebbtide.job.values import Buffer
-from ebbtide.rank.hook import Hook, when
+from ebbtide.rank.hook import Hook
 from ebbtide.rank.messages import Waiting
 
 if TYPE_CHECKING:

@@ -84,7 +84,7 @@ class WorkerEnd:
 
     def start(self, spec: JobSpec, folder: str, shared_folder: str | None = None) -> None:
         """The first order of a new process. `folder` is the top of the job's files, as the rank sees it."""
-        self.order(messages.Start(folder, spec.entry, None, shared_folder), [values.dumps(params.unpack(spec))])
+        self.order(messages.Start(folder, spec.entry, shared_folder), [values.dumps(params.unpack(spec))])
 
     def adopt(
         self, state: Buffer, variables: Buffer | None, constant: Buffer | None, inherits: Variables | None = None
@@ -186,4 +186,4 @@ def measure(replies: Mapping[int, Finished]) -> Measured:
 def waits(ends: Sequence[WorkerEnd]) -> list[str]:
     """What each rank last waited for, for `peer.Blocked`. Blocks in a collective are seldom the cause, so come last."""
     waiting = sorted((end.waiting.collective, end.block, end.waiting.call) for end in ends if end.waiting)
-    return [f"block {block} waits in {call}" for _, block, call in waiting]
+    return [f"block {block} waits in {call}" for _, block, call in waiting if call]

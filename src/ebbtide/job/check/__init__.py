@@ -1,5 +1,6 @@
-"""`ebbtide check`. `runs` compares a plain run of a job with one whose blocks move, and `advice` reads its source."""
+"""`ebbtide check` for blocks that are greenlets. `runs` compares a plain run with one whose blocks move."""
 
-from ebbtide.job.check.runs import Report, check
+from ebbtide.job.check.runs import check
+from ebbtide.job.differences import Report
 
 __all__ = ["Report", "check"]

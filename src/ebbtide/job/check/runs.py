@@ -14,17 +14,24 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 from io import StringIO
 from pathlib import Path
-from types import SimpleNamespace
 from typing import Any
 
-import numpy as np
-from msgspec import Struct, structs
+from msgspec import structs
 
 from ebbtide.job import local, values
+from ebbtide.job.advice import advise
 from ebbtide.job.api import JobError
 from ebbtide.job.check import files, shared_files
-from ebbtide.job.check.advice import advise
-from ebbtide.job.engine.collectives import when
+from ebbtide.job.differences import (
+    DEFAULT_ITERATIONS,
+    DEFAULT_S,
+    FIRST_ITERATIONS,
+    NOT_REPEATABLE,
+    Difference,
+    Report,
+    locate,
+    report,
+)
 from ebbtide.job.engine.core import Engine, HeldBlock, Stage
 from ebbtide.job.inputs import FilesBesideOriginal, InputFile, use_source
 from ebbtide.job.loading import first_build, project, shipping
@@ -36,15 +43,10 @@ from ebbtide.job.ranks.rank import ProgramRanks
 from ebbtide.job.ranks.writers import flushing_new_files
 
 WORKERS = 8
-DEFAULT_ITERATIONS, DEFAULT_S = 10_000, 20.0  # whichever the plain run reaches first
-FIRST_ITERATIONS = 20  # so many are checked however long they take, each after a move
 MOVING_SHARE = 0.5  # of the moved run's time, after those
 MIXED_ITERATIONS = 3  # in which blocks that have moved work with blocks that never have
 UNSHARING_BLOCKS = 4  # each compiles its own kernels, so all blocks would take too long
 
-_NOT_REPEATABLE = (
-    "Two plain runs differ too, so no move is to blame: look for the clock, or for random numbers that are not seeded."
-)
 _SHARED = (
     "It differs even if no block moves, so the blocks of one process affect each other: look for state inside an "
     "installed package, in a file that they share, or in a value of `ebbtide.once`."
@@ -56,26 +58,6 @@ _LOST = "On a cluster the job would start again after its first move, and then k
 
 Saved = dict[int, tuple[bytes, bytes, bytes]]  # by block: its constant, state and variables
 Produced = list[tuple[int | None, str, bytes]]  # by one round: the block, a name, and the encoded value
-
-
-class Difference(Struct, frozen=True):
-    """The first place at which the moved run differs from the plain one."""
-
-    block: int | None  # None if no one block is to blame
-    iteration: int  # -1 is setup; one past the last is the result
-    detail: str
-
-
-class Report(Struct, frozen=True):
-    """What a check has found."""
-
-    ok: bool
-    blocks: int
-    iterations: int  # how many were the same in both runs
-    ended: bool  # the job came to its own end, so nothing was left unchecked
-    difference: Difference | None
-    advice: list[str]  # likely mistakes that both runs share
-    summary: str  # all of the above, for a person
 
 
 @dataclass(frozen=True)
@@ -209,29 +191,8 @@ def _run_quietly(segment: _Segment, progress: fresh.Progress) -> _Outcome:
 def _first_difference(iteration: int, plain: Produced, moved: Produced) -> Difference:
     for (block, name, left), (_, _, right) in zip(plain, moved, strict=True):
         if left != right:
-            return Difference(block, iteration, _locate(name, values.loads(left), values.loads(right)))
+            return Difference(block, iteration, locate(name, values.loads(left), values.loads(right)))
     return Difference(None, iteration, "two plain runs differ from each other")
-
-
-def _locate(where: str, plain: Any, moved: Any) -> str:
-    """Describe the first place at which two unequal values differ."""
-    keys: Iterable[Any] = ()
-    if type(plain) is type(moved):
-        if isinstance(plain, SimpleNamespace):
-            return _locate(where, vars(plain), vars(moved))
-        if isinstance(plain, dict) and list(plain) == list(moved):
-            keys = plain
-        elif isinstance(plain, list | tuple) and len(plain) == len(moved):
-            keys = range(len(plain))
-        elif isinstance(plain, np.ndarray) and (plain.shape, plain.dtype) == (moved.shape, moved.dtype):
-            unequal = np.frombuffer(plain.tobytes(), np.uint8) != np.frombuffer(moved.tobytes(), np.uint8)
-            if unequal.any():
-                place = tuple(map(int, np.unravel_index(unequal.argmax() // plain.itemsize, plain.shape)))
-                return _locate(f"{where}{list(place)}", plain[place].item(), moved[place].item())
-    for key in keys:
-        if values.dumps(plain[key]) != values.dumps(moved[key]):
-            return _locate(f"{where}[{key!r}]", plain[key], moved[key])
-    return f"{where} is {plain!r:.200} in the plain run, but {moved!r:.200} in the moved one"
 
 
 class _Comparison:
@@ -266,7 +227,7 @@ class _Comparison:
         if moved.is_loss:
             self.hint = _LOST
         elif again.checksums != expected[: iteration + 2]:
-            self.hint = _NOT_REPEATABLE
+            self.hint = NOT_REPEATABLE
         elif self._call(last=iteration, expected=expected, moving=slice(0)).checksums != again.checksums:
             self.hint = _SHARED
         else:
@@ -318,13 +279,4 @@ def check(
         comparison = _Comparison(replace(whole, end=end), plain, progress)
         difference = comparison.first_difference()
         advice = plain.advice + ([] if difference else comparison.warnings_about_files())
-    done = max(0, min(difference.iteration, end)) if difference else end
-    if difference is None:
-        extent = f"all {done}" if plain.stopped else f"the first {done}"
-        summary = f"Same bits, plain and moved, for {built.blocks} blocks through {extent} iterations."
-    else:
-        where = "the result" if difference.iteration == end else when(difference.iteration)
-        who = "The job" if difference.block is None else f"Block {difference.block}"
-        summary = f"{who} differs in {where}: {difference.detail}\n{comparison.hint}"
-    summary = "\n".join([summary, *(f"Warning: {line}" for line in advice)])
-    return Report(difference is None, built.blocks, done, plain.stopped and done == end, difference, advice, summary)
+    return report(built.blocks, end, plain.stopped, difference, comparison.hint, advice)

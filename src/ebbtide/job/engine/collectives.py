@@ -13,6 +13,7 @@ import numpy as np
 from msgspec import Struct
 
 from ebbtide.job.api import JobError
+from ebbtide.job.api import when as when
 from ebbtide.job.reductions import REDUCTIONS, reduce
 from ebbtide.job.spec import MAX_BLOCKS
 from ebbtide.job.values import dumps, loads
@@ -86,10 +87,6 @@ class CollectiveResult(Struct, array_like=True, gc=False):
 def group_number(context: int, first_block: int) -> int:
     """Names a group that `Split` made. No block is in two groups of one context, so the name is unique."""
     return context * MAX_BLOCKS + first_block
-
-
-def when(iteration: int) -> str:
-    return "setup" if iteration < 0 else f"iteration {iteration}"
 
 
 def mismatch(iteration: int, block: int, call: Call, other: int, other_call: Call | None) -> JobError:
