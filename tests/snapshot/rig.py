@@ -1,7 +1,6 @@
 """Runs one rank, and saves, moves and rolls it back as a worker would."""
 
 import asyncio
-import itertools
 import os
 import shutil
 import tempfile
@@ -33,7 +32,7 @@ class Run:
     def __init__(self, *argv, env=None, template=None, folder=None, **setup):
         self.argv, self.env, self.template, self.settings = list(map(str, argv)), env or {}, template, setup
         self.owns_folder, self.folder = not folder, Path(folder or tempfile.mkdtemp())
-        self.places, self.rank, self.output, self.pipe = itertools.count(), None, b"", ()
+        self.rank, self.output, self.pipe = None, b"", ()
         self.printed = asyncio.Event()
 
     async def __aenter__(self):
@@ -90,7 +89,7 @@ class Run:
             self.rank.thaw()
             raise
         self._read()
-        files = shutil.copytree(self.setup.job_folder, self.folder / f"saved-{next(self.places)}", symlinks=True)
+        files = shutil.copytree(self.setup.job_folder, Path(tempfile.mkdtemp(dir=self.folder), "saved"), symlinks=True)
         return image, files, self.output
 
     async def restore(self, image, files, output, stored=None):

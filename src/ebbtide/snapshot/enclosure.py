@@ -28,10 +28,9 @@ _CAPABILITIES_VERSION = 0x20080522
 
 def spawn_empty(tree: Tree, channel: socket.socket) -> Task:
     """Starts and stops a process that has nothing but the channel, as its descriptor 0."""
-    with os.fdopen(linux.memfd_create(EMPTY_PROGRAM), "wb") as draft:
-        draft.write(x86_64.empty_program())
-        program = os.open(f"/proc/self/fd/{draft.fileno()}", os.O_RDONLY)  # what is open for writing cannot be run
+    program = linux.memfd_create(EMPTY_PROGRAM)
     try:
+        os.write(program, x86_64.empty_program())
         actions = [(os.POSIX_SPAWN_DUP2, channel.fileno(), 0)]
         pid = os.posix_spawn(f"/proc/self/fd/{program}", [EMPTY_PROGRAM], {}, file_actions=actions, setpgroup=0)
     finally:
@@ -88,6 +87,7 @@ def settle(tree: Tree) -> None:
     init.put_back(registers, bytes(8))
     init.suspended = False
     init.resume()
+    tree.settled = True
 
 
 def close_from(number: int) -> Call:

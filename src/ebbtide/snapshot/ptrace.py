@@ -77,6 +77,7 @@ class Stops:
 
     def __init__(self) -> None:
         self.vital = 0  # no wait outlasts the end of this process
+        self.killed = False  # nor the rank's being killed
         self.living: set[int] = set()
         self._put_off: deque[tuple[int, int]] = deque()
 
@@ -104,7 +105,7 @@ class Stops:
             if index == len(self._put_off):
                 self._put_off.append(self._wait())
             tid, status = self._put_off[index]
-            if tid in (wanted, self.vital) and not os.WIFSTOPPED(status):
+            if self.killed or (tid in (wanted, self.vital) and not os.WIFSTOPPED(status)):
                 raise call_error("waitpid", errno.ESRCH)
             if tid == wanted:
                 del self._put_off[index]
@@ -147,7 +148,12 @@ class Task:
 
     def seize(self) -> None:
         """Begins to trace it, and stops it. It may still be inside `exec`, so events are asked for only then."""
-        self._ptrace(_SEIZE, 0, _DIE_WITH_TRACER)
+        try:
+            self._ptrace(_SEIZE, 0, _DIE_WITH_TRACER)
+        except PermissionError:
+            if self.status()["State"].startswith("Z"):  # the kernel gives the same error for a process that has ended
+                raise call_error("ptrace", errno.ESRCH) from None
+            raise
         self.interrupt()
         self.wait()
         self._ptrace(_SETOPTIONS, 0, _DIE_WITH_TRACER | _FOLLOW_ALL)

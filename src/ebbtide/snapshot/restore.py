@@ -9,6 +9,8 @@ import struct
 from collections.abc import Mapping
 from contextlib import ExitStack, suppress
 
+import msgspec
+
 from ebbtide.base.folders import remove_tree
 from ebbtide.snapshot import clocks, enclosure, home, known_files, limits, plain, procfs, stub, x86_64
 from ebbtide.snapshot.errors import Unfit
@@ -32,6 +34,9 @@ def restore(tree: Tree, head: Head, contents: memoryview, stand_ins: Mapping[Sto
     """Leaves the rank frozen, so that all ranks can take their locks before any runs."""
     if len(contents) != head.size:
         raise Unfit(f"the image is damaged: it has {len(contents)} bytes of pages, and should have {head.size}")
+    for source, path in stand_ins.items():
+        if not known_files.is_here(msgspec.structs.replace(file := head.stored[source.index], path=os.fsencode(path))):
+            raise Unfit(f"the stored copy of {os.fsdecode(file.path)} is damaged")
     _recall(tree, head, stand_ins)
     remove_tree(tree.view.home)
     home.restore(tree.view.home, head.home, contents)

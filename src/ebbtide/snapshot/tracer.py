@@ -82,7 +82,7 @@ class Tracer:
 
     def check_frozen(self) -> None:
         """Raises `ProcessLookupError` if a task has been killed. Its memory goes only after that shows here."""
-        if self.ended.done():
+        if self.ended.done() or self.tree.killed:
             raise RankGone("the rank has ended")
         for task in self.tree.tasks.values():
             assert task.held, "the rank is not frozen"
@@ -138,16 +138,19 @@ class Tracer:
                 self._orders.popleft()[1].set_exception(RankGone("the rank has ended"))
 
     def _end_everything(self) -> None:
+        """Process 1 goes last, and disposes of the others. A container may have nothing else that would."""
         stops = self.tree.stops
-        self.tree.killed = True
-        for tid in stops.living:
+        stops.killed, last = True, {stops.vital} if self.tree.settled else set()
+        for tid in stops.living - last:
             _kill(tid)
         with suppress(ChildProcessError):
             while True:
+                if last and stops.living == last:
+                    _kill(stops.vital)
                 tid, status = stops.next()
                 if not os.WIFSTOPPED(status):
                     self._on_end(tid, status)
-                elif tid in stops.living:
+                elif tid in stops.living - last:
                     _kill(tid)
         self.tree.set_init(None)
 
@@ -187,7 +190,7 @@ class Tracer:
         if tid == tree.main and not self.ended.done():
             self.ended.set_result(Ending(code, tree.error))
         if tid == tree.stops.vital:
-            tree.killed = True
+            tree.stops.killed = True
 
     def _on_first_sight(self, tid: int) -> Task | None:
         self._unannounced.add(tid)

@@ -63,9 +63,13 @@ class Tree:
         self.stand_ins: dict[str, bytes] = {}  # the first path of each file that is mapped from a stored copy
 
         self.error: Exception | None = None  # why the tracer killed the rank
-        self.killed = False
+        self.settled = False  # process 1 only pauses from now on
         self._bell: int | None = None
         self._bell_lock = threading.Lock()
+
+    @property
+    def killed(self) -> bool:
+        return self.stops.killed
 
     def host_id(self, inner: int) -> int:
         """The host's id for a process or thread that the rank knows by this one."""
@@ -122,6 +126,6 @@ class Tree:
                 linux.pidfd_send_signal(self._bell, number)
 
     def kill(self) -> None:
-        """Ends process 1. That ends whatever the tracer waits for, and it then ends the rest."""
-        self.killed = True
-        self.wake(signal.SIGKILL)
+        """Ends whatever the tracer waits for. It then ends the processes."""
+        self.stops.killed = True
+        self.wake(signal.SIGUSR1 if self.settled else signal.SIGKILL)

@@ -88,7 +88,7 @@ class View:
                 continue
             if in_proc := is_within(at, "/proc"):
                 differs |= bool(self.program)
-                part = self._proc_entry(task, at, part) if follow or left else part
+                part = self._proc_entry(task, at, part, follow or bool(left))
             step = f"{at}/{part}"
             differs |= step in self.mounts
             try:
@@ -103,8 +103,8 @@ class View:
                 left += target.split("/")[::-1]
         return self.outside(at) or "/", differs
 
-    def _proc_entry(self, task: Task, folder: str, name: str) -> str:
-        if folder == "/proc" and name in ("self", "thread-self"):
+    def _proc_entry(self, task: Task, folder: str, name: str, follow: bool) -> str:
+        if follow and folder == "/proc" and name in ("self", "thread-self"):
             return str(task.pid if name == "self" else task.tid)
         if name.isdecimal() and (folder == "/proc" or folder.endswith("/task")):
             return str(self._host_id(int(name)))

@@ -1,0 +1,207 @@
+"""Hosts differ: in what they allow, in their files and processors, and in how long they have been up."""
+
+import asyncio
+import errno
+import os
+import platform
+import resource
+import shutil
+import sys
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from ebbtide.snapshot import fitness
+from ebbtide.snapshot.buffer import Buffer
+from ebbtide.snapshot.errors import CannotGoOn, Unfit, Unsavable
+from ebbtide.snapshot.host import this_host
+from ebbtide.snapshot.setup import Mode
+from tests.snapshot.hosts import DOCKER, Host
+from tests.snapshot.rig import Run, edited
+
+TRACED = [Mode.NAMESPACES, Mode.PLAIN]
+UNSHARE = ("unshare", "--fork") if not os.geteuid() else ("unshare", "--fork", "--map-current-user", "--keep-caps")
+
+
+async def run_untraced():
+    async with Run("/bin/sh", "-c", 'echo ready; until [ -e "$GATE" ]; do sleep 0.01; done; echo done') as run:
+        await run.until_printed()
+        with pytest.raises(Unsavable) as refusal:
+            await run.checkpoint()
+        return this_host().mode, str(refusal.value), await run.finish()
+
+
+def test_without_ptrace_a_rank_runs_unmoved_and_says_why():
+    mode, why, output = Host(False, {"ptrace": errno.EPERM}).run(run_untraced)
+    assert (mode, output) == (Mode.UNTRACED, "done")
+    assert "allows no tracing" in why and "ptrace: Operation not permitted" in why
+
+
+def test_on_another_processor_ranks_are_untraced(monkeypatch):
+    monkeypatch.setattr(platform, "machine", lambda: "aarch64")
+    host = this_host.__wrapped__()
+    assert host.mode is Mode.UNTRACED and "aarch64" in host.why
+
+
+async def save_only(states, case, folder):
+    async with Run(states, case, folder=folder) as run:
+        await run.until_printed()
+        image, *rest = await run.save()
+        return msgspec.structs.replace(image, pages=bytes(image.pages)), *rest
+
+
+async def restore_and_finish(saved, folder):
+    async with Run(folder=folder) as run, asyncio.timeout(120):
+        image, *rest = saved
+        await run.restore(msgspec.structs.replace(image, pages=memoryview(image.pages)), *rest)
+        await run.move()
+        return await run.finish()
+
+
+@pytest.fixture
+def folder(public, request):
+    (folder := public / request.node.name).mkdir()
+    folder.chmod(0o777)
+    return folder
+
+
+def test_clocks_and_deadlines_go_on_whatever_the_new_hosts_uptime(host, states, folder):
+    old = host._replace(wrapper=(*UNSHARE, "--time", "--monotonic=3000000", "--boottime=4000000"))
+    first, second = (host, old) if host.as_root else (old, host)
+    assert second.run(restore_and_finish, first.run(save_only, states, "deadlines", folder), folder) == "right"
+
+
+async def save_with_high_ids(states, folder):
+    Path("/proc/sys/kernel/ns_last_pid").write_text("70")  # of the test's own namespace
+    return await save_only(states, "later_births", folder)
+
+
+def test_without_namespaces_no_new_task_gets_an_id_that_a_restored_one_remembers(states, folder):
+    container = Host(True, DOCKER, (*UNSHARE, "--pid", "--mount-proc", "env", "OPENBLAS_NUM_THREADS=1"))
+    assert container.run(restore_and_finish, container.run(save_with_high_ids, states, folder), folder) == "right"
+
+
+@pytest.mark.parametrize("mode", TRACED)
+@pytest.mark.parametrize("upgrade", ["replaced", "removed"])
+async def test_a_stored_copy_stands_in_for_a_program_that_the_host_lacks(states, tmp_path, mode, upgrade):
+    program = shutil.copy(states, tmp_path / "states")
+    async with Run(program, "threads", mode=mode) as run:
+        await run.until_printed()
+        foreseen = await run.rank.prepare(Buffer())
+        image, *rest = await run.checkpoint()
+        assert not fitness.lacking_files(image.head)
+        program.unlink()
+        if upgrade == "replaced":
+            shutil.copy("/bin/true", program)
+        copies = {file.sha256: str(shutil.copy(file.path, tmp_path / file.sha256)) for file in image.files}
+        for _ in range(2):
+            assert [file.path for file in fitness.lacking_files(image.head)] == [str(program)]
+            assert fitness.lacking_files(foreseen.head) == fitness.lacking_files(image.head)
+            await run.restore(image, *rest, stored=lambda file: copies[file.sha256])
+            image, *rest = await run.checkpoint()
+        assert await run.finish() == "right"
+
+
+async def test_a_stored_copy_with_other_bytes_is_not_used(states, tmp_path):
+    async with Run(program := shutil.copy(states, tmp_path / "states"), "threads") as run:
+        await run.until_printed()
+        saved = await run.save()
+        program.unlink()
+        with pytest.raises(Unfit, match=r"stored copy of .*states is damaged"):
+            await run.restore(*saved, stored=lambda file: "/bin/true")
+
+
+async def test_a_program_that_is_upgraded_while_it_runs_goes_into_the_image(states, tmp_path):
+    async with Run(program := shutil.copy(states, tmp_path / "states"), "threads") as run:
+        await run.until_printed()
+        os.replace(shutil.copy("/bin/true", tmp_path / "new"), program)
+        await run.move()
+        await run.move()
+        assert await run.finish() == "right"
+
+
+def with_more_descriptors(head):
+    head.processes[0].limits[resource.RLIMIT_NOFILE] = 1 << 40, 1 << 40
+
+
+UNFIT = {
+    "processor differs in warp_drive": lambda image: edited(
+        image, lambda head: setattr(head, "processor", head.processor + " warp_drive")
+    ),
+    "has the format 99": lambda image: edited(image, lambda head: setattr(head, "version", 99)),
+    "has set RLIMIT_NOFILE": lambda image: edited(image, with_more_descriptors),
+    "image is damaged": lambda image: msgspec.structs.replace(image, head=image.head[:-9]),
+}
+
+
+async def test_an_unfit_host_says_why_beforehand_and_keeps_nothing(states):
+    async with Run(states, "offsets") as run:
+        await run.until_printed()
+        image, files, output = await run.save()
+        for why, spoil in UNFIT.items():
+            with pytest.raises(Unfit, match=why):
+                fitness.check_fit(spoil(image).head)
+            with pytest.raises(Unfit, match=why):
+                await run.restore(spoil(image), files, output)
+        with pytest.raises(Unfit, match="image is damaged"):
+            await run.restore(msgspec.structs.replace(image, pages=image.pages[:-4096]), files, output)
+        (run.folder / "empty").mkdir()
+        with pytest.raises(Unfit, match="job/o"):
+            await run.restore(image, run.folder / "empty", output)
+        assert not os.path.exists(run.setup.home)
+
+
+async def test_a_limit_that_was_only_inherited_yields_to_the_new_host(states):
+    def inherit_more(head):
+        with_more_descriptors(head)
+        head.inherited_limits[resource.RLIMIT_NOFILE] = 1 << 40
+
+    async with Run(states, "threads") as run:
+        await run.until_printed()
+        await run.move(lambda image: edited(image, inherit_more))
+        assert await run.finish() == "right"
+
+
+async def why_unfit(head):
+    with pytest.raises(Unfit) as unfit:
+        fitness.check_fit(head)
+    return str(unfit.value)
+
+
+async def test_a_rank_that_has_namespaces_cannot_go_where_there_are_none(states, tmp_path):
+    image, *_ = await save_only(states, "threads", tmp_path)
+    assert "allows no namespaces" in Host(True, DOCKER).run(why_unfit, image.head)
+
+
+async def test_a_host_on_which_an_open_input_differs_is_unfit(tmp_path):
+    (mesh := tmp_path / "mesh").write_text("one")
+    os.utime(mesh, (1, 1))
+    async with Run("/bin/sh", "-c", f"exec 3< {mesh}; echo ready; exec sleep 600") as run:
+        await run.until_printed()
+        image, *_ = await run.save()
+    mesh.write_text("one")
+    fitness.check_fit(image.head)
+    mesh.unlink()
+    mesh.write_text("two")
+    os.utime(mesh, (1, 1))
+    with pytest.raises(Unfit, match=f"reading {mesh}, which is missing or different"):
+        fitness.check_fit(image.head)
+
+
+LATE_MUTEX = """
+import ctypes, os, time
+print("ready", flush=True)
+while not os.path.exists(os.environ["GATE"]):
+    time.sleep(0.01)
+ctypes.CDLL(None).syscall(202, ctypes.byref(ctypes.c_int(os.getpid())), 6, 0, 0)  # FUTEX_LOCK_PI
+"""
+
+
+async def test_without_namespaces_a_moved_rank_stops_by_name_at_an_inheriting_mutex():
+    async with Run(sys.executable, "-c", LATE_MUTEX, mode=Mode.PLAIN) as run:
+        await run.until_printed()
+        await run.move()
+        (run.folder / "gate").touch()
+        error = (await run.rank.ended).error
+    assert isinstance(error, CannotGoOn) and "priority-inheriting mutex" in str(error)
