@@ -48,6 +48,7 @@ class LaunchSpec(Struct, frozen=True):
     from_spec: JobSpec | None = None  # of the job that it starts from, if their parameters differ
     has_same_code: bool = False  # as that job
     shared: SharedFolder | None = None  # where jobs' shared directories lie, if the cluster has such a place
+    environment: dict[str, str] | None = None  # for `rank_environment`
 
 
 class TaskOrder(Struct, frozen=True, array_like=True, gc=False):

@@ -23,7 +23,7 @@ from ebbtide.store.trees import SavedTree
 from ebbtide.transport.pacing import UploadPriority
 
 SETUP = -1  # the number of the round in which the blocks are set up
-ONE_TIME_KINDS = ("output",)  # of the pieces that a worker puts in one checkpoint, and could not put in a later one
+ONE_TIME_KINDS = ("output", "printed")  # of the pieces that a worker puts in one checkpoint, and cannot put in another
 
 
 class _Message(Struct, frozen=True, array_like=True, tag=True):

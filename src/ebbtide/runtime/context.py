@@ -5,6 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+from ebbtide.job.printed import Printout
 from ebbtide.job.ranks.rank import Ranks
 from ebbtide.launcher.cores.table import Cores
 from ebbtide.protocol.control import LaunchSpec, TaskOrder
@@ -32,3 +33,4 @@ class TaskContext:
     coordinated_by: Callable[[str, int], None] = lambda address, task: None
     code: Path = Path()  # the machine's copy of the job's shipped files
     slowdown: Callable[[], float] = lambda: 1.0  # of a simulated machine
+    show: Callable[[Printout], None] = lambda printout: None  # passes output to the live log, without blocking

@@ -2,7 +2,7 @@
 
     jobs/<id>/state/<iteration>-<attempt>-<nonce>  blocks' states, variables or images, or the result, or a manifest
     jobs/<id>/constant/...                         constant data: written once, and named by every later manifest
-    jobs/<id>/output/...                           emitted output, and the chain of indexes that lists it
+    jobs/<id>/output/...                           emitted and printed output, and the indexes that list them
     jobs/<id>/written/...                          streams that checkpoints share: see `trees.py` and `images.py`
 
 The field `term` holds the number of the job's attempt. A *piece* is one block's data of one kind, an *extent*
@@ -55,10 +55,11 @@ from ebbtide.store.trees import SavedTree, spans_of, streams_of_trees
 FORMAT = 5
 READ_BYTES = 32 << 20  # adjacent pieces are fetched in one request, up to about this size
 SPARE_LINKS = 3  # this many consecutive output indexes can be lost without breaking the chain
+SHELF_EXTENTS = 32  # once a manifest has this many on its shelves of one height, an index takes their place
 _NAME = re.compile(r"\d+-\d+-.+")  # as `_new_name` makes them
 _ENTRY_BYTES = 64  # about what an extent adds to the two compressed copies of a manifest
 
-Kind = Literal["state", "variables", "image", "constant", "output", "result"]
+Kind = Literal["state", "variables", "image", "constant", "output", "printed", "result"]
 _FOLDERS: dict[Kind, str] = {
     "state": "state",
     "variables": "state",
@@ -66,6 +67,7 @@ _FOLDERS: dict[Kind, str] = {
     "result": "state",
     "constant": "constant",
     "output": "output",
+    "printed": "output",
 }
 _WRITTEN = "written"
 
@@ -103,6 +105,16 @@ class OutputIndex(Struct, frozen=True):
     spares: list[Extent] = []  # the few indexes before `earlier`, newest first, in case that one is lost
 
 
+class Shelf(Struct, frozen=True, array_like=True):
+    """Printed output: at height 0 the pieces of one checkpoint, and above that one index of lower shelves.
+
+    Unlike a chain, such a tree can be read from its start, with many requests at once. See `printed.py`.
+    """
+
+    height: int
+    extents: list[Extent]
+
+
 class Manifest(Struct, frozen=True):
     """The table of contents of one checkpoint."""
 
@@ -118,6 +130,7 @@ class Manifest(Struct, frozen=True):
     files_before_result: list[StoredFile] | None = None  # of a final checkpoint, unless they are the same
     trees: list[SavedTree] = []  # in place of `files`, if its ranks are processes
     trees_before_result: list[SavedTree] | None = None  # of a final checkpoint
+    printed: list[Shelf] = []  # all that its ranks had printed, oldest first
 
     @property
     def trees_of_states(self) -> list[SavedTree]:
@@ -301,7 +314,7 @@ class CheckpointStore(CheckpointReader):
         """Stores the rest of a checkpoint, the manifest last. It counts as saved once the controller records it."""
         with undoing_writes(self.blobs, on=StoreFullError) as blobs:
             stored = [*draft.extents, *self._put_pieces(blobs, draft.iteration, draft.term, draft.pieces)]
-            extents = [extent for extent in stored if extent.kind != "output"]
+            extents = [extent for extent in stored if extent.kind not in ("output", "printed")]
             output, spares = (draft.base.output, draft.base.spares) if draft.base else (None, [])
             unused = draft.unused_libraries
             if draft.base:
@@ -316,7 +329,10 @@ class CheckpointStore(CheckpointReader):
             contents = extents, output, draft.gauge, spares, unused, draft.files, before
             manifest = Manifest(FORMAT, draft.iteration, draft.term, *contents)
             earlier = draft.base.trees if draft.final and draft.base and draft.base.states else None
-            manifest = msgspec.structs.replace(manifest, trees=draft.trees, trees_before_result=earlier)
+            shelves = self._shelve(blobs, draft, [extent for extent in stored if extent.kind == "printed"])
+            manifest = msgspec.structs.replace(
+                manifest, trees=draft.trees, trees_before_result=earlier, printed=shelves
+            )
             where = self._put_index(blobs, draft.iteration, draft.term, "state", manifest)
         facts = draft.final, draft.stopped, False, manifest.size_bytes, unused
         return CheckpointRef(draft.iteration, draft.term, where.key, where.checksum, *facts), manifest
@@ -387,7 +403,18 @@ class CheckpointStore(CheckpointReader):
             extents += self._put_object(blobs, iteration, attempt, list(group), CHUNK_BYTES)
         return extents
 
-    def _put_index(self, blobs: Blobs, iteration: int, attempt: int, kind: Kind, index: Struct) -> Extent:
+    def _shelve(self, blobs: Blobs, draft: Draft, printed: list[Extent]) -> list[Shelf]:
+        """The shelves of the previous checkpoint, with this one's pieces added."""
+        shelves = (draft.base.printed if draft.base else []) + ([Shelf(0, printed)] if printed else [])
+        while shelves:
+            lowest = [shelf for shelf in shelves if shelf.height == shelves[-1].height]
+            if sum(len(shelf.extents) for shelf in lowest) < SHELF_EXTENTS:
+                break
+            index = self._put_index(blobs, draft.iteration + draft.final, draft.term, "printed", lowest)
+            shelves[-len(lowest) :] = [Shelf(lowest[0].height + 1, [index])]
+        return shelves
+
+    def _put_index(self, blobs: Blobs, iteration: int, attempt: int, kind: Kind, index: object) -> Extent:
         data = zlib.compress(msgspec.msgpack.encode(index), 1)
         return self._put_object(blobs, iteration, attempt, [Piece(kind, 0, memoryview(data))], math.inf)[0]
 

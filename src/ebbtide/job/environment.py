@@ -1,0 +1,107 @@
+"""The environment of a job's ranks: that of the submitter, as under `sbatch`, less what belongs to a host.
+
+Only names may appear in a message, never values.
+"""
+
+import logging
+import os
+import re
+from collections.abc import Mapping
+
+from ebbtide.arithmetic.kernels import KERNEL_VARIABLES
+from ebbtide.job.process.environment import ENVIRONMENT
+
+log = logging.getLogger(__name__)
+
+MAX_ENVIRONMENT_BYTES = 256 << 10
+
+# A rank gets these from the machine that it starts on.
+_OF_A_HOST = re.compile(
+    r"HOME|SHELL|HOST|HOSTNAME|TMPDIR|TMP|TEMP|VIRTUAL_ENV|PYTHONHOME|CONDA_PREFIX|CUDA_VISIBLE_DEVICES"
+    r"|SSL_CERT_(FILE|DIR)|(REQUESTS|CURL)_CA_BUNDLE|(?i:(https?|ftp|all|no)_proxy)|(XDG|EBBTIDE)_.*"
+)
+# These describe a login, or another launcher's ranks, which would mislead MPI. A rank gets them from nowhere.
+_OF_A_SESSION = re.compile(
+    r"_|PWD|OLDPWD|SHLVL|TERM|COLUMNS|LINES|DISPLAY|WAYLAND_DISPLAY|XAUTHORITY|TMUX|TMUX_PANE|STY|KRB5CCNAME"
+    r"|(SSH|DBUS|PMI|PMIX|HYDRA|OMPI_COMM_WORLD)_.*|MPI_LOCAL(NRANKS|RANKID)|SLURM_(?!ARRAY_|SUBMIT_DIR|JOB_NAME).*"
+    r"|PBS_(NODEFILE|ENVIRONMENT)|LSB_(HOSTS|MCPU_HOSTS)|PE_HOSTFILE"
+)
+_SEARCH_PATHS = ("PATH", "LD_LIBRARY_PATH", "PYTHONPATH")
+_SECRET_NAME = re.compile(
+    r"SECRET(?!ION)|PASS(WORD|WD|PHRASE)|CREDENTIAL|(API|ACCESS|PRIVATE)_?KEY|TOKEN(_|$)|CONNECTION_STRING|WEBHOOK"
+    r"|(^|_)(AUTH|AUTHORIZATION|COOKIE|JWT|CREDS)(_|$)|_(KEY|PASS|PWD|PAT)$|^SSHPASS$",
+    re.IGNORECASE,
+)
+# A password in a URL or a connection string, a private key, or the mark with which a well-known service's tokens begin.
+_SECRET_VALUE = re.compile(
+    r"://[^/@:\s]*:[^/@\s]+@|(?i:\bpassword=)|PRIVATE KEY-----"
+    r"|^(gh[pousr]_|github_pat_|glpat-|hf_|sk-|xox.-|eyJ)[\w-]{20}|^A[KS]IA[A-Z0-9]{16}$"
+)
+_NOT_TEXT = re.compile("[\0\ud800-\udfff]")  # Python reads bytes that are not UTF-8 as surrogates
+
+
+def submitted(chosen: Mapping[str, str], is_program: bool = False) -> dict[str, str]:
+    """This process's variables that go with a job, and over them the `chosen` ones. A warning names those left out.
+
+    Raises ValueError if the result cannot be a job's environment.
+    """
+    # Machines are matched by how they compute, so no job chooses its kernels. A Python job's libraries are loaded
+    # before its blocks are forked, so it does not choose their threads either.
+    fixed = dict.fromkeys(KERNEL_VARIABLES, "") | ({} if is_program else ENVIRONMENT)
+    if refused := [name for name, value in chosen.items() if fixed.get(name, value) != value]:
+        raise ValueError(f"the cluster sets {', '.join(refused)} itself, so a job cannot")
+    own = {name: value for name, value in os.environ.items() if name not in chosen and not _is_local(name)}
+    left_out = {
+        "they look like credentials, and would be stored with it (`--env NAME` passes one)": [
+            name for name, value in own.items() if _looks_secret(name, value)
+        ],
+        "the cluster sets them itself": [name for name, value in own.items() if fixed.get(name, value) != value],
+        "they are not UTF-8": [name for name, value in own.items() if _NOT_TEXT.search(name + value)],
+    }
+    for reason, names in left_out.items():
+        if names:
+            log.warning("Variables that the job does not get, as %s: %s", reason, ", ".join(sorted(names)))
+    dropped = set(fixed).union(*left_out.values())
+    environment = {name: value for name, value in {**own, **chosen}.items() if name not in dropped}
+    check_environment(environment)
+    return environment
+
+
+def check_environment(environment: Mapping[str, str]) -> None:
+    """Raises ValueError if a process could not be started with it, or it is too large to record."""
+    for name, value in environment.items():
+        if not name or "=" in name or _NOT_TEXT.search(name + value):
+            raise ValueError(f"the variable {name!a:.100} needs a name without `=`, and a value in UTF-8 without NUL")
+    sizes = {name: len(f"{name}={value}".encode()) for name, value in environment.items()}
+    largest = max(sizes, key=sizes.__getitem__, default="")
+    # Linux starts no program that has one variable of 128 KiB.
+    if sum(sizes.values()) > MAX_ENVIRONMENT_BYTES or sizes.get(largest, 0) > MAX_ENVIRONMENT_BYTES // 4:
+        raise ValueError(
+            f"a job's variables may take {MAX_ENVIRONMENT_BYTES} bytes, and one of them a quarter of that. They take "
+            f"{sum(sizes.values())}, of which {largest:.100} takes {sizes[largest]}; leave it out with `env -u`"
+        )
+
+
+def rank_environment(job: Mapping[str, str] | None) -> dict[str, str]:
+    """The whole environment of a rank that starts on this machine, given what was `submitted`.
+
+    `job` is None if an earlier release took the submission. Such a job has always had its machine's variables.
+    """
+    machine = {name: value for name, value in os.environ.items() if not _looks_secret(name, value)}
+    if job is None:
+        return machine | ENVIRONMENT
+    own = {name: value for name, value in machine.items() if _OF_A_HOST.fullmatch(name)}
+    kernels = {name: machine[name] for name in KERNEL_VARIABLES if name in machine}
+    # The submitter's folders may not exist here, so the machine's own follow them.
+    folders = {name: ":".join(filter(None, [job.get(name), machine.get(name)])) for name in _SEARCH_PATHS}
+    paths = {name: ":".join(dict.fromkeys(value.split(":"))) for name, value in folders.items() if value}
+    given = {name: value for name, value in job.items() if name not in KERNEL_VARIABLES}
+    return ENVIRONMENT | own | given | paths | kernels
+
+
+def _is_local(name: str) -> bool:
+    return bool(_OF_A_HOST.fullmatch(name) or _OF_A_SESSION.fullmatch(name))
+
+
+def _looks_secret(name: str, value: str) -> bool:
+    return bool(value and (_SECRET_NAME.search(name) or _SECRET_VALUE.search(value)))
