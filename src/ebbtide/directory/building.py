@@ -41,12 +41,12 @@ def build_tree(tree: Path, shipped: Shipped, entries: Sequence[Entry], fill: Fil
             folders.add(path)
         elif entry is None:
             shipped.place(sources[path], path, borrow)
+        elif first_links.setdefault(entry.inode, path) != path:
+            os.link(first_links[entry.inode], path, follow_symlinks=False)
         elif stat.S_ISLNK(entry.mode):
             os.symlink(entry.target, path)
         elif not stat.S_ISREG(entry.mode):
             os.mknod(path, entry.mode)
-        elif first_links.setdefault(entry.inode, path) != path:
-            os.link(first_links[entry.inode], path)
         else:
             fill(entry, path)
         if entry:

@@ -78,7 +78,6 @@ class Boundary:
 
     iteration: int
     attempt: int
-    uses: bytes  # for `sharing.find_clash`
     parts: list[Callable[[Blobs, Callable[[], str]], SavedTree]]
 
     def store(self, checkpoints: CheckpointStore) -> list[SavedTree]:
@@ -169,7 +168,7 @@ class JobDirectory:
             if self._elsewhere and (states := self._elsewhere.states()):
                 parts.append(partial(_only_listed, structs.replace(empty, rank=ELSEWHERE), states))
             self._unstored = {files.job_folder for files in self._ranks.values()}
-        return Boundary(iteration + final, attempt, self.uses(), parts)
+        return Boundary(iteration + final, attempt, parts)
 
     def uses(self) -> bytes:
         """How the ranks here have used their files so far, for `sharing.find_clash`."""
@@ -178,8 +177,7 @@ class JobDirectory:
 
     def stale_files(self) -> list[str]:
         """The files outside the job's directory that have not followed a move or a rollback."""
-        with self._lock:
-            return sorted(path.decode(errors="replace") for path in self._elsewhere.stale) if self._elsewhere else []
+        return [path.decode(errors="replace") for path in sorted(self._elsewhere.stale)] if self._elsewhere else []
 
     def pack(self, rank: int) -> memoryview:
         """Blocks. What the rank takes to another worker. It stands still, and any `mark` of this boundary has come."""

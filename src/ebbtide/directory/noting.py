@@ -3,6 +3,7 @@
 import fcntl
 import os
 import signal
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -11,6 +12,8 @@ from ebbtide.directory.sharing import Use, Uses
 from ebbtide.rank.listings import IMPORT_FLAG
 from ebbtide.snapshot.file_events import Create, FileEvent, List, Open, Read, Remove, Rename, SetAttributes, Write
 from ebbtide.snapshot.setup import is_within
+
+_POLLING_LOOKS = 8
 
 
 @dataclass
@@ -33,12 +36,15 @@ class Noter:
         self._count_received: Callable[[], int] | None = None
         self._received = self._received_before_step = 0
         self._recent: dict[str, _Recent] = {}
+        self._looks = Counter[str]()  # in this iteration
         self._maybe_open: set[str] = set()  # to be read, which the rank may do in any later iteration
 
     def step(self, iteration: int, count_received: Callable[[], int] | None) -> None:
         self.iteration, self._count_received = max(iteration, self.iteration), count_received
         self._received = self._received_before_step = count_received() if count_received else 0
         self._recent.clear()
+        self._looks.clear()
+        self.uses.is_polling = False
         self._maybe_open = set(filter(is_open, self._maybe_open))
         for path in self._maybe_open:
             self.note("read", path)
@@ -48,6 +54,9 @@ class Noter:
             spans, name = self.uses.of(use), self._relative(path)
             first, last = spans.get(name, (self.iteration, self.iteration))
             spans[name] = min(first, self.iteration), max(last, self.iteration)
+            if use in ("read", "listed"):
+                self._looks[path] += 1
+                self.uses.is_polling |= self._looks[path] >= _POLLING_LOOKS
 
     def before(self, event: FileEvent) -> None:
         if (received := self._count_received() if self._count_received else self._received + 1) != self._received:

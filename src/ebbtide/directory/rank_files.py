@@ -22,7 +22,7 @@ After = Callable[[], None]
 
 @dataclass
 class RankFiles:
-    """The tracer's `FileWatcher` for one rank. Paths are this host's."""
+    """The tracer's `FileWatcher` for one rank. Paths are this host's, and no link or rename crosses the tree's edge."""
 
     rank: int
     cwd: str  # where a new rank starts
@@ -57,7 +57,7 @@ class RankFiles:
         if isinstance(event, Read | List) and not (is_inside or self.elsewhere.stale):
             return None
         with self.lock, naming_trouble(path):
-            if self.noter and (is_inside or isinstance(event, Rename | Create)):
+            if self.noter and is_inside:
                 if self.is_private:
                     self._prepare(event, self.noter)
                 self.noter.before(event)
@@ -78,8 +78,8 @@ class RankFiles:
     def _keep(self, event: Create | Remove | Rename | Write | SetAttributes) -> list[After]:
         match event:
             case Create(path, _, link_to) if not os.path.lexists(path):
-                if link_to:
-                    self._keep_if_leaving(link_to, path)
+                if link_to and is_within(link_to, self.job_folder):  # so that a shipped file gets an entry too
+                    self.journal.keep_name(link_to)
                 return self._keep_name(path)
             case Remove(path) if os.path.lexists(path):
                 return self._keep_name(path)
@@ -87,7 +87,6 @@ class RankFiles:
                 afters = []
                 for below in sorted({"", *names_below(old), *names_below(new)}):
                     self.elsewhere.before_read(os.fsencode(old + below))
-                    self._keep_if_leaving(old + below, new)
                     afters += self._keep_name(old + below) + self._keep_name(new + below)
                 self.elsewhere.stale.discard(os.fsencode(new))
                 return afters
@@ -112,12 +111,6 @@ class RankFiles:
             return [self.elsewhere.before_change(self.rank, os.fsencode(path))]
         self.journal.keep_name(path)
         return []
-
-    def _keep_if_leaving(self, path: str, destination: str) -> None:
-        """The tree's journal will not hear of writes to the file under a name outside the tree."""
-        is_leaving = is_within(path, self.job_folder) and not is_within(destination, self.job_folder)
-        if is_leaving and os.path.isfile(path) and not os.path.islink(path):
-            self.journal.keep_bytes(path, path)
 
     def _check_fresh(self, event: FileEvent) -> None:
         """A stale file may be appended to, or written anew."""

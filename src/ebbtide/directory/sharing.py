@@ -49,6 +49,7 @@ class Uses(Struct, array_like=True):
     rank: int
     start: str  # the working directory, from which a clash names its file
     spans: dict[Use, dict[bytes, tuple[int, int]]] = {}  # for each use and path, the first and last iteration
+    is_polling: bool = False  # in its present iteration it has looked for one name again and again
 
     def of(self, use: Use) -> dict[bytes, tuple[int, int]]:
         return self.spans.setdefault(use, {})
@@ -65,9 +66,14 @@ def decode_uses(data: bytes) -> list[Uses]:
     return msgspec.msgpack.decode(zlib.decompress(data), type=list[Uses]) if data else []
 
 
-def find_clash(encoded: Iterable[bytes]) -> str | None:
-    """Names a file that one rank needs of another, if there is any."""
+def find_clash(encoded: Iterable[bytes], in_mid_step: bool = False) -> str | None:
+    """Names a file that one rank needs of another, if there is any.
+
+    Ranks that are `in_mid_step` may yet take notes back, so they are judged only if one seems to wait for a file.
+    """
     ranks = sorted((uses for data in encoded for uses in decode_uses(data)), key=lambda uses: uses.rank)
+    if in_mid_step and not any(uses.is_polling for uses in ranks):
+        return None
     changers = defaultdict[tuple[Use, bytes], list[tuple[int, int]]](list)  # the two earliest, as (iteration, rank)
     children = defaultdict[bytes, set[bytes]](set)
     for uses in ranks:
