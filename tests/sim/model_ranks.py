@@ -36,6 +36,7 @@ class Habits:
     status: object = lambda shell, rank: 0  # with which a program's rank ends
     cost_s: object = lambda shell, rank, step: STEP_S
     has_typo: object = lambda shell: False  # in the job's `result`
+    file_uses: object = lambda ranks: b""  # of the ranks of one worker; this one is not given the shell
     shares_files: bool = False
 
 
@@ -86,6 +87,9 @@ class ModelRanks:
         waits = [] if self._computing is not None else [f"rank {rank} waits in MPI_Recv" for rank in running]
         sums = (sum(getattr(memory, count) for memory in memories) for count in ("sent", "received", "busy_s"))
         return ranks.Activity(*sums, waits)
+
+    def file_uses(self):
+        return self.habits.file_uses(self.here)
 
     def kill_rank(self, rank):
         self.here[rank].is_stuck = True

@@ -89,6 +89,8 @@ class Hold:
             saved = SavedRank(image, _find(image, located) if located else None, self.records[resident.rank])
         elif resident.hooks:
             state = memoryview(resident.hooks.take_payload())
+            if resident.process:  # it was not frozen, so no thaw will tell the journal of its maps
+                await resident.process.tell_maps()
         variables = memoryview(located.variables) if located else None
         self._copies.append(interface.RankCopy(resident.rank, saved, state, variables))
 

@@ -48,6 +48,7 @@ class Start:
     """Start these ranks afresh. A program runs at once, and a Python job's rank waits for `Step`."""
 
     ranks: Sequence[int]
+    shares_files: bool = False  # the job has left private mode
 
 
 @dataclass(frozen=True)
@@ -60,6 +61,7 @@ class Restore:
     copies: Sequence[RankCopy]
     trees: Sequence[SavedTree] = ()  # the job's files
     is_inherited: bool = False  # the state is another job's
+    shares_files: bool = False  # as in `Start`
 
 
 @dataclass(frozen=True)
@@ -401,6 +403,7 @@ class Usage:
     memory_bytes: int = 0
     spans: Sequence[tuple[float, float]] = ()  # when the worker had a core, for the history
     on_core_s: float = 0.0  # the part of `timings` that lies within `spans`
+    stale_files: Sequence[str] = ()
 
 
 @dataclass(frozen=True)
@@ -422,3 +425,6 @@ class Ranks(Protocol):
         """Called once at the end of each round."""
 
     def activity(self) -> Activity: ...
+
+    def file_uses(self) -> bytes:
+        """As `JobDirectory.uses`."""

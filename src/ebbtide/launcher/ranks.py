@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 
 from ebbtide.fabric.port import Waiting
@@ -47,7 +48,7 @@ class ProcessRanks:
         residents, run = self._residents, self._background.run
         match order:
             case interface.Start(ranks):
-                self._start(self._found(dict.fromkeys(ranks, Record()), []))
+                self._start(self._found(dict.fromkeys(ranks, Record()), [], order.shares_files))
             case interface.Restore():
                 self._restore(order)
             case interface.Step(iteration, ranks):
@@ -96,10 +97,13 @@ class ProcessRanks:
                 self._set_waiting()
 
     def usage(self, iteration: int) -> interface.Usage:
-        return self._meter.usage(iteration, self._core)
+        return replace(self._meter.usage(iteration, self._core), stale_files=self._settings.directory.stale_files())
 
     def activity(self) -> interface.Activity:
         return self._meter.activity()
+
+    def file_uses(self) -> bytes:
+        return self._settings.directory.uses()
 
     def positions(self) -> list[Position]:
         return [] if self._core.is_paused else self._meter.positions()
@@ -132,10 +136,11 @@ class ProcessRanks:
         self._meter.add(resident)
         return resident
 
-    def _found(self, records: dict[int, Record], trees: Sequence[SavedTree]) -> list[Resident]:
+    def _found(self, records: dict[int, Record], trees: Sequence[SavedTree], shares_files: bool) -> list[Resident]:
         """Admits the ranks with which an attempt begins. Each first waits for the job's directory."""
         settings = self._settings
-        begun = self._background.run(asyncio.to_thread(settings.retry, partial(settings.directory.begin, trees)))
+        begin = partial(settings.directory.begin, trees, shares_files)
+        begun = self._background.run(asyncio.to_thread(settings.retry, begin))
         founders = [self._admit(rank, record) for rank, record in records.items()]
         for resident in founders:
             resident.then(lambda: begun)
@@ -151,7 +156,7 @@ class ProcessRanks:
 
     def _restore(self, order: interface.Restore) -> None:
         records = {copy.rank: Record.decode(copy.saved.record) if copy.saved else Record() for copy in order.copies}
-        founders = self._found(records, order.trees)
+        founders = self._found(records, order.trees, order.shares_files)
         self._start([resident for resident, copy in zip(founders, order.copies, strict=True) if not copy.saved])
         for resident, copy in zip(founders, order.copies, strict=True):
             if copy.saved:

@@ -107,6 +107,7 @@ class Go(_Message, frozen=True):
     files: list[CarriedFile] | None = None  # with `restore`, and without their contents
     serving: bool = True  # as in `Probe`
     trees: list[SavedTree] = []  # with `restore`: all the checkpoint's
+    shares_files: bool = False  # in an attempt's first `Go`: as in `Directive`
 
 
 class Proceed(_Message, frozen=True):
@@ -177,6 +178,16 @@ class Finish(_Message, frozen=True):
     save: SaveOrder
 
 
+class AllConcluded(_Message, frozen=True):
+    """Every rank of the job has ended, so the files that they share are final and may be stored."""
+
+
+class AskFileUses(_Message, frozen=True):
+    """Asks how the worker's ranks have used their files. Even a worker that has failed answers, with `FileUses`."""
+
+    number: int
+
+
 class PaceUpload(_Message, frozen=True):
     """How much of the network the worker's part of a large checkpoint may take, from now on."""
 
@@ -242,6 +253,11 @@ class AtFence(_Message, frozen=True):
     values: dict[str, str]
 
 
+class FileUses(_Message, frozen=True):
+    number: int
+    uses: bytes  # see `directory/sharing.py`
+
+
 class Crashed(_Message, frozen=True):
     """One of the worker's ranks was killed, has lost a link, or cannot be restored. The attempt must end."""
 
@@ -281,6 +297,7 @@ class Done(_Message, frozen=True):
     progressed: bool = True  # one of a program's ranks has computed, sent, received or printed in this round
     statuses: dict[int, int] = {}  # of a program's ranks that have ended, in this round or before
     ending: Ending | None = None  # why the program is cut short, in every round from then on
+    stale_files: list[str] = []  # a few that lie outside the job's directory, and have not followed it
 
 
 class Blocked(_Message, frozen=True):
@@ -536,6 +553,8 @@ PeerMessage = (
     | SaveStates
     | SaveFinalStates
     | Finish
+    | AllConcluded
+    | AskFileUses
     | PaceUpload
     | GiveUpSave
     | Probe
@@ -544,6 +563,7 @@ PeerMessage = (
     | PlacementOpen
     | Held
     | AtFence
+    | FileUses
     | Crashed
     | Delayed
     | Contribute

@@ -47,7 +47,9 @@ def fetch(reader: CheckpointReader, wanted: FetchRanks, retry: Retry) -> Restore
         by_rank[extent.block].append(extent)
     if wanted.uses_images:
         return Restore(
-            [_read_whole(StoredImage(reader, by_rank[rank], rank), rank, retry) for rank in wanted.ranks], go.trees
+            [_read_whole(StoredImage(reader, by_rank[rank], rank), rank, retry) for rank in wanted.ranks],
+            go.trees,
+            shares_files=go.shares_files,
         )
     pieces = go.pieces or reader.read([extent for extent in go.restore if extent.kind != "image"])
     data = {(piece.kind, piece.block): piece.data for piece in pieces}
@@ -60,7 +62,7 @@ def fetch(reader: CheckpointReader, wanted: FetchRanks, retry: Retry) -> Restore
         )
         for rank in wanted.ranks
     ]
-    return Restore(copies, go.trees, is_inherited=go.new_constants)
+    return Restore(copies, go.trees, is_inherited=go.new_constants, shares_files=go.shares_files)
 
 
 def _read_whole(stored: StoredImage, rank: int, retry: Retry) -> RankCopy:

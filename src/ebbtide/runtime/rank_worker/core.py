@@ -31,6 +31,7 @@ from ebbtide.runtime.rank_worker.unsaved import UnsavedOutput
 from ebbtide.store.checkpoint import Piece
 
 DESCRIBE_EVERY = 8  # rounds between reports of the ranks' partners and sizes
+MOST_STALE_FILES = 3  # that one worker names
 MOST_WAITS = 4  # that one worker names when its ranks are blocked
 
 
@@ -90,6 +91,8 @@ class RankWorker:
         return actions
 
     def on_message(self, sender: int, message: peer.PeerMessage) -> None:
+        if isinstance(message, peer.AskFileUses):
+            self._out.append(Send([sender], peer.FileUses(message.number, self._readings.file_uses())))
         if self.state is State.ENDED:
             return
         match message:
@@ -246,7 +249,7 @@ class RankWorker:
             self._starts_from_states = not fetch.uses_images
         elif go.iteration == peer.SETUP:
             self._absent.clear()
-            self._order(ranks.Start(self._mine))
+            self._order(ranks.Start(self._mine, go.shares_files))
         self.state = State.IDLE if not self._mine else State.ASKING if go.stopped else State.IN_ROUND
         if self.state is State.IN_ROUND:
             self._moves.unpack(go.iteration)
@@ -315,6 +318,7 @@ class RankWorker:
             progressed=self._has_progressed or not self._is_program,
             statuses=dict(self._statuses),
             ending=self._ending,
+            stale_files=list(usage.stale_files[:MOST_STALE_FILES]),
         )
         if self.iteration >= self._describe_at:
             done = self._with_description(done, usage)
