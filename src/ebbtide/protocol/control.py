@@ -17,6 +17,7 @@ from typing import Literal
 from msgspec import Struct
 
 from ebbtide.directory.shared_folder import SharedFolder
+from ebbtide.job.printed import Printout
 from ebbtide.job.spec import CheckpointRef, JobSpec, Limits
 from ebbtide.model.load import Load
 from ebbtide.store.blobs import BlobsSpec, S3Spec
@@ -96,6 +97,8 @@ class LogChunk(Struct, frozen=True, array_like=True):
     task: int
     text: str
     number: int  # rises with each chunk of one incarnation, so that the controller can drop a repeated chunk
+    printouts: list[Printout] = []  # what its ranks have printed
+    is_last: bool = False  # the task has ended, so its machine may soon be unable to repeat its `text`
 
 
 class MachineReport(Struct, frozen=True, tag=True):
@@ -115,6 +118,7 @@ class MachineReport(Struct, frozen=True, tag=True):
     preempted: bool = False  # the cloud has given notice
     logs: list[LogChunk] = []  # what jobs printed since the last report; a new link repeats the latest
     arithmetic: str = ""  # the machine's fingerprint; see `ebbtide.arithmetic`
+    packages: dict[str, str] | None = None  # the version of each; only on a new link, and after a change
 
 
 class Assignment(Struct, frozen=True):

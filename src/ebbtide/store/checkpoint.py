@@ -59,7 +59,7 @@ SHELF_EXTENTS = 32  # once a manifest has this many on its shelves of one height
 _NAME = re.compile(r"\d+-\d+-.+")  # as `_new_name` makes them
 _ENTRY_BYTES = 64  # about what an extent adds to the two compressed copies of a manifest
 
-Kind = Literal["state", "variables", "image", "constant", "output", "printed", "result"]
+Kind = Literal["state", "variables", "image", "constant", "output", "printed", "position", "result"]
 _FOLDERS: dict[Kind, str] = {
     "state": "state",
     "variables": "state",
@@ -68,6 +68,7 @@ _FOLDERS: dict[Kind, str] = {
     "constant": "constant",
     "output": "output",
     "printed": "output",
+    "position": "state",  # how far a rank has printed
 }
 _WRITTEN = "written"
 
