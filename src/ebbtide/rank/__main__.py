@@ -13,4 +13,4 @@ if len(sys.argv) == 1:
 
     gc.freeze()  # or a rank's first collection would write to every object that it shares with the others
     serve_forks()
-main(int(sys.argv[1]))
+main(int(sys.argv[-1]))  # a forked rank has the whole command line

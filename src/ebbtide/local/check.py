@@ -1,0 +1,125 @@
+"""`ebbtide check` for an MPI program: whether it can move, and whether moving changes anything."""
+
+import hashlib
+import os
+import tempfile
+import time
+from collections.abc import Callable
+
+from msgspec import Struct
+
+from ebbtide.job.api import clipped
+from ebbtide.job.loading import shipping
+from ebbtide.job.loading.project import Plan
+from ebbtide.job.printed import STDOUT
+from ebbtide.job.spec import JobSpec, Limits, Program
+from ebbtide.local.messages import Disturbance, Request, Summary
+from ebbtide.local.run import LocalRun, run_locally
+
+HOSTS = 2
+DISTURBANCES = 20  # that would fit into an undisturbed run
+LEAST_GAP_S = 0.1
+SHOWN, SHOWN_CHARS = 5, 200  # differences, and the characters of each side
+
+_Facts = dict[str, str]  # all that a run has given, by where it was found
+_STATUS = "the exit status"
+
+
+class Report(Struct, frozen=True):
+    ok: bool  # it was moved and restored, and nothing differed
+    summary: str
+    moves: int
+    checkpoints: int
+    rollbacks: int
+    refusals: list[str]
+    differences: list[str]
+    varying: list[str]  # what differs even between two undisturbed runs, and so was not compared
+
+
+def check_program(program: Program, files: Plan, ranks: int, on_progress: Callable[[str], None]) -> Report:
+    """Each run has its own copy of the files. Raises `JobError` if the program cannot run even undisturbed."""
+    with tempfile.TemporaryFile() as bundle, tempfile.TemporaryDirectory(prefix="ebbtide-check-") as code:
+        shipping.write(files, bundle)
+        shipping.unpack(bundle, code)
+        return _compare_runs(program, code, ranks, on_progress)
+
+
+def _compare_runs(program: Program, code: str, ranks: int, on_progress: Callable[[str], None]) -> Report:
+    workers = min(ranks, max(len(os.sched_getaffinity(0)), HOSTS))
+    spec = JobSpec("check", "", {}, ranks, Limits(workers, 1, workers), "fixed", program=program, runtime="processes")
+
+    def run(doing: str, disturbance: Disturbance | None = None) -> tuple[Summary, _Facts]:
+        on_progress(doing)
+        with open(os.devnull, "wb") as nowhere:
+            request = Request(spec, code, HOSTS, disturbance)
+            with run_locally(request, lambda now: on_progress(f"{doing}: {_acts(now)}"), nowhere.fileno()) as ended:
+                return ended.summary, {} if disturbance and ended.summary.error else _facts(ended)
+
+    began = time.monotonic()
+    _, right = run("undisturbed")
+    acts, seen = run("disturbed", Disturbance(max((time.monotonic() - began) / DISTURBANCES, LEAST_GAP_S)))
+    if acts.error:
+        return _report(acts, [f"it failed: {acts.error}"], [], right)
+    differing = _differing(right, seen)
+    varying = set(_differing(right, run("undisturbed again")[1])) if differing else set()
+    differences = [
+        f"{place}: {_shown(seen.get(place))} in place of {_shown(right.get(place))}"
+        for place in differing
+        if place not in varying
+    ]
+    return _report(acts, differences, [place for place in differing if place in varying], right)
+
+
+def _facts(run: LocalRun) -> _Facts:
+    printed, ending = run.printed(), run.ending
+    facts = {_STATUS: str(ending.status if ending else 0)}
+    for (rank, stream), text in printed.items():
+        source = f"rank {rank}'s standard {'output' if stream == STDOUT else 'error'}"
+        lines = text.decode(errors="backslashreplace").splitlines()
+        facts |= {f"line {number} of {source}": line for number, line in enumerate(lines, 1)}
+    for name, contents in run.files().items():
+        digest, size = hashlib.sha256(), 0
+        for data in contents:
+            digest.update(data)
+            size += len(data)
+        facts[f"the file {name}"] = f"{size:,} bytes with SHA-256 {digest.hexdigest()[:16]}"
+    return facts
+
+
+def _differing(one: _Facts, other: _Facts) -> list[str]:
+    return [place for place in one | other if one.get(place) != other.get(place)]
+
+
+def _shown(fact: str | None) -> str:
+    return "nothing" if fact is None else repr(clipped(fact, SHOWN_CHARS))
+
+
+def _acts(acts: Summary) -> str:
+    counts = (acts.moves, "move"), (acts.checkpoints, "checkpoint"), (acts.rollbacks, "rollback")
+    return ", ".join(f"{count} {act}{'s' * (count != 1)}" for count, act in counts)
+
+
+def _listed(heading: str, items: list[str]) -> list[str]:
+    more = [f"and {len(items) - SHOWN:,} more"] if len(items) > SHOWN else []
+    return [heading, *(f"  {item}" for item in items[:SHOWN] + more)] if items else []
+
+
+def _report(acts: Summary, differences: list[str], varying: list[str], right: _Facts) -> Report:
+    was_restored = bool(acts.moves or acts.rollbacks)
+    cannot_move = bool(acts.refusals) and not acts.moves
+    if differences:
+        lines = _listed(f"Moving the program changed what it gave ({_acts(acts)}):", differences)
+    elif cannot_move:
+        lines = ["The program cannot be moved. On a cluster it would run at its first size."]
+    elif not was_restored:
+        lines = ["The program ended before it could be moved. Give it a case that runs for a few seconds."]
+    else:
+        but = "Apart from what is listed below, its" if varying else "Its"
+        lines = [f"The program can be moved. {but} output, files and status were the same after {_acts(acts)}."]
+    lines += _listed("A move or a checkpoint was refused:", acts.refusals)
+    lines += _listed("These differ even between two undisturbed runs, and could not be compared:", varying)
+    lines += [f"Undisturbed, it exits with status {right[_STATUS]}."] if right[_STATUS] != "0" else []
+    ok = was_restored and not (differences or cannot_move)
+    return Report(
+        ok, "\n".join(lines), acts.moves, acts.checkpoints, acts.rollbacks, acts.refusals, differences, varying
+    )

@@ -1,0 +1,40 @@
+"""What a caller asks of the process that conducts its job, and what it hears back."""
+
+from msgspec import Struct
+
+from ebbtide.job.spec import CheckpointRef, JobSpec
+
+JOB = "1.local"
+REQUEST_FILE, STORE_FOLDER = "request", "store"  # in the run's folder
+MOST_MESSAGE_BYTES = 1 << 16
+
+
+class Disturbance(Struct, frozen=True):
+    """Moves, checkpoints and rollbacks at random moments."""
+
+    gap_s: float = 0.3  # on average, between two moves or rollbacks, and between two checkpoints
+    moves: bool = True
+    rollbacks: bool = True  # each kills every worker, whatever it is doing, once there is a new checkpoint
+    seed: int | None = None
+
+
+class Request(Struct, frozen=True):
+    spec: JobSpec  # its limits give the first number of workers, and the sizes that a disturbed job takes
+    code: str  # the folder of the job's files, as they would be shipped; it is only read
+    hosts: int = 1
+    disturbance: Disturbance | None = None
+
+
+class Summary(Struct, tag=True):
+    """How a run has gone so far."""
+
+    saved: CheckpointRef | None = None  # the newest checkpoint; a final one if the job has reached its end
+    error: str | None = None  # why it has not
+    moves: int = 0  # resizes and rebalances
+    checkpoints: int = 0  # before the job's end
+    rollbacks: int = 0
+    refusals: list[str] = []  # why a move or a checkpoint was put off, each cause once
+
+    @property
+    def is_over(self) -> bool:
+        return self.error is not None or (self.saved is not None and self.saved.final)
