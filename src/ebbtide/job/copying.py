@@ -8,6 +8,7 @@ refused. See journal/starting-from-a-state.md.
 
 import importlib
 import io
+import marshal
 import os
 import pickle
 import random
@@ -18,7 +19,7 @@ from contextlib import suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import partial, reduce
-from types import FunctionType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 import cloudpickle  # type: ignore[import-untyped]
@@ -219,6 +220,8 @@ def pack(job: Job) -> bytes:
         """It sends by value what a fresh import does not define, such as a notebook's classes."""
 
         def reducer_override(self, obj: Any) -> Any:
+            if type(obj) is CodeType:  # cloudpickle would drop its file's name, which tracebacks need
+                return marshal.loads, (marshal.dumps(obj),)
             name = obj.__qualname__ if issubclass(type(obj), type | FunctionType) else None
             if name in in_script and main.get(name) is obj:
                 return NotImplemented

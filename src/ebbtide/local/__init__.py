@@ -5,4 +5,5 @@ messages.py    what the caller asks of the process that conducts the job, and wh
 __main__.py    that process: it stands in for the agents of a few pretend hosts, and for the controller
 conductor.py   decides which tasks the job has, and when to move it or roll it back; it does no I/O
 check.py       `ebbtide check` for an MPI program
+check_job.py   `ebbtide check` for a Python job
 """

@@ -7,6 +7,8 @@ import os
 import socket
 import threading
 from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import NoReturn
 
 import msgspec
 
@@ -37,8 +39,11 @@ class Channel:
 
     def send(self, report: Report, payload: Sequence[Buffer] = ()) -> None:
         with self.lock:
-            for piece in messages.frame(report, payload):
-                self.socket.sendall(piece)
+            try:
+                for piece in messages.frame(report, payload):
+                    self.socket.sendall(piece, socket.MSG_NOSIGNAL)
+            except ConnectionError:
+                _end_without_worker()
 
     def receive(self) -> tuple[Order | Answer, bytearray]:
         _, message_bytes, payload_bytes = HEADER.unpack(self._read(HEADER.size))
@@ -59,12 +64,16 @@ class Channel:
     def _read(self, size: int) -> bytearray:
         data = bytearray(size)
         missing = memoryview(data)
-        while missing:
-            if not (count := self.socket.recv_into(missing)):
-                # The worker is gone. The job's `atexit` must not run, or it could write a later attempt's files.
-                os._exit(1)
-            missing = missing[count:]
+        with suppress(ConnectionError):
+            while missing and (count := self.socket.recv_into(missing)):
+                missing = missing[count:]
+        if missing:
+            _end_without_worker()
         return data
+
+
+def _end_without_worker() -> NoReturn:
+    os._exit(1)  # the job's `atexit` must not run, or it could write a later attempt's files
 
 
 _current: Channel | None = None

@@ -15,7 +15,7 @@ from ebbtide.rank.hook import vote
 
 PARAMETER = "<check>"  # holds the `Watch` among the job's parameters. No constructor can take such a name.
 # What the wrapper emits is a tuple of one of these marks and a value.
-ADVICE, CHECKSUM, OTHER_STATE = "<check: advice>", "<check: checksum>", "<check: other state>"
+MARKS = ADVICE, CHECKSUM, OTHER_STATE = "<check: advice>", "<check: checksum>", "<check: other state>"
 
 
 class Watch(Struct, frozen=True):

@@ -19,6 +19,7 @@ from ebbtide.job.api import Job, JobError, when
 from ebbtide.job.frozen import freeze, thawed
 from ebbtide.job.inputs import FilesBesideOriginal
 from ebbtide.job.loading.program import Program
+from ebbtide.job.numerics import draw_entropy
 from ebbtide.job.process.crashes import print_by_line
 from ebbtide.rank import adopting, messages
 from ebbtide.rank.block import RankBlock
@@ -238,6 +239,7 @@ def main(descriptor: int) -> None:
     os.environ[selection.VARIABLE] = "processes"
     # The rank may have been forked. Python then seeds its own generator afresh, but NumPy does not.
     np.random.set_bit_generator(np.random.MT19937())  # type: ignore[attr-defined]
+    vars(np.random.bit_generator)["randbits"] = draw_entropy  # so that a state's digest leaves out unused seeds
     mark_listings_by_imports()
     print_by_line()
     faulthandler.enable(2)

@@ -26,6 +26,7 @@ class BuildReport(Struct, frozen=True):
     params: list[str]  # the names of those that the class was called with
     seen: SeenImports
     inputs: list[InputFile]
+    state_only: bool
 
 
 def build(
@@ -55,7 +56,7 @@ def _build_here(
     path_before, modules_before = set(sys.path), set(sys.modules)
     try:
         with exclusive.trial():
-            blocks = program.build(params, optional).blocks
+            job = program.build(params, optional)
     finally:
         mpi_memory.unlink_shared_memory()
     # A folder that the job puts on its path is part of its project if it lies nearby, as ../lib does.
@@ -69,4 +70,4 @@ def _build_here(
         if name not in modules_before and any(lies_in(module, home) for home in homes)
     }
     seen = SeenImports(sorted(modules), [str(folder) for folder in folders])
-    return BuildReport(blocks, list(program.params), seen, list(files.opened))
+    return BuildReport(job.blocks, list(program.params), seen, list(files.opened), job.state_only is True)

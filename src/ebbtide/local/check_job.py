@@ -1,0 +1,245 @@
+"""`ebbtide check` for a Python job: whether it can move, and whether moves and rollbacks change its answer.
+
+The plain run is that of `ebbtide.run`, in a copy of the shipped files. The moved run has the workers and coordinator of
+a cluster. A job that declares `state_only` is first started again from its states, at iterations 0, 1, 4, 16 and so on.
+"""
+
+import math
+import os
+import shutil
+import tempfile
+import time
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
+from pathlib import Path
+from subprocess import DEVNULL
+from typing import Any
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from ebbtide.job import tiles, values
+from ebbtide.job.api import JobError
+from ebbtide.job.differences import (
+    DEFAULT_ITERATIONS,
+    DEFAULT_S,
+    FIRST_ITERATIONS,
+    NOT_REPEATABLE,
+    Difference,
+    Report,
+    locate,
+    report,
+)
+from ebbtide.job.loading import first_build, shipping
+from ebbtide.job.loading.program import split_target
+from ebbtide.job.outcome import Outcome, decode_outcome
+from ebbtide.job.output import Emitted
+from ebbtide.job.params import pack, same
+from ebbtide.job.spec import JobSpec, Limits
+from ebbtide.local.check import HOSTS
+from ebbtide.local.messages import Disturbance, Request, Summary
+from ebbtide.local.run import LocalRun, run_locally
+from ebbtide.rank import checked
+from ebbtide.rank.checked import Watch
+from ebbtide.rank.local import LocalRanks
+from ebbtide.store.published import Published, StoredValue
+
+MOVED_S = 3.0  # the moved run's steps are slowed to take at least this long in all
+LONGEST_PAUSE_S = 0.5
+SLOWNESS = 1, 4  # factors of those two, for each try until the job has been both moved and rolled back
+_OFTEN = Disturbance(gap_s=0.2)
+_Place = tuple[int, float, str]  # iteration; block, or infinity for an array; and name, which is empty for a state
+_NOT_STATE_ONLY = (
+    "The job declares `state_only`, but it comes out differently when new processes begin from its states. "
+    "Remove the declaration, or keep in `state` all that later steps read."
+)
+_OUTSIDE = "Something outside its processes affects it: look for the clock, or for a file outside the job's folder."
+
+
+def outcome_of(ended: LocalRun) -> Outcome:
+    """What `ebbtide.run` would have returned. Raises JobError if the job has failed."""
+    manifest = ended.manifest
+    published = Published(ended.reader, manifest)
+
+    def whole(value: StoredValue) -> bytes:
+        return bytes(value.read(0, value.size))
+
+    emitted = [Emitted(one.iteration, one.block, whole(one.value)) for one in published.emitted()]
+    states = [whole(published.state(block)) for block in range(len(manifest.states))]
+    outcome = decode_outcome(whole(published.result()), manifest.iteration, emitted, states)
+    for name, by_iteration in published.arrays().items():
+        outcome.arrays[name] = {iteration: one.read(tiles.whole(one.shape)) for iteration, one in by_iteration.items()}
+    return outcome
+
+
+class _Run:
+    """Sorts what one run has given into the wrapper's notes and the job's own values."""
+
+    def __init__(self, outcome: Outcome) -> None:
+        self.states = outcome.states
+        self.notes: dict[str, list[tuple[int, int, Any]]] = {mark: [] for mark in checked.MARKS}
+        self.given: dict[_Place, Any] = {(outcome.iterations, 0, "result"): outcome.result}
+        for iteration, block, value in outcome.outputs:
+            match value:
+                case tuple((str(mark), noted)) if mark in self.notes:
+                    self.notes[mark].append((iteration, block, noted))
+                case _:
+                    self.given.setdefault((iteration, block, "output"), []).append(value)
+        for name, by_iteration in outcome.arrays.items():
+            self.given |= {(iteration, math.inf, name): array for iteration, array in by_iteration.items()}
+
+
+def _checksum(contents: bytes) -> str:
+    """The order of a file's lines does not count, since blocks may add to it in any order."""
+    return values.checksum(sorted(contents.splitlines(keepends=True)))
+
+
+class _Check:
+    """The runs of one check. `iterations` and `stopped` describe the plain run."""
+
+    def __init__(self, spec: JobSpec, watch: Watch, shipped: Path, progress: Callable[[int], None]) -> None:
+        self._spec, self._watch, self._shipped, self._progress = spec, watch, shipped, progress
+        self.iterations, self.stopped = 0, False
+
+    def _spec_with(self, watch: Watch) -> JobSpec:
+        return replace(self._spec, params=self._spec.params | {checked.PARAMETER: msgspec.to_builtins(watch)})
+
+    def _new_folder(self) -> str:
+        folder = tempfile.mkdtemp(dir=self._shipped.parent)
+        return shutil.copytree(self._shipped, os.path.join(folder, "job"), symlinks=True)
+
+    @contextmanager
+    def _ranks(self, folder: str, output: int = DEVNULL) -> Iterator[LocalRanks]:
+        with LocalRanks(self._spec.blocks, output) as ranks:
+            for end in ranks.ends:
+                end.start(self._spec_with(self._watch), folder, ranks.shared_folder)
+            ranks.wait()
+            yield ranks
+
+    def run_plainly(self, limit: int | None) -> list[str]:
+        """Returns the advice about the job's source."""
+        most, for_s = (DEFAULT_ITERATIONS, DEFAULT_S) if limit is None else (limit or np.inf, np.inf)
+        self._plain_folder = self._new_folder()
+        with self._ranks(self._plain_folder, output=2) as ranks:
+            deadline = time.monotonic() + for_s
+            ranks.setup()
+            while not self.stopped and self.iterations < most:
+                self.stopped, self.iterations = ranks.step(self.iterations), self.iterations + 1
+                if self.iterations >= FIRST_ITERATIONS and time.monotonic() > deadline:
+                    break
+            self._plain = _Run(ranks.finish(self.iterations))
+        checksums = np.array([checksum for *_, checksum in self._plain.notes[checked.CHECKSUM]])
+        np.save(expected := self._shipped.with_name("expected.npy"), checksums.reshape(-1, self._spec.blocks).T)
+        self._watch = replace(self._watch, iterations=self.iterations, expected=str(expected))
+        return [line for *_, advice in self._plain.notes[checked.ADVICE] for line in advice]
+
+    def _repeat(self, iterations: int, folder: str) -> _Run:
+        with self._ranks(folder) as ranks:
+            ranks.setup()
+            for iteration in range(iterations):
+                ranks.step(iteration)
+            return _Run(ranks.finish(iterations))
+
+    def restart_from_states(self) -> _Run:
+        folder, emitted, states, first = self._new_folder(), list[Emitted](), list[bytes](), -1
+        while True:
+            with self._ranks(folder) as ranks:
+                ranks.emitted = emitted
+                for end, state in zip(ranks.ends, states, strict=False):
+                    end.adopt(state, None, None, "new")
+                ranks.wait()
+                if first == self.iterations:
+                    return _Run(ranks.finish(first))
+                following = min(max(4 * first, first + 1), self.iterations)
+                for iteration in range(first, following):
+                    ranks.setup() if iteration < 0 else ranks.step(iteration)
+                states, first = ranks.states(), following
+
+    def move(self) -> tuple[_Run, Summary]:
+        def on_progress(summary: Summary) -> None:
+            if summary.saved:
+                self._progress(summary.saved.iteration)
+
+        for slowness in SLOWNESS:
+            pause_s = min(slowness * MOVED_S / self.iterations, slowness * LONGEST_PAUSE_S)
+            request = Request(self._spec_with(replace(self._watch, pause_s=pause_s)), str(self._shipped), HOSTS, _OFTEN)
+            with run_locally(request, on_progress, DEVNULL) as ended:
+                run, acts = _Run(outcome_of(ended)), ended.summary
+                self._moved_files = {name: _checksum(b"".join(parts)) for name, parts in ended.files().items()}
+            if (acts.moves and acts.rollbacks) or acts.refusals:
+                break
+        return run, acts
+
+    def compare(self, other: _Run, hint: str) -> tuple[Difference | None, str]:
+        """The first difference from the plain run. `hint` is returned with it, unless a plain run differs too."""
+        plain, given = self._plain.given, other.given
+        wrong = {place: given.get(place) for place in plain | given if not same(plain.get(place), given.get(place))}
+        wrong |= {(iteration, block, ""): state for iteration, block, state in other.notes[checked.OTHER_STATE]}
+        if not wrong:
+            return None, hint
+        iteration, block, name = first = min(wrong)
+        again = self._repeat(min(iteration + 1, self.iterations), self._new_folder())
+        if again.notes[checked.OTHER_STATE] or not same(again.given.get(first), plain.get(first)):
+            hint = NOT_REPEATABLE
+        right = plain.get(first) if name else again.states[int(block)]
+        detail = (
+            "it votes otherwise to stop" if same(right, wrong[first]) else locate(name or "state", right, wrong[first])
+        )
+        return Difference(None if block == math.inf else int(block), iteration, detail), hint
+
+    def warnings_about_files(self) -> list[str]:
+        """A file that differs between two plain runs, as one with the time in it does, is left out."""
+
+        def written(folder: str) -> set[tuple[str, str]]:
+            home = Path(folder, split_target(self._spec.entry)[0]).parent
+            return {
+                (name, _checksum((home / name).read_bytes())) for name in self._moved_files if (home / name).is_file()
+            }
+
+        if changed := written(self._plain_folder) - self._moved_files.items():
+            self._repeat(self.iterations, folder := self._new_folder())
+            changed &= written(folder)
+        return [f"the moved run leaves other contents in the file {name}." for name, _ in sorted(changed)]
+
+
+def check(
+    target: str,
+    params: Mapping[str, Any] | None = None,
+    include: Iterable[str] = (),
+    iterations: int | None = None,
+    progress: Callable[[int], None] | None = None,
+) -> Report:
+    """Check FILE.py:Class for at most `iterations` (0: to its end). `progress` hears how many are done.
+
+    Raises JobError if the job fails even in the plain run.
+    """
+    chosen, built = first_build.build(target, include, params or {})
+    workers = min(built.blocks, max(len(os.sched_getaffinity(0)), HOSTS))
+    shown, exact = pack(params or {})
+    limits = Limits(workers, 1, workers)
+    spec = JobSpec("check", chosen.entry, shown, built.blocks, limits, "fixed", exact_params=exact, runtime="processes")
+    with tempfile.TemporaryDirectory(prefix="ebbtide-check-") as scratch, tempfile.TemporaryFile() as archive:
+        shipping.write(chosen, archive)
+        shipping.unpack(archive, shipped := Path(scratch, "shipped"))
+        watch = Watch([str(chosen.file.parent), os.getcwd()], built.inputs)
+        runs = _Check(spec, watch, shipped, progress or (lambda done: None))
+        advice, difference, hint = runs.run_plainly(iterations), None, _NOT_STATE_ONLY
+        try:
+            if built.state_only:
+                difference, hint = runs.compare(runs.restart_from_states(), hint)
+            if not difference:
+                hint = _OUTSIDE
+                moved, acts = runs.move()
+                difference, hint = runs.compare(moved, hint)
+                if not difference and not acts.moves and acts.refusals:
+                    summary = f"The job cannot be moved, so it would keep its first size: {acts.refusals[0]}"
+                    return Report(False, built.blocks, runs.iterations, runs.stopped, None, advice, summary)
+                advice += [] if difference else runs.warnings_about_files()
+                advice += [f"a move or a checkpoint was put off: {cause}" for cause in acts.refusals]
+                advice += [] if acts.moves else ["the job ended before it could be moved. Give it more iterations."]
+        except JobError as error:
+            detail = f"only the moved run fails: {error}"
+            summary = f"The job differs, since {detail}\n{hint}"
+            return Report(False, built.blocks, 0, False, Difference(error.block, -1, detail), advice, summary)
+    return report(built.blocks, runs.iterations, runs.stopped, difference, hint, advice)
