@@ -157,6 +157,9 @@ class Directive(Struct, frozen=True, tag=True):
     loading: bool = False  # some task does not listen yet, because it waits for the checkpoint store
     limit_s: float | None = None  # the `running_s` at which the job will reach its limit on time or cost
     limit_from_start: bool = False  # no iteration has been reported, so `limit_s` counts from the founder's start
+    # A run on one computer disturbs its job far more often than would pay on a cluster. Each of these acts once.
+    ends_round: bool = False  # a program's round ends now
+    saves_soon: bool = False  # take a checkpoint at the next boundary, whatever it costs
     shares_files: bool = False  # the job has left private mode, so all its ranks must have one directory
 
 
