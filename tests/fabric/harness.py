@@ -215,7 +215,7 @@ def run_ranks(
 ) -> list[str]:
     """Runs a job to its end, disturbing it about every `shuffle_s`. Returns what each rank has printed."""
     with Ranks(command, count, environment) as ranks:
-        ranks.place(in_blocks(count, machines))
+        ranks.place(in_blocks(count, machines), workers=in_blocks(count, 2 * machines))
         chance = random.Random(0)
         while shuffle_s and not ranks.is_over:
             disturb(ranks, machines, shuffle_s, chance)
