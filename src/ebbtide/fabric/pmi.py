@@ -14,10 +14,6 @@ _FIXED_REPLIES = {
     "get_maxes": "maxes rc=0 kvsname_max=256 keylen_max=64 vallen_max=1024",
     "get_appnum": "appnum rc=0 appnum=0",
     "get_my_kvsname": "my_kvsname rc=0 kvsname=job",
-    # MPI turns these three into errors that the program can handle.
-    "publish_name": "publish_result rc=1 msg=Ebbtide_has_no_name_service",
-    "unpublish_name": "unpublish_result rc=1 msg=Ebbtide_has_no_name_service",
-    "lookup_name": "lookup_result rc=1 msg=Ebbtide_has_no_name_service",
 }
 
 PmiEvent = Fence | Aborted | Unsupported
@@ -29,6 +25,7 @@ class Pmi(Struct):
     ranks: int
     values: dict[str, str] = {}  # of all ranks, up to the last fence
     unshared: dict[str, str] = {}  # what this rank has put since then
+    services: dict[str, str] = {}  # the ports that this rank has given to `MPI_Publish_name`
     fences_passed: int = 0
     is_greeted: bool = False  # an MPI has begun to speak, and has not yet finished
     is_fenced: bool = False
@@ -76,6 +73,15 @@ class Pmi(Struct):
             case {"cmd": "get", "key": key}:
                 found = self.unshared.get(key, self.values.get(key))
                 return "get_result rc=1" if found is None else f"get_result rc=0 value={found}"
+            case {"cmd": "publish_name", "service": service, "port": port}:
+                self.services[service] = port
+                return "publish_result rc=0"
+            case {"cmd": "lookup_name", "service": service} if service in self.services:
+                return f"lookup_result rc=0 port={self.services[service]}"
+            case {"cmd": "lookup_name"}:  # "not found" might be untrue
+                return Unsupported("the program calls MPI_Lookup_name, but ranks cannot see each other's names")
+            case {"cmd": "unpublish_name", "service": service}:
+                return f"unpublish_result rc={int(self.services.pop(service, None) is None)}"
             case {"cmd": "barrier_in"}:
                 self.is_fenced = True
                 return self.fence

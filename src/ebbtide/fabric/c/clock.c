@@ -15,11 +15,14 @@ enum {
     NETWORK_BITS_PER_NS = 10,
     SWITCH_NS = 2 * MICROSECOND, /* in less than this, a thread cannot have lost its core and got it back */
     TURN_NS = 10 * MICROSECOND,  /* MPI comes back sooner than this from a poll that found nothing, if it is waiting */
+    /* An interrupt is charged to the thread, and makes one turn long. Short turns earn the credit that excuses it. */
+    LONGEST_INTERRUPT_NS = MILLISECOND, INTERRUPT_CREDIT = 8, MOST_CREDIT = 3 * INTERRUPT_CREDIT,
 };
 
 static PER_THREAD struct {
     int64_t wall_ns, cpu_ns; /* at the thread's last entry or exit */
     int64_t turn_ns;         /* an absence shorter than this is part of a wait */
+    int credit;
 } thread;
 bool is_threaded;
 static int64_t network_free_ns; /* when the rank's last message to another machine would have left */
@@ -75,10 +78,12 @@ int64_t clock_enter(void) {
     is_threaded |= last_thread && last_thread != &thread;
     last_thread = &thread;
     struct lap lap = end_lap();
-    if (lap.cpu_ns < thread.turn_ns) {
+    thread.credit = smaller(thread.credit + (lap.cpu_ns < thread.turn_ns ? 1 : -INTERRUPT_CREDIT), MOST_CREDIT);
+    if (thread.turn_ns && thread.credit >= 0 && lap.cpu_ns < LONGEST_INTERRUPT_NS) {
         count_wait(lap);
         return 0;
     }
+    thread.credit = 0;
     own->counters.work_ns += lap.cpu_ns;
     advance(lap.cpu_ns);
     return lap.cpu_ns;
