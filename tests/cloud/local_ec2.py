@@ -38,6 +38,7 @@ class LocalEc2:
         self.room = 1000
         self.errors = defaultdict(list)  # by action: error codes, keys of REPLIES, or "lost" to act and then fail
         self.calls = []
+        self.disrupted = False  # some other zone of the region is
         self.checks = {}  # by instance: the results of its "instance" and "system" reachability checks
 
     def __call__(self, environ, start_response):
@@ -55,6 +56,8 @@ class LocalEc2:
     def _answer(self, request, form):
         if form.get("Action") == "DescribeInstanceStatus" and self.checks:
             return self._statuses(form)
+        if form.get("Action") == "DescribeInstances" and self.disrupted and "InstanceId.1" not in form:
+            return refusal("InternalError")
         if form.get("Action") != "RunInstances":
             return self._forward(request, form)
         token = form["ClientToken"]

@@ -85,7 +85,10 @@ class Bench:
 
     def host(self, name, machines=1, **changes):
         spec = msgspec.structs.replace(self.spec, **{"token": host_token(TOKEN), **changes})
-        settings = HostSettings(cloud=spec, directory=str(self.folder / name), machines=machines, name=name)
+        folder = self.folder / name
+        settings = HostSettings(
+            cloud=spec, directory=str(folder), machines=machines, name=name, history=str(folder / "history")
+        )
         return self.spawn("ebbtide.cloud.simulated.host", name, settings)
 
     async def connected(self, count):

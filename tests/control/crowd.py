@@ -84,6 +84,9 @@ class CrowdProvider:
         await self._answer()
         return {id: time.time() - self.cloud.ended_at[id] for id in ids if id in self.cloud.ended_at}
 
+    async def why_ended(self, ids: Sequence[str]) -> dict[str, str]:
+        return {}
+
     async def now(self) -> float:
         await self._answer()
         return time.time()

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec import structs
 
-from ebbtide.cloud.provider import Instance, NoCapacityError
+from ebbtide.cloud.provider import Instance, NoneLeftError
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.model.load import Curve, Load
 from ebbtide.protocol.control import (
@@ -255,7 +255,7 @@ class StandInCloud:
         if token not in self.by_token:
             count, made = min(count, self.capacity - len(self.live)), len(self.live) + len(self.ended_at)
             if count <= 0:
-                raise NoCapacityError("none left")
+                raise NoneLeftError("none left")
             self.by_token[token] = [Instance(f"m{made + n}", token, now) for n in range(count)]
             self.live.update((instance.id, instance) for instance in self.by_token[token])
         return self.by_token[token]

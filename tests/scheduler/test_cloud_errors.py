@@ -2,7 +2,7 @@
 
 import pytest
 
-from ebbtide.cloud.provider import CloudError, RejectedError
+from ebbtide.cloud.provider import CloudError, NoCapacityError, RejectedError
 from ebbtide.scheduler.plan import Cause
 from tests.scheduler.rig import SLOTS, Pool
 
@@ -66,3 +66,29 @@ def test_a_launch_in_doubt_that_is_then_rejected_does_not_block_later_ones():
     pool.error = RejectedError("IdempotentParameterMismatch")
     pool.run(60)
     assert token not in pool.ledger.launches
+
+
+class PoolWithAccountQuota(Pool):
+    """As EC2 may, its cloud refuses a whole launch that would go over the account's quota."""
+
+    def __init__(self, most):
+        super().__init__()
+        self.most, self.calls, self.answer = most, 0, self._answer
+
+    def _answer(self, now, ledger, actions):
+        self.calls += len(actions.launch)
+        for launch in [launch for launch in actions.launch if self.inventory.held + launch.count > self.most]:
+            actions.launch.remove(launch)
+            ledger.launch_failed(now, launch.token, NoCapacityError("VcpuLimitExceeded"))
+        self.cloud.answer(now, ledger, actions)
+
+
+def test_a_stampede_gets_all_that_the_accounts_quota_has_left():
+    pool = PoolWithAccountQuota(most=13)
+    jobs = [pool.submit(f"job-{number}", SLOTS) for number in range(20)]
+    pool.until(lambda: pool.inventory.held == 13, 20)
+    pool.run(120)
+    assert pool.calls < 40
+    assert "VcpuLimitExceeded" in pool.wait_of(jobs[-1]).reason
+    pool.most = 100
+    pool.until(lambda: pool.inventory.held >= 20, 15)

@@ -29,6 +29,7 @@ from ebbtide.protocol.agent_settings import (
     LEASE_FILE,
     LEASE_FORMAT,
     PREEMPTED_FILE,
+    TROUBLE_FILE,
     USUAL_NOTICE_S,
     Settings,
 )
@@ -94,6 +95,7 @@ class Agent:
         self._serial = self._heartbeats = 0
         self._reported_at = 0.0
         self._report_due = False
+        self._trouble = ""
         self._off: asyncio.Future[machine.PowerOff] = self._loop.create_future()
 
     async def run(self) -> machine.PowerOff:
@@ -189,6 +191,9 @@ class Agent:
         struct.pack_into(LEASE_FORMAT, self._lease_note, 0, self._heartbeats + 1, self._machine.lease_left_s)
         self._core_table.review()
         self._children.heartbeat()
+        self._trouble = ""
+        with contextlib.suppress(FileNotFoundError):
+            self._trouble = (self._directory / TROUBLE_FILE).read_text()
         self._heartbeats += 1
         if self._uplink is None or self._heartbeats % self._uplink.report_every == 0:
             self._report(heartbeat=True)
@@ -305,5 +310,6 @@ class Agent:
             preempted=self._machine.ends_at is not None,
             logs=self._logs.take(heartbeat, self._uplink.heard),
             arithmetic=self._arithmetic.read(),
+            trouble=self._trouble,
         )
         self._uplink.send(msgspec.msgpack.encode(report))

@@ -17,7 +17,11 @@ class ThrottledError(CloudError):
 
 
 class NoCapacityError(CloudError):
-    """Refused for want of machines, and not carried out."""
+    """Refused for want of machines or of quota, and not carried out. A launch of fewer machines may be granted."""
+
+
+class NoneLeftError(NoCapacityError):
+    """The same, from a cloud that would have granted a part of the launch if it could."""
 
 
 class RejectedError(CloudError):
@@ -56,6 +60,9 @@ class Provider(Protocol):
 
         It is infinite for a machine that ended with the cloud itself, and so had no time to run on.
         """
+
+    async def why_ended(self, ids: Sequence[str]) -> dict[str, str]:
+        """For those of the machines that the cloud knows to have ended, the reason that it gives."""
 
     async def now(self) -> float:
         """The Unix time by the cloud's own clock, to within a second."""

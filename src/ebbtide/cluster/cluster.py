@@ -16,7 +16,7 @@ from ebbtide.client import Client
 from ebbtide.client.access import read_access
 from ebbtide.client.calls import PATIENCE_S
 from ebbtide.client.transport import Transport
-from ebbtide.cloud.spec import ProviderSpec
+from ebbtide.cloud.spec import ProviderSpec, SimulatedSpec
 from ebbtide.cluster import ClusterError
 from ebbtide.cluster.config import ClusterConfig, anchored, check
 from ebbtide.cluster.deployment import (
@@ -42,6 +42,7 @@ POLL_S = 0.05
 PORT_TRIES = 3
 
 ShowProgress = Callable[[str], None]
+_CLOUD_ANSWERS_S = 2.0
 
 
 def _quiet(_: str) -> None:
@@ -102,7 +103,28 @@ class Cluster:
         if service.kind in ("etcd", "garage") and (service.running or not local):
             standing = self._standing(service)
             return standing.warning or (None if standing.ready else standing.detail)
+        if service.kind == "cloud" and (service.running or not local) and (warning := self._cloud_warning()):
+            return warning
         return service.disk_warning() if local else None
+
+    def _cloud_warning(self) -> str | None:
+        import asyncio
+
+        from ebbtide.cloud.provider import CloudError
+        from ebbtide.cloud.simulated.client import SimulatedProvider
+
+        async def ask() -> str | None:
+            spec = self.provider
+            assert isinstance(spec, SimulatedSpec)
+            cloud = SimulatedProvider(spec, self.name)
+            try:
+                return (await asyncio.wait_for(cloud.status(), _CLOUD_ANSWERS_S)).warning
+            except (CloudError, TimeoutError):  # the service's own state shows that
+                return None
+            finally:
+                await cloud.close()
+
+        return asyncio.run(ask())
 
     def leader(self, timeout_s: float = PATIENCE_S) -> Service:
         """The active controller. One that has just woken from a pause may not yet know that it was replaced."""

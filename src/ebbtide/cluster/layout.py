@@ -166,6 +166,7 @@ class FolderWriter:
                 machines=cloud.machines_per_host,
                 slots_per_machine=cloud.slots_per_machine,
                 own_cores=cloud.own_cores,
+                history=config.history and str(self._folder("cloud-host") / "data" / "history"),
             )
             self._service("cloud-host", "cloud-host", None, "ebbtide.cloud.simulated.host", host)
             if config.spread and config.history:

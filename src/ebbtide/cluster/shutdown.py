@@ -214,6 +214,8 @@ def sweep_machines(cluster: "Cluster", known: Collection[str] = ()) -> tuple[lis
             if unlisted:  # the ledger has not heard what an earlier `down`, or the reaper, has ended
                 with contextlib.suppress(CloudError):
                     ended_before.update(await provider.ended_ago_s(unlisted))
+                with contextlib.suppress(CloudError):  # at once, since a cloud that cannot list may yet terminate
+                    terminated.update(set(unlisted).difference(await provider.terminate(unlisted)))
             began = empty_since = heard = time.monotonic()
             while True:
                 try:

@@ -119,6 +119,7 @@ class MachineReport(Struct, frozen=True, tag=True):
     logs: list[LogChunk] = []  # what jobs printed since the last report; a new link repeats the latest
     arithmetic: str = ""  # the machine's fingerprint; see `ebbtide.arithmetic`
     packages: dict[str, str] | None = None  # the version of each; only on a new link, and after a change
+    trouble: str = ""  # what an operator must mend on this machine
 
 
 class Assignment(Struct, frozen=True):

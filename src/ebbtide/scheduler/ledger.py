@@ -11,7 +11,7 @@ from collections.abc import Iterable, Mapping, Sequence
 import msgspec
 
 from ebbtide.arithmetic.fingerprint import Fingerprint
-from ebbtide.cloud.provider import CloudError, NoCapacityError, RejectedError, ThrottledError
+from ebbtide.cloud.provider import CloudError, NoCapacityError, NoneLeftError, RejectedError, ThrottledError
 from ebbtide.scheduler.ledger_pacing import CallErrors, CallRate, Capacity, backing_off, next_trial_at
 from ebbtide.scheduler.ledger_records import (
     LAUNCHES,
@@ -117,7 +117,7 @@ class Ledger:
 
     def room(self, now: float) -> int:
         """The most machines that may be asked for now."""
-        room = 0 if self.closed else max(0, self.capacity.limit(now, self.settings.quota) - self.held)
+        room = 0 if self.closed else self.capacity.room(now, max(0, self.settings.quota - self.held))
         if backing_off(self.totals):
             on_trial = self.launches or any(not m.overdue for m in self.by_state[State.BOOTING].values())
             return 0 if on_trial or now < next_trial_at(self.totals) else min(room, 1)
@@ -132,9 +132,11 @@ class Ledger:
             return Cause.BOOT_FAILURES, (
                 f"no machine came up in the last {self.totals.failures_in_a_row} rounds of launches;"
                 f" one is tried at a time, the next in {wait_s:.0f} s or once the last has failed"
+                + (f"; the last known cause: {self.totals.last_failure}" if self.totals.last_failure else "")
             )
         if self.capacity.ceiling is not None:
-            return Cause.CAPACITY, f"the cloud refused to go beyond {self.capacity.ceiling} machines"
+            why = f" ({self.capacity.reason})" if self.capacity.reason else ""
+            return Cause.CAPACITY, f"the cloud refused to go beyond {self.capacity.ceiling} machines{why}"
         return None
 
     def trouble(self, now: float) -> str | None:
@@ -158,6 +160,13 @@ class Ledger:
     def empty(self, now: float) -> bool:
         """No machine is left, no launch is in doubt, and the cloud's listing agrees."""
         return not self.launches and not self.machines
+
+    def missing_at_boot(self, now: float) -> list[str]:
+        """The booting machines that the last few listings have not shown. The cloud may have ended them."""
+        lag_s, booting = self.settings.listing_lag_s, self.by_state[State.BOOTING].values()
+        return [
+            machine.id for machine in booting if now - self._listed_at.get(machine.id, machine.launched_at) > lag_s / 2
+        ]
 
     def is_releasing(self, machine: str, token: str) -> bool:
         known = self.by_state[State.RELEASING].get(machine)
@@ -259,7 +268,7 @@ class Ledger:
         if launch and len(machines) < launch.count:
             self._refused(now, f"the cloud granted {len(machines)} of {launch.count} machines")
         elif launch:
-            self.capacity.granted(self.held)
+            self.capacity.granted(self.held, launch.count)
 
     def launch_failed(self, now: float, token: str, error: CloudError) -> None:
         if token not in self.launches:
@@ -268,8 +277,12 @@ class Ledger:
         self.errors.record(now, "launch", None if isinstance(error, NoCapacityError) else error)
         if isinstance(error, NoCapacityError):
             self._rate.answered()
+            count = self.launches[token].count
             self._forget_launch(token)
-            self._refused(now, f"the cloud has no machines: {error}")
+            if not isinstance(error, NoneLeftError):
+                self.capacity.refused_whole(now, count)
+            if count == 1 or isinstance(error, NoneLeftError):
+                self._refused(now, f"the cloud has no machines: {error}", str(error))
             return
         self._rate.failed(now, error)
         self._note(now, None, "launch-failed", f"launch {token}: {error}")
@@ -302,6 +315,22 @@ class Ledger:
                 if launch and not self._by_token[token]:
                     self._given_up.append((launch, at))
         self._given_up = [(launch, at) for launch, at in self._given_up if now - at <= CLOSING_DOUBT_S]
+
+    def ended_at_boot(self, now: float, reasons: Mapping[str, str]) -> None:
+        """The cloud says that these machines have ended, and why."""
+        for id, reason in reasons.items():
+            if machine := self.by_state[State.BOOTING].get(id):
+                self.explain_failed_boot(now, why := f"the cloud ended it: {reason}")
+                if not machine.overdue:
+                    self._boot_failed(now, machine)
+                self._move(now, machine, State.RELEASING, why)
+
+    def explain_failed_boot(self, now: float, cause: str) -> None:
+        """Jobs that wait for machines show this cause. It is recorded too, since a back-off outlasts the error."""
+        if self.by_state[State.BOOTING]:
+            self.errors.record(now, "boot", CloudError(cause))
+            if cause != self.totals.last_failure:
+                self._change_totals().last_failure = cause
 
     def terminated(self, now: float, ids: Iterable[str]) -> None:
         for machine in ids:
@@ -417,7 +446,7 @@ class Ledger:
 
     def _came_up(self, now: float, machine: Machine, slots: int) -> None:
         totals, boot_s = self._change_totals(), now - machine.launched_at
-        totals.failures_in_a_row, totals.last_boot_at = 0, now
+        totals.failures_in_a_row, totals.last_boot_at, totals.last_failure = 0, now, ""
         if machine.launched_at >= self._listening_since:
             totals.boots_s = [*totals.boots_s[1 - BOOT_SAMPLES :], round(boot_s, 1)]
         machine.slots, machine.overdue = min(slots, self.settings.slots_per_machine), False
@@ -502,11 +531,11 @@ class Ledger:
             self._dirty[LAUNCHES + token] = None
         return launch
 
-    def _refused(self, now: float, text: str) -> None:
+    def _refused(self, now: float, text: str, reason: str = "") -> None:
         held = self.held - self.unanswered
         if self.capacity.ceiling != held:
             self._note(now, None, "no-capacity", f"{text}; we hold {held}")
-        self.capacity.refused(now, held)
+        self.capacity.refused(now, held, reason)
 
     def _serving(self, machine: str) -> Machine:
         known = self.machines.get(machine)

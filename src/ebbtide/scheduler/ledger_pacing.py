@@ -13,7 +13,7 @@ FIRST_BACK_OFF_S = 30.0
 LONGEST_BACK_OFF_S = 600.0
 FREE_ROUNDS = 1  # one round of failed boots may be chance, and is replaced in full and at once
 
-Call = Literal["launch", "list", "terminate"]
+Call = Literal["launch", "list", "terminate", "boot"]  # a launch that is granted may yet fail as its machines boot
 
 
 class CallRate:
@@ -47,23 +47,33 @@ class Capacity:
 
     def __init__(self) -> None:
         self.ceiling: int | None = None  # the machines held at the latest refusal
-        self._refused_at = 0.0
+        self.reason = ""  # the cloud's, for that refusal
+        self._batch: int | None = None  # the most to ask for in one launch, since a larger one was refused whole
+        self._refused_at = self._halved_at = 0.0
 
-    def refused(self, now: float, held: int) -> None:
-        self.ceiling, self._refused_at = held, now
+    def refused(self, now: float, held: int, reason: str = "") -> None:
+        self.ceiling, self.reason, self._refused_at = held, reason, now
 
-    def granted(self, held: int) -> None:
+    def refused_whole(self, now: float, count: int) -> None:
+        """Halving finds what a quota has left in a few calls, without knowing the quota."""
+        self._batch, self._halved_at = max(count // 2, 1), now
+
+    def granted(self, held: int, count: int) -> None:
         if self.ceiling is not None and held > self.ceiling:
-            self.ceiling = None
+            self.ceiling = self._batch = None
+        elif count == self._batch:
+            self._batch = 2 * count
 
     def forget_if_stale(self, now: float) -> None:
         """While machines are wanted, new refusals confirm the ceiling. Otherwise it may be out of date."""
         if now - self._refused_at > 12 * PROBE_S:
             self.ceiling = None
+        if now - self._halved_at > 12 * PROBE_S:
+            self._batch = None
 
-    def limit(self, now: float, quota: int) -> int:
+    def room(self, now: float, within_quota: int) -> int:
         probing = self.ceiling is None or now - self._refused_at >= PROBE_S
-        return quota if probing else 0
+        return min(within_quota, self._batch or within_quota) if probing else 0
 
 
 class CallErrors:
@@ -83,7 +93,10 @@ class CallErrors:
         return f"the cloud rejects launches: {error}" if isinstance(error, RejectedError) else None
 
     def describe(self, now: float) -> list[str]:
-        return [f"{call} calls fail: {error}" for call, error in self._recent(now).items()]
+        return [
+            f"a machine did not come up: {error}" if call == "boot" else f"{call} calls fail: {error}"
+            for call, error in self._recent(now).items()
+        ]
 
     def _recent(self, now: float) -> dict[Call, CloudError]:
         """While a call is needed, its retries renew the error. Otherwise the error lapses."""

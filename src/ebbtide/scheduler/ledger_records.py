@@ -70,6 +70,7 @@ class Totals(Struct):
     boots_s: list[float] = []  # the latest few
     failures_in_a_row: int = 0  # rounds of failed boots since a machine last came up
     last_failure_at: float = 0.0
+    last_failure: str = ""  # why, if that is known
     last_boot_at: float = 0.0
     leader_is_new: bool = False  # it has inherited machines, and not yet led for a whole billing period
     version: int = RECORD_VERSION

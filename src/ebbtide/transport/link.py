@@ -399,6 +399,7 @@ class Server:
     handshake_s: float = HANDSHAKE_S
     handshake_queue: HandshakeQueue | None = None
     large_records: bool = False
+    on_other_release: Callable[[str], None] = lambda why: None
 
     def __post_init__(self) -> None:
         self._warned = False
@@ -430,6 +431,7 @@ class Server:
         if not self._warned:  # only once, since the peer will keep dialling
             log.warning("turned %s away: it %s. Run one release on every host", peer, error)
         self._warned = True
+        self.on_other_release(f"it runs another release of Ebbtide, which {error}. Run one release on every host")
 
     def close(self) -> None:
         self._acceptor.close()

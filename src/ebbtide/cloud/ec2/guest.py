@@ -5,12 +5,14 @@ has never been given work, however long the tagging call is throttled.
 """
 
 import asyncio
+import contextlib
 import logging
 import os
 import random
 import sys
 from collections.abc import Awaitable, Callable
-from datetime import datetime
+from datetime import UTC, datetime
+from http import HTTPStatus
 from pathlib import Path
 from typing import TypeVar
 
@@ -23,15 +25,18 @@ from botocore.exceptions import BotoCoreError, ClientError
 from botocore.parsers import ResponseParserError
 
 from ebbtide.base.service import ServiceError, run_service
-from ebbtide.cloud.ec2.launch import ENLISTED_TAG, GuestSettings
+from ebbtide.cloud.ec2.launch import ENLISTED, ENLISTED_TAG, GuestSettings
 from ebbtide.cloud.watchdog import until_lease_expires
-from ebbtide.protocol.agent_settings import PREEMPTED_FILE, Settings
+from ebbtide.protocol.agent_settings import PREEMPTED_FILE, TROUBLE_FILE, Settings
+from ebbtide.store import disk
 
 T = TypeVar("T")
 
 NOTICE_POLL_S = 2.0
+FAILED_POLLS = 3  # in a row are trouble; the service throttles now and then
 PATIENCE_S = 60.0  # for each step of the start
 RETRY_S = 2.0
+LAST_CALL_S = 2.0
 
 _TROUBLE = (aiohttp.ClientError, TimeoutError, BotoCoreError, ClientError, ResponseParserError)
 
@@ -50,7 +55,7 @@ async def serve(guest: GuestSettings) -> None:
     async with aiohttp.ClientSession(guest.metadata_url, timeout=aiohttp.ClientTimeout(5)) as metadata:
         text = await _retry("read its metadata", lambda: _ask(metadata, "dynamic/instance-identity/document"))
         document = msgspec.json.decode(text, type=_Document)
-        await _retry("mark itself as enlisted", lambda: asyncio.to_thread(_mark, guest, document))
+        await _retry("mark itself as enlisted", lambda: asyncio.to_thread(_mark, guest, document, ENLISTED))
         settings = Settings(
             machine=document.instance_id,
             host=document.private_ip,
@@ -64,7 +69,7 @@ async def serve(guest: GuestSettings) -> None:
         path.touch(0o600)
         path.write_bytes(msgspec.json.encode(settings))
         agent = await asyncio.create_subprocess_exec(sys.executable, "-m", "ebbtide.agent", path)
-        watching = asyncio.create_task(_await_notice(metadata, folder / PREEMPTED_FILE))
+        watching = asyncio.create_task(_await_notice(metadata, folder))
         watchdog = asyncio.create_task(_kill_if_hung(agent, folder))
         try:
             await agent.wait()
@@ -74,8 +79,11 @@ async def serve(guest: GuestSettings) -> None:
             if agent.returncode is None:
                 agent.terminate()
                 await agent.wait()
+    ending = f"the agent ended with status {agent.returncode}"
+    with contextlib.suppress(*_TROUBLE):  # one short try, since the machine is billed until it is off
+        await asyncio.to_thread(_mark, guest, document, f"{ending} ({datetime.now(UTC):%F %T} UTC)", LAST_CALL_S)
     if agent.returncode:
-        raise ServiceError(f"the agent ended with status {agent.returncode}")
+        raise ServiceError(ending)
 
 
 async def _kill_if_hung(agent: asyncio.subprocess.Process, folder: Path) -> None:
@@ -92,14 +100,14 @@ async def _ask(metadata: aiohttp.ClientSession, path: str) -> bytes:
         return await response.read()
 
 
-def _mark(guest: GuestSettings, document: _Document) -> None:
+def _mark(guest: GuestSettings, document: _Document, value: str, timeout_s: float = 10.0) -> None:
     session = botocore.session.get_session()
     session.set_config_variable("ec2_metadata_service_endpoint", guest.metadata_url)  # for the profile's credentials
-    config = Config(retries={"total_max_attempts": 1}, connect_timeout=5, read_timeout=10)
+    config = Config(retries={"total_max_attempts": 1}, connect_timeout=timeout_s / 2, read_timeout=timeout_s)
     ec2 = boto3.Session(botocore_session=session).client(
         "ec2", document.region, endpoint_url=guest.endpoint, config=config
     )
-    ec2.create_tags(Resources=[document.instance_id], Tags=[{"Key": ENLISTED_TAG, "Value": "true"}])
+    ec2.create_tags(Resources=[document.instance_id], Tags=[{"Key": ENLISTED_TAG, "Value": value}])
 
 
 async def _retry(what: str, attempt: Callable[[], Awaitable[T]]) -> T:
@@ -115,15 +123,38 @@ async def _retry(what: str, attempt: Callable[[], Awaitable[T]]) -> T:
         await asyncio.sleep(random.uniform(0, RETRY_S))  # a whole launch's machines come up together
 
 
-async def _await_notice(metadata: aiohttp.ClientSession, notice: Path) -> None:
+async def _await_notice(metadata: aiohttp.ClientSession, folder: Path) -> None:
+    """Only "not found" means that there is no notice. Any other answer, if it lasts, is passed on as trouble."""
+    failures, has_notice = 0, False
     while True:
+        trouble = ""
         try:
-            await _ask(metadata, "meta-data/spot/instance-action")  # not found, until notice is given
-        except _TROUBLE:
-            await asyncio.sleep(NOTICE_POLL_S)
-        else:
-            notice.touch()
-            return
+            has_notice = has_notice or await _has_notice(metadata)
+            failures = 0
+        except _TROUBLE as error:
+            failures += 1
+            if failures >= FAILED_POLLS:
+                trouble = f"it would miss a Spot notice, since its metadata service fails: {str(error) or 'timed out'}"
+            if failures == FAILED_POLLS:
+                log.warning("%s", trouble)
+        with contextlib.suppress(OSError):  # the next poll tries again
+            if has_notice:
+                (folder / PREEMPTED_FILE).touch()
+            if trouble:
+                disk.replace(folder / TROUBLE_FILE, trouble.encode())
+            else:
+                (folder / TROUBLE_FILE).unlink(missing_ok=True)
+        await asyncio.sleep(NOTICE_POLL_S)
+
+
+async def _has_notice(metadata: aiohttp.ClientSession) -> bool:
+    try:
+        await _ask(metadata, "meta-data/spot/instance-action")
+    except aiohttp.ClientResponseError as error:
+        if (error.request_info.method, error.status) == ("GET", HTTPStatus.NOT_FOUND):
+            return False
+        raise
+    return True
 
 
 if __name__ == "__main__":

@@ -12,6 +12,7 @@ from ebbtide.protocol.agent_settings import Bootstrap
 DEPLOYMENT_TAG = "ebbtide:deployment"
 TOKEN_TAG = "ebbtide:token"
 ENLISTED_TAG = "ebbtide:enlisted"
+ENLISTED = "true"  # that tag's value, until the machine replaces it with when and why it powered off
 # cloud-init runs the scripts in this folder at every boot, before user data, which it runs only at the first.
 AFTER_REBOOT = "/var/lib/cloud/scripts/per-boot/ebbtide-power-off"
 

@@ -18,12 +18,13 @@ from botocore.exceptions import (
     ParamValidationError,
 )
 
-from ebbtide.cloud.ec2.launch import DEPLOYMENT_TAG, ENLISTED_TAG, TOKEN_TAG, run_request
-from ebbtide.cloud.provider import CloudError, Instance, NoCapacityError, RejectedError, ThrottledError
+from ebbtide.cloud.ec2.launch import DEPLOYMENT_TAG, ENLISTED, ENLISTED_TAG, TOKEN_TAG, run_request
+from ebbtide.cloud.provider import CloudError, Instance, NoCapacityError, NoneLeftError, RejectedError, ThrottledError
 from ebbtide.cloud.spec import Ec2Spec
 from ebbtide.protocol.agent_settings import Bootstrap
 
 if TYPE_CHECKING:
+    from mypy_boto3_ec2 import EC2Client
     from mypy_boto3_ec2.type_defs import FilterTypeDef, InstanceStatusSummaryTypeDef, InstanceTypeDef
 
 T = TypeVar("T")
@@ -35,18 +36,24 @@ IDS_A_CALL = 100  # a request may have 200 filter values in all
 _REFUSALS: dict[str, type[CloudError]] = {
     "RequestLimitExceeded": ThrottledError,
     "ThrottlingException": ThrottledError,
-    "RequestResourceCountExceeded": ThrottledError,
-    "InsufficientInstanceCapacity": NoCapacityError,
+    # EC2 lowers a launch to what its hardware has room for, but may refuse one whole that goes over a quota.
+    "InsufficientInstanceCapacity": NoneLeftError,
+    "SpotMaxPriceTooLow": NoneLeftError,
     "InsufficientCapacity": NoCapacityError,
+    "UnfulfillableCapacity": NoCapacityError,
+    "InsufficientVolumeCapacity": NoCapacityError,
     "InsufficientFreeAddressesInSubnet": NoCapacityError,
+    "RequestResourceCountExceeded": NoCapacityError,
     "InstanceLimitExceeded": NoCapacityError,
     "VcpuLimitExceeded": NoCapacityError,
     "MaxSpotInstanceCountExceeded": NoCapacityError,
-    "SpotMaxPriceTooLow": NoCapacityError,
+    "VolumeLimitExceeded": NoCapacityError,
+    "MaxIOPSLimitExceeded": NoCapacityError,
+    "NetworkInterfaceLimitExceeded": NoCapacityError,
 }
 _TOKEN_SPENT = ("IdempotentParameterMismatch", "IdempotentInstanceTerminated")
 _NOT_FOUND = "InvalidInstanceID.NotFound"
-_ONE_BAD_ID = (_NOT_FOUND, "OperationNotPermitted")
+_ONE_BAD_ID = (_NOT_FOUND, "InvalidInstanceID.Malformed", "OperationNotPermitted")
 _ENDED_AT = re.compile(
     r"\((\d{4}-\d\d-\d\d \d\d:\d\d:\d\d) (?:GMT|UTC)\)"
 )  # in a reason for a change of state, if at all
@@ -61,15 +68,15 @@ class Ec2Provider:
 
     def __init__(self, spec: Ec2Spec, deployment: str) -> None:
         self._spec, self._deployment = spec, deployment
-        session = boto3.Session(spec.access_key, spec.secret_key, region_name=spec.region)
-        self._ec2 = session.client("ec2", endpoint_url=spec.endpoint, config=_CONFIG)
+        self._ec2 = self._connect()
+        self._seen: set[str] = set()  # the machines that the last listing, or a launch since, has shown to be ours
         self._threads = ThreadPoolExecutor(THREADS, "ec2")  # its own, so that hung calls hold up nothing else
 
     async def launch(self, token: str, count: int, bootstrap: Bootstrap) -> list[Instance]:
         return await self._call(lambda: self._launch(token, count, bootstrap))
 
     async def instances(self) -> list[Instance]:
-        return await self._call(lambda: list(self._describe({"Name": "instance-state-name", "Values": _HELD_STATES})))
+        return await self._call(self._list)
 
     async def frozen(self) -> list[str]:
         return await self._call(self._frozen)
@@ -80,6 +87,9 @@ class Ec2Provider:
     async def ended_ago_s(self, ids: Sequence[str]) -> dict[str, float]:
         return await self._call(lambda: self._ended_ago_s(list(ids)))
 
+    async def why_ended(self, ids: Sequence[str]) -> dict[str, str]:
+        return await self._call(lambda: {item["InstanceId"]: _why_ended(item) for item in self._ended(list(ids))})
+
     async def now(self) -> float:
         return await self._call(self._now)
 
@@ -87,9 +97,22 @@ class Ec2Provider:
         self._threads.shutdown(wait=False, cancel_futures=True)
         self._ec2.close()
 
+    def _connect(self) -> "EC2Client":
+        spec = self._spec
+        session = boto3.Session(spec.access_key, spec.secret_key, region_name=spec.region)
+        return session.client("ec2", endpoint_url=spec.endpoint, config=_CONFIG)
+
+    def _with_credentials(self, call: Callable[[], T]) -> T:
+        """A client that found no credentials at first, as when the metadata service refused, never looks again."""
+        try:
+            return call()
+        except NoCredentialsError:
+            self._ec2 = self._connect()
+            raise
+
     async def _call(self, call: Callable[[], T]) -> T:
         try:
-            return await asyncio.get_running_loop().run_in_executor(self._threads, call)
+            return await asyncio.get_running_loop().run_in_executor(self._threads, self._with_credentials, call)
         except ClientError as error:
             raise _kind(error)(str(error)) from error
         except (NoCredentialsError, CredentialRetrievalError, ParamValidationError) as error:
@@ -105,6 +128,7 @@ class Ec2Provider:
             if _code(error) in _TOKEN_SPENT and (earlier := list(self._describe(_tagged(TOKEN_TAG, token)))):
                 return earlier
             raise
+        self._seen.update(item["InstanceId"] for item in reply["Instances"])
         return [Instance(item["InstanceId"], token, item["LaunchTime"].timestamp()) for item in reply["Instances"]]
 
     def _describe(self, *filters: "FilterTypeDef") -> Iterator[Instance]:
@@ -113,14 +137,22 @@ class Ec2Provider:
             token, launched_at = tags.get(TOKEN_TAG, ""), item["LaunchTime"].timestamp()
             yield Instance(item["InstanceId"], token, launched_at, ENLISTED_TAG in tags)
 
+    def _list(self) -> list[Instance]:
+        listed = list(self._describe({"Name": "instance-state-name", "Values": _HELD_STATES}))
+        self._seen = {instance.id for instance in listed}
+        return listed
+
+    def _ended(self, ids: list[str]) -> Iterator["InstanceTypeDef"]:
+        for batch in _batches(ids):
+            items = self._items({"Name": "instance-id", "Values": batch})
+            yield from (item for item in items if item["State"]["Name"] not in _HELD_STATES)
+
     def _ended_ago_s(self, ids: list[str]) -> dict[str, float]:
         now = self._now()
         return {
             item["InstanceId"]: now - datetime.fromisoformat(f"{found[1]}Z").timestamp()
-            for batch in _batches(ids)
-            for item in self._items({"Name": "instance-id", "Values": batch})
-            if item["State"]["Name"] not in _HELD_STATES
-            and (found := _ENDED_AT.search(item.get("StateTransitionReason", "")))
+            for item in self._ended(ids)
+            if (found := _ENDED_AT.search(f"{item.get('StateTransitionReason', '')} {_last_words(item)}"))
         }
 
     def _items(self, *filters: "FilterTypeDef") -> Iterator["InstanceTypeDef"]:
@@ -178,27 +210,61 @@ class Ec2Provider:
         refused: dict[str, ClientError] = {}
         unknown: list[str] = []
         for batch in _batches(ids):
-            ours = self._ours(batch)
+            try:
+                ours = self._ours(batch)
+            except ClientError:  # while any zone of the region is disrupted, every search by filter fails
+                refused |= _halving(self._end, [id for id in batch if id in self._seen])
+                batch = [id for id in batch if id not in self._seen]
+                ours = self._ours_by_id(batch)
             unknown += [id for id in batch if id not in ours]
-            refused |= self._terminate_halving(ours)
+            refused |= _halving(self._end, ours)
         for error in refused.values():
             if _code(error) != _NOT_FOUND:
                 raise error
         return [*unknown, *refused]
 
-    def _terminate_halving(self, ids: list[str]) -> dict[str, ClientError]:
-        """One bad id fails a whole call, and must not keep the others running."""
-        try:
-            if ids:
-                self._ec2.terminate_instances(InstanceIds=ids)
-        except ClientError as error:
-            if _code(error) not in _ONE_BAD_ID:
-                raise
-            if len(ids) > 1:
-                half = len(ids) // 2
-                return self._terminate_halving(ids[:half]) | self._terminate_halving(ids[half:])
-            return {ids[0]: error}
-        return {}
+    def _end(self, ids: list[str]) -> None:
+        self._ec2.terminate_instances(InstanceIds=ids)
+
+    def _ours_by_id(self, ids: list[str]) -> list[str]:
+        """As `_ours`, but it needs only the machines' own zone. Each unknown id costs further calls."""
+        items: list[InstanceTypeDef] = []
+
+        def look_up(some: list[str]) -> None:
+            for reservation in self._ec2.describe_instances(InstanceIds=some)["Reservations"]:
+                items.extend(reservation["Instances"])
+
+        _halving(look_up, ids)
+        tagged = {item["InstanceId"] for item in items if _tags(item).get(DEPLOYMENT_TAG) == self._deployment}
+        return [id for id in ids if id in tagged]
+
+
+def _halving(call: Callable[[list[str]], None], ids: list[str]) -> dict[str, ClientError]:
+    """One bad id fails a whole call, and must not hold the others back. Returns the bad ids, with their errors."""
+    try:
+        if ids:
+            call(ids)
+    except ClientError as error:
+        if _code(error) not in _ONE_BAD_ID:
+            raise
+        if len(ids) > 1:
+            half = len(ids) // 2
+            return _halving(call, ids[:half]) | _halving(call, ids[half:])
+        return {ids[0]: error}
+    return {}
+
+
+def _last_words(item: "InstanceTypeDef") -> str:
+    """EC2 knows neither when nor why a machine powered itself off, so the guest leaves both in its tag."""
+    value = _tags(item).get(ENLISTED_TAG, "")
+    return "" if value == ENLISTED else value
+
+
+def _why_ended(item: "InstanceTypeDef") -> str:
+    reason = item.get("StateReason", {})
+    code, message = reason.get("Code", ""), reason.get("Message", "")
+    parts = ["" if message.startswith(code) else code, message, _last_words(item)]
+    return "; ".join(filter(None, parts)) or "EC2 gives no reason"
 
 
 def _reachability(checks: "InstanceStatusSummaryTypeDef") -> str | None:

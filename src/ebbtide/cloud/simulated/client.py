@@ -8,7 +8,7 @@ from urllib.parse import quote
 import aiohttp
 import msgspec
 
-from ebbtide.cloud.provider import CloudError, Instance, NoCapacityError, RejectedError, ThrottledError
+from ebbtide.cloud.provider import CloudError, Instance, NoneLeftError, RejectedError, ThrottledError
 from ebbtide.cloud.simulated.messages import HISTORY_CHUNK_BYTES, Fault, Launch, Statement, Status, Terminate, Terms
 from ebbtide.cloud.spec import SimulatedSpec
 from ebbtide.protocol.agent_settings import Bootstrap
@@ -19,7 +19,7 @@ T = TypeVar("T")
 CERTIFICATE_NAME = "cloud"
 CALL_TIMEOUT_S = 15.0
 HISTORY_TIMEOUT_S = 180.0
-REFUSALS = {429: ThrottledError, 409: NoCapacityError, 401: RejectedError}
+REFUSALS = {429: ThrottledError, 409: NoneLeftError, 401: RejectedError}
 
 
 def open_session(spec: SimulatedSpec) -> aiohttp.ClientSession:
@@ -59,6 +59,10 @@ class SimulatedProvider:
         status, statement = await self.status(), await self.statement()
         ends = dict.fromkeys(ids, -math.inf) | {machine.id: machine.ended_s for machine in statement.machines}
         return {id: (statement.now_s - end) / status.speed for id in ids if (end := ends[id]) is not None}
+
+    async def why_ended(self, ids: Sequence[str]) -> dict[str, str]:
+        reasons = {machine.id: machine.why for machine in (await self.statement()).machines}
+        return {id: why for id in ids if (why := reasons.get(id))}
 
     async def now(self) -> float:
         status = await self.status()

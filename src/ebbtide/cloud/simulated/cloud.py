@@ -13,19 +13,21 @@ from typing import NoReturn
 import msgspec
 
 from ebbtide.base.history import History
-from ebbtide.cloud.provider import CloudError, Instance, NoCapacityError
+from ebbtide.cloud.provider import CloudError, Instance, NoneLeftError
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.cloud.simulated.inventory import CloudMachine, Inventory
 from ebbtide.cloud.simulated.placement import Placement
 from ebbtide.cloud.simulated.settings import Settings
 from ebbtide.protocol.agent_settings import Bootstrap
 from ebbtide.store import disk
+from ebbtide.transport.handshake import VERSION
 
 LOCAL = "(local)"  # no host can sign up under this name
 STRIKE_TIMEOUT_S = 10.0
 FETCH_TIMEOUT_S = 150.0
 STOP_TIMEOUT_S = 5.0
 _AWAKE_EVERY_S = 1.0
+_NAMED_HOSTS = 5
 
 SendToHost = Callable[[m.ToHost], None]
 
@@ -44,11 +46,11 @@ class _UsedTokens:
             return
         try:
             if (self._folder / name).exists():
-                raise NoCapacityError(f"token {token} was used before the cloud restarted")
+                raise NoneLeftError(f"token {token} was used before the cloud restarted")
             disk.make_folder(self._folder)
             disk.replace(self._folder / name, b"")
         except OSError as error:
-            raise NoCapacityError(f"the cloud cannot record a launch: {error}") from error
+            raise NoneLeftError(f"the cloud cannot record a launch: {error}") from error
         self._ours.add(name)
 
 
@@ -65,6 +67,7 @@ class Cloud:
         self._senders: dict[str, SendToHost] = {}
         self._frozen: dict[str, list[str]] = {}  # as each connected host last reported
         self._asked: dict[tuple[str, int], asyncio.Future[m.Answer]] = {}
+        self._other_release: set[str] = set()  # connected hosts
         self._requests = itertools.count()
         self._origin, self._monotonic_origin = time.time(), time.monotonic()
         self._history = History("cloud", settings.history, speed=settings.speed, slots=settings.slots_per_machine)
@@ -72,6 +75,13 @@ class Cloud:
     @property
     def now(self) -> float:
         return (time.monotonic() - self._monotonic_origin) * self.settings.speed
+
+    @property
+    def warning(self) -> str | None:
+        if not (hosts := sorted(self._other_release)):
+            return None
+        names = ", ".join(hosts[:_NAMED_HOSTS]) + (", ..." if hosts[_NAMED_HOSTS:] else "")
+        return f"these hosts run another release of Ebbtide, and get no machines: {names}"
 
     async def note_pauses(self) -> NoReturn:
         """Tells the audit when this process did not run, and so could not see a machine end."""
@@ -95,6 +105,8 @@ class Cloud:
             )
         except CloudError as error:
             self._history.note("launch", **asked, machines=[], refused=str(error))
+            if isinstance(error, NoneLeftError) and self.warning:
+                raise NoneLeftError(f"{error}; {self.warning}") from None
             raise
         self._history.note("launch", **asked, machines=[machine.id for machine in machines], repeat=not fresh)
         if fresh:
@@ -155,7 +167,14 @@ class Cloud:
         ]
         capacity = min(self._inventory.capacity(now), self._placement.ceiling())
         return m.Status(
-            now, self._origin, settings.speed, settings.slots_per_machine, capacity, self._inventory.held, hosts
+            now,
+            self._origin,
+            settings.speed,
+            settings.slots_per_machine,
+            capacity,
+            self._inventory.held,
+            hosts,
+            self.warning,
         )
 
     def statement(self, deployment: str) -> m.Statement:
@@ -216,7 +235,12 @@ class Cloud:
 
     # What hosts say.
 
-    def sign_up(self, name: str, incarnation: str, room: int, send: SendToHost) -> None:
+    def sign_up(self, name: str, incarnation: str, room: int, send: SendToHost, link_version: int = VERSION) -> None:
+        """A host of another release gets no machines, since no controller would let their agents in."""
+        self._other_release.discard(name)
+        if link_version != VERSION:
+            self._other_release.add(name)
+            room = 0
         self._history.note("host_joined", host=name, incarnation=incarnation, room=room)
         self._senders[name] = send
         self._end(dict.fromkeys(self._placement.sign_up(name, incarnation, room), "its host restarted"), also={name})
@@ -224,6 +248,7 @@ class Cloud:
     def disconnect(self, name: str) -> None:
         self._history.note("host_left", host=name)
         del self._senders[name]
+        self._other_release.discard(name)
         self._frozen.pop(name, None)
         self._placement.disconnect(name)
 

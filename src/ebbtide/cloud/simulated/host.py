@@ -20,6 +20,7 @@ from ebbtide.cloud.simulated.client import open_session, server_name
 from ebbtide.cloud.simulated.messages import Outbox
 from ebbtide.cloud.simulated.runner import MachineRunner, divide_cpus
 from ebbtide.cloud.simulated.settings import HostSettings
+from ebbtide.transport import handshake
 
 log = logging.getLogger(__name__)
 
@@ -37,7 +38,7 @@ class Host:
         room = len(self._cpu_sets) or settings.machines
         sign_up = {"name": settings.name or socket.gethostname(), "incarnation": secrets.token_hex(8)}
         try:
-            self._sign_up = msgspec.convert({**sign_up, "room": room}, m.SignUp)
+            self._sign_up = msgspec.convert({**sign_up, "room": room, "link_version": handshake.VERSION}, m.SignUp)
         except msgspec.ValidationError as error:
             raise ServiceError(f"this host cannot sign up as {sign_up['name']!r}: {error}") from None
         self._runner: MachineRunner | None = None  # made on the first connection, which tells the host its own address
@@ -73,7 +74,7 @@ class Host:
             return  # it has closed already
         if self._runner is None:
             directory = Path(self._settings.directory)
-            history = Path(self._settings.history or directory / "history")
+            history = Path(self._settings.history) if self._settings.history else None
             self._runner = MachineRunner(directory, self._settings.address or own[0], history, self._cpu_sets)
         async with Outbox(link) as outbox:
             outbox.put(self._sign_up)

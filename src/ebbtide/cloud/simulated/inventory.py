@@ -7,7 +7,7 @@ from collections.abc import Iterable, Sequence
 
 from msgspec import Struct
 
-from ebbtide.cloud.provider import NoCapacityError, ThrottledError
+from ebbtide.cloud.provider import NoneLeftError, ThrottledError
 
 LAUNCH_BURST = 5
 LAUNCHES_PER_S = 2.0
@@ -94,7 +94,7 @@ class Inventory:
             return account.launches[token], False
         limit = int(min(self.capacity(now), ceiling))
         if self.held >= limit:
-            raise NoCapacityError(f"the cloud has room for {limit} machines, and {self.held} are held")
+            raise NoneLeftError(f"the cloud has room for {limit} machines, and {self.held} are held")
         granted = [self._request(now, deployment, token) for _ in range(min(count, limit - self.held))]
         account.launches[token] = granted
         return granted, True

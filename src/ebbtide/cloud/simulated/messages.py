@@ -60,6 +60,7 @@ class Status(Struct):
     capacity: int
     held: int
     hosts: list[HostView]  # those that signed up
+    warning: str | None = None  # what an operator must mend
 
 
 class Statement(Struct):
@@ -152,6 +153,7 @@ class SignUp(Struct):
     name: Name
     incarnation: str
     room: Annotated[int, Meta(ge=0)]
+    link_version: int = 0  # that its agents speak. Releases up to 0.5.0 did not say
 
 
 class Boot(Struct, frozen=True):

@@ -13,7 +13,7 @@ import msgspec
 from aiohttp import WSCloseCode, WSMsgType, web
 from aiohttp.typedefs import Handler
 
-from ebbtide.cloud.provider import NoCapacityError, ThrottledError
+from ebbtide.cloud.provider import NoneLeftError, ThrottledError
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.cloud.simulated.cloud import LOCAL, Cloud
 from ebbtide.cloud.simulated.messages import Outbox
@@ -95,7 +95,7 @@ class Routes:
             return await handler(request)
         except ThrottledError as error:
             raise web.HTTPTooManyRequests(text=str(error)) from None
-        except NoCapacityError as error:
+        except NoneLeftError as error:
             raise web.HTTPConflict(text=str(error)) from None
         except msgspec.DecodeError as error:
             raise web.HTTPBadRequest(text=str(error)) from None
@@ -145,7 +145,7 @@ class Routes:
                 closing.add_done_callback(self._closing.discard)
             self._links[host.name], self._incarnations[host.name] = socket, host.incarnation
             try:
-                self._cloud.sign_up(host.name, host.incarnation, host.room, outbox.put)
+                self._cloud.sign_up(host.name, host.incarnation, host.room, outbox.put, host.link_version)
                 async for frame in socket:
                     if frame.type is not WSMsgType.BINARY or self._links.get(host.name) is not socket:
                         break

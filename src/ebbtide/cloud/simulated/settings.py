@@ -51,7 +51,7 @@ class HostSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     machines: Annotated[int, Meta(ge=0)] = 1  # the most that it runs at once; with 0, it only hands over history
     slots_per_machine: Positive = 16
     own_cores: bool = False  # run only as many machines as can have a CPU of their own for each slot
-    history: str | None = None  # where its machines keep history; default: "history" in `directory`
+    history: str | None = None  # where its machines keep history for the audit, if at all
     name: str | None = None  # default: the host's name
     address: str | None = None  # on which its machines listen; default: the one from which it reaches the cloud
 

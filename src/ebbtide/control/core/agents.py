@@ -10,6 +10,7 @@ from ebbtide.protocol.control import LaunchSpec, MachineReport, Orders, TaskOrde
 from ebbtide.store.blobs import BlobsSpec, S3Spec
 
 TaskKey = tuple[str, int]  # a job's full id, and the number of one of its tasks
+_TROUBLE_CHARS = 500
 _RETIRED_KEPT = 16
 
 
@@ -19,6 +20,7 @@ class Agent:
 
     record: AgentRecord
     serial: int = -1
+    trouble: str = ""
     tasks: list[TaskStatus] = field(default_factory=list)
     status: dict[TaskKey, TaskStatus] = field(default_factory=dict)
     launch_specs: list[str] | None = None  # the jobs whose launch specs it has; None until it reports to this leader
@@ -62,6 +64,14 @@ class Agents:
     def all_idle(self) -> bool:
         return not self._ordered
 
+    @property
+    def warning(self) -> str | None:
+        """What the operator must mend on the machines. One speaks for all, since they are made alike."""
+        if not (troubled := [machine for machine, agent in self.known.items() if agent.trouble]):
+            return None
+        others = f" (one of {len(troubled)} with trouble)" if len(troubled) > 1 else ""
+        return f"machine {troubled[0]}{others}: {self.known[troubled[0]].trouble}"
+
     def status(self, machine: str, job: str, task: int) -> TaskStatus | None:
         agent = self.known.get(machine)
         return agent.status.get((job, task)) if agent else None
@@ -94,7 +104,7 @@ class Agents:
     def apply_report(self, report: MachineReport) -> list[TaskStatus]:
         """Returns the statuses that have changed."""
         agent = self.known[report.machine]
-        agent.serial = report.serial
+        agent.serial, agent.trouble = report.serial, report.trouble[:_TROUBLE_CHARS]
         if report.launch_specs != agent.launch_specs:
             # Orders need rebuilding only if the launch specs that go with them would differ.
             moved = set(report.launch_specs).symmetric_difference(agent.launch_specs or ())

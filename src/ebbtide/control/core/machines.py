@@ -159,6 +159,18 @@ class Machines:
             unlisted = [m for m in self.serving() if m not in listed and ledger.machines[m].launched_at < old]
             self._detector.cloud_answered(now, unlisted)
 
+    def missing_at_boot(self, now: float) -> list[str]:
+        return self.ledger.missing_at_boot(now * self._speed)
+
+    def ended_at_boot(self, now: float, reasons: Mapping[str, str]) -> None:
+        self.needs_step = True
+        with self._outbox.all_or_nothing():
+            self.ledger.ended_at_boot(now * self._speed, reasons)
+
+    def turned_away(self, now: float, why: str) -> None:
+        """An agent of another release has dialled. Nothing that it says is believed, so no machine is blamed."""
+        self.ledger.explain_failed_boot(now * self._speed, why)
+
     def terminated(
         self,
         now: float,

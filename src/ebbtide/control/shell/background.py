@@ -9,7 +9,7 @@ import logging
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass
 from functools import partial
-from typing import TypeVar
+from typing import Protocol, TypeVar
 
 from ebbtide.base.history import History
 from ebbtide.cloud.provider import CloudError, Provider
@@ -30,8 +30,13 @@ _CALL_S = 60.0  # the ledger retries much sooner; this timeout only keeps hung c
 _SPACE_EVERY_S = 5.0
 
 T = TypeVar("T")
-Apply = Callable[[Callable[[float], None]], Awaitable[None]]
 log = logging.getLogger(__name__)
+
+
+class Apply(Protocol):
+    """Makes a change to the core, which is given the time, and returns its result."""
+
+    def __call__(self, change: Callable[[float], T], /) -> Awaitable[T]: ...
 
 
 @dataclass(frozen=True)
@@ -111,6 +116,10 @@ class BackgroundIO:
     async def _list(self) -> None:
         reply = await _call_cloud(self._resources.provider.instances())
         await self._apply(lambda now: self._core.machines.listed(now, reply))
+        if not isinstance(reply, CloudError) and (missing := await self._apply(self._core.machines.missing_at_boot)):
+            reasons = await _call_cloud(self._resources.provider.why_ended(missing))
+            if not isinstance(reasons, CloudError):
+                await self._apply(lambda now: self._core.machines.ended_at_boot(now, reasons))
 
     async def _poll_space(self) -> None:
         """Errors are ignored: while the store is down nothing is saved, so its last answer stays good enough."""

@@ -136,6 +136,9 @@ class LeaderTerm:
         finally:
             self._applying.remove(future)
 
+    def turned_away(self, why: str) -> None:
+        self._inbox.post(lambda: self.core.machines.turned_away(self.now(), why))
+
     async def committed(self, job: str | None = None) -> None:
         """Returns once everything that the core now holds, or all that it holds of one job, is in the records."""
         if not self.is_certain:

@@ -86,6 +86,7 @@ async def serve(
             admitting=lambda: candidate.leader is not None,
             max_frame=_MAX_REPORT_BYTES,
             handshake_queue=resources.handshake_queue,
+            on_other_release=lambda why: candidate.leader.turned_away(why) if candidate.leader else None,
         )
         stack.callback(links.close)
         app = application(settings, health, timings, candidate.certain_leader)
