@@ -39,7 +39,7 @@ def test_an_unfit_etcd_is_refused_before_anything_is_written(version, tmp_path, 
         ("3.4.16", True, "etcdctl"),
         ("3.4.23", False, "etcdctl"),
         ("3.5.16", False, "etcdctl"),
-        ("3.7.1", False, "etcdutl"),
+        ("3.7.1", True, "etcdutl"),
     ],
 )
 def test_a_fit_etcd_is_found_with_its_tool(version, warned, tool, tmp_path):

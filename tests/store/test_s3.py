@@ -1,5 +1,6 @@
 """The S3 store against servers on loopback: what the environment may not change, and what counts as missing."""
 
+import json
 import os
 import subprocess
 import threading
@@ -7,7 +8,10 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from ebbtide.store.blobs import BlobsError, MissingBlobError, S3Spec, StoreFullError, open_blobs
+from ebbtide.runtime import store_io
+from ebbtide.store.blobs import BlobsError, DeniedError, MissingBlobError, S3Spec, StoreFullError, open_blobs
+from ebbtide.store.checkpoint import CheckpointStore, Piece
+from ebbtide.transport.network import Network
 
 
 class Server(ThreadingHTTPServer):
@@ -17,9 +21,10 @@ class Server(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Handler)
         self.url, self.requests = f"http://127.0.0.1:{self.server_port}", []
         self.status, self.code = 200, None
+        self.first = []  # (status, body) of the next requests, before the fixed answer
 
-    def blobs(self):
-        return open_blobs(S3Spec([self.url], "ours", "our-key", "our-secret", "our-region"))
+    def blobs(self, **changes):
+        return open_blobs(S3Spec([self.url], "ours", "our-key", "our-secret", "our-region", **changes))
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -27,7 +32,8 @@ class Handler(BaseHTTPRequestHandler):
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.requests.append((self.command, self.path, self.headers))
         body = f"<Error><Code>{self.server.code}</Code></Error>".encode() if self.server.code else b""
-        self.send_response(self.server.status)
+        status, body = self.server.first.pop(0) if self.server.first else (self.server.status, body)
+        self.send_response(status)
         self.send_header("ETag", '"1"')
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
@@ -111,3 +117,61 @@ def test_a_full_store_is_told_from_an_outage(status, code, full, server):
 def test_an_ordinary_server_does_not_tell_its_space(server):
     server.status, server.code = 404, "NoSuchKey"
     assert server.blobs().space() is None
+
+
+def error(status, code):
+    return status, f"<Error><Code>{code}</Code></Error>".encode()
+
+
+def test_a_request_to_slow_down_is_no_failure(server):
+    server.first = [error(503, "SlowDown")] * 5
+    server.blobs().put("a/b", [b"x"])
+    assert len(server.requests) == 6
+
+
+def test_a_failed_write_of_an_upload_is_repeated_without_the_others(server):
+    server.first, blobs, troubles = [(200, b""), *[error(500, "InternalError")] * 2], server.blobs(), []
+    upload = store_io._Upload(lambda: blobs, Network(), troubles.append)
+    CheckpointStore(upload, "j").store(1, 1, [Piece("state", 0, memoryview(b"x"))])
+    paths = [path for _, path, _ in server.requests]
+    assert (len(paths), len(set(paths)), len(troubles)) == (4, 2, 1)
+
+
+@pytest.mark.parametrize("refusal", [(501, "NotImplemented"), (405, "MethodNotAllowed"), (400, "MissingContentMD5")])
+def test_a_service_that_cannot_delete_in_bulk_is_asked_for_each_key(refusal, server):
+    server.first, server.status = [error(*refusal)] * (2 if refusal[0] >= 500 else 1), 204
+    server.blobs().delete(["a/b", "a/c"])
+    assert sorted(path for method, path, _ in server.requests if method == "DELETE") == ["/ours/a/b", "/ours/a/c"]
+
+
+ONE_KEY_DENIED = "<Error><Key>a/b</Key><Code>AccessDenied</Code><Message>Access Denied</Message></Error>"
+
+
+@pytest.mark.parametrize(
+    "answer", [error(403, "AccessDenied"), (200, f"<DeleteResult>{ONE_KEY_DENIED}</DeleteResult>".encode())]
+)
+def test_a_denial_is_told_from_an_outage(answer, server):
+    server.first = [answer]
+    with pytest.raises(DeniedError, match=r"cannot delete: the bucket ours at .* answers AccessDenied"):
+        server.blobs().delete(["a/b"])
+
+
+def test_a_session_token_goes_with_each_request(server):
+    server.blobs(session_token="our-token").put("a/b", [b"x"])
+    assert server.requests[0][2]["X-Amz-Security-Token"] == "our-token"
+
+
+def test_a_hosts_role_gives_keys_and_new_ones_when_they_expire(server, stranger):
+    for number in 1, 2:
+        keys = {"AccessKeyId": f"key-{number}", "SecretAccessKey": "s", "Token": f"token-{number}"}
+        expired = json.dumps(keys | {"Expiration": "2020-01-01T00:00:00Z"}).encode()
+        stranger.first += [(200, b"pass"), (200, b"role"), (200, expired)]
+    blobs = server.blobs(metadata_url=stranger.url)
+    assert blobs._store(server.url).config["metadata_endpoint"] == stranger.url  # before anything is asked of it
+    for number in 1, 2:
+        blobs.put("a/b", [b"x"])
+        headers = server.requests[-1][2]
+        assert headers["X-Amz-Security-Token"] == f"token-{number}" and f"key-{number}/" in headers["Authorization"]
+    stranger.status = 403
+    with pytest.raises(BlobsError, match=stranger.url):
+        blobs.put("a/b", [b"x"])

@@ -40,6 +40,10 @@ class StoreFullError(BlobsError):
         super().__init__(f"{_FULL}: {cause}")
 
 
+class DeniedError(BlobsError):
+    """The store answers, but does not allow this. Only an operator can mend that."""
+
+
 class UnmarkedError(BlobsError):
     """Whatever answers in the store's place lacks the deployment's mark."""
 
@@ -114,6 +118,8 @@ class S3Spec(Struct, frozen=True, tag="s3", tag_field="kind"):
     ca_pem: str | None = None
     timeout_s: float = 30.0  # a request fails once it has moved no bytes for this long
     owner: str | None = None  # the deployment whose mark the store must have
+    session_token: str | None = None  # that goes with temporary keys
+    metadata_url: str | None = None  # in place of any keys: each host asks here for those of its own role
 
     @property
     def ports(self) -> set[int]:

@@ -1,7 +1,6 @@
 """The embedded checkpoint store: one file for each object, in a folder that every machine can reach."""
 
 import contextlib
-import errno
 import os
 import uuid
 from collections.abc import Iterator, Sequence
@@ -9,11 +8,12 @@ from pathlib import Path
 
 import numpy as np
 
-from ebbtide.base.diskspace import lacks_room
+from ebbtide.base.diskspace import is_full, lacks_room
 from ebbtide.store import disk
 from ebbtide.store.blobs import (
     BlobsError,
     Buffer,
+    DeniedError,
     DirectorySpec,
     MissingBlobError,
     Space,
@@ -142,7 +142,9 @@ class DirectoryBlobs:
             finally:
                 os.close(descriptor)
         except OSError as error:
-            kind = StoreFullError if error.errno in (errno.ENOSPC, errno.EDQUOT) else BlobsError
+            kind = (
+                StoreFullError if is_full(error) else DeniedError if isinstance(error, PermissionError) else BlobsError
+            )
             raise kind(f"cannot {action} in {self._path}: {error.strerror or error}") from error
 
 

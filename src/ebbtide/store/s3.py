@@ -15,10 +15,10 @@ import random
 import re
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, Literal, TypeVar
 
 import msgspec
 import numpy as np
@@ -32,6 +32,7 @@ from ebbtide.store.blobs import (
     UPLOADS_AT_ONCE,
     BlobsError,
     Buffer,
+    DeniedError,
     MissingBlobError,
     S3Spec,
     Space,
@@ -44,11 +45,12 @@ from ebbtide.store.blobs import (
     is_key,
     mark_keys,
 )
+from ebbtide.store.s3_refusals import Refusal, code_in, describe, refusal_in
 from ebbtide.transport.uploads import UploadWatch
 
 if TYPE_CHECKING:
     from obstore import GetOptions, GetResult
-    from obstore.store import ClientConfig
+    from obstore.store import ClientConfig, S3Config
 
 # Objects move in requests of this size, so that little memory is in flight.
 REQUEST_BYTES = 8 << 20
@@ -57,15 +59,15 @@ DOWNLOADS_AT_ONCE = 4
 _NO_LIMIT = timedelta(days=1)
 _LOOKS = 30  # at an upload's connections, within the time for which it may be silent
 CONNECT_S = 3.0
+SLOW_DOWN_PAUSES_S = 0.1, 0.2, 0.4, 0.8, 1.6, 3.2  # the longest; each is drawn from zero up to that
 _LISTED_AT_ONCE = 1000  # keys in one page of a listing
 _METADATA = {"writer": "ebbtide"}
 
-# obstore has no classes for these answers, so they are found in its messages. The codes are those of Ceph and MinIO.
-_FULL = re.compile(r"507 Insufficient Storage|<Code>(QuotaExceeded|XMinioAdminBucketQuotaExceeded)<")
 _OUTSIDE_SETTING = re.compile(r"AWS_.*|.*_PROXY", re.IGNORECASE)
 _hiding = threading.Lock()
 
 T = TypeVar("T")
+_Use = Literal["requests", "uploads", "single deletes"]  # each needs a client with other settings
 
 
 class S3Blobs:
@@ -77,7 +79,7 @@ class S3Blobs:
         for endpoint in spec.endpoints:
             check_endpoint(endpoint)
         self._spec = spec
-        self._stores: dict[tuple[str, bool], S3Store] = {}  # made on first use, as each may load certificates
+        self._stores: dict[tuple[str, _Use], S3Store] = {}  # made on first use, as each may load certificates
         self._marked: set[str] = set()  # the endpoints that have shown the mark, and not failed since
         # Shuffled, so that a job's workers spread themselves over the endpoints.
         self._failed_at = dict.fromkeys(random.SystemRandom().sample(spec.endpoints, len(spec.endpoints)), 0.0)
@@ -90,7 +92,7 @@ class S3Blobs:
             if sum(map(len, views)) <= QUICK_BYTES:
                 obstore.put(store, key, b"".join(views), attributes=_METADATA, use_multipart=False)
                 return
-            sending = _send(self._store(store.config["endpoint"], for_uploads=True), key, views, self._spec)
+            sending = _send(self._store(store.config["endpoint"], "uploads"), key, views, self._spec)
             asyncio.run_coroutine_threadsafe(sending, _upload_loop(os.getpid())).result()
 
         self._anywhere(f"write {key}", upload)
@@ -138,7 +140,12 @@ class S3Blobs:
 
     def delete(self, keys: Sequence[str]) -> None:
         def delete(store: S3Store) -> None:
-            _delete(store, checked)
+            try:
+                _delete(store, checked)
+            except BaseError as error:
+                if refusal_in(error) is not Refusal.UNSUPPORTED:  # not every service has `DeleteObjects`
+                    raise
+                _delete(self._store(store.config["endpoint"], "single deletes"), checked)
             self._check_mark(store)
 
         if checked := [check_key(key) for key in keys]:
@@ -171,22 +178,30 @@ class S3Blobs:
 
     def _anywhere(self, action: str, request: Callable[[S3Store], T]) -> T:
         """Try each endpoint once, starting with the one that has gone longest without failing."""
-        causes, errors = [], []
+        errors: dict[str, Exception] = {}
         for endpoint in sorted(self._failed_at, key=self._failed_at.__getitem__):
             try:
-                return self._at(endpoint, request)
+                return _slowing_down(functools.partial(self._at, endpoint, request))
             except (BaseError, OSError, BlobsError, msgspec.DecodeError) as error:
                 self._marked.discard(endpoint)
                 self._failed_at[endpoint] = time.monotonic()
-                cause = str(error).partition("\n\nDebug source")[0]
-                if "<Code>NoSuchBucket<" in cause:
-                    cause = f"the bucket {self._spec.bucket} does not exist at {endpoint}"
-                causes.append(cause)
-                errors.append(error)
-        if all(isinstance(error, UnmarkedError) for error in errors):
-            raise errors[0]
-        kind = StoreFullError if any(map(_FULL.search, causes)) else BlobsError
-        raise kind(f"cannot {action}: {'; '.join(cause[:500] for cause in causes)}")
+                errors[endpoint] = error
+        raise self._failure(action, errors)
+
+    def _failure(self, action: str, errors: Mapping[str, Exception]) -> Exception:
+        if all(isinstance(error, UnmarkedError) for error in errors.values()):
+            return next(iter(errors.values()))
+        refusals, causes = set(), []
+        for endpoint, error in errors.items():
+            refusals.add(refusal := refusal_in(error))
+            if refusal is Refusal.NO_BUCKET:
+                causes.append(f"the bucket {self._spec.bucket} does not exist at {endpoint}")
+            elif refusal is Refusal.DENIED:
+                causes.append(f"the bucket {self._spec.bucket} at {endpoint} answers {code_in(error)}")
+            else:
+                causes.append(describe(error))
+        kind = StoreFullError if Refusal.FULL in refusals else DeniedError if Refusal.DENIED in refusals else BlobsError
+        return kind(f"cannot {action}: {'; '.join(causes)}")
 
     def _at(self, endpoint: str, request: Callable[[S3Store], T]) -> T:
         store = self._store(endpoint)
@@ -207,27 +222,27 @@ class S3Blobs:
                         return
             raise UnmarkedError(f"the bucket {self._spec.bucket} at {store.config['endpoint']}", owner)
 
-    def _store(self, endpoint: str, for_uploads: bool = False) -> S3Store:
+    def _store(self, endpoint: str, use: _Use = "requests") -> S3Store:
         """obstore's `read_timeout` runs from the start of a request, so `_send` times the silences of an upload."""
-        if (endpoint, for_uploads) not in self._stores:
+        if (endpoint, use) not in self._stores:
             spec = self._spec
             options: ClientConfig = {
                 "allow_http": endpoint.startswith("http://"),
                 "connect_timeout": timedelta(seconds=CONNECT_S),
                 "timeout": _NO_LIMIT,
-                "read_timeout": _NO_LIMIT if for_uploads else timedelta(seconds=spec.timeout_s),
+                "read_timeout": _NO_LIMIT if use == "uploads" else timedelta(seconds=spec.timeout_s),
             }
             if spec.ca_pem is not None:
                 options["root_certificate"] = spec.ca_pem
                 # Trust it alone, and spare each worker the loading. The key is object_store's; obstore's types lack it.
                 options["disable_system_certificates"] = True  # type: ignore[typeddict-unknown-key]
             with _environment_hidden():
-                self._stores[endpoint, for_uploads] = S3Store(
+                self._stores[endpoint, use] = S3Store(
                     spec.bucket,
                     endpoint=endpoint,
                     region=spec.region,
-                    access_key_id=spec.access_key,
-                    secret_access_key=spec.secret_key,
+                    config=_credentials(spec),
+                    disable_bulk_delete=use == "single deletes",
                     client_options=options,
                     # One quick retry covers a connection that had gone stale. After that, try another endpoint.
                     retry_config={
@@ -236,7 +251,7 @@ class S3Blobs:
                         "backoff": {"init_backoff": timedelta(milliseconds=10)},
                     },
                 )
-        return self._stores[endpoint, for_uploads]
+        return self._stores[endpoint, use]
 
 
 @contextlib.contextmanager
@@ -262,9 +277,9 @@ def _fetch(store: S3Store, key: str, options: "GetOptions | None" = None) -> "Ge
     try:
         return obstore.get(store, key, options=options)
     except (BaseError, FileNotFoundError) as error:
-        if "<Code>NoSuchKey<" in str(error):
+        if refusal_in(error) is Refusal.NO_KEY:
             raise MissingBlobError(f"no object {key}") from None
-        if "416 Range Not Satisfiable" in str(error):
+        if refusal_in(error) is Refusal.BEYOND_END:
             raise MissingBlobError(f"{key} is shorter than expected") from None
         raise
 
@@ -281,16 +296,38 @@ def _list_past(store: S3Store, prefix: str, after: str) -> dict[str, int]:
     raise BlobsError("the answer is not a listing of this cluster's bucket")
 
 
+def _slowing_down(request: Callable[[], T]) -> T:
+    """S3 asks for fewer requests while it scales a prefix. That is no outage, and another endpoint would not help."""
+    for pause_s in SLOW_DOWN_PAUSES_S:
+        try:
+            return request()
+        except BaseError as error:
+            if refusal_in(error) is not Refusal.SLOW_DOWN:
+                raise
+        time.sleep(random.SystemRandom().uniform(0, pause_s))
+    return request()
+
+
 def _delete(store: S3Store, keys: Sequence[str]) -> None:
     """Unlike S3, Garage calls a missing key an error, and that one error hides how the rest of the batch fared."""
     try:
         obstore.delete(store, keys)
-    except BaseError as error:
-        if "NoSuchKey" not in str(error):
+    except (BaseError, FileNotFoundError) as error:
+        if refusal_in(error) is not Refusal.NO_KEY:
             raise
         if len(keys) > 1:
             for key in keys:
                 _delete(store, [key])
+
+
+def _credentials(spec: S3Spec) -> "S3Config":
+    """obstore fetches a role's keys itself, and again before they expire."""
+    if spec.metadata_url:
+        return {"metadata_endpoint": spec.metadata_url.rstrip("/")}
+    keys: S3Config = {"access_key_id": spec.access_key, "secret_access_key": spec.secret_key}
+    if spec.session_token:
+        keys["session_token"] = spec.session_token
+    return keys
 
 
 @functools.cache

@@ -35,6 +35,7 @@ from typing import TypeVar
 
 from ebbtide.base import linux
 from ebbtide.base.diskspace import Reserve
+from ebbtide.base.mounts import network_file_system
 from ebbtide.store import disk, sqlite_files
 from ebbtide.store.record_checks import CheckedTerm
 from ebbtide.store.records import DeposedError, Leadership, RecordsError, SqliteSpec, Step
@@ -59,12 +60,22 @@ def create(path: Path) -> SqliteSpec:
     return SqliteSpec(str(path))
 
 
+def check_is_local(folder: Path) -> None:
+    """SQLite's write-ahead log needs shared memory and true locks, and is corrupted without them."""
+    if kind := network_file_system(folder):
+        raise RecordsError(
+            f"{folder} is on a network file system ({kind}), where SQLite is not safe. Set `directory` to a local "
+            "disk, or make this folder a link to one; `stores.checkpoints` may stay on the network"
+        )
+
+
 def check_folder(folder: Path) -> None:
-    """Raises `RecordsError` if it is not clear which database holds the records."""
+    """Raises `RecordsError` if it is not clear which database holds the records, or if they are not safe there."""
     try:
         names = os.listdir(folder)
     except OSError as error:
         raise RecordsError(f"cannot use {folder}: {error.strerror}") from error
+    check_is_local(folder)
     if not (databases := _numbers(names, ".sqlite")):
         raise RecordsError(f"{folder} holds no database of records. Is its volume mounted?")
     # A successor deletes the older claims before it makes its database, so only copying files can bring this about.

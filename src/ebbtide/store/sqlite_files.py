@@ -186,9 +186,19 @@ def _is_abandoned(path: Path) -> bool:
 
     The last connection to close merges the write-ahead log into the database and deletes the log. An earlier leader
     that opens the database after this will find our claim before it writes.
+
+    Before SQLite 3.51.3, a merge that races another process's write can lose that write. So this merges only while it
+    has the database to itself.
     """
     with contextlib.closing(connect(path)) as database:
-        database.execute("PRAGMA wal_checkpoint")  # unlike closing, this reports a full disk
+        database.execute("PRAGMA busy_timeout = 0")
+        database.execute("PRAGMA locking_mode = EXCLUSIVE")
+        try:
+            database.execute("PRAGMA wal_checkpoint")  # unlike closing, this reports a full disk
+        except sqlite3.OperationalError as error:
+            if not error.sqlite_errorname.startswith("SQLITE_BUSY"):
+                raise
+            return False
     return not Path(f"{path}-wal").exists()
 
 

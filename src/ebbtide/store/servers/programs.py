@@ -12,6 +12,7 @@ Version = tuple[int, ...]
 OLDEST_ETCD = (3, 4, 16)  # the only release in conda-forge, so a host may have nothing newer
 # By release series, the oldest etcd that its makers recommend for production. Before 3.5.6, a crash can corrupt data.
 RECOMMENDED_ETCD = {(3, 4): (3, 4, 22), (3, 5): (3, 5, 6)}
+NEWEST_TRIED_ETCD = (3, 5)  # the launcher reads etcd's log itself, and a newer series may change that
 GARAGE_SERIES = 2  # the launcher drives version 2 of the admin API
 _ANSWER_S = 30.0
 _HOW_TO_INSTALL = (
@@ -33,6 +34,9 @@ class Etcd:
 
     @property
     def warning(self) -> str | None:
+        if self.version[:2] > NEWEST_TRIED_ETCD:
+            tried = _dotted(NEWEST_TRIED_ETCD)
+            return f"etcd {_dotted(self.version)} is newer than any that Ebbtide is tested with, which is up to {tried}"
         recommended = _recommended(self.version)
         if self.version >= recommended:
             return None

@@ -1,0 +1,20 @@
+"""Tells a folder on a network file system from one on a local disk."""
+
+import os
+from pathlib import Path
+
+MOUNTS = Path("/proc/self/mountinfo")
+_NETWORK_TYPES = frozenset({
+    "afs", "beegfs", "ceph", "cifs", "gpfs", "lustre", "nfs", "nfs4", "panfs", "smb3", "wekafs",
+    "fuse.ceph-fuse", "fuse.glusterfs", "fuse.sshfs",
+})  # fmt: skip
+
+
+def network_file_system(folder: Path) -> str | None:
+    """The type of the network file system on which the folder is, or would be made. None if it is on no such."""
+    device = next(path for path in (folder, *folder.absolute().parents) if path.exists()).stat().st_dev
+    for line in MOUNTS.read_text(errors="replace").splitlines():
+        place, _, source = line.partition(" - ")
+        if place.split()[2] == f"{os.major(device)}:{os.minor(device)}" and source.split()[0] in _NETWORK_TYPES:
+            return source.split()[0]
+    return None
