@@ -10,12 +10,17 @@ import subprocess
 import sys
 from pathlib import Path
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
 import ebbtide
+from ebbtide.base import mounts
 from ebbtide.client import ClientError
 from ebbtide.cluster import ClusterConfig, ClusterError, configure, up
+from ebbtide.control.shell.ownership import Ownership
+from ebbtide.store.blobs import BlobsError
+from ebbtide.store.records import EtcdSpec, RecordsError
 from ebbtide.store.servers.settings import MemberStatus
 from ebbtide.store.sqlite import TABLES
 from tests.conftest import eventually, run_command
@@ -217,3 +222,19 @@ def test_clusters_that_share_a_folder_or_follow_an_erased_one_keep_their_own_job
     for cluster, job in (new, ours), (other, theirs):
         cluster.restart(cluster.services("controller"))
         assert digests(cluster) == [job]
+
+
+async def test_an_empty_etcd_is_not_believed_while_the_checkpoint_store_is_down():
+    settings = SimpleNamespace(deployment="ours", records=EtcdSpec([], "", "", ""))
+    ownership = Ownership(settings, mock.Mock(**{"get.side_effect": BlobsError("down")}), mock.Mock(), False)
+    with pytest.raises(RecordsError):
+        await ownership.load(mock.AsyncMock(**{"load.return_value": {}}))
+
+
+def test_records_on_a_network_file_system_are_refused_before_anything_is_stored(tmp_path, monkeypatch):
+    device = tmp_path.stat().st_dev
+    monkeypatch.setattr(mounts, "MOUNTS", tmp_path / "mountinfo")
+    mounts.MOUNTS.write_text(f"36 35 {os.major(device)}:{os.minor(device)} / /home rw shared:1 - nfs4 files:/home rw\n")
+    with pytest.raises(ClusterError, match=r"network file system \(nfs4\)"):
+        up(ClusterConfig(directory=str(tmp_path / "cluster")))
+    assert not (tmp_path / "cluster/records").exists()

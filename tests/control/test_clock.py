@@ -10,6 +10,8 @@ from ebbtide.control.shell import clock
 from ebbtide.control.shell.clock import CloudClock, ClusterClock
 from ebbtide.scheduler.ledger_records import MACHINES
 from tests.control.served import Rig
+from tests.control.test_archive import ended, listed
+from tests.control.world import World
 
 HOUR_S = 3600.0
 BILLED = {f"{MACHINES}m-1": b""}
@@ -98,3 +100,20 @@ async def test_a_takeover_after_a_step_leaves_a_jobs_time_and_cost_true(rig: Rig
     passed_s = time.monotonic() - began
     assert before["run_s"] < after["run_s"] < passed_s
     assert before["machine_minutes"] < after["machine_minutes"] < passed_s / 60
+
+
+async def test_a_clock_that_is_set_forward_while_the_cluster_is_off_expires_no_job(monkeypatch):
+    ended(world := World(retain_s=HOUR_S))
+    world.run(1)
+    monkeypatch.setattr(clock, "time", clocks := Clocks())
+    clocks.true, clocks.cloud_answers = world.now, False
+    world.store |= clock.ClusterClock(await clocks.start_controller(), world.store).reading()
+    clocks.wall_error_s = 2 * HOUR_S
+    world.now = clock.ClusterClock(await clocks.start_controller(), world.store).now()
+    world.take_over()
+    world.run(120)
+    assert listed(world)
+    assert world.core.keys.known
+    world.now += HOUR_S
+    world.run(120)
+    assert not listed(world) and not world.core.keys.known

@@ -7,7 +7,7 @@ from msgspec import structs
 
 from ebbtide.base.work import finish
 from ebbtide.control.core import views
-from ebbtide.control.core.commands import BusyError, ConflictError, InvalidError
+from ebbtide.control.core.commands import BusyError, ConflictError, DeletedError, InvalidError
 from ebbtide.control.core.job_log import LOG_CHARS, lines_after
 from ebbtide.control.core.time_series import SAMPLES
 from ebbtide.job.spec import JobSpec, Limits
@@ -199,3 +199,16 @@ def test_a_long_jobs_log_stays_bounded_and_outlives_its_controller(world: World)
     assert after.samples[-1].iteration > 630 and int(after.lines[-1][1].text) > 630
     log.append(world.now, 1, "new\n")
     assert [line.text for _, line in lines_after(log.lines, before.lines[-1][0])] == ["new\n"]
+
+
+def test_a_cancel_that_is_repeated_after_a_deletion_gets_its_first_answer():
+    job = (world := World()).start()
+    world.until(lambda: world.status(job).saved)
+    stopping = world.commands.cancel(world.now, "cancel", job)
+    world.until(lambda: stopping.record.stop_cause != "cancel")  # as the API does before it answers
+    first = world.status(job).state
+    world.commands.delete(world.now, "delete", job)
+    world.run(1)
+    with pytest.raises(DeletedError) as repeat:
+        world.commands.cancel(world.now, "cancel", job)
+    assert repeat.value.answer.state == first

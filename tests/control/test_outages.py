@@ -10,7 +10,7 @@ from msgspec import structs
 
 from ebbtide.base.work import finish
 from ebbtide.control.core import records, views
-from ebbtide.control.core.outages import PULSE_S
+from ebbtide.control.core.outages import LONG_S, PULSE_S
 from ebbtide.control.core.outbox import Adopt
 from ebbtide.control.core.runtime import BlockRuntime
 from ebbtide.control.shell import leader
@@ -192,3 +192,16 @@ def test_the_outage_of_a_release_that_recorded_no_clock_is_not_charged(world):
     world.take_over()
     world.until(lambda: world.status(job).term == 2 and world.status(job).state == "running", 60)
     assert before - 65 < world.status(job).run_s < before + 5
+
+
+def test_run_time_that_was_shown_as_the_record_store_failed_is_not_taken_back():
+    job = (world := World()).start()
+    world.run(5)
+    world.store[records.CLOCK] = records.encode(records.ClockRecord(world.now))  # the last pulse
+    world.store_down = True
+    world.run(2 * PULSE_S)
+    is_answered_without_a_commit = world.core.is_recorded(world.now, job)
+    shown = world.status(job).run_s if is_answered_without_a_commit else 0
+    world.now += LONG_S
+    world.take_over()
+    assert world.status(job).run_s >= shown

@@ -83,3 +83,24 @@ def test_a_new_leader_puts_back_no_running_job_that_a_full_store_has_kept_from_s
     read_space(world, 0)
     world.run(10)
     assert states(world, jobs) == ["running", "running"]
+
+
+def test_of_two_large_jobs_with_long_setups_only_one_fills_the_store(monkeypatch):
+    world, iterate = World(), StandInCoordinator._iterate
+    monkeypatch.setattr(StandInCoordinator, "_iterate", lambda *_: None)
+    jobs = burst(world, monkeypatch, free_mib=300)
+    world.run(400)
+    monkeypatch.setattr(StandInCoordinator, "_iterate", iterate)
+    world.run(20)
+    assert states(world, jobs) == ["running", "queued"]
+
+
+def test_of_two_jobs_whose_states_grow_later_only_one_fills_the_store():
+    world = World()
+    jobs = [world.start(1), world.start(1)]
+    for job in jobs:
+        world.coordinator(job).size_bytes = 72 * MIB
+    world.until(lambda: all(world.status(job).saved for job in jobs))
+    read_space(world, 300 - 2 * 72)
+    world.run(20)
+    assert states(world, jobs).count("running") == 1

@@ -1,22 +1,18 @@
 """Known issues with keeping and reading what jobs have saved."""
 
 from types import SimpleNamespace
-from unittest import mock
 
 import pytest
 from msgspec import structs
 
 from ebbtide.control.core import records
 from ebbtide.control.core.owner import OWNER, OwnerRecord
-from ebbtide.control.shell.ownership import Ownership
 from ebbtide.job.api import JobError
 from ebbtide.job.inputs import anchored, portable_names
 from ebbtide.runtime import store_io
 from ebbtide.runtime.loading import InputsByPath
-from ebbtide.store.blobs import BlobsError
 from ebbtide.store.bundle import StoredInput
 from ebbtide.store.chunks import put_chunked
-from ebbtide.store.records import EtcdSpec, RecordsError
 from ebbtide.transport.network import Network
 from tests.control.test_archive import archive, ended, listed
 from tests.control.test_lost_catalogue import lose_catalogue, take_away
@@ -43,14 +39,6 @@ def test_an_old_cluster_that_had_lost_its_catalogue_takes_no_jobs_of_another():
     ours.blobs.objects |= theirs.blobs.objects
     lose_catalogue(ours)
     assert listed(ours) == own
-
-
-@pytest.mark.xfail(reason="it looks like a new cluster's", raises=pytest.fail.Exception, strict=True)
-async def test_an_empty_etcd_is_not_believed_while_the_checkpoint_store_is_down():
-    settings = SimpleNamespace(deployment="ours", records=EtcdSpec([], "", "", ""))
-    ownership = Ownership(settings, mock.Mock(**{"get.side_effect": BlobsError("down")}), mock.Mock(), False)
-    with pytest.raises(RecordsError):
-        await ownership.load(mock.AsyncMock(**{"load.return_value": {}}))
 
 
 @pytest.mark.xfail(reason="only a job's code and files are waited for", raises=AssertionError, strict=True)

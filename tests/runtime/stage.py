@@ -22,6 +22,7 @@ class Stage:
         self.report = None
         self.term = 0
         self.recording, self.save_now = True, False
+        self.limit_s = None
         self._numbers, self._serials = itertools.count(1), itertools.count(1)
         self._first_named = {}
         self.begin_term(workers)
@@ -111,6 +112,7 @@ class Stage:
             rebalance=self._rebalance,
             claim=self._claim,
             save_now=self.save_now,
+            limit_s=self.limit_s,
         )
         for task in tasks.values():
             if task.order.role == "coordinator":

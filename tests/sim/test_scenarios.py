@@ -174,10 +174,11 @@ def test_with_no_controller_a_job_keeps_its_machines_only_until_its_limit(limit)
         world.client.ask("change_limits", job, changes[limit])
         world.run(10)
         world.faults.lose_every_controller(200)
-        world.run(125)
+        world.run(70)
         assert world.cloud.inventory.held == 2
-        world.run(30)
-        assert world.cloud.inventory.held == (2 if limit == "far off" else 0)
+        for _ in range(3):
+            world.run(30)
+            assert world.cloud.inventory.held == (2 if limit == "far off" else 0)
         if limit != "far off":
             world.until(lambda: record(world, job).state == "suspended", within_s=200)
             assert record(world, job).stop_cause == "limit"
@@ -193,7 +194,7 @@ def test_a_limit_holds_though_every_controller_is_lost_before_the_first_iteratio
         world.until(lambda: any(getattr(task.core, "phase", "") == "running" for task in world.tasks()))
         assert record(world, job).term_began_at is None
         world.faults.lose_every_controller(200)
-        world.run(140)
+        world.run(80)
         assert world.cloud.inventory.held == 2
         world.run(25)
         assert world.cloud.inventory.held == 0
@@ -362,3 +363,12 @@ def test_in_a_drought_a_job_that_wants_to_grow_runs_on_at_its_size():
     assert world.told("launch_failed")
     assert len(world.told("assignment")) == 1
     assert [facts["state"] for facts in world.told("concluded")] == ["refused"]
+
+
+def test_with_no_controller_a_job_gives_up_its_machines_at_its_limit():
+    with World(0, slots=2, speed=1).running() as world:
+        world.client.ask("change_limits", start(world, 4, 6000), LimitsChange(max_time_s=60))
+        world.run(10)
+        world.faults.lose_every_controller(200)
+        world.run(110)
+        assert world.cloud.inventory.held == 0

@@ -12,7 +12,7 @@ import threading
 
 import pytest
 
-from ebbtide.store import disk, sqlite
+from ebbtide.store import disk, sqlite, sqlite_files
 from ebbtide.store.blobs import BlobsError, open_blobs
 from ebbtide.store.directory import create
 from ebbtide.store.records import DeposedError, RecordsError, SqliteSpec, open_records
@@ -155,3 +155,17 @@ async def test_a_folder_of_records_that_is_gone_is_not_taken_for_an_empty_store(
     with pytest.raises(RecordsError, match="cannot use"):
         await open_records(SqliteSpec(str(tmp_path / "unmounted"))).lead("only")
     assert list(tmp_path.iterdir()) == []
+
+
+def test_a_successor_does_not_merge_the_log_of_a_leader_that_may_be_writing(tmp_path):
+    sqlite_files.create(source := tmp_path / "1.sqlite")
+    script = "import sqlite3, sys\nwith sqlite3.connect(sys.argv[1]) as db: db.execute(sys.argv[2])\ninput('\\n')"
+    command = [sys.executable, "-c", script, source, "INSERT INTO records VALUES ('a', 'b')"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as leader:
+        leader.stdout.readline()
+        before = source.read_bytes()
+        sqlite_files.pass_on(source, tmp_path / "2.sqlite")
+        assert source.read_bytes() == before
+        leader.communicate(b"\n")
+    with contextlib.closing(sqlite_files.connect(tmp_path / "2.sqlite")) as copy:
+        assert list(sqlite_files.rows(copy, "records")) == [(b"a", b"b")]

@@ -56,6 +56,12 @@ def delete(client: Client, jobs: tuple[str, ...]) -> None:
             refused = True
             output.remark(f"Error: {error}")
         else:
+            if deletion.denial:
+                refused = True
+                output.remark(
+                    f"Error: {deletion.job} is off the list, but its data stays until this is mended: {deletion.denial}"
+                )
+                continue
             later = "" if deletion.erased else ". Its space will be freed as soon as the checkpoint store allows"
             output.remark(f"Deleted {deletion.job}{later}.")
     if refused:

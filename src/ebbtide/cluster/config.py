@@ -60,8 +60,10 @@ class BucketConfig(Struct, frozen=True):
     endpoints: Annotated[list[str], Meta(min_length=1)]
     bucket: str
     region: str
-    access_key: str
-    secret_key: str
+    access_key: str = ""
+    secret_key: str = ""
+    session_token: str | None = None  # that goes with temporary keys
+    metadata_url: Annotated[str, Meta(pattern="^http://")] | None = None  # in place of keys, for each host's own role
 
 
 class StoresConfig(Struct, frozen=True):
@@ -173,8 +175,11 @@ def _check_bucket(s3: BucketConfig) -> None:
             raise ConfigError(f"`stores.s3.endpoints`: {error}") from None
     if not re.fullmatch(r"[\w.-]+", s3.bucket, re.A):
         raise ConfigError(f"`stores.s3.bucket` is {s3.bucket!r}; write the bucket's name alone, with no s3:// or slash")
-    for key in ("region", "access_key", "secret_key"):
-        value = getattr(s3, key)
+    keys = s3.access_key, s3.secret_key
+    if any(keys) if s3.metadata_url else not all(keys):
+        raise ConfigError("[stores.s3] needs either `access_key` and `secret_key`, or `metadata_url` for a role's keys")
+    for key in ("region", "access_key", "secret_key", "session_token"):
+        value = getattr(s3, key) or ""
         if value != value.strip() or not value.isprintable():
             raise ConfigError(f"`stores.s3.{key}` has a space at one end, or an invisible character; paste it again")
 

@@ -1,5 +1,6 @@
 """Writes each service's folder from the cluster file. A folder holds only the secrets that its service needs."""
 
+import dataclasses
 import os
 import pwd
 import sys
@@ -32,7 +33,7 @@ from ebbtide.cluster.services import SETTINGS, Kind, Manifest, list_services
 from ebbtide.control import settings as control
 from ebbtide.store import disk, marks, sqlite
 from ebbtide.store.blobs import BlobsError, BlobsSpec, DirectorySpec, S3Spec
-from ebbtide.store.records import EtcdSpec, RecordsSpec, SqliteSpec
+from ebbtide.store.records import EtcdSpec, RecordsError, RecordsSpec, SqliteSpec
 from ebbtide.store.servers.launcher import write_certificates
 from ebbtide.store.servers.plan import Stores, plan_stores
 from ebbtide.transport.authority import Authority
@@ -77,6 +78,11 @@ class FolderWriter:
     def write(self) -> set[str]:
         """Safe to repeat. Returns the services whose settings it has changed."""
         is_new = not (self._root / RECORD).exists()
+        if is_new and not self._config.replicated:
+            try:
+                sqlite.check_is_local(self._root / RECORDS)
+            except RecordsError as error:
+                raise ClusterError(str(error)) from None
         finish_old_records(self._root)
         self._put(self._root / (UNFINISHED if is_new else RECORD), self._deployment)
         if is_new and not self._config.replicated:
@@ -123,17 +129,18 @@ class FolderWriter:
             records, blobs = EtcdSpec(members.records.endpoints, next(files), next(files), next(files)), members.blobs
         if bucket := config.stores.s3:
             blobs = S3Spec(bucket.endpoints, bucket.bucket, bucket.access_key, bucket.secret_key, bucket.region)
+            blobs = structs.replace(blobs, session_token=bucket.session_token, metadata_url=bucket.metadata_url)
         return records, blobs
 
     def _store_members(self) -> Stores:
         stores = plan_store_members(self._config)
-        for member in stores.members:
+        in_use = [member for member in stores.members if member.name.startswith("etcd") or not self._config.stores.s3]
+        for member in in_use:
             kind: Kind = "etcd" if member.name.startswith("etcd") else "garage"
-            if kind == "etcd" or not self._config.stores.s3:
-                self._describe(
-                    Manifest(member.name, kind, self._deployment.name, member.host, f"ebbtide.store.servers.{kind}")
-                )
-        return stores
+            self._describe(
+                Manifest(member.name, kind, self._deployment.name, member.host, f"ebbtide.store.servers.{kind}")
+            )
+        return dataclasses.replace(stores, members=in_use)
 
     def _cloud(self, authority: Authority) -> ProviderSpec:
         config, cloud, port = self._config, self._config.cloud, self._deployment.ports[0]
@@ -207,6 +214,8 @@ class FolderWriter:
                 pool=pool,
                 tuning=config.tuning,
                 speed=config.speed,
+                store_members={one.name: one.launcher_url for one in members.members} if members else {},
+                has_reaper=True,
                 history=config.history,
                 kernels=forced_kernels(os.environ if config.pool.kernels is None else config.pool.kernels),
             )

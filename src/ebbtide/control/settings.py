@@ -87,6 +87,8 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     speed: float = 1.0  # policy seconds to a real second
     history: str | None = None  # a directory
     kernels: dict[str, str] | None = None  # variables that force numerical kernels on every machine
+    store_members: dict[str, str] = {}  # the address of each one's launcher, which `records` has the certificate for
+    has_reaper: bool = False
     format: Literal[1, 2, 3] = 3  # from 3 on, an SQLite store gets its first database when the cluster is made
 
 

@@ -11,7 +11,7 @@ from ebbtide.control.core import store_requests as requests
 from ebbtide.control.core.outbox import Adopt, Discard, StoreRequest
 from ebbtide.control.core.store_reach import ProbeStore
 from ebbtide.store import markers
-from ebbtide.store.blobs import Blobs, BlobsError
+from ebbtide.store.blobs import Blobs, BlobsError, DeniedError
 from ebbtide.store.bundle import check_bundle, delete_bundle, explain_damage, means_missing
 from ebbtide.store.checkpoint import CheckpointStore, is_all_there
 from ebbtide.store.origin import origin_folder
@@ -23,7 +23,9 @@ def perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool]
     try:
         return _perform(blobs, request, still_leads)
     except Exception as error:
-        return requests.Failed(str(error) or repr(error), isinstance(error, DamagedError))
+        return requests.Failed(
+            str(error) or repr(error), isinstance(error, DamagedError), is_denied=isinstance(error, DeniedError)
+        )
 
 
 def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool]) -> requests.Outcome:

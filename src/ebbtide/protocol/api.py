@@ -146,6 +146,7 @@ class Deletion(Struct, frozen=True):
 
     job: str  # the id
     erased: bool  # if not, the job is gone all the same, and its objects will follow
+    denial: str | None = None  # why the checkpoint store does not allow that, until an operator mends it
 
 
 class StoreUse(Struct, frozen=True, kw_only=True):

@@ -29,6 +29,7 @@ from ebbtide.control.core import records as stored
 from ebbtide.control.core import store_requests, summaries
 from ebbtide.control.core.accounts import Accounts
 from ebbtide.control.core.agents import Agents, LingeringTasks
+from ebbtide.control.core.ages import Ages
 from ebbtide.control.core.archiver import Archiver
 from ebbtide.control.core.failure_detector import TICK_S, FailureDetector, Heartbeats
 from ebbtide.control.core.given_up import GivenUpSearch
@@ -36,7 +37,7 @@ from ebbtide.control.core.job import Job, JobContext
 from ebbtide.control.core.job_log import JobLog
 from ebbtide.control.core.keys import Keys
 from ebbtide.control.core.machines import Machines
-from ebbtide.control.core.outages import Outages
+from ebbtide.control.core.outages import PULSE_S, Outages
 from ebbtide.control.core.outbox import PULSE, Adopt, Batch, Discard, Outbox, StoreRequest
 from ebbtide.control.core.planning import Planner
 from ebbtide.control.core.records import CLOCK, CLUSTER, FLEET_SERIES
@@ -89,7 +90,8 @@ class Controller:
         self.agents = Agents(outbox, loaded.folder("agents", stored.AgentRecord), self.heartbeats)
         self.machines = Machines(now, setup.pool, speed, stem, records, cluster, outbox, self.detector, self.agents)
         self.ledger = ledger = self.machines.ledger
-        self.keys = Keys(outbox, tuning, loaded.folder("keys", stored.KeyRecord))
+        ages = Ages(outbox, cluster, now, loaded.one(CLOCK, stored.ClockRecord).at)
+        self.keys = Keys(outbox, tuning, ages, loaded.folder("keys", stored.KeyRecord))
         specs = loaded.folder("specs", stored.SpecRecord)
         claimed = {submitted.upload for submitted in specs.values()}
         self.uploads = Uploads(outbox, stem, loaded.folder("uploads", stored.UploadRecord), claimed)
@@ -135,11 +137,11 @@ class Controller:
         self._lingering = LingeringTasks(self.agents, ledger.by_state[State.RELEASING])
         deleted = loaded.folder("erasing", ErasingRecord), loaded.folder("erased", ErasedRecord)
         self.retention = Retention(
-            outbox, tuning, self.archiver, self.accounts, self._lingering, self.uploads, *deleted
+            outbox, tuning, ages, self.archiver, self.accounts, self._lingering, self.uploads, *deleted
         )
         self._store_request_ended = self._logs_saved = False
         self._launch_specs: dict[str, LaunchSpec] = {}  # kept, since issuing credentials is slow
-        self._ticked_at = now
+        self._ticked_at = self._clock_sealed_at = self._clock_recorded_at = now
         self._take_over(now, specs, loaded)
 
     @property
@@ -148,17 +150,24 @@ class Controller:
         news = self.planner.pending or self._roll_calls.pending or self.machines.needs_step
         return news or self._store_request_ended or self.outbox.pending
 
-    def committed(self) -> None:
-        """The last batch's steps are in the records."""
+    def committed(self, clock_recorded_at: float | None = None) -> None:
+        """The last batch's steps are in the records, and so is its time, unless the driver gives an earlier one."""
+        self._clock_recorded_at = self._clock_sealed_at = clock_recorded_at or self._clock_sealed_at
         self.outbox.committed()
 
     def is_recorded(self, now: float, job: str) -> bool:
         """Whether this job's state may be shown without waiting for a commit. A late tick may hide a pause."""
-        return self.detector.is_fresh(now) and self.outbox.is_recorded(job) and self.outbox.is_recorded(PULSE)
+        is_fresh = self._is_fresh(now, self._clock_recorded_at)
+        return is_fresh and self.outbox.is_recorded(job) and self.outbox.is_recorded(PULSE)
 
     def is_being_recorded(self, now: float, job: str) -> bool:
         """Whether a job that is not `is_recorded` may be shown as soon as the batch under way is committed."""
-        return self.detector.is_fresh(now) and self.outbox.is_sealed(job) and self.outbox.is_sealed(PULSE)
+        is_fresh = self._is_fresh(now, self._clock_sealed_at)
+        return is_fresh and self.outbox.is_sealed(job) and self.outbox.is_sealed(PULSE)
+
+    def _is_fresh(self, now: float, clock_at: float) -> bool:
+        """After an outage, meters go on from one pulse past the recorded clock, so no later reading may be shown."""
+        return self.detector.is_fresh(now) and (now - clock_at <= PULSE_S or not self.ledger.machines)
 
     def machine_report(self, now: float, name: str, report: MachineReport) -> bool:
         """`name` is what the link proved. False unless the sender is this machine's agent, and is to be answered."""
@@ -265,6 +274,7 @@ class Controller:
         if job.ended and job.id in self.active:
             del self.active[job.id], self._runtimes[job.id]
             self._launch_specs.pop(job.full_id, None)
+            self.keys.answer_cancellations(job, lambda: self._describe(now, job)[0])
             self.archiver.keep(job, now)
             self.storage.measure_soon(job)
         elif not job.ended and job.id not in self.active:
@@ -316,6 +326,7 @@ class Controller:
     def stepping(self, now: float, unread_since: float = math.inf) -> Work[Batch]:
         """`step`, in slices. Between them the driver may read the state and call `detector.awake`, but nothing else."""
         self.detector.set_backlog(unread_since)
+        self._clock_sealed_at = now
         if now - self._ticked_at > 2 * self.tick_s:
             self.tick(now, unread_since)
         yield from self._close_roll_calls(now)

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from itertools import islice
 
 from ebbtide.control.core.outbox import Outbox
-from ebbtide.control.core.store_requests import DeleteKeys, ListUnneeded, Outcome, Unneeded
+from ebbtide.control.core.store_requests import DeleteKeys, Failed, ListUnneeded, Outcome, Unneeded
 
 RETRY_S = 5.0
 _AT_ONCE = 4
@@ -26,6 +26,7 @@ class GarbageCollector:
         self._waiting: dict[str, tuple[float, int | None]] = {}  # when each is due, and its `keep_from`
         self._in_flight: dict[str, ListUnneeded] = {}
         self._paused_until = -math.inf
+        self.denial: str | None = None  # why the store did not allow the last deletion
 
     def add(self, job: str, keep_from: int | None, due_at: float) -> None:
         """Queues the job's checkpoints before iteration `keep_from`, or all its objects if that is None."""
@@ -53,6 +54,7 @@ class GarbageCollector:
             self._outbox.request(DeleteKeys(outcome.keys, listing, outcome.kept_bytes))
             return
         del self._in_flight[listing.job]
+        self.denial = outcome.error if isinstance(outcome, Failed) and outcome.is_denied else None
         if isinstance(outcome, Unneeded):
             self._collected(now, listing.job, outcome.kept_bytes)
         elif isinstance(request, DeleteKeys) and outcome is None:

@@ -113,6 +113,7 @@ class Job:
         self._ignores_room = False  # its owner has ended that wait
         self._inherited_attempt = record.term if record.term_began_at is not None else None  # from an earlier leader
         self._saved_while_stopping = False  # but it had run past that checkpoint
+        self._saved_at: float | None = None  # under this leader
         self._expected_bytes = 0  # of its first checkpoint
         # The rest describes the current attempt, and is cleared when the attempt ends.
         self.phase: Phase | None = None
@@ -420,11 +421,12 @@ class Job:
     def may_wait_for_room(self, now: float) -> bool:
         """Whether the job is queued, or could go back to the queue at little cost."""
         record = self.record
-        if self._ignores_room or record.saved is not None or record.term == self._inherited_attempt:
+        if self._ignores_room or (record.term == self._inherited_attempt and self._saved_at is None):
             return False
-        is_young = self.attempt_s(now) < self.context.tuning.suspend_s and self.phase != "finishing"
-        has_just_begun = record.state == "running" and is_young and self.search.is_current(now)
-        return record.state == "queued" or (has_just_begun and self._expected_bytes > 0)
+        unsaved_s = min(self.attempt_s(now), now - (self._saved_at or 0.0))
+        loses_little = unsaved_s < self.context.tuning.suspend_s and self.phase != "finishing"
+        may_go_back = record.state == "running" and loses_little and self.search.is_current(now)
+        return record.state == "queued" or (may_go_back and self.checkpoint_bytes > 0)
 
     def wait_for_room(self, now: float, reason: str | None) -> None:
         """Keeps the job queued, or with None lets it start. A job that runs gives up its attempt."""
@@ -437,6 +439,9 @@ class Job:
             self._outbox.mark_changed(self.id)
             self.context.request_pass()
         self.room_wait = reason
+        if not reason and self.record.admitted_bytes != self.checkpoint_bytes:
+            self.record.admitted_bytes = self.checkpoint_bytes
+            self.save()
 
     def _claim_facts(self, now: float) -> dict[str, float]:
         """For the audit, which checks that no claim is cut below both of these."""
@@ -551,7 +556,7 @@ class Job:
             record.saved = ref.iteration
             self._reset_backoff()
         record.iteration = max(record.iteration, ref.iteration)
-        self._left_for_store = 0
+        self._left_for_store, self._saved_at = 0, now
         self._outbox.note("resaved" if again else "saved", job=self.id, **structs.asdict(ref))
         self.save()
         if ref.final:
@@ -901,7 +906,7 @@ class Job:
         record, why = self.record, "resumed on request"
         record.limits, self._retry_at, self.awaits_code = limits, 0.0, False
         if self.room_wait:
-            self.room_wait, self._ignores_room = None, True
+            self.room_wait, self._ignores_room, record.admitted_bytes = None, True, self.checkpoint_bytes
         if new_arithmetic:
             record.arithmetic = ""
             self.log.event(now, "resume", "its owner lets it go on with machines that compute differently")

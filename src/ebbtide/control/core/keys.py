@@ -1,19 +1,24 @@
 """Idempotency keys, and the fate of each scaling request. A key is written atomically with its request's effect."""
 
 import re
+from collections import defaultdict
+from collections.abc import Callable
 from itertools import islice
 from typing import Literal
 
+import msgspec
 from msgspec import structs
 
+from ebbtide.control.core.ages import Ages
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import KeyRecord
 from ebbtide.control.settings import Tuning
-from ebbtide.protocol.api import ScaleStatus
+from ebbtide.protocol.api import JobStatus, JobSummary, ScaleStatus
 
 KEPT_S = 7 * 86400.0  # or `retain_s`, if that is shorter. A submission's key counts for as long as its job exists
 SUBMIT = "submit"  # the action of every submission. Its job holds the rest of the request
+_CANCEL = "cancel "  # begins the action of every cancellation
 _DRAWN = re.compile("[0-9a-f]{24}")  # by a client, for the tries of one call
 _EXPIRED_A_TICK = 100
 
@@ -21,11 +26,16 @@ _EXPIRED_A_TICK = 100
 class Keys:
     """Remembers each request's key and outcome, so that a repeated request takes effect at most once."""
 
-    def __init__(self, outbox: Outbox, tuning: Tuning, records: dict[str, KeyRecord]) -> None:
+    def __init__(self, outbox: Outbox, tuning: Tuning, ages: Ages, records: dict[str, KeyRecord]) -> None:
+        self._ages = ages
         self._outbox = outbox
         self._tuning = tuning
         self.known = dict(sorted(records.items(), key=lambda item: item[1].at))
         self._submitted: dict[str, None] = {}  # the expired keys that users chose for submissions, oldest first
+        self._cancelling = defaultdict[str | None, list[str]](list)  # by job, the cancellations that wait for a save
+        for key, record in self.known.items():
+            if _is_cancelling(record):
+                self._cancelling[record.job].append(key)
 
     def has_made_job(self, key: str) -> bool:
         """Known even if the job is missing from the archive."""
@@ -35,6 +45,8 @@ class Keys:
         """`group` is the write group of the request's effect, if it has one."""
         if about:
             record.job, record.incarnation = about.id, about.submitted.incarnation
+        if about and not about.ended and record.action.startswith(_CANCEL):
+            self._cancelling[about.id].append(key)
         self.known[key] = record
         self._outbox.write(group or f"keys/{key}", f"keys/{key}", record)
         self._outbox.note("request", key=key, action=record.action, job=record.job)
@@ -74,6 +86,14 @@ class Keys:
         self._outbox.mark_changed(job.id)
         job.log.decision(now, "request", f"the request for {request.workers} workers was {state}: {reason}")
 
+    def answer_cancellations(self, job: Job, summarise: Callable[[], JobSummary]) -> None:
+        """A cancellation is answered once its job has ended, so that is the answer to keep for a repeat."""
+        for key in self._cancelling.pop(job.id, ()):
+            if (record := self.known.get(key)) and record.job == job.id and _is_cancelling(record):
+                answer = msgspec.msgpack.decode(record.answer, type=JobStatus)
+                record.answer = msgspec.msgpack.encode(structs.replace(answer, **structs.asdict(summarise())))
+                self._outbox.write_last(f"keys/{key}", record)
+
     def expire(self, now: float) -> None:
         kept_s = min(self._tuning.retain_s or KEPT_S, KEPT_S)
         for key in list(
@@ -84,7 +104,7 @@ class Keys:
                 self._outbox.write_last(f"keys/{key}", None)
         for _ in range(min(_EXPIRED_A_TICK, len(self.known))):
             key, record = next(iter(self.known.items()))
-            if now - record.at < kept_s and len(self.known) <= self._tuning.max_keys:
+            if self._ages.age_s(now, record.at) < kept_s and len(self.known) <= self._tuning.max_keys:
                 return
             del self.known[key]
             if record.scale and record.scale.state == "queued":
@@ -93,3 +113,8 @@ class Keys:
                 self._submitted[key] = None
             else:
                 self._outbox.write_last(f"keys/{key}", None)
+
+
+def _is_cancelling(record: KeyRecord) -> bool:
+    is_cancellation = record.action.startswith(_CANCEL) and bool(record.answer)
+    return is_cancellation and msgspec.msgpack.decode(record.answer)["state"] == "suspending"

@@ -97,6 +97,7 @@ class JobRecord(Record):
     restore: CheckpointRef | None = None  # where this attempt begins
     checkpoints: list[CheckpointRef] = []  # the newest two that are not known to be damaged, oldest first
     missing: CheckpointRef | None = None  # the newest one that was given up as missing, until the job passes it
+    admitted_bytes: int = 0  # the size of its checkpoints when the store was last found to have room for them
     unsearched: int | None = None  # an attempt that was stopped while the store could not be searched for its work
     returns: int = 0  # how often it has gone forward again to such a checkpoint
     kept_output: dict[int, bytes] = {}  # by iteration: the `output_links` of checkpoints that were given up as damaged
@@ -245,7 +246,7 @@ class BillRecord(Record):
 
 
 class ClusterRecord(Record):
-    """`Machines` owns the first three fields, `Accounts` the fourth, and `SaveBudget` the rest."""
+    """`Machines` owns the first three fields, `Accounts` the fourth, `SaveBudget` the next two, and `Ages` the last."""
 
     max_machines: int | None = None  # None: as the settings say
     spare_machines: int | None = None
@@ -253,6 +254,7 @@ class ClusterRecord(Record):
     expired_fixed_minutes: float = 0.0
     save_interval_s: float = 0.0  # the least that the checkpoint store has room for
     deleted_bytes: dict[int, int] = {}  # by Unix time: checkpoints whose space the store has yet to free
+    gaps: list[tuple[float, float]] = []  # the start and length of each long time with no leader
 
 
 class ClockRecord(Record):

@@ -15,6 +15,7 @@ from ebbtide.base.job_ids import full_id, incarnation_of, plain_id
 from ebbtide.control.archive.formats import Entry, ErasedRecord, ErasingRecord
 from ebbtide.control.core.accounts import Accounts
 from ebbtide.control.core.agents import LingeringTasks
+from ebbtide.control.core.ages import Ages
 from ebbtide.control.core.archiver import LINGER_S, Archiver
 from ebbtide.control.core.garbage import RETRY_S, GarbageCollector
 from ebbtide.control.core.job import Job
@@ -36,6 +37,7 @@ class Retention:
         self,
         outbox: Outbox,
         tuning: Tuning,
+        ages: Ages,
         archiver: Archiver,
         accounts: Accounts,
         lingering: LingeringTasks,
@@ -48,6 +50,7 @@ class Retention:
         self.late_writes = LateWrites(outbox, erased)
         self._outbox = outbox
         self._tuning = tuning
+        self._ages = ages
         self._archiver = archiver
         self._accounts = accounts
         self._lingering = lingering
@@ -114,7 +117,7 @@ class Retention:
         return self._archiver.totals.jobs + len(self._archiver.ended) - (self._tuning.max_ended_jobs or math.inf)
 
     def _is_old(self, now: float, ended_at: float) -> bool:
-        return now >= ended_at + (self._tuning.retain_s or math.inf)
+        return self._ages.age_s(now, ended_at) >= (self._tuning.retain_s or math.inf)
 
     def _is_quiet(self, now: float, job: str) -> bool:
         """Whether nothing can write an object of this deleted job any more."""

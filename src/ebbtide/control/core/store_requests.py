@@ -17,6 +17,7 @@ class Failed(Struct, frozen=True):
     error: str
     damaged: bool = False  # something that it had to read is lost for good
     is_down: bool = False  # the whole store cannot be read; only `Adopt` finds this out
+    is_denied: bool = False  # the store does not allow it
 
 
 class Usage(Struct, frozen=True):

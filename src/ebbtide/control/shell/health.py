@@ -10,6 +10,10 @@ from ebbtide.store.blobs import DirectorySpec
 from ebbtide.store.records import Records, SqliteSpec
 
 _CHECK_EVERY_S = 1.0
+_REAPER_CHECKS = 30
+_NO_REAPER = (
+    "the reaper is down or cannot reach this controller; with no leader, only it ends machines that fail to boot"
+)
 
 log = logging.getLogger(__name__)
 
@@ -19,6 +23,8 @@ class Health:
 
     def __init__(self, settings: Settings, records: Records) -> None:
         self.refusal: str | None = None  # why this controller gave up its last leader term before it began
+        self.members_up: dict[str, bool] = {}  # of the replicated stores
+        self._checks_without_reaper = 0  # counted, and not timed, so that a pause of this process blames nobody
         self._warnings: dict[str, str] = {}
         self._settings = settings
         self._records = records
@@ -39,6 +45,16 @@ class Health:
     def why_not_leading(self) -> str:
         name, trouble = self._settings.name, self._records.trouble or self.refusal
         return "; ".join([f"{name} cannot lead: {trouble}" if trouble else f"{name} is a standby", *self.warnings])
+
+    def heard_reaper(self) -> None:
+        self._checks_without_reaper = 0
+
+    async def watch_reaper(self) -> None:
+        """The reaper asks every controller about its machines every few seconds."""
+        while True:
+            await asyncio.sleep(_CHECK_EVERY_S)
+            self._checks_without_reaper += 1
+            self.warn("reaper", _NO_REAPER if self._checks_without_reaper > _REAPER_CHECKS else None)
 
     async def watch_disks(self) -> None:
         """Keeps `warnings` up to date until it is cancelled."""

@@ -51,6 +51,8 @@ def application(
 
     async def get_health(request: web.Request) -> web.Response:
         leader = current_leader()
+        if "machines" in request.query:
+            health.heard_reaper()
         number = leader.core.outbox.leader if leader else None
         machines = leader.core.machines.lately_up(leader.now()) if leader and "machines" in request.query else []
         came_up = list(map(api.machine_digest, machines))
@@ -63,7 +65,7 @@ def application(
             if leader
             else ()
         )
-        return web.Response(body=metrics.render(timings, *shown), headers={"Content-Type": CONTENT_TYPE_LATEST})
+        return web.Response(body=metrics.render(timings, health, *shown), headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     def as_leader(route: Route) -> Handler:
         async def handle(request: web.Request) -> web.StreamResponse:

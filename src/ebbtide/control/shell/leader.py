@@ -246,7 +246,7 @@ class LeaderTerm:
                 with self._timings.commit.time():
                     await self._leadership.commit(*batch.steps)
                 self._timings.written.inc(sum(len(value or b"") for step in batch.steps for value in step.values()))
-            self.core.committed()
+            self.core.committed(recorded_at)
             await in_slices(self._release(batch, handoffs))
             if self.core.pending:
                 self._woken.set()

@@ -9,6 +9,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from ebbtide.control.core.controller import Controller
+from ebbtide.control.shell.health import Health
 from ebbtide.protocol.api import ENDED, Fleet, JobState
 from ebbtide.scheduler.ledger_records import State
 
@@ -84,6 +85,20 @@ class _State(Collector):
             yield CounterMetricFamily(f"ebbtide_{name}", text, value)
 
 
+class _Troubles(Collector):
+    """What `/health` warns of, for alerts. A standby has these too."""
+
+    def __init__(self, health: Health) -> None:
+        self._health = health
+
+    def collect(self) -> Iterator[Metric]:
+        yield GaugeMetricFamily("ebbtide_warnings", "Warnings in /health", len(self._health.warnings))
+        members = GaugeMetricFamily("ebbtide_store_member_up", "Whether a store's member serves", labels=["member"])
+        for name, is_up in self._health.members_up.items():
+            members.add_metric([name], is_up)
+        yield members
+
+
 def _by_state(name: str, text: str, counts: dict[str, int]) -> Metric:
     family = GaugeMetricFamily(name, f"{text} by state", labels=["state"])
     for state, count in counts.items():
@@ -91,5 +106,7 @@ def _by_state(name: str, text: str, counts: dict[str, int]) -> Metric:
     return family
 
 
-def render(timings: Timings, core: Controller | None = None, fleet: Fleet | None = None, reports: int = 0) -> bytes:
-    return generate_latest(timings.registry) + generate_latest(_State(core, fleet, reports))
+def render(
+    timings: Timings, health: Health, core: Controller | None = None, fleet: Fleet | None = None, reports: int = 0
+) -> bytes:
+    return b"".join(map(generate_latest, (timings.registry, _Troubles(health), _State(core, fleet, reports))))

@@ -5,7 +5,6 @@ store that is empty, unmounted or another cluster's is waited for, and is never 
 """
 
 import asyncio
-import contextlib
 import logging
 from collections.abc import Mapping
 from itertools import islice
@@ -96,11 +95,12 @@ class Ownership:
             except (BlobsError, OSError):  # whoever needs the store reports the outage
                 pass
             self._health.warn("archive", core.archiver.warning)
+            self._health.warn("machines", core.agents.warning)
             await asyncio.sleep(pause_s)
 
     def end_term(self) -> None:
         """Lifts the warnings, since only a leader keeps them up to date."""
-        for subject in "records", "mark", "archive":
+        for subject in "records", "mark", "archive", "machines":
             self._health.warn(subject, None)
 
     async def _check_may_claim(self, owner: OwnerRecord, records: Mapping[str, bytes]) -> None:
@@ -110,9 +110,17 @@ class Ownership:
             raise RecordsError(f"the record store is that of another cluster, {owner.deployment}. {_WAY_OUT}")
         # An SQLite store is made with the cluster, but a new etcd looks like one that has lost everything.
         if not records and isinstance(self._settings.records, EtcdSpec):
-            with contextlib.suppress(TimeoutError):
-                if await asyncio.wait_for(self._is_marked(), _CHECK_EVERY_S):
-                    raise RecordsError(f"etcd is empty, though this cluster has run before. {_WAY_OUT}")
+            check = asyncio.to_thread(marks.check_mark, self._blobs, self._settings.deployment)
+            try:
+                await asyncio.wait_for(check, _CHECK_EVERY_S)
+            except UnmarkedError:
+                return
+            except (BlobsError, TimeoutError) as error:
+                raise RecordsError(
+                    "etcd is empty, and only the checkpoint store can tell whether this cluster is new: "
+                    f"{str(error) or 'it does not answer'}"
+                ) from None
+            raise RecordsError(f"etcd is empty, though this cluster has run before. {_WAY_OUT}")
 
     async def _is_marked(self) -> bool:
         try:

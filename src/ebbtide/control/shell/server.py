@@ -18,6 +18,7 @@ from ebbtide.cloud.provider import Provider
 from ebbtide.cloud.spec import ProviderSpec, open_provider
 from ebbtide.control.core.failure_detector import TICK_S, Resignation
 from ebbtide.control.settings import Settings
+from ebbtide.control.shell import services
 from ebbtide.control.shell.background import Resources
 from ebbtide.control.shell.clock import CloudClock
 from ebbtide.control.shell.health import Health
@@ -27,7 +28,7 @@ from ebbtide.control.shell.metrics import Timings
 from ebbtide.control.shell.ownership import Ownership
 from ebbtide.store import sqlite
 from ebbtide.store.blobs import open_blobs
-from ebbtide.store.records import DeposedError, Leadership, Records, RecordsError, SqliteSpec, open_records
+from ebbtide.store.records import DeposedError, EtcdSpec, Leadership, Records, RecordsError, SqliteSpec, open_records
 from ebbtide.transport import link
 from ebbtide.transport.acceptor import Acceptor, HandshakeQueue
 from ebbtide.transport.authority import Authority
@@ -73,7 +74,13 @@ async def serve(
         resources = Resources(settings, authority, provider, cloud_clock, blobs, history, HandshakeQueue())
         health, timings = Health(settings, records), Timings()
         candidate = _Candidate(resources, records, timings, health, Ownership(settings, blobs, health, accept_loss))
-        stack.callback(asyncio.create_task(health.watch_disks()).cancel)
+        watches = [health.watch_disks(), services.watch_checkpoint_store(blobs, health)]
+        if isinstance(settings.records, EtcdSpec):
+            watches.append(services.watch_store_members(settings.store_members, settings.records, health))
+        if settings.has_reaper:
+            watches.append(health.watch_reaper())
+        for watch in watches:
+            stack.callback(asyncio.create_task(watch).cancel)
 
         identity = authority.issue(CONTROLLER, list(dict.fromkeys([api_host, *settings.hosts])))
         links = link.Server(

@@ -32,6 +32,7 @@ from ebbtide.runtime.coordinator.claim import JobClaim
 from ebbtide.runtime.coordinator.fences import Fences
 from ebbtide.runtime.coordinator.handoff import Wave
 from ebbtide.runtime.coordinator.holds import Hold, Holds, Purpose, Stage
+from ebbtide.runtime.coordinator.limit import Limit
 from ebbtide.runtime.coordinator.meter import Meter
 from ebbtide.runtime.coordinator.notices import Notices
 from ebbtide.runtime.coordinator.program import DEADLOCK_S, DEADLOCK_STATUS, SHORTEST_ROUND_S, ProgramRun
@@ -60,8 +61,7 @@ class Coordinator:
         self._task, self._attempt, self._stall_s = order.task, order.term, spec.stall_s
         self._directive: Directive | None = None
         self._created_at = self._directive_heard_at = now
-        self._is_past_limit = False  # on time or cost, with no controller there to suspend the job
-        self._owes_checkpoint = False  # of the work up to that limit
+        self._limit = Limit()
         self._held_at: int | None = None  # the iteration whose `Go` is held back
         self._has_processes, self._is_program = spec.runtime == "processes", spec.program is not None
         self._final_refusals = 0
@@ -90,7 +90,7 @@ class Coordinator:
         if not self.live or self.rounds.current is None:
             return False
         iteration_s, *_ = self._meter.model.waits_s
-        return not self._is_past_limit and not self._watchdog.overdue(iteration_s)
+        return self._limit.renews_leases and not self._watchdog.overdue(iteration_s)
 
     @property
     def runs_on(self) -> bool:
@@ -324,7 +324,8 @@ class Coordinator:
     # The iterations.
 
     def _schedule_or_hold(self, now: float, iteration: int) -> None:
-        if iteration > 0 and (self._plan_hold(now, iteration) if self._has_processes else self._is_suspending(now)):
+        will_stop = self._is_suspending(now) or self._limit.holds_job
+        if iteration > 0 and (self._plan_hold(now, iteration) if self._has_processes else will_stop):
             self._held_at = iteration
         else:
             self._schedule(now, iteration)
@@ -337,7 +338,8 @@ class Coordinator:
         """Saves once the blocks stand still, or lets them go on if no suspension is to follow."""
         checkpointer, members = self.checkpointer, self.reconfig.layout.members
         stands = self.rounds.iteration == iteration
-        if not self._is_suspending(now) or (checkpointer.all_recorded and checkpointer.has_stored(iteration)):
+        will_stop = self._is_suspending(now) or self._limit.holds_job
+        if not will_stop or (checkpointer.all_recorded and checkpointer.has_stored(iteration)):
             self._held_at = None
             self._schedule(now, iteration)
             if stands:
@@ -366,11 +368,11 @@ class Coordinator:
         layout = reconfig.layout
         if layout.epoch.coordinator == self._task:
             if not self._has_processes and self._is_checkpoint_due(now, iteration, old.members):
-                self._owes_checkpoint = False
+                self._limit.owes_checkpoint = False
                 save = checkpointer.order(iteration, old.members, leavers=self._leavers(old.members))
             self.rounds.open(iteration, Round(layout, disturbed=bool(epoch or save or was_held)))
         tasks = sorted({*old.members, *layout.members}) if epoch else old.members
-        save_soon, serving = checkpointer.near(now), not self._is_past_limit and not self._program.is_quiet
+        save_soon, serving = checkpointer.near(now), self._limit.renews_leases and not self._program.is_quiet
         go = peer.Go(iteration, layout.epoch.number, epoch, save, save_soon=save_soon, serving=serving)
         self._out.append(Send(tasks, self._claim.with_priority(go, now, self._meter.model, len(layout.members))))
 
@@ -383,7 +385,7 @@ class Coordinator:
         staying = {*pending.workers, pending.coordinator} if pending else tasks
         due |= self._notices.calls_for_save(now, tasks, staying, checkpointer.copied_at, checkpointer.store_s)
         may_save = iteration > 0 and checkpointer.may_begin and not checkpointer.has_stored(iteration)
-        return directive is not None and may_save and (due or self._owes_checkpoint)
+        return directive is not None and may_save and (due or self._limit.owes_checkpoint)
 
     def _give_up_late_checkpoint(self, now: float) -> None:
         """Gives up the checkpoint in progress, if that alone ties the job to a machine which is about to end."""
@@ -517,13 +519,16 @@ class Coordinator:
         if hold.wave:
             is_wanted, may_begin = hold.wave.handoff is reconfig.handoff, True
         else:
-            is_wanted = is_suspending or checkpointer.may_begin
+            is_wanted = (
+                is_suspending or checkpointer.may_begin or (hold.stage is Stage.SAVING and self._limit.holds_job)
+            )
             may_begin = checkpointer.all_recorded or not is_suspending
         if is_wanted := is_wanted and not self._program.abort:
             self._holds.advance(now, stands and may_begin and not reconfig.unacknowledged)
             if hold.stage is Stage.CAPTURED and not hold.wave:
                 self._save_captured(now, hold)
-            awaits_record = hold.stage is Stage.SAVING and is_suspending and not checkpointer.all_recorded
+            will_stop = is_suspending or self._limit.holds_job
+            awaits_record = hold.stage is Stage.SAVING and will_stop and not checkpointer.all_recorded
             hold.was_suspended |= awaits_record
             if hold.stage in (Stage.PLANNED, Stage.CAPTURING) or awaits_record:
                 return
@@ -539,7 +544,7 @@ class Coordinator:
 
     def _save_captured(self, now: float, hold: Hold, stopped: bool = False) -> None:
         checkpointer, kind = self.checkpointer, peer.SaveFinalStates if stopped else peer.SaveStates
-        hold.stage, self._owes_checkpoint = Stage.SAVING, False
+        hold.stage, self._limit.owes_checkpoint = Stage.SAVING, False
         save = checkpointer.order(hold.iteration, hold.layout.members, stopped)
         checkpointer.reach(now, self._meter.model.snapshot())
         orders = checkpointer.share_out(save, hold.layout, self._directive.keep_from if self._directive else 0)
@@ -605,9 +610,8 @@ class Coordinator:
         controller_away = now - self._directive_heard_at > CONTROLLER_AWAY_S
         from_start = self._directive is not None and self._directive.limit_from_start
         used_s = now - self._created_at if from_start else self._reporter.running_s(now) or 0.0
-        is_past = controller_away and limit_s is not None and used_s >= limit_s
-        self._owes_checkpoint |= is_past and not self._is_past_limit
-        self._is_past_limit = is_past
+        left_s = limit_s - used_s if controller_away and limit_s is not None else math.inf
+        self._limit.update(left_s, self._meter.iteration_s, self.checkpointer.store_s)
 
     def _check_progress(self, now: float) -> None:
         current, iteration = self.rounds.current, self.rounds.iteration

@@ -99,8 +99,11 @@ async def delete(call: Call) -> api.Deletion:
     """Reads only the job's catalogue entry, so that a job whose own objects are damaged can still be deleted."""
     key, wait_s, commands, retention = call.key, call.wait_s, call.leader.commands, call.core.retention
     job = await call.resolve([call.name], lambda now, found: commands.delete(now, key, call.name, *found.values()))
-    await call.leader.until(job, lambda: not retention.has_objects(job), wait_s)
-    return api.Deletion(job, erased=not retention.has_objects(job))
+    await call.leader.until(
+        job, lambda: not retention.has_objects(job) or bool(retention.erasures.denial), wait_s, every_s=1.0
+    )
+    erased = not retention.has_objects(job)
+    return api.Deletion(job, erased, None if erased else retention.erasures.denial)
 
 
 async def _apply(call: Call, change: Callable[[float], T]) -> T:

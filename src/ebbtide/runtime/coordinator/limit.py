@@ -1,0 +1,30 @@
+"""Keeps a job to its limit on time or cost while no controller is there to suspend it.
+
+At the limit the job saves, and then stands still. A machine stays on for `ABANDONED_S` after the last renewal of its
+lease, so the job stops renewing leases that long before it will have saved.
+"""
+
+import math
+
+from ebbtide.protocol.control import ABANDONED_S
+
+SAVE_S = 20.0  # allowed for the last checkpoint, besides its iterations and twice the time that the one before took
+
+
+class Limit:
+    """How near the job is to its limit. A controller that is heard enforces the limit itself."""
+
+    def __init__(self) -> None:
+        self.owes_checkpoint = False  # of the work up to the limit
+        self.renews_leases = True
+        self._left_s = math.inf
+
+    @property
+    def holds_job(self) -> bool:
+        return self._left_s <= 0 and not self.owes_checkpoint
+
+    def update(self, left_s: float, iteration_s: float, store_s: float) -> None:
+        """`left_s` is infinite if there is no limit, or there is a controller."""
+        self.owes_checkpoint |= left_s <= 0 < self._left_s
+        self._left_s = left_s
+        self.renews_leases = left_s > max(ABANDONED_S - SAVE_S - 3 * iteration_s - 2 * store_s, 0)
