@@ -9,7 +9,7 @@ from ebbtide.job.spec import Ending, Program
 from ebbtide.runtime.actions import OrderRanks, Send
 from tests.runtime.stage import Stage
 from tests.sim.model_ranks import Habits, RankWorkerShell
-from tests.sim.ring import Ring, by_rank
+from tests.sim.ring import Ring, expected_printout, stored_printout
 from tests.sim.tasks import published
 
 KINDS = "python", "program"
@@ -60,7 +60,8 @@ class RankStage(Stage):
         result, outputs = published(self.checkpoints, self.saved)
         assert result == expected.result
         emitted = [(one.iteration, one.block, one.value) for one in expected.outputs]
-        assert by_rank(outputs) == by_rank(emitted) if self.spec.program else outputs == emitted
+        assert outputs == ([] if self.spec.program else emitted)
+        assert stored_printout(self.checkpoints, self.saved) == expected_printout(emitted)
 
     def _spec(self, workers, stall_s):
         program = Program(["ring"]) if self.job.model == "program" else None

@@ -6,8 +6,8 @@ from ebbtide.job.spec import Ending
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
 from ebbtide.runtime.coordinator.program import DEADLOCK_STATUS
-from ebbtide.store.published import Published
 from tests.rank_worker.stage import RankStage, reference
+from tests.sim.ring import expected_printout, stored_printout
 
 
 def doomed(fate, rank=2, step=73, **options):
@@ -31,9 +31,8 @@ def test_the_statuses_of_ranks_that_end_in_good_order_are_ored():
 def test_an_abort_ends_the_job_with_its_code_and_its_output_is_kept():
     stage = doomed(ranks.Aborted(7, "rank 2 called MPI_Abort"))
     assert ending_of(stage) == Ending(7, "rank 2 called MPI_Abort")
-    emitted = Published(stage.checkpoints, stage.checkpoints.manifest(stage.saved), {}).emitted()
-    expected = [one.value for one in reference(6, 200).outputs if one.block == 2 and one.iteration < 73]
-    assert [one.value.load() for one in emitted if one.block == 2] == expected
+    emitted = [(one.iteration, one.block, one.value) for one in reference(6, 200).outputs if one.iteration < 73]
+    assert stored_printout(stage.checkpoints, stage.saved)[2] == expected_printout(emitted)[2]
 
 
 @pytest.mark.parametrize("moment", [peer.Ready, ranks.Capture, peer.Held, ranks.Pack, ranks.Attach, peer.Succeed])

@@ -15,7 +15,7 @@ def has_socket(shell, rank, capture):
 
 
 def kinds_in(stage, ref):
-    return {extent.kind for extent in stage.checkpoints.manifest(ref).extents}
+    return {extent.kind for extent in stage.checkpoints.manifest(ref).extents} - {"position"}
 
 
 @pytest.mark.parametrize(
@@ -59,7 +59,9 @@ def test_final_states_without_images_are_never_offered_for_a_job_to_go_on_from()
 
 def test_a_job_that_breaks_in_its_result_takes_no_step_again():
     stage = RankStage("python", iterations=30)
-    stage.before(ranks.Conclude, lambda task: task.kill())
+    paused = stage.before(ranks.Conclude, lambda task: task.pause())
+    assert stage.run(until=lambda: paused and stage.saved)
+    paused[0].kill()
     stage.finish_right()
     assert stage.term == 2 and {note["term"] for note in stage.notes("computed")} == {1}
 

@@ -14,7 +14,7 @@ from ebbtide.protocol.api import ENDED, ScaleStatus, job_id
 from ebbtide.scheduler import ledger_records as pool
 from ebbtide.store.checkpoint import CheckpointStore
 from tests.sim.model_ranks import is_consistent
-from tests.sim.ring import Ring, by_rank
+from tests.sim.ring import Ring, expected_printout, stored_printout
 from tests.sim.tangle import Tangle
 from tests.sim.tasks import MemoryBlobs, TaskShell, published
 
@@ -204,11 +204,9 @@ class Judge:
             demand(result == right.result, "%s has the wrong result", name)
             since = job.origin.iteration if job.origin else -1
             emitted = [(one.iteration, one.block, one.value) for one in right.outputs if one.iteration >= since]
-            demand(
-                by_rank(outputs) == by_rank(emitted) if spec.program else outputs == emitted,
-                "%s published the wrong output",
-                name,
-            )
+            demand(outputs == ([] if spec.program else emitted), "%s published the wrong output", name)
+            if spec.runtime == "processes":
+                demand(stored_printout(checkpoints, final) == expected_printout(emitted), "%s has the wrong log", name)
         demand(self.jobs.keys() == self.world.client.jobs.keys(), "the jobs are not those submitted")
 
     def _check_room(self, machine, verb, tasks):

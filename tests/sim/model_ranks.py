@@ -294,7 +294,9 @@ class ModelRanks:
             memory.step, memory.has_sent, memory.busy_s = step + 1, False, memory.busy_s + cost_s
             self._timings[rank] += cost_s
             if ring.emits(rank, step):
-                self._tell(ranks.Published(Emitted(self.shell.core.iteration, rank, values.dumps(memory.x))))
+                self._tell(ranks.Printed(rank, 1, b"%r\n" % memory.x))
+            if ring.emits(rank, step) and self.job.model != "program":
+                self._tell(ranks.Published(Emitted(step, rank, values.dumps(memory.x))))
             if self._permits.pop(rank, None) is not None:
                 self._tell(ranks.Stepped(rank, ring.votes_to_stop(rank, step, self.job.iterations)))
             elif memory.step == self.job.iterations:
@@ -318,7 +320,7 @@ class RankWorkerShell(TaskShell):
         super().__init__(ground, host, order)
         self.speed = 1.0
         self.ranks, self._writer = ModelRanks(self, job, habits), PartWriter(order.term)
-        self.core = RankWorker(order.task, job.model == "program", self.ranks, lambda: self.kernel.now)
+        self.core = RankWorker(order, job.model == "program", self.ranks, lambda: self.kernel.now)
         self.on_message, self.on_damaged = self.core.on_message, self.core.on_damaged
         self.on_store_delayed = self.core.on_store_delayed
 
@@ -329,12 +331,14 @@ class RankWorkerShell(TaskShell):
         match action:
             case actions.OrderRanks(order):
                 self.ranks.order(order)
+            case actions.Show():
+                pass
             case actions.SendPayload():
                 self.send(action.task, peer.Payload(action.head, memoryview(b"".join(action.parts))), lane="bulk")
             case actions.StorePart():
                 self.in_background(lambda: self._store(action))
             case actions.FetchRanks():
-                self.in_background(lambda: self.core.on_fetched(fetch(self.checkpoints, action, lambda call: call())))
+                self.in_background(lambda: self.core.on_fetched(*fetch(self.checkpoints, action, lambda call: call())))
             case _:
                 super().carry_out(action)
 

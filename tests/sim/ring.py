@@ -1,6 +1,9 @@
 """The job that model ranks run. Its answer depends on every rank, message and step."""
 
+from collections import defaultdict
+
 import ebbtide
+from ebbtide.store.printed import read_printed
 
 
 def sources(rank, blocks, step):
@@ -21,9 +24,20 @@ def votes_to_stop(rank, step, iterations):
     return step >= iterations - 1 - rank
 
 
-def by_rank(outputs):
-    """What each rank has published, in order. A program's rounds differ from run to run, so they are left out."""
-    return sorted(((block, value) for _, block, value in outputs), key=lambda output: output[0])
+def expected_printout(outputs):
+    """By rank. Model ranks print whatever `Ring` emits."""
+    lines = defaultdict(bytes)
+    for _, rank, value in outputs:
+        lines[rank] += b"%r\n" % value
+    return lines
+
+
+def stored_printout(checkpoints, ref):
+    lines = defaultdict(bytes)
+    for printout in read_printed(checkpoints, checkpoints.manifest(ref).printed):
+        assert printout.offset == len(lines[printout.rank]), "readers would see a gap or a repeat"
+        lines[printout.rank] += printout.data
+    return lines
 
 
 class Ring(ebbtide.Job):

@@ -52,7 +52,9 @@ class DataCalls:
 
     def digest(self, job: str) -> str:
         """The checksum of a completed job's final state."""
-        return self._saved(job).final(lambda published: published.manifest.digest)
+        manifest = self._saved(job).final(lambda published: published.manifest)
+        self._history.note("result", job=job, digest=manifest.digest, iterations=manifest.iteration)
+        return manifest.digest
 
     def state(self, job: str, block: int) -> Any:
         """The last saved state of one block."""

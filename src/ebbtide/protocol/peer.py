@@ -340,6 +340,7 @@ class Part(_Message, frozen=True):
     files: list[StoredFile] = []  # all that the job has written in this worker's working directory, stored already
     files_s: float = 0.0  # how long copying and storing those took
     trees: list[SavedTree] = []  # in place of `files`, if its ranks are processes
+    digests: list[str] = []  # at a program's end: of those trees, and of each rank's standard output
 
 
 class SaveDelayed(_Message, frozen=True):

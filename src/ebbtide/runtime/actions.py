@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from ebbtide.directory.job_directory import Boundary
+from ebbtide.job.printed import Printout
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.launcher.interface import Order, RankCopy
 from ebbtide.protocol.control import JobReport
@@ -122,6 +123,7 @@ class StorePart:
     copies: Sequence[RankCopy] = ()
     files: list[Boundary] = field(default_factory=list)  # each builds on the one before, and the last one counts
     copy_s: float = 0.0
+    printed: Mapping[int, int] | None = None  # at a program's end: by rank, the checksum of its standard output
 
     @property
     def size(self) -> int:
@@ -129,6 +131,13 @@ class StorePart:
         data = [piece.data for piece in self.pieces]
         data += filter(None, (copy.saved.image.pages if copy.saved else copy.state for copy in self.copies))
         return sum(one.nbytes for one in data)
+
+
+@dataclass(slots=True)
+class Show:
+    """Pass what a rank has printed to the job's live log."""
+
+    printout: Printout
 
 
 @dataclass(slots=True)
@@ -195,5 +204,5 @@ WorkerAction = Send | Stream | Connect | Note | SendPayload | Copy | Store | Sto
 CoordinatorAction = (
     Send | Connect | Note | SendReport | FetchManifest | Commit | WriteMarker | DiscardRolledBack | Sweep
 )
-RankWorkerAction = Send | Connect | Note | SendPayload | OrderRanks | StorePart | FetchRanks
+RankWorkerAction = Send | Connect | Note | SendPayload | OrderRanks | StorePart | Show | FetchRanks
 Action = WorkerAction | RankWorkerAction | CoordinatorAction

@@ -132,6 +132,7 @@ class Manifest(Struct, frozen=True):
     trees: list[SavedTree] = []  # in place of `files`, if its ranks are processes
     trees_before_result: list[SavedTree] | None = None  # of a final checkpoint
     printed: list[Shelf] = []  # all that its ranks had printed, oldest first
+    program_digest: str = ""  # in a program's final checkpoint: of its files and its standard output
 
     @property
     def trees_of_states(self) -> list[SavedTree]:
@@ -171,7 +172,7 @@ class Manifest(Struct, frozen=True):
 
     @property
     def digest(self) -> str:
-        return values.digest([extent.checksum for extent in self.states])
+        return self.program_digest or values.digest([extent.checksum for extent in self.states])
 
     @property
     def output_links(self) -> bytes:
@@ -199,6 +200,7 @@ class Draft(Struct, frozen=True):
     unused_libraries: tuple[str, ...] = ()  # by the workers of this attempt
     files: list[StoredFile] = []
     trees: list[SavedTree] = []
+    program_digest: str = ""
 
 
 class OutputBatch(Struct, frozen=True):
@@ -332,7 +334,11 @@ class CheckpointStore(CheckpointReader):
             earlier = draft.base.trees if draft.final and draft.base and draft.base.states else None
             shelves = self._shelve(blobs, draft, [extent for extent in stored if extent.kind == "printed"])
             manifest = msgspec.structs.replace(
-                manifest, trees=draft.trees, trees_before_result=earlier, printed=shelves
+                manifest,
+                trees=draft.trees,
+                trees_before_result=earlier,
+                printed=shelves,
+                program_digest=draft.program_digest,
             )
             where = self._put_index(blobs, draft.iteration, draft.term, "state", manifest)
         facts = draft.final, draft.stopped, False, manifest.size_bytes, unused

@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from ebbtide.arithmetic.libraries import OPTIONAL, unused_by_both
+from ebbtide.job import values
 from ebbtide.job.spec import ORIGIN_TERM, CheckpointRef
 from ebbtide.protocol.control import SAVE_EVERY_S, Directive
 from ebbtide.protocol.peer import (
@@ -68,6 +69,7 @@ class _Save:
     files_s: float = 0.0
     files: dict[int, list[StoredFile]] = field(default_factory=dict)  # by member
     trees: list[SavedTree] = field(default_factory=list)
+    digests: list[str] = field(default_factory=list)
     pieces: list[Piece] = field(default_factory=list)
     extents: list[Extent] = field(default_factory=list)
 
@@ -277,6 +279,7 @@ class Checkpointer:
         save.pieces += part.pieces
         save.extents += part.extents
         save.trees += part.trees
+        save.digests += part.digests
         save.cpu_s = max(save.cpu_s, part.cpu_s)
         save.files[task], save.files_s = part.files, max(save.files_s, part.files_s)
         save.unused_libraries = unused_by_both(save.unused_libraries, part.unused_libraries)
@@ -307,8 +310,9 @@ class Checkpointer:
         if self.base and self.has_final_states:
             save.extents += (extent for extent in self.base.blocks if extent.kind != "image")
         facts = save.final, save.stopped, save.unused_libraries, self.files.at_boundary(save.iteration, save.files)
-        return Draft(
-            save.iteration, self._attempt, pieces, save.extents, self.base, save.model, *facts, trees=save.trees
+        draft = Draft(save.iteration, self._attempt, pieces, save.extents, self.base, save.model, *facts)
+        return replace(
+            draft, trees=save.trees, program_digest=values.digest(sorted(save.digests)) if save.digests else ""
         )
 
     def marker_written(self, closed: bool) -> None:

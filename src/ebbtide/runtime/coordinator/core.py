@@ -202,7 +202,9 @@ class Coordinator:
         self._review(now)
 
     def on_committed(self, now: float, ref: CheckpointRef, manifest: Manifest) -> None:
-        facts = {"iteration": ref.iteration, "key": ref.key, "final": ref.final, "digest": manifest.digest}
+        # A program's round ends at another place in each attempt, so only its last checkpoint can be compared.
+        digest = manifest.digest if ref.final or not self._is_program else None
+        facts = {"iteration": ref.iteration, "key": ref.key, "final": ref.final, "digest": digest}
         self._out.append(Note("offer", facts))
         ending = self._program.ending if self._is_program and ref.final else None
         ref = structs.replace(ref, running_s=self._reporter.running_s(now), ending=ending)

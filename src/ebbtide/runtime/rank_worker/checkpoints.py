@@ -5,11 +5,16 @@ from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
 
+import msgspec
+
+from ebbtide.job import values
 from ebbtide.launcher.interface import RankCopy, Restore
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import FetchRanks, StorePart
 from ebbtide.store.checkpoint import CheckpointReader, CheckpointStore, Extent, Piece
+from ebbtide.store.chunks import ChunkReader
 from ebbtide.store.images import ImageWriter, SavedRank, StoredImage
+from ebbtide.store.trees import ELSEWHERE, SavedTree
 
 Retry = Callable[[Callable[[], None]], None]
 
@@ -36,33 +41,39 @@ class PartWriter:
         for boundary in part.files:
             trees = boundary.store(checkpoints)
         files_s = time.monotonic() - files_began
-        return peer.Part(part.iteration, extents, pieces, cpu_s, files_s=files_s, trees=trees)
+        digests = []
+        if part.printed is not None:
+            digests = [f"output {rank} {checksum}" for rank, checksum in part.printed.items()]
+            digests += [f"tree {one.rank} {_digest(one, checkpoints.chunks)}" for one in trees if one.rank != ELSEWHERE]
+        return peer.Part(part.iteration, extents, pieces, cpu_s, files_s=files_s, trees=trees, digests=digests)
 
 
-def fetch(reader: CheckpointReader, wanted: FetchRanks, retry: Retry) -> Restore:
-    """`retry` repeats a later read until the store answers: that of a mapped file which this machine lacks."""
+def _digest(tree: SavedTree, reader: ChunkReader) -> str:
+    """Of the names and contents, and not of the times or of where the contents are stored."""
+    entries = sorted((one.path, one.mode, one.target, one.checksums) for one in tree.entries(reader))
+    return values.checksum([msgspec.msgpack.encode(entries)])
+
+
+def fetch(reader: CheckpointReader, wanted: FetchRanks, retry: Retry) -> tuple[Restore, dict[int, memoryview]]:
+    """Also returns how far each rank had printed.
+
+    `retry` repeats a later read until the store answers: that of a mapped file which this machine lacks.
+    """
     go, by_rank = wanted.go, defaultdict[int, list[Extent]](list)
     assert go.restore is not None
     for extent in go.restore:
         by_rank[extent.block].append(extent)
-    if wanted.uses_images:
-        return Restore(
-            [_read_whole(StoredImage(reader, by_rank[rank], rank), rank, retry) for rank in wanted.ranks],
-            go.trees,
-            shares_files=go.shares_files,
-        )
-    pieces = go.pieces or reader.read([extent for extent in go.restore if extent.kind != "image"])
+    kinds = ("position",) if wanted.uses_images else ("position", "state", "variables", "constant")
+    pieces = go.pieces or reader.read([extent for extent in go.restore if extent.kind in kinds])
     data = {(piece.kind, piece.block): piece.data for piece in pieces}
     copies = [
-        RankCopy(
-            rank,
-            state=data["state", rank],
-            variables=data.get(("variables", rank)),
-            constant=data.get(("constant", rank)),
-        )
+        _read_whole(StoredImage(reader, by_rank[rank], rank), rank, retry)
+        if wanted.uses_images
+        else RankCopy(rank, None, data["state", rank], data.get(("variables", rank)), data.get(("constant", rank)))
         for rank in wanted.ranks
     ]
-    return Restore(copies, go.trees, is_inherited=go.new_constants, shares_files=go.shares_files)
+    positions = {rank: piece for (kind, rank), piece in data.items() if kind == "position" and not go.new_constants}
+    return Restore(copies, go.trees, go.new_constants, go.shares_files), positions
 
 
 def _read_whole(stored: StoredImage, rank: int, retry: Retry) -> RankCopy:

@@ -11,10 +11,10 @@ Between two rounds the coordinator may `Hold` the ranks, which drains and captur
 The capture becomes a checkpoint on `SaveStates`, or a move on a `Go` with a new epoch. In every case `Attach` ends the
 hold. No round ends before the worker has all its ranks, and has attached them.
 
-The clock only times moves. No decision depends on it.
+The clock only times moves and dates output. No decision depends on it.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from enum import Enum, auto
 
 import msgspec
@@ -25,7 +25,8 @@ from ebbtide.job import values
 from ebbtide.job.spec import Ending
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
-from ebbtide.runtime.actions import FetchRanks, Note, OrderRanks, RankWorkerAction, Send, StorePart
+from ebbtide.protocol.control import TaskOrder
+from ebbtide.runtime.actions import FetchRanks, Note, OrderRanks, RankWorkerAction, Send, Show, StorePart
 from ebbtide.runtime.rank_worker.moves import MoveEvent, Moves
 from ebbtide.runtime.rank_worker.unsaved import UnsavedOutput
 from ebbtide.store.checkpoint import Piece
@@ -50,15 +51,15 @@ class State(Enum):
 class RankWorker:
     """Takes its ranks through each round, and has them captured, saved and moved at the boundaries."""
 
-    def __init__(self, task: int, is_program: bool, readings: ranks.Ranks, clock: Callable[[], float]) -> None:
+    def __init__(self, order: TaskOrder, is_program: bool, readings: ranks.Ranks, clock: Callable[[], float]) -> None:
         """The worker only reads from `readings`. Its orders to the ranks are among its actions."""
-        self.task = task
+        self.task = order.task
         self.state = State.IDLE
         self.iteration = peer.SETUP  # under way, or the last one finished
         self.epoch: peer.Epoch | None = None
-        self._is_program, self._readings = is_program, readings
+        self._is_program, self._readings, self._clock = is_program, readings, clock
         self._out: list[RankWorkerAction] = []
-        self._unsaved = UnsavedOutput()
+        self._unsaved = UnsavedOutput(order.term, order.task)
         self._moves = Moves(self._out, clock, self._unsaved)
         self._coordinator = -1
         self._opener = -1  # the coordinator that asked for the newest placement, perhaps before its epoch began here
@@ -166,7 +167,7 @@ class RankWorker:
                 self._tell_coordinator(self._fenced[rank])
             case ranks.Printed():
                 self._has_progressed = True
-                self._unsaved.add_printed(event)
+                self._out.append(Show(self._unsaved.add_printed(event, self._clock())))
             case ranks.Published(record):
                 self._unsaved.add_emitted(record)
             case ranks.Ended(rank, status):
@@ -194,7 +195,9 @@ class RankWorker:
         if task != self._coordinator:
             self._tell_coordinator(peer.Lost(task, cause))
 
-    def on_fetched(self, restore: ranks.Restore) -> None:
+    def on_fetched(self, restore: ranks.Restore, positions: Mapping[int, memoryview]) -> None:
+        for rank, position in positions.items():
+            self._unsaved.unpack(rank, position)
         self._order(restore)
 
     def on_stored(self, stored: StorePart, part: peer.Part) -> None:
@@ -374,7 +377,7 @@ class RankWorker:
         self._part = StorePart(iteration, save)
         if self._hold:
             self._hold, self._awaited_copies = None, 1
-            self._part.pieces += self._unsaved.take()  # now, since the ranks may print again before `Copied`
+            self._part.pieces += self._unsaved.take(self._mine)  # the ranks may print again before `Copied`
             self._out.append(Note("copied", {"iteration": iteration, "blocks": self._mine}))
             self._order(ranks.Copy(iteration, save.keep_from))
 
@@ -390,6 +393,7 @@ class RankWorker:
             counts = activity.sent, activity.received
             self._tell_coordinator(peer.Done(self.iteration, self.epoch.number, True, b"", *counts, ideal_s=ideal_s))
             part.pieces += self._unsaved.take()
+            part.printed = {rank: self._unsaved.checksums[rank] for rank in self._mine} if self._is_program else None
             part.pieces += [] if event.result is None else [Piece("result", 0, memoryview(event.result))]
         self._awaited_copies -= 1
         if not self._awaited_copies:

@@ -7,7 +7,7 @@ from ebbtide.base.history import History
 from ebbtide.directory.errors import CannotKeepFiles, DirectoryError
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
-from ebbtide.runtime.actions import Action, FetchRanks, OrderRanks, SendPayload, StorePart
+from ebbtide.runtime.actions import Action, FetchRanks, OrderRanks, SendPayload, Show, StorePart
 from ebbtide.runtime.bulk_channel import BulkChannel
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.lease_renewal import LeaseRenewal
@@ -30,7 +30,7 @@ class RankWorkerShell(Shell):
         super().__init__(context, history)
         is_program = context.launch.spec.program is not None
         self._ranks = make_ranks(context, history, self._on_event)
-        self._core = core = RankWorker(context.order.task, is_program, self._ranks, time.perf_counter)
+        self._core = core = RankWorker(context.order, is_program, self._ranks, time.time)
         self._store_io = BackgroundStore(context, core.on_store_delayed, core.on_damaged, self._act)
         self._writer = PartWriter(context.order.term)
         self._bulk = BulkChannel(context, self.mesh, self._on_messages, self._on_lost)
@@ -74,13 +74,15 @@ class RankWorkerShell(Shell):
         match action:
             case OrderRanks(order):
                 self._ranks.order(order)
+            case Show(printout):
+                self._context.show(printout)
             case SendPayload():
                 self._bulk.send(action)
             case StorePart() as part:
                 io.upload(lambda store: self._store(store, part), part.size)
             case FetchRanks() as wanted:
                 retry = io.retrying_store().retry
-                io.start(lambda store: io.answer(core.on_fetched, fetch(store, wanted, retry)), blocks_wait=True)
+                io.start(lambda store: io.answer(core.on_fetched, *fetch(store, wanted, retry)), blocks_wait=True)
 
     def _store(self, checkpoints: CheckpointStore, part: StorePart) -> None:
         """Runs in a thread."""
