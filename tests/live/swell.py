@@ -3,7 +3,10 @@
 import contextlib
 import os
 import random
+import socket
 import time
+
+import numpy as np
 
 import ebbtide
 
@@ -31,3 +34,34 @@ class Swell(ebbtide.Job):
 
     def result(self, block, state):
         return block.gather(state["x"])
+
+
+class Tethered(Swell):
+    """Block 2 keeps a listening socket, which cannot be saved, for as long as `pace` exists."""
+
+    def step(self, block, state):
+        if block.index == 2 and block.iteration == 0:
+            self.listener = socket.create_server(("127.0.0.1", 0))
+        elif block.index == 2 and not os.path.lexists(self.pace):
+            self.listener.close()
+        return super().step(block, state)
+
+
+class Doomed(Swell):
+    def step(self, block, state):
+        print(f"block {block.index} is at {block.iteration}", "." * 1000, flush=True)
+        block.Barrier()
+        if block.iteration == self.steps and block.index == 1:
+            raise ValueError("the mesh is inside out")
+        block.Barrier()
+
+
+class Prolific(Swell):
+    """Emits more than a worker may hold."""
+
+    def step(self, block, state):
+        block.emit(np.full(5 << 20 if block.iteration else 1 << 17, block.index + block.iteration / 8))
+        return block.iteration == self.steps - 1
+
+    def result(self, block, state):
+        return np.arange(5 << 20)

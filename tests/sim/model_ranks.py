@@ -337,6 +337,8 @@ class RankWorkerShell(TaskShell):
                 self.send(action.task, peer.Payload(action.head, memoryview(b"".join(action.parts))), lane="bulk")
             case actions.StorePart():
                 self.in_background(lambda: self._store(action))
+            case actions.StoreUnsaved():
+                self.in_background(self.core.on_unsaved_stored)
             case actions.FetchRanks():
                 self.in_background(lambda: self.core.on_fetched(*fetch(self.checkpoints, action, lambda call: call())))
             case _:

@@ -41,7 +41,7 @@ class Hooks:
         self._on_change, self._spend = on_change, spend
         self._end, self._loop = WorkerEnd(rank), asyncio.get_running_loop()
         self._unsent: deque[memoryview] = deque()
-        self._is_adopting = self._is_stepping = self._reads_input = self._is_closed = False
+        self._is_adopting = self._is_stepping = self._reads_input = self._is_throttled = self._is_closed = False
         self._ours, self.theirs = socket.socketpair()
         self._ours.setblocking(False)
         self._loop.add_reader(self._ours.fileno(), self.read)
@@ -53,7 +53,7 @@ class Hooks:
     @property
     def position(self) -> Position | None:
         position = self._end.position
-        return position and position._replace(waits=self._reads_input)
+        return position and position._replace(waits=self._reads_input or self._is_throttled)
 
     @property
     def waiting(self) -> messages.Waiting | None:
@@ -89,6 +89,15 @@ class Hooks:
     def wake(self, held_s: float) -> None:
         self.is_sleeping = False
         self._answer(messages.Spent(held_s, self._settings.slowdown()))
+
+    def throttle(self, is_on: bool) -> None:
+        self._is_throttled = is_on
+        if self._is_closed:
+            return
+        if is_on:
+            self._loop.remove_reader(self._ours.fileno())
+        else:
+            self._loop.add_reader(self._ours.fileno(), self.read)
 
     def read(self) -> bool:
         """Returns whether there was anything to read."""

@@ -166,6 +166,13 @@ class Drop:
 
 
 @dataclass(frozen=True)
+class Throttle:
+    """While this is on, a Python job's ranks get no further than their next `emit`: the store is far behind."""
+
+    is_on: bool
+
+
+@dataclass(frozen=True)
 class Halt:
     """The program is cut short: kill every rank, with no `Ended` or `Crashed`, and keep its files for `Conclude`."""
 
@@ -201,6 +208,7 @@ Order = (
     | Pack
     | Unpack
     | Drop
+    | Throttle
     | Halt
     | PassFence
     | Prioritise

@@ -182,6 +182,13 @@ class AllConcluded(_Message, frozen=True):
     """Every rank of the job has ended, so the files that they share are final and may be stored."""
 
 
+class KeepOutput(_Message, frozen=True):
+    """The attempt may end with no further checkpoint, so store what the ranks have printed since the last one.
+
+    The worker answers any `AskFileUses` only when that is done.
+    """
+
+
 class AskFileUses(_Message, frozen=True):
     """Asks how the worker's ranks have used their files. Even a worker that has failed answers, with `FileUses`."""
 
@@ -555,6 +562,7 @@ PeerMessage = (
     | SaveFinalStates
     | Finish
     | AllConcluded
+    | KeepOutput
     | AskFileUses
     | PaceUpload
     | GiveUpSave

@@ -134,6 +134,14 @@ class StorePart:
 
 
 @dataclass(slots=True)
+class StoreUnsaved:
+    """Upload printed output that no checkpoint may come to hold. Answered by `on_unsaved_stored`."""
+
+    iteration: int
+    pieces: list[Piece]
+
+
+@dataclass(slots=True)
 class Show:
     """Pass what a rank has printed to the job's live log."""
 
@@ -204,5 +212,5 @@ WorkerAction = Send | Stream | Connect | Note | SendPayload | Copy | Store | Sto
 CoordinatorAction = (
     Send | Connect | Note | SendReport | FetchManifest | Commit | WriteMarker | DiscardRolledBack | Sweep
 )
-RankWorkerAction = Send | Connect | Note | SendPayload | OrderRanks | StorePart | Show | FetchRanks
+RankWorkerAction = Send | Connect | Note | SendPayload | OrderRanks | StorePart | StoreUnsaved | Show | FetchRanks
 Action = WorkerAction | RankWorkerAction | CoordinatorAction

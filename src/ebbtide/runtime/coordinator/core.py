@@ -536,6 +536,8 @@ class Coordinator:
                 return
         if hold.wave and hold.stage is Stage.REFUSED:
             reconfig.refused(now, hold.wave, hold.refusal, self._meter)
+        elif hold.stage is Stage.REFUSED and is_suspending:
+            self._out.append(Send(hold.layout.members, peer.KeepOutput()))
         self._held_at = None
         self._schedule(now, hold.iteration, hold.wave if hold.stage is Stage.CAPTURED else None)
         self._holds.release(now, reconfig.layout)

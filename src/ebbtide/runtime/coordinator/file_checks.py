@@ -7,7 +7,7 @@ would be seen. So the coordinator asks before it reports a failure of the job's,
 import math
 
 from ebbtide.directory.sharing import find_clash
-from ebbtide.protocol.peer import AskFileUses, FileUses
+from ebbtide.protocol.peer import AskFileUses, FileUses, KeepOutput
 from ebbtide.runtime.actions import CoordinatorAction, Send
 
 ANSWER_S = 10.0  # a failure is reported after this long, whether or not every worker has answered
@@ -33,6 +33,7 @@ class FileChecks:
     def delays_failure(self, now: float, members: list[int]) -> bool:
         if not self._is_for_failure:
             self._is_for_failure = True
+            self._out.append(Send(members, KeepOutput()))
             self._ask(now, members)
         if now > self._asked_at + ANSWER_S:
             self._awaited.clear()

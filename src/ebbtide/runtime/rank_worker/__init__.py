@@ -2,7 +2,7 @@
 
 core.py         the state machine, which reaches its ranks only through `launcher.interface`
 moves.py        its part that gives ranks to other workers, and takes them
-unsaved.py      what the ranks have printed and emitted since the last checkpoint
+unsaved.py      what the ranks have printed and emitted since the last checkpoint; spool.py stores large values early
 checkpoints.py  stores a worker's part of a checkpoint, and fetches it
 shell.py        connects all these to sockets, the store and real ranks
 """

@@ -26,7 +26,7 @@ from ebbtide.job.spec import Ending
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import TaskOrder
-from ebbtide.runtime.actions import FetchRanks, Note, OrderRanks, RankWorkerAction, Send, Show, StorePart
+from ebbtide.runtime.actions import FetchRanks, Note, OrderRanks, RankWorkerAction, Send, Show, StorePart, StoreUnsaved
 from ebbtide.runtime.rank_worker.moves import MoveEvent, Moves
 from ebbtide.runtime.rank_worker.unsaved import UnsavedOutput
 from ebbtide.store.checkpoint import Piece
@@ -84,6 +84,7 @@ class RankWorker:
         self._crash: peer.Crashed | None = None
         self._part: StorePart | None = None  # of the checkpoint in progress, until the coordinator has it
         self._awaited_copies = 0  # `Copied` and `Concluded`, for that part
+        self._after_keeping: list[RankWorkerAction] | None = None  # what waits while `KeepOutput` is carried out
         self._given_up: int | None = None  # the iteration of the last checkpoint that was given up
 
     def take_actions(self) -> list[RankWorkerAction]:
@@ -92,8 +93,12 @@ class RankWorker:
         return actions
 
     def on_message(self, sender: int, message: peer.PeerMessage) -> None:
-        if isinstance(message, peer.AskFileUses):
-            self._out.append(Send([sender], peer.FileUses(message.number, self._readings.file_uses())))
+        if isinstance(message, peer.KeepOutput) and self._after_keeping is None:
+            self._after_keeping = []
+            self._out.append(StoreUnsaved(self.iteration, self._unsaved.transcript.unsaved()))
+        elif isinstance(message, peer.AskFileUses):
+            answer = Send([sender], peer.FileUses(message.number, self._readings.file_uses()))
+            (self._out if self._after_keeping is None else self._after_keeping).append(answer)
         if self.state is State.ENDED:
             return
         match message:
@@ -204,6 +209,10 @@ class RankWorker:
         if stored is self._part:  # an upload that was given up may yet end
             self._part = None
             self._tell_coordinator(part)
+
+    def on_unsaved_stored(self) -> None:
+        self._out += self._after_keeping or []
+        self._after_keeping = None
 
     def on_store_delayed(self, cause: str) -> None:
         self._tell_coordinator(peer.SaveDelayed(cause))

@@ -7,16 +7,18 @@ from ebbtide.base.history import History
 from ebbtide.directory.errors import CannotKeepFiles, DirectoryError
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
-from ebbtide.runtime.actions import Action, FetchRanks, OrderRanks, SendPayload, Show, StorePart
+from ebbtide.runtime.actions import Action, FetchRanks, OrderRanks, SendPayload, Show, StorePart, StoreUnsaved
 from ebbtide.runtime.bulk_channel import BulkChannel
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.lease_renewal import LeaseRenewal
 from ebbtide.runtime.rank_worker.checkpoints import PartWriter, fetch
 from ebbtide.runtime.rank_worker.core import RankWorker
+from ebbtide.runtime.rank_worker.spool import Spool
 from ebbtide.runtime.shell import Shell
 from ebbtide.runtime.store_io import BackgroundStore, store_waits
 from ebbtide.store.checkpoint import CheckpointStore
 from ebbtide.store.images import ChangedFileError
+from ebbtide.store.printed import store_unsaved
 
 MakeRanks = Callable[[TaskContext, History, Callable[[ranks.Event], None]], ranks.Ranks]
 
@@ -33,6 +35,7 @@ class RankWorkerShell(Shell):
         self._core = core = RankWorker(context.order, is_program, self._ranks, time.time)
         self._store_io = BackgroundStore(context, core.on_store_delayed, core.on_damaged, self._act)
         self._writer = PartWriter(context.order.term)
+        self._spool = Spool(context.order, self._store_io, self._throttle)
         self._bulk = BulkChannel(context, self.mesh, self._on_messages, self._on_lost)
         self._lease_renewal = LeaseRenewal(context.serving, time.perf_counter())
         self._coordinators: dict[int, str] = {}  # their addresses
@@ -47,6 +50,8 @@ class RankWorkerShell(Shell):
                     self._coordinators[sender] = address
                 case peer.PaceUpload(priority):
                     self._store_io.upload_rate.set_priority(priority)
+                case peer.SaveStates():
+                    self._spool.forget_waiting()
                 case peer.GiveUpSave():
                     self._store_io.cancel_upload()
                 case peer.Go(new=peer.Epoch(coordinator=task)) if task in self._coordinators:
@@ -57,8 +62,15 @@ class RankWorkerShell(Shell):
         self._act()
 
     def _on_event(self, event: ranks.Event) -> None:
+        if isinstance(event, ranks.Published):
+            self._spool.add(event.record)
         self._core.on_event(event)
         self._act()
+
+    def _throttle(self, is_on: bool) -> None:
+        self._ranks.order(ranks.Throttle(is_on))
+        if is_on:
+            store_waits.report_while(self._loop, lambda: self._spool.is_full)
 
     def _on_lost(self, task: int, cause: str) -> None:
         self._bulk.forget(task)
@@ -80,6 +92,8 @@ class RankWorkerShell(Shell):
                 self._bulk.send(action)
             case StorePart() as part:
                 io.upload(lambda store: self._store(store, part), part.size)
+            case StoreUnsaved() as unsaved:
+                io.start(lambda store: self._store_unsaved(store, unsaved))
             case FetchRanks() as wanted:
                 retry = io.retrying_store().retry
                 io.start(lambda store: io.answer(core.on_fetched, *fetch(store, wanted, retry)), blocks_wait=True)
@@ -93,3 +107,9 @@ class RankWorkerShell(Shell):
             io.answer(core.on_event, ranks.Failed(str(error)))
         except (ChangedFileError, DirectoryError) as error:
             io.answer(core.on_event, ranks.Crashed(str(error), "machine"))
+
+    def _store_unsaved(self, checkpoints: CheckpointStore, unsaved: StoreUnsaved) -> None:
+        """Runs in a thread."""
+        order = self._context.order
+        store_unsaved(checkpoints.blobs, order.job, unsaved.iteration, order.term, order.task, unsaved.pieces)
+        self._store_io.answer(self._core.on_unsaved_stored)
