@@ -12,6 +12,7 @@ from ebbtide.rank.messages import LocateState, StateLocated
 from ebbtide.snapshot.errors import SnapshotError, Unsavable
 from ebbtide.snapshot.head import locate
 from ebbtide.snapshot.image import Image
+from ebbtide.snapshot.setup import Mode
 from ebbtide.store.images import SavedRank
 
 
@@ -42,7 +43,9 @@ class Hold:
         moves = resident.rank in order.movers
         if hooks:  # a rank that has adopted a state may still be loading, which needs its messages
             await resident.until(lambda: self._is_decided or hooks.at_boundary)
-        is_whole = moves or (order.images and not (hooks and hooks.is_state_only))
+        # An untraced rank's files cannot be rolled back, so its capture is refused even if it needs no image.
+        is_traced = self._household.settings.host.mode is not Mode.UNTRACED
+        is_whole = moves or (order.images and not (hooks and hooks.is_state_only and is_traced))
         if hooks and order.states and not self._is_decided:
             hooks.order(LocateState(send=not is_whole))
             await resident.until(lambda: self._is_decided or hooks.at_boundary)

@@ -25,7 +25,7 @@ from ebbtide.launcher.cores.table import Cores, CoreTable
 from ebbtide.local.conductor import Conductor, machine_name
 from ebbtide.local.messages import JOB, REQUEST_FILE, STORE_FOLDER, Request
 from ebbtide.protocol.agent_settings import Settings
-from ebbtide.protocol.control import HEARTBEAT_S, JobReport, LaunchSpec
+from ebbtide.protocol.control import HEARTBEAT_S, Directive, JobReport, LaunchSpec
 from ebbtide.runtime.mesh import target_name
 from ebbtide.store import directory
 from ebbtide.transport import sockets
@@ -56,7 +56,6 @@ class Site:
         self._cores = Cores.create(2 * request.spec.limits.max_workers, None)
         self._core_table = CoreTable(self._cores, History("agent"))
         authority, listener = Authority.create(), sockets.listen(LOOPBACK)
-        speed = 1 / request.disturbance.gap_s if request.disturbance else 1.0
         (shared := folder / "shared").mkdir()
         self._launch = LaunchSpec(
             request.spec,
@@ -64,7 +63,6 @@ class Site:
             directory.create(folder / STORE_FOLDER),
             code_key="",  # each host has the code already
             code_checksum="",
-            speed=speed,
             shared=SharedFolder(str(shared)),
         )
         self._address = sockets.address_of(listener)
@@ -135,17 +133,17 @@ class Site:
 
     def _disturb_later(self, gap_s: float) -> None:
         def disturb() -> None:
-            self._disturb_later(gap_s)
-            self._conductor.disturb()
-            self._direct()
-            self._act()
+            if not self._conductor.summary.is_over:
+                self._disturb_later(gap_s)
+                self._direct(self._conductor.disturb())
+                self._act()
 
         self._loop.call_later(gap_s * random.uniform(0.5, 1.5), disturb)
 
-    def _direct(self) -> None:
+    def _direct(self, directive: Directive | None = None) -> None:
         order = self._conductor.coordinator
         if link := self._links.get(target_name(order.term, order.task)):
-            link.send(msgspec.msgpack.encode(self._conductor.directive()))
+            link.send(msgspec.msgpack.encode(directive or self._conductor.directive()))
 
     def _act(self) -> None:
         """Brings the processes in line with the conductor's tasks, and tells the caller of any change."""

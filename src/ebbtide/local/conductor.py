@@ -5,6 +5,8 @@ import math
 import random
 from dataclasses import dataclass
 
+from msgspec import structs
+
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.local.messages import JOB, Request, Summary
 from ebbtide.protocol.control import Assignment, Directive, JobReport, Role, TaskOrder
@@ -32,7 +34,8 @@ class Conductor:
         self._task_numbers, self._serials = itertools.count(), itertools.count(1)
         self._attempt = self._assigned = self._settled = 0
         self._restore: CheckpointRef | None = None
-        self._counted_epoch, self._may_roll_back = 0, False
+        self._counted_epoch = 0
+        self._may_roll_back = self._has_just_moved = False
         self._shares_files = not self._disturbance  # a disturbed Python job begins in private mode, as on a cluster
         size = request.spec.limits.workers
         self._begin_attempt([worker * request.hosts // size for worker in range(size)])
@@ -58,7 +61,7 @@ class Conductor:
             limits=self._request.spec.limits,
             rebalance=False,
             shares_files=self._shares_files,
-            save_every_s=1.0 if self._disturbance else math.inf,  # a policy second is the disturbance's gap
+            save_every_s=math.inf,
         )
 
     def on_report(self, report: JobReport) -> bool:
@@ -85,11 +88,7 @@ class Conductor:
         if offer and (summary.saved is None or offer.rank > summary.saved.rank):
             summary.saved = offer
             summary.checkpoints += not (offer.stopped or offer.final)
-            # Each attempt gets as far as a checkpoint that follows a move, so that rollbacks cannot keep the job back.
-            awaits_move = (
-                self._disturbance and self._disturbance.moves and self._settled <= self._coordinator.assignment
-            )
-            self._may_roll_back = not awaits_move
+            self._may_roll_back = True  # only now, so that rollbacks cannot keep the job back
             return True
         return False
 
@@ -97,18 +96,21 @@ class Conductor:
         if number in self.tasks and not self.summary.is_over:
             self.summary.error = f"a {self.tasks[number].order.role} ended: {why}"
 
-    def disturb(self) -> None:
-        """Moves the job or rolls it back, if either is possible now."""
-        assert self._disturbance
-        if self.summary.is_over:
-            return
-        if self._disturbance.rollbacks and self._may_roll_back and self._random.random() < ROLLBACK_SHARE:
+    def disturb(self) -> Directive:
+        """Rolls the job back, or else asks for a move and a checkpoint in turn. Returns the directive to send."""
+        disturbance, saves = self._disturbance, False
+        assert disturbance
+        is_free = self._settled == self._assigned
+        if disturbance.rollbacks and self._may_roll_back and self._random.random() < ROLLBACK_SHARE:
             self.summary.rollbacks += 1
             self._begin_attempt(self._draw_hosts(self._draw_size()))
-        elif self._disturbance.moves and self._settled == self._assigned:
-            size = self._draw_size()
+        elif is_free and disturbance.moves and not self._has_just_moved:
+            size, self._has_just_moved = self._draw_size(), True
             staying = self._random.sample(self._workers, self._random.randint(0, min(len(self._workers), size - 1)))
             self._assign(staying, self._draw_hosts(size - len(staying)))
+        elif is_free:
+            saves, self._has_just_moved = True, False
+        return structs.replace(self.directive(), ends_round=True, saves_soon=saves)
 
     def _draw_size(self) -> int:
         limits = self._request.spec.limits
@@ -119,7 +121,8 @@ class Conductor:
 
     def _begin_attempt(self, hosts: list[int]) -> None:
         self.tasks, self._restore, self._counted_epoch = {}, self.summary.saved, 0
-        self._attempt, self._may_roll_back = self._attempt + 1, False
+        self._attempt += 1
+        self._may_roll_back = self._has_just_moved = False
         self._assign([], hosts)
         self._coordinator = self._new_task("coordinator", hosts[0])
 

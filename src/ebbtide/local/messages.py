@@ -12,7 +12,7 @@ MOST_MESSAGE_BYTES = 1 << 16
 class Disturbance(Struct, frozen=True):
     """Moves, checkpoints and rollbacks at random moments."""
 
-    gap_s: float = 0.3  # on average, between two moves or rollbacks, and between two checkpoints
+    gap_s: float = 0.3  # on average, between two chances for one of them
     moves: bool = True
     rollbacks: bool = True  # each kills every worker, whatever it is doing, once there is a new checkpoint
     seed: int | None = None

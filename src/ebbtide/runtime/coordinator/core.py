@@ -122,6 +122,9 @@ class Coordinator:
                 self.rounds.resume_at(directive.restore.iteration)
                 self._out.append(self.checkpointer.fetch(directive.restore))
         self._apply_directive(now)
+        self._limit.owes_checkpoint |= directive.saves_soon
+        if directive.ends_round and self.live and self._is_program:
+            self._end_timed_round(now, least_s=0.0)
         self._review(now)
 
     def on_message(self, now: float, sender: int, message: peer.PeerMessage) -> None:
@@ -579,10 +582,10 @@ class Coordinator:
 
     # A program's rounds and its end.
 
-    def _end_timed_round(self, now: float) -> None:
+    def _end_timed_round(self, now: float, least_s: float = SHORTEST_ROUND_S) -> None:
         """A quiet program gets a boundary only if one is asked for, so that hanging never looks like progress."""
         current = self.rounds.current
-        if self.phase != "running" or current is None or self.rounds.age_s(now) < SHORTEST_ROUND_S:
+        if self.phase != "running" or current is None or self.rounds.age_s(now) < least_s:
             return
         if not self._program.is_quiet or self.reconfig.pending or self._is_suspending(now):
             self._out.append(Send(current.layout.members, peer.EndRound(self.rounds.iteration)))
