@@ -79,13 +79,13 @@ def test_a_release_waits_for_the_last_lines_but_not_for_ever(world: World, tasks
 
 
 def test_an_agent_keeps_lines_for_the_next_controller_and_repeats_the_latest() -> None:
-    logs, line = Logs(), b"x" * TASK_BYTES
-    for tick in range(25):
+    logs, line, sent = Logs(), b"x" * TASK_BYTES, RESENT_HEARTBEATS + 14
+    for tick in range(sent + 5):
         logs.add("j", 1, line)
-        assert len(logs.take(heartbeat=True, connected=tick < 20)) == (tick < 20)
+        assert len(logs.take(heartbeat=True, connected=tick < sent)) == (tick < sent)
     logs.resend()
     chunks = logs.take(heartbeat=False)
-    assert [chunk.number for chunk in chunks] == list(range(21 - RESENT_HEARTBEATS, 26))
+    assert [chunk.number for chunk in chunks] == list(range(sent + 1 - RESENT_HEARTBEATS, sent + 6))
     assert {chunk.text for chunk in chunks} == {line.decode()}
 
     for _ in range(1000):

@@ -5,6 +5,7 @@ import socket
 import msgspec
 from msgspec import Struct
 
+from ebbtide.job.printed import Printout
 from ebbtide.job.process.supervisor import Ended, Stopped
 from ebbtide.launcher.cores.table import Cores
 from ebbtide.protocol.control import LaunchSpec, TaskOrder
@@ -75,13 +76,19 @@ class StoreCalled(Struct, frozen=True, tag=True):
     trouble: str | None
 
 
+class Printed(Struct, frozen=True, tag=True):
+    """One of a worker's ranks has printed this, which is for the live log."""
+
+    printout: Printout
+
+
 class Crashed(Struct, frozen=True, tag=True):
     """The process is about to exit with an uncaught error."""
 
     error: str
 
 
-ChildMessage = Announce | Listening | Stopped | Ended | Ready | Serving | Coordinated | StoreCalled | Crashed
+ChildMessage = Announce | Listening | Stopped | Ended | Ready | Serving | Coordinated | StoreCalled | Printed | Crashed
 
 child_decoder: msgspec.msgpack.Decoder[ChildMessage] = msgspec.msgpack.Decoder(ChildMessage)
 

@@ -134,6 +134,8 @@ class Agent:
                 self._machine.serving(now)
             case channel.Coordinated(address, task):
                 self._machine.coordinated(number, address, task)
+            case channel.Printed(printout):
+                self._logs.add_printout(*self._log_owners[number], printout)
             case channel.StoreCalled(trouble):
                 self._machine.store_called(number, trouble, now)
 

@@ -7,6 +7,7 @@ A worker whose ranks are processes loads none of the job's code, and starts its 
 """
 
 import contextlib
+import dataclasses
 import gc
 import importlib
 import os
@@ -34,15 +35,18 @@ from ebbtide.agent.channel import (
     JobSettings,
     Listening,
     Preload,
+    Printed,
     Ready,
     Serving,
     StoreCalled,
     tell,
 )
+from ebbtide.agent.logs import MACHINE_BYTES
 from ebbtide.base import history, linux
 from ebbtide.cloud.simulated import slowdown
 from ebbtide.job.api import JobError
 from ebbtide.job.loading import shipping
+from ebbtide.job.printed import Printout
 from ebbtide.job.process import crashes, supervisor
 from ebbtide.job.ranks.rank import Ranks
 from ebbtide.protocol.control import HEARTBEAT_S
@@ -148,7 +152,8 @@ def _run_task(
     tell(channel, Listening(listener.getsockname()[1]))
     known = (order, settings.launch, settings.machine, network, listener, settings.controllers, settings.cores)
     factor = slowdown.watch()
-    entry(TaskContext(*known, ranks, serving, scratch, load_s, workdir, coordinated_by, shipped, lambda: factor[0]))
+    context = TaskContext(*known, ranks, serving, scratch, load_s, workdir, coordinated_by, shipped)
+    entry(dataclasses.replace(context, slowdown=lambda: factor[0], show=partial(_show, channel)))
     _exit(0)
 
 
@@ -156,6 +161,12 @@ def _mention(channel: socket.socket, message: msgspec.Struct) -> None:
     """Never waits for the agent."""
     with contextlib.suppress(OSError):
         tell(channel, message, socket.MSG_DONTWAIT)
+
+
+def _show(channel: socket.socket, printout: Printout) -> None:
+    step = MAX_MESSAGE_BYTES // 2
+    for start in range(max(printout.offset, printout.end - MACHINE_BYTES), printout.end, step):
+        _mention(channel, Printed(printout.between(start, start + step)))
 
 
 def _mention_store(channel: socket.socket, trouble: str | None) -> None:

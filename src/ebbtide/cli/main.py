@@ -30,7 +30,7 @@ COMMANDS = {
         "list": "status:list_jobs",
         "status": "status:status",
         "explain": "status:explain",
-        "logs": "status:logs",
+        "logs": "logs:logs",
         "result": "results:result",
         "storage": "storage:storage",
         "delete": "storage:delete",

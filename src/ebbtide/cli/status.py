@@ -1,10 +1,8 @@
 """Commands that show jobs: list, status, explain and logs."""
 
-import sys
 from typing import get_args
 
 import click
-import msgspec
 
 from ebbtide.base.text import size_text
 from ebbtide.cli import output
@@ -199,22 +197,3 @@ def explain(client: Client, job: str, as_json: bool) -> None:
 def _repeats(decision: api.Decision) -> str:
     span = output.duration(decision.last_at - decision.first_at)
     return f" (x{decision.count} over {span})" if decision.count > 1 else ""
-
-
-@click.command()
-@job_argument
-@click.option("-f", "--follow", is_flag=True, help="Keep printing until the job ends.")
-@click.option("-t", "--timestamps", is_flag=True, help="Put the time and the process before each line.")
-@click.option("--json", "as_json", is_flag=True, help="Print one JSON object a line.")
-@with_client
-def logs(client: Client, job: str, follow: bool, timestamps: bool, as_json: bool) -> None:
-    """Print what a job printed, and the controller's messages about it."""
-    for entry in client.logs(job, follow=follow):
-        if as_json:
-            click.echo(msgspec.json.encode(entry))
-            continue
-        prefix = "ebbtide: " if entry.seat is None else f"process {entry.seat}: " if timestamps else ""
-        if timestamps:
-            prefix = f"{output.moment(entry.at)} {prefix}"
-        for line in entry.text.splitlines():
-            click.echo(prefix + (output.plain(line) if sys.stdout.isatty() else line))

@@ -23,6 +23,7 @@ from ebbtide.cli.options import (
     policy_options_option,
     with_client,
 )
+from ebbtide.cli.outages import following
 from ebbtide.cli.output import Bar
 from ebbtide.cli.results import remark_on_files, show_short_result
 from ebbtide.cli.status import size
@@ -189,12 +190,14 @@ def check(target: str, params: dict[str, Any], include: tuple[str, ...], iterati
 @with_client
 def wait(client: Client, job: str, as_json: bool) -> None:
     """Follow a job to its end, and exit with 0 only if it completed."""
-    finish(client, client.job(job), as_json=as_json, show_result=True)
+    with following(client, job) as (_, status):
+        finish(client, status, as_json=as_json, show_result=True)
 
 
 def finish(client: Client, job: api.JobStatus, *, as_json: bool, show_result: bool) -> None:
     try:
-        job = _follow(client, job)
+        with following(client, job) as (patient, _):
+            job = _follow(patient, job)
     except KeyboardInterrupt:
         output.remark(
             f"{job.id} runs on. Follow it with `ebbtide wait {job.id}`, or end it with `ebbtide cancel {job.id}`."

@@ -19,7 +19,8 @@ from ebbtide.base.userfiles import exiting_on_termination
 from ebbtide.client.access import Access, find_cluster, read_access
 from ebbtide.client.data import DataCalls
 from ebbtide.client.errors import ClientError, RefusedError
-from ebbtide.client.transport import Transport, job_path
+from ebbtide.client.logs import LogReader
+from ebbtide.client.transport import POLL_S, Transport, job_path, parse
 from ebbtide.job.spec import Variables
 from ebbtide.protocol import api
 
@@ -31,7 +32,6 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 PATIENCE_S = 30.0  # how long a call is retried: three times what a standby may take to become leader
-POLL_S = 4.0  # short, since a poll of a controller that has just been paused must time out first
 
 
 class Client(DataCalls):
@@ -195,15 +195,13 @@ class Client(DataCalls):
             job = status.id  # its name may pass to a newer job
         return status
 
-    def logs(self, job: str, *, follow: bool = False) -> Iterator[api.LogLine]:
-        """The last lines of a job that has just ended may still be on their way. It waits for those."""
-        job, after, waits = self.job(job).id, 0, follow
-        while True:
-            logs = self._get(job_path(job, "logs"), api.Logs, after=after, wait=POLL_S if waits else 0.0)
-            yield from logs.lines
-            if not logs.lines and (logs.ended or not (follow or self.job(job).state in api.ENDED)):
-                return
-            after, waits = logs.next, follow or not logs.lines
+    def logs(self, job: str, *, follow: bool = False, saved: bool = False) -> Iterator[api.LogLine]:
+        """What the job has printed, each line once, among Ebbtide's remarks.
+
+        With `follow` it goes on to the job's end. After a rollback, which it marks, unsaved lines then come again.
+        With `saved` a rank's line comes only once it is saved or the job has ended, so none comes twice.
+        """
+        yield from LogReader(self._transport, self.job(job), follow, saved)
 
     def explain(self, job: str) -> api.Explanation:
         return self._get(job_path(job, "explain"), api.Explanation)
@@ -321,7 +319,7 @@ class Client(DataCalls):
         return self._transport.request("GET", f"{path}?{urlencode(given)}" if given else path, None, None, wait_s)
 
     def _get(self, path: str, kind: type[T], *, wait: float = 0.0, **query: float | str | None) -> T:
-        return _parse(self._fetch(path, wait, **query), kind)
+        return parse(self._fetch(path, wait, **query), kind)
 
     def _job_if_any(self, job: str | None) -> api.JobStatus | None:
         try:
@@ -350,7 +348,7 @@ class Client(DataCalls):
         except ClientError as error:
             self._history.note("refused" if isinstance(error, RefusedError) else "unknown", key=key, error=str(error))
             raise
-        answer = _parse(reply, kind)
+        answer = parse(reply, kind)
         self._history.note("reply", key=key, path=path, body=answer)
         return answer
 
@@ -364,10 +362,3 @@ def _checked_key(key: str | None) -> str:
 
 def _poll_s(deadline: float) -> float:
     return round(min(POLL_S, max(0.0, deadline - time.monotonic())), 3)
-
-
-def _parse(reply: bytes, kind: type[T]) -> T:
-    try:
-        return msgspec.json.decode(reply, type=kind)
-    except msgspec.DecodeError as error:
-        raise ClientError(f"the controller's answer is not one that this version understands: {error}") from None

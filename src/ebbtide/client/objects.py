@@ -14,7 +14,7 @@ import numpy as np
 
 from ebbtide.client.errors import ClientError, RefusedError
 from ebbtide.client.transport import Transport
-from ebbtide.protocol.data import MISSING_STATUS, UNREADABLE_STATUS, SavedCheckpoint, Upload
+from ebbtide.protocol.data import MISSING_STATUS, UNREADABLE_STATUS, SavedCheckpoint, SavedPrintouts, Upload
 from ebbtide.store.blobs import BlobsError, Buffer, DirectorySpec, MissingBlobError, Objects
 from ebbtide.store.chunks import CHUNK_BYTES, in_background
 from ebbtide.store.directory import DirectoryBlobs
@@ -30,7 +30,7 @@ class _UnreadableError(BlobsError, ClientError):
     """A reader falls back on the object's copy or parity. If that fails too, the user is told."""
 
 
-def objects_to_read(transport: Transport, saved: SavedCheckpoint) -> Objects:
+def objects_to_read(transport: Transport, saved: SavedCheckpoint | SavedPrintouts) -> Objects:
     controller = ControllerObjects(transport, "/v1/objects")
     folder = own_folder(saved.folder, saved.ref.key) if saved.ref else None
     return _FolderObjects(folder, "", controller) if folder else controller

@@ -3,12 +3,14 @@
 import copy
 import http.client
 import io
+import logging
+import math
 import socket
 import ssl
 import time
 from collections.abc import Callable
 from functools import partial
-from typing import Any, Self, cast
+from typing import Any, Self, TypeVar, cast
 from urllib.parse import quote, urlsplit
 
 import msgspec
@@ -21,11 +23,17 @@ from ebbtide.transport.sockets import moved_bytes
 # A paused controller accepts connections and never answers, so the first try is short. A controller that is merely
 # slow gets twice as long in each later round.
 FIRST_TRY_S = 3.0
+LONGEST_TRY_S = 48.0
 ROUND_PAUSE_S = 0.2
+POLL_S = 4.0  # short, since a poll of a controller that has just been paused must time out first
+LONG_OUTAGE_S = 45.0  # a caller that is patient enough to wait this long is warned
 SILENT_WAIT_S = 10.0  # a request waits for longer than this only while its controller keeps showing that it leads
 
 LARGE_BODY_BYTES = 256 << 10
 _LEAST_MOVED_BYTES = 4096
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
 
 Body = bytes | bytearray | memoryview | None
 
@@ -58,7 +66,7 @@ class Transport:
         silent_s = min(wait_s, SILENT_WAIT_S)
         deadline = time.monotonic() + self.patience_s + silent_s
         first_due_at: float | None = None  # identifies that try
-        try_s = FIRST_TRY_S
+        try_s, warn_at = FIRST_TRY_S, time.monotonic() + LONG_OUTAGE_S
         failures: dict[str, str] = {}
 
         def is_working(address: str, due_at: float, is_moving: bool) -> bool:
@@ -92,10 +100,13 @@ class Transport:
                     if status != 503:
                         raise ClientError(_problem(status, reply))
                     failures[address] = _problem(status, reply)
+            detail = "; ".join(f"{address}: {failure}" for address, failure in failures.items())
             if time.monotonic() >= deadline:
-                detail = "; ".join(f"{address}: {failure}" for address, failure in failures.items())
                 raise UnreachableError(f"no controller answered within {self.patience_s:g} s ({detail})")
-            try_s *= 2 if timed_out else 1
+            if time.monotonic() >= warn_at:
+                warn_at = math.inf
+                log.warning("ebbtide: no controller answers (%s). Jobs run on meanwhile; still waiting", detail)
+            try_s = min(2 * try_s, LONGEST_TRY_S) if timed_out else try_s
             time.sleep(ROUND_PAUSE_S)
 
     def with_patience(self, patience_s: float) -> Self:
@@ -186,3 +197,10 @@ def _problem(status: int, reply: bytes) -> str:
         return msgspec.json.decode(reply, type=Problem).error
     except msgspec.DecodeError:
         return f"the server answered with HTTP status {status}"
+
+
+def parse(reply: bytes, kind: type[T]) -> T:
+    try:
+        return msgspec.json.decode(reply, type=kind)
+    except msgspec.DecodeError as error:
+        raise ClientError(f"the controller's answer is not one that this version understands: {error}") from None

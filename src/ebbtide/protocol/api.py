@@ -44,10 +44,11 @@ the cluster's `speed`, which is 1 outside replays); other durations are real sec
 """
 
 import hashlib
-from typing import Literal
+from typing import Literal, Self
 
 from msgspec import Struct
 
+from ebbtide.job.printed import Printout
 from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol.control import Role
 
@@ -194,20 +195,41 @@ class JobStatus(JobSummary, frozen=True, kw_only=True):
     slowed_save_s: float | None = None  # the least policy time between its saves, if the store's room has lengthened it
 
 
-class LogLine(Struct, frozen=True):
+class LogLine(Struct, frozen=True, omit_defaults=True):
     """One entry of a job's log."""
 
     at: float
-    seat: int | None  # the task that printed it; None for a line from the controller
+    seat: int | None  # the task that printed it, or whose rank did; None for a remark of Ebbtide's
     text: str  # one or more lines, as printed
+    rank: int | None = None  # if a rank printed it. This and the next three are as in `Printout`
+    stream: int = 0
+    offset: int = 0
+    attempt: int = 0
+    raw: bytes = b""  # what was printed, if that is not UTF-8
+
+    @classmethod
+    def of(cls, one: Printout) -> Self:
+        text = one.data.decode(errors="replace")
+        raw = b"" if text.encode() == one.data else one.data
+        return cls(one.at, one.task, text, one.rank, one.stream, one.offset, one.attempt, raw)
+
+    @property
+    def data(self) -> bytes:
+        return self.raw or self.text.encode()
+
+    @property
+    def printout(self) -> Printout:
+        assert self.rank is not None and self.seat is not None
+        return Printout(self.rank, self.stream, self.offset, self.data, self.at, self.attempt, self.seat)
 
 
 class Logs(Struct, frozen=True):
-    """One page of a job's log."""
+    """One page of the part of a job's log that the controller holds: its remarks, and the newest output."""
 
     lines: list[LogLine]
     next: int  # the `after` of the next call
     ended: bool
+    checkpoint: str = ""  # changes with each save, after which the checkpoint store may hold more output
 
 
 class Result(Struct, frozen=True):

@@ -2,7 +2,8 @@
 
     GET  /v1/jobs/{job}/checkpoint?back=0                       -> SavedCheckpoint   back=1 is the one before
     GET  /v1/jobs/{job}/files                                   -> StoredFiles       see `ebbtide.store.files`
-    GET  /v1/objects/{key}?offset=N&length=N                    -> those bytes of an object that either of them names
+    GET  /v1/jobs/{job}/printed?unsaved=1                       -> SavedPrintouts    see `ebbtide.store.printed`
+    GET  /v1/objects/{key}?offset=N&length=N                    -> those bytes of an object that one of them names
     POST /v1/uploads                            UploadRequest   -> Upload            with the submission's key
     PUT  /v1/uploads/{upload}/{object}          the bytes       -> null
     POST /v1/uploads/{upload}/abandon                           -> null
@@ -16,7 +17,7 @@ from msgspec import Meta, Struct
 
 from ebbtide.job.spec import CheckpointRef, JobSpec
 from ebbtide.protocol.api import JobState
-from ebbtide.store.checkpoint import Manifest
+from ebbtide.store.checkpoint import Extent, Manifest, Shelf
 
 MISSING_STATUS = 410  # the store has no such object, or a shorter one
 UNREADABLE_STATUS = 424  # the store answers, but cannot read this object; its copy or parity may do
@@ -35,6 +36,16 @@ class SavedCheckpoint(Struct, frozen=True):
     damage: str | None = None  # why the manifest cannot be read
     folder: str | None = None  # the checkpoint store, if it is a folder; a client that can reach it needs no relay
     kept_output: dict[int, bytes] = {}  # see `Published`
+
+
+class SavedPrintouts(Struct, frozen=True):
+    """Where to find what a job's ranks have printed."""
+
+    ref: CheckpointRef | None  # the newest checkpoint whose manifest can be read
+    shelves: list[Shelf]
+    unsaved: list[Extent]  # if asked for: what the last attempt that failed had printed since its last checkpoint
+    damage: list[str]  # why newer manifests cannot be read
+    folder: str | None  # as in `SavedCheckpoint`
 
 
 class UploadRequest(Struct, frozen=True):

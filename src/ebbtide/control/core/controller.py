@@ -183,6 +183,7 @@ class Controller:
         with self._changing(now, job):
             accepted = self._runtimes[job.id].receive(now, report)
             self._store_room.reported(now, job)
+            job.log.tick(now)
         return accepted
 
     def link_closed(self, machine: str) -> None:

@@ -27,6 +27,9 @@ RESIZES_A_PAGE = 64
 RESIZE_PAGES = 64
 _FORMER_MACHINES = 256  # output is still accepted from this many machines that the job has left
 _LINE_OVERHEAD = 64
+_TRIMMED_CHARS = LOG_CHARS * 7 // 8
+_REMARK_CHARS = LOG_CHARS // 4
+_CUT = f"lines are missing here, since only the last {LOG_CHARS >> 10} KiB of this log are kept\n"
 _MESSAGE_CHARS = 500
 _SAVE_EVERY_S = 60.0
 
@@ -47,8 +50,8 @@ def lines_after(lines: Reversible[NumberedLine], after: int) -> list[NumberedLin
 class JobLog:
     """What `ebbtide logs` and `ebbtide explain` show about one job.
 
-    It is held in memory, and written to the record store about once a minute, at every `event`, and before any
-    of it is shown.
+    It is held in memory, and written to the record store about once a minute, at every `event`, when a task
+    ends, and before any of it is shown. Of ranks' output it has only the newest: the checkpoint store has it all.
     """
 
     def __init__(self, job: str, outbox: Outbox, loaded: Loaded | None = None) -> None:
@@ -84,17 +87,21 @@ class JobLog:
         last = self._notes.sources.get(machine)
         if last and (incarnation != last[0] or chunk.number > last[1]):
             self._notes.sources[machine] = incarnation, chunk.number
-            self.append(now, chunk.task, chunk.text)
+            for printout in chunk.printouts:
+                self._add(LogLine.of(printout))
+            if chunk.text:
+                self.append(now, chunk.task, chunk.text)
+            if chunk.is_last:
+                self.save_lines()
 
     def append(self, now: float, task: int | None, text: str) -> None:
-        line = LogLine(now, task, text[-LOG_CHARS // 2 :])
-        self._last_line += 1
-        self.lines.append((self._last_line, line))
-        self._chars += _weight(line)
-        while self._chars > LOG_CHARS:
-            self._chars -= _weight(self.lines.popleft()[1])
-        self._outbox.mark_changed(self._job)
+        self._add(LogLine(now, task, text[-LOG_CHARS // 2 :]))
         self._save_now_and_then(now)
+
+    def tick(self, now: float) -> None:
+        """Call it every few seconds while the job runs. Agents keep what they have sent for only a little longer."""
+        if self.has_unsaved_lines:
+            self._save_now_and_then(now)
 
     def decision(self, now: float, kind: str, message: str) -> None:
         """Notes a decision for `explain`. If one of the last two is of the same kind, it is counted there instead.
@@ -187,6 +194,32 @@ class JobLog:
     def _last_sample_has_workers(self) -> bool:
         return any(sample.workers for sample in self._series.series.samples[-1:])
 
+    def _add(self, line: LogLine) -> None:
+        self._last_line += 1
+        self.lines.append((self._last_line, line))
+        self._chars += _weight(line)
+        if self._chars > LOG_CHARS:
+            self._trim()
+        self._outbox.mark_changed(self._job)
+
+    def _trim(self) -> None:
+        """Drops the oldest lines, but spares remarks up to their share. It marks a loss that the store cannot fill."""
+        remarks = sum(_weight(line) for _, line in self.lines if line.seat is None)
+        spared: list[NumberedLine] = []
+        while self._chars > _TRIMMED_CHARS:
+            number, line = self.lines.popleft()
+            if line.seat is None and remarks <= _REMARK_CHARS:
+                spared.append((number, line))
+                continue
+            self._chars -= _weight(line)
+            remarks -= _weight(line) * (line.seat is None)
+            if line.rank is None:
+                if spared and spared[-1][1].text == _CUT:
+                    spared.pop()
+                spared.append((number, LogLine(line.at, None, _CUT)))
+        self.lines.extendleft(reversed(spared))
+        self._chars = sum(_weight(line) for _, line in self.lines)
+
     def _save_now_and_then(self, now: float) -> None:
         """Each job saves at its own offset in the minute, or after a takeover all would write their series at once."""
         before, self._period = self._period, (now + self._phase_s) // _SAVE_EVERY_S
@@ -217,4 +250,4 @@ class JobLog:
 
 
 def _weight(line: LogLine) -> int:
-    return len(line.text) + _LINE_OVERHEAD
+    return len(line.text) + len(line.raw) + _LINE_OVERHEAD

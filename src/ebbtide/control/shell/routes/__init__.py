@@ -44,6 +44,7 @@ ROUTES: list[tuple[str, str, Route]] = [
     ("GET", _JOB + "/blocks/{block:[0-9]{1,9}}", values.block),
     ("GET", f"{_JOB}/checkpoint", objects.checkpoint),
     ("GET", f"{_JOB}/files", objects.files),
+    ("GET", f"{_JOB}/printed", objects.printed),
     ("GET", "/objects/{key:.+}", objects.read_object),
     ("POST", "/uploads", submission.begin_upload),
     ("PUT", "/uploads/{upload}/{name}", submission.write_object),

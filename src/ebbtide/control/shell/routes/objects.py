@@ -11,16 +11,17 @@ from contextlib import suppress
 import msgspec
 from aiohttp import web
 
-from ebbtide.control.core.commands import InvalidError, UnknownError
+from ebbtide.control.core.commands import BusyError, InvalidError, UnknownError
 from ebbtide.control.shell.call import Call
 from ebbtide.control.shell.routes.transfers import SMALL_BYTES, slot, while_moving
 from ebbtide.protocol import api
-from ebbtide.protocol.data import MISSING_STATUS, UNREADABLE_STATUS, SavedCheckpoint
+from ebbtide.protocol.data import MISSING_STATUS, UNREADABLE_STATUS, SavedCheckpoint, SavedPrintouts
 from ebbtide.store.blobs import BlobsError, Buffer, DirectorySpec, MissingBlobError, check_key
 from ebbtide.store.checkpoint import CheckpointReader
 from ebbtide.store.chunks import CHUNK_BYTES
 from ebbtide.store.files import StoredFiles, list_files
 from ebbtide.store.marks import check_mark
+from ebbtide.store.printed import find_unsaved
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.store.trees import files_to_fetch
 
@@ -62,6 +63,26 @@ async def files(call: Call) -> web.Response:
 
     body = await call.stored(lambda: msgspec.json.encode(newest()))
     return web.Response(body=body, content_type="application/json")
+
+
+async def printed(call: Call) -> SavedPrintouts:
+    job, refs, blobs = call.job.full_id, call.job.restorable, call.leader.resources.blobs
+    with_unsaved, folder = call.number("unsaved", 0), store_folder(call)
+
+    def find() -> SavedPrintouts:
+        unsaved = find_unsaved(blobs, job) if with_unsaved else []
+        damage: list[str] = []
+        for ref in refs:
+            try:
+                return SavedPrintouts(ref, CheckpointReader(blobs).manifest(ref).printed, unsaved, damage, folder)
+            except DamagedError as error:
+                damage.append(str(error))
+        return SavedPrintouts(None, [], unsaved, damage, folder)
+
+    found = await call.stored(find)
+    if found.damage and refs != call.job.restorable:
+        raise BusyError("the job has replaced its checkpoint meanwhile")
+    return found
 
 
 async def read_object(call: Call) -> web.StreamResponse:

@@ -1,0 +1,96 @@
+"""Reads a job's log, which has two sources.
+
+The controller holds its own remarks and the newest output, which arrives live and may have gaps. The checkpoint store
+holds all that the ranks printed up to the last save. `Splicer` joins the two.
+"""
+
+import heapq
+import time
+from collections.abc import Iterator
+from itertools import chain
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from ebbtide.client.errors import ClientError, DamagedDataError
+from ebbtide.client.splicer import Splicer, remark
+from ebbtide.client.transport import POLL_S, Transport, job_path, parse
+from ebbtide.protocol import api
+
+if TYPE_CHECKING:
+    from ebbtide.store.checkpoint import Shelf
+
+STORE_PATIENCE_S = 3.0  # a live reader then goes on without the store, since the log may say what is wrong with that
+
+
+class LogReader:
+    """One call of `Client.logs`."""
+
+    def __init__(self, transport: Transport, job: api.JobStatus, follow: bool, saved_only: bool) -> None:
+        self._transport, self._job, self._follow, self._saved_only = transport, job, follow, saved_only
+        self._splicer = Splicer()
+        self._checkpoint = ""  # the last whose output was read
+        self._shelves: list[Shelf] = []  # that were read
+        self._trouble: ClientError | None = None  # why the store could not be read at the last try
+        self._losses: list[str] = []
+
+    def __iter__(self) -> Iterator[api.LogLine]:
+        """If a part cannot be read, the error comes after all the rest."""
+        for page, is_last in self._pages():
+            self._splicer.hold([line.printout for line in page.lines if line.rank is not None])
+            with_unsaved = is_last and (page.ended or not self._saved_only)
+            printed = self._stored(page.checkpoint, with_unsaved)
+            if with_unsaved or not self._saved_only:
+                printed = chain(printed, self._splicer.release(time.monotonic(), everything=is_last))
+            others = (line for line in page.lines if line.rank is None)
+            yield from heapq.merge(others, printed, key=lambda line: line.at)
+        yield from self._splicer.unfinished_lines()
+        if self._trouble or self._losses:
+            raise self._trouble or DamagedDataError(self._losses)
+
+    def _pages(self) -> Iterator[tuple[api.Logs, bool]]:
+        """Yields each page, and whether it is the last. It waits for the last lines of a job that has just ended."""
+        page = self._page(0, 0.0)
+        while not page.ended and (self._follow or self._job.state in api.ENDED):
+            yield page, False
+            page = self._page(page.next, POLL_S)
+        yield page, True
+
+    def _page(self, after: int, wait_s: float) -> api.Logs:
+        path = job_path(self._job.id, f"logs?after={after}&wait={wait_s}")
+        return parse(self._transport.request("GET", path, None, None, wait_s), api.Logs)
+
+    def _stored(self, checkpoint: str, with_unsaved: bool) -> Iterator[api.LogLine]:
+        if self._job.spec.runtime != "processes" or (checkpoint == self._checkpoint and not with_unsaved):
+            return
+        waits = self._saved_only or (self._follow and with_unsaved)
+        transport = self._transport if waits else self._transport.with_patience(STORE_PATIENCE_S)
+        try:
+            yield from self._read_store(transport, with_unsaved)
+            self._checkpoint, self._trouble = checkpoint, None
+        except ClientError as error:
+            if self._saved_only:
+                raise
+            self._trouble = ClientError(f"the job's saved output cannot be read just now: {error}")
+
+    def _read_store(self, transport: Transport, with_unsaved: bool) -> Iterator[api.LogLine]:
+        # These bring in NumPy, which most commands do without.
+        from ebbtide.client.objects import STORE_S, objects_to_read
+        from ebbtide.protocol.data import SavedPrintouts
+        from ebbtide.store.checkpoint import CheckpointReader, Shelf
+        from ebbtide.store.printed import read_printed
+
+        path = job_path(self._job.id, f"printed?unsaved={with_unsaved:d}")
+        stored = msgspec.json.decode(transport.request("GET", path, None, None, STORE_S), type=SavedPrintouts)
+        reader = CheckpointReader(objects_to_read(transport, stored))
+        for found in chain(read_printed(reader, stored.shelves, but=self._shelves), stored.damage):
+            if isinstance(found, Exception | str):
+                self._losses.append(f"a part of the job's output: {found}")
+                yield remark(f"some saved output is lost: {found}", self._splicer.last_at)
+            else:
+                yield from self._splicer.saved(found)
+        self._shelves = stored.shelves
+        self._splicer.saved_by(stored.ref.term if stored.ref else 0)
+        # A later attempt deletes these pieces, so their loss is no damage.
+        unsaved = read_printed(reader, [Shelf(0, stored.unsaved)])
+        self._splicer.hold([found for found in unsaved if not isinstance(found, Exception)])

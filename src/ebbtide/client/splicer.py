@@ -1,0 +1,102 @@
+"""Joins a job's saved and unsaved output by their offsets, so that no byte repeats or goes missing without a remark."""
+
+from collections import defaultdict, deque
+from collections.abc import Iterator
+
+from msgspec import structs
+
+from ebbtide.job.printed import Printout, in_order
+from ebbtide.protocol.api import LogLine
+
+GAP_S = 30.0  # how long live output waits behind a gap, for a checkpoint to fill that
+LINE_BYTES = 1 << 20  # a longer line is passed on in parts
+
+_Stream = tuple[int, int]  # a rank, and its standard output or error
+
+
+def remark(text: str, at: float) -> LogLine:
+    return LogLine(at, None, f"{text}\n")
+
+
+class Splicer:
+    """Yields whole lines, so that those of different ranks never run into each other. It has no I/O and no clock."""
+
+    def __init__(self) -> None:
+        self.last_at = 0.0  # of the last output that it passed on
+        self._attempt = 0  # of that output
+        self._shown: defaultdict[_Stream, int] = defaultdict(int)  # offsets
+        self._saved: defaultdict[_Stream, int] = defaultdict(int)
+        self._unfinished: dict[_Stream, Printout] = {}  # each stream's bytes since its last newline
+        self._held: list[Printout] = []  # unsaved output of the newest attempt
+        self._newest_attempt = 0
+        self._gaps: dict[tuple[_Stream, int], float] = {}  # by where each begins: since when it has held output back
+
+    def saved(self, printout: Printout) -> Iterator[LogLine]:
+        """Takes the next record from the checkpoints."""
+        yield from self._show(printout)
+        self._saved[_stream(printout)] = printout.end
+
+    def saved_by(self, attempt: int) -> None:
+        """All that earlier attempts left unsaved has been rolled back."""
+        self._newest_attempt = max(self._newest_attempt, attempt)
+
+    def hold(self, unsaved: list[Printout]) -> None:
+        """Takes output that may not be saved, in any order."""
+        self._newest_attempt = max([self._newest_attempt, *(one.attempt for one in unsaved)])
+        current = (one for one in self._held + unsaved if one.attempt == self._newest_attempt)
+        self._held = [one for one in current if one.end > self._saved[_stream(one)]]
+
+    def release(self, now: float, everything: bool) -> Iterator[LogLine]:
+        """Passes on held output, but for what lies behind a recent gap. Read the checkpoints first."""
+        held, self._held, gaps, self._gaps = _by_offset_within_streams(self._held), [], self._gaps, {}
+        for printout in held:
+            yield from self._follow_attempt(printout)
+            gap = stream, shown = _stream(printout), self._shown[_stream(printout)]
+            if printout.offset > shown and not everything and now - gaps.get(gap, now) < GAP_S:
+                self._gaps[stream, shown] = gaps.get(gap, now)
+                self._held.append(printout)
+            else:
+                everything |= printout.offset > shown  # once it has waited in vain, it catches up with the job
+                yield from self._show(printout)
+
+    def unfinished_lines(self) -> Iterator[LogLine]:
+        yield from map(LogLine.of, in_order(self._unfinished.values()))
+        self._unfinished.clear()
+
+    def _follow_attempt(self, printout: Printout) -> Iterator[LogLine]:
+        if printout.attempt > self._attempt:
+            if any(offset > self._saved[stream] for stream, offset in self._shown.items()):
+                yield from self.unfinished_lines()
+                yield remark("rollback: what the job printed after its last save is printed again", printout.at)
+            self._attempt, self._shown = printout.attempt, self._saved.copy()
+
+    def _show(self, printout: Printout) -> Iterator[LogLine]:
+        yield from self._follow_attempt(printout)
+        stream = _stream(printout)
+        if printout.end <= (shown := self._shown[stream]):
+            return
+        self._shown[stream], self.last_at = printout.end, printout.at
+        begun, new = self._unfinished.pop(stream, None), printout.between(shown, printout.end)
+        if missing := new.offset - shown:
+            if begun:
+                yield LogLine.of(begun)
+            yield remark(f"{missing} bytes of rank {new.rank}'s output are missing here", new.at)
+        elif begun:
+            new = structs.replace(new, offset=begun.offset, data=begun.data + new.data)
+        whole = new.offset + new.data.rfind(b"\n") + 1
+        if 0 < new.end - whole < LINE_BYTES:
+            self._unfinished[stream], new = new.between(whole, new.end), new.between(new.offset, whole)
+        if new.data:
+            yield LogLine.of(new)
+
+
+def _stream(printout: Printout) -> _Stream:
+    return printout.rank, printout.stream
+
+
+def _by_offset_within_streams(printouts: list[Printout]) -> list[Printout]:
+    """In the order of time, but for each stream's own records. Live ones are joined, so their times are rough."""
+    streams: defaultdict[_Stream, deque[Printout]] = defaultdict(deque)
+    for printout in sorted(printouts, key=lambda one: one.offset):
+        streams[_stream(printout)].append(printout)
+    return [streams[_stream(printout)].popleft() for printout in in_order(printouts)]
