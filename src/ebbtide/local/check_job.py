@@ -6,9 +6,11 @@ a cluster. A job that declares `state_only` is first started again from its stat
 
 import math
 import os
+import re
 import shutil
 import tempfile
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
@@ -95,12 +97,20 @@ def _checksum(contents: bytes) -> str:
     return values.checksum(sorted(contents.splitlines(keepends=True)))
 
 
-class _Check:
+def _files_of(ended: LocalRun) -> set[tuple[str, str]]:
+    """Names with checksums. A name that several ranks have written comes with each version, and with all joined."""
+    versions = defaultdict[str, list[bytes]](list)
+    for name, parts in ended.files().items():
+        versions[re.sub(r"\.rank-\d+", "", name)].append(b"".join(parts))
+    return {(name, _checksum(one)) for name, found in versions.items() for one in (*found, b"".join(found))}
+
+
+class Runs:
     """The runs of one check. `iterations` and `stopped` describe the plain run."""
 
     def __init__(self, spec: JobSpec, watch: Watch, shipped: Path, progress: Callable[[int], None]) -> None:
         self._spec, self._watch, self._shipped, self._progress = spec, watch, shipped, progress
-        self.iterations, self.stopped = 0, False
+        self.blocks, self.iterations, self.stopped = spec.blocks, 0, False
 
     def _spec_with(self, watch: Watch) -> JobSpec:
         return replace(self._spec, params=self._spec.params | {checked.PARAMETER: msgspec.to_builtins(watch)})
@@ -156,20 +166,16 @@ class _Check:
                     ranks.setup() if iteration < 0 else ranks.step(iteration)
                 states, first = ranks.states(), following
 
-    def move(self) -> tuple[_Run, Summary]:
+    def move(self, slowness: float) -> tuple[_Run, Summary]:
         def on_progress(summary: Summary) -> None:
             if summary.saved:
                 self._progress(summary.saved.iteration)
 
-        for slowness in SLOWNESS:
-            pause_s = min(slowness * MOVED_S / self.iterations, slowness * LONGEST_PAUSE_S)
-            request = Request(self._spec_with(replace(self._watch, pause_s=pause_s)), str(self._shipped), HOSTS, _OFTEN)
-            with run_locally(request, on_progress, DEVNULL) as ended:
-                run, acts = _Run(outcome_of(ended)), ended.summary
-                self._moved_files = {name: _checksum(b"".join(parts)) for name, parts in ended.files().items()}
-            if (acts.moves and acts.rollbacks) or acts.refusals:
-                break
-        return run, acts
+        watch = replace(self._watch, pause_s=slowness * min(MOVED_S / self.iterations, LONGEST_PAUSE_S))
+        request = Request(self._spec_with(watch), str(self._shipped), HOSTS, _OFTEN)
+        with run_locally(request, on_progress, DEVNULL) as ended:
+            self._moved_files = _files_of(ended)
+            return _Run(outcome_of(ended)), ended.summary
 
     def compare(self, other: _Run, hint: str) -> tuple[Difference | None, str]:
         """The first difference from the plain run. `hint` is returned with it, unless a plain run differs too."""
@@ -191,13 +197,12 @@ class _Check:
     def warnings_about_files(self) -> list[str]:
         """A file that differs between two plain runs, as one with the time in it does, is left out."""
 
-        def written(folder: str) -> set[tuple[str, str]]:
+        def written(folder: str | Path) -> set[tuple[str, str]]:
             home = Path(folder, split_target(self._spec.entry)[0]).parent
-            return {
-                (name, _checksum((home / name).read_bytes())) for name in self._moved_files if (home / name).is_file()
-            }
+            files = (path for path in home.rglob("*") if path.is_file() and "__pycache__" not in path.parts)
+            return {(str(path.relative_to(home)), _checksum(path.read_bytes())) for path in files}
 
-        if changed := written(self._plain_folder) - self._moved_files.items():
+        if changed := written(self._plain_folder) - written(self._shipped) - self._moved_files:
             self._repeat(self.iterations, folder := self._new_folder())
             changed &= written(folder)
         return [f"the moved run leaves other contents in the file {name}." for name, _ in sorted(changed)]
@@ -223,23 +228,35 @@ def check(
         shipping.write(chosen, archive)
         shipping.unpack(archive, shipped := Path(scratch, "shipped"))
         watch = Watch([str(chosen.file.parent), os.getcwd()], built.inputs)
-        runs = _Check(spec, watch, shipped, progress or (lambda done: None))
-        advice, difference, hint = runs.run_plainly(iterations), None, _NOT_STATE_ONLY
+        runs = Runs(spec, watch, shipped, progress or (lambda done: None))
+        advice = runs.run_plainly(iterations)
+        if built.state_only:
+            try:
+                difference, hint = runs.compare(runs.restart_from_states(), _NOT_STATE_ONLY)
+            except JobError as error:
+                return _failure(runs, f"Only the run that starts again from states fails: {error}\n{_NOT_STATE_ONLY}")
+            if difference:
+                return report(built.blocks, runs.iterations, runs.stopped, difference, hint, advice)
+        return _check_moves(runs, advice)
+
+
+def _check_moves(runs: Runs, advice: list[str]) -> Report:
+    for slowness in SLOWNESS:
         try:
-            if built.state_only:
-                difference, hint = runs.compare(runs.restart_from_states(), hint)
-            if not difference:
-                hint = _OUTSIDE
-                moved, acts = runs.move()
-                difference, hint = runs.compare(moved, hint)
-                if not difference and not acts.moves and acts.refusals:
-                    summary = f"The job cannot be moved, so it would keep its first size: {acts.refusals[0]}"
-                    return Report(False, built.blocks, runs.iterations, runs.stopped, None, advice, summary)
-                advice += [] if difference else runs.warnings_about_files()
-                advice += [f"a move or a checkpoint was put off: {cause}" for cause in acts.refusals]
-                advice += [] if acts.moves else ["the job ended before it could be moved. Give it more iterations."]
+            moved, acts = runs.move(slowness)
         except JobError as error:
-            detail = f"only the moved run fails: {error}"
-            summary = f"The job differs, since {detail}\n{hint}"
-            return Report(False, built.blocks, 0, False, Difference(error.block, -1, detail), advice, summary)
-    return report(built.blocks, runs.iterations, runs.stopped, difference, hint, advice)
+            return _failure(runs, f"Only the moved run fails: {error}")
+        difference, hint = runs.compare(moved, _OUTSIDE)
+        if difference or acts.refusals or (acts.moves and acts.rollbacks):
+            break
+    if not difference:
+        if acts.refusals and not acts.moves:
+            return _failure(runs, f"The job cannot be moved, so it would keep its first size: {acts.refusals[0]}")
+        advice += runs.warnings_about_files()
+        advice += [f"a move or a checkpoint was put off: {cause}" for cause in acts.refusals]
+        advice += [] if acts.moves else ["the job ended before it could be moved. Give it more iterations."]
+    return report(runs.blocks, runs.iterations, runs.stopped, difference, hint, advice)
+
+
+def _failure(runs: Runs, summary: str) -> Report:
+    return Report(False, runs.blocks, 0, False, None, [], summary)

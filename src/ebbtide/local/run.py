@@ -61,7 +61,7 @@ class LocalRun:
         """The contents of each file that the job has written."""
         chunks = self.reader.chunks
         written = files_to_fetch(chunks, self.manifest.trees)
-        return {os.fsdecode(file.path): chain.from_iterable(map(chunks.stream, file.spans)) for file in written}
+        return {file.name: chain.from_iterable(map(chunks.stream, file.spans)) for file in written}
 
 
 @contextmanager
