@@ -164,7 +164,11 @@ def check(target: str, params: dict[str, Any], include: tuple[str, ...], iterati
     Names the first block and iteration that differ, and then exits with 1.
     """
     from ebbtide.client.submission import as_file, check_params, load_job_config
-    from ebbtide.job.check import check as run_check
+
+    if selection.runtime() == "processes":
+        from ebbtide.local.check_job import check as run_check
+    else:
+        from ebbtide.job.check import check as run_check
 
     config = load_job_config(target)
     with running_user_code(), Bar("Checking") as bar:
