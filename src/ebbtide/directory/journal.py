@@ -81,11 +81,16 @@ def read_piece(path: str | Path, number: int) -> bytes:
 
 
 def flush_file(path: str) -> None:
-    """Lets other hosts see what this one has written. A file system on a disk of its own has no other hosts."""
+    """Lets other hosts see what this one has written."""
     with suppress(FileNotFoundError, NotADirectoryError):
-        if stat.S_ISREG((status := os.lstat(path)).st_mode) and not os.major(status.st_dev):
+        if stat.S_ISREG((status := os.lstat(path)).st_mode) and _may_have_other_hosts(status):
             with open(path, "rb") as file:
                 os.fsync(file.fileno())
+
+
+def _may_have_other_hosts(status: os.stat_result) -> bool:
+    """A network file system lies on no device of this host."""
+    return not os.major(status.st_dev)
 
 
 def names_below(folder: str) -> list[str]:
@@ -143,8 +148,9 @@ class Journal:
 
     def keep_bytes(self, path: str, handle: str, start: int = 0, end: int = END) -> None:
         """A range of a file is about to change; or only its attributes, if the range is empty."""
-        inode = os.stat(handle).st_ino
-        self._unflushed.add(path)
+        inode = (status := os.stat(handle)).st_ino
+        if _may_have_other_hosts(status):
+            self._unflushed.add(path)
         if inode not in self._old_sizes:
             if not os.path.exists(record := f"{self._records}/file.{inode}"):
                 with open(handle, "rb") as file:  # on NFS, only an open gives a fresh size

@@ -225,6 +225,7 @@ class JobReport(Struct, frozen=True, tag=True):
     has_newer: bool = False  # a checkpoint newer than `offer` is stored, and is offered once `offer` is recorded
     runs_on: bool = False  # the blocks do not stand still at `offer`, so a stop would have to repeat some work
     save_trouble: str | None = None  # why saving is delayed
+    stale_files: list[str] = []  # some outside the job's directory, which have not followed a move or a rollback
     unsavable: str | None = None  # why its ranks were refused, the last time that it tried to save them
     is_storing: bool = False  # a checkpoint has been copied, and is on its way to the store
     # Tasks whose machines the network has parted, if that has broken the attempt or kept a new worker from joining.

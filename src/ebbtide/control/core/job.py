@@ -118,6 +118,7 @@ class Job:
         # The rest describes the current attempt, and is cleared when the attempt ends.
         self.phase: Phase | None = None
         self.save_trouble: str | None = None
+        self.stale_files: str | None = None  # a sentence on files outside its directory that have not followed it
         self.unsavable: str | None = None  # why its ranks were refused, the last time that it tried to save them
         self.broken: Broken | None = None  # once set, the attempt is rolled back as soon as its roll call ends
         self._trouble_since: float | None = None  # since when saving has been delayed, in this phase
@@ -496,6 +497,13 @@ class Job:
         if bool(cause) != bool(self.unsavable):
             self.log.decision(now, "saving", f"it cannot be saved: {cause}" if cause else "it can be saved again")
         self.unsavable = cause
+
+    def update_stale_files(self, now: float, paths: list[str]) -> None:
+        names = ", ".join(map(repr, paths[:3]))[:_REF_CHARS]
+        text = f"outside its directory, {names} could not follow a move or a rollback" if paths else None
+        if text and text != self.stale_files:
+            self.log.decision(now, "files", text)
+        self.stale_files = text
 
     def update_progress(self, now: float, iteration: int, running_s: float | None) -> None:
         """`running_s` is the time since the attempt's first iteration began, if it has."""
@@ -1077,6 +1085,7 @@ class Job:
         self.former_slots = dict(self.tasks.member_slots or self.tasks.held)
         self.tasks.free_all(now)
         self.phase = self.save_trouble = self.unsavable = self.broken = self._trouble_since = self._crash = None
+        self.stale_files = None
         self.loading, self._is_storing, self._was_refused = {}, False, False
         self._expect_report(None)
         self.search.forget()

@@ -142,6 +142,7 @@ class BlockRuntime:
             if report.phase in ("preparing", "switching"):
                 self._outbox.announce_handoff(job.id)
         job.update_saving(now, report.save_trouble, report.offer is not None, report.is_storing)
+        job.update_stale_files(now, report.stale_files)
         job.update_unsavable(now, report.unsavable)
         job.update_progress(now, report.iteration, report.running_s)
         for change in report.changes[-RESIZES_A_PAGE:]:

@@ -81,6 +81,8 @@ def _reason(job: Job) -> str:
         return " ".join(line[:150] for line in (lines[0], lines[-1])) if len(lines) > 1 else "".join(lines)[:300]
     if waiting := obstacle(job):
         return waiting
+    if job.stale_files:
+        return job.stale_files
     if record.lost_variable:
         return fixed_size_reason(job)
     if record.pinned:

@@ -31,6 +31,7 @@ The other modules
     holds.py         drains and captures ranks that are processes, before a wave or a checkpoint is announced
     fences.py        the exchanges in which all ranks wait for each other, such as PMI's
     program.py       whether an MPI program gets anywhere, and its exit status
+    file_checks.py   whether a rank that fails or waits has missed another rank's file
     file_list.py     the job's files in each checkpoint, and who gets them back at a restore
     notices.py       saves before a preempted machine ends, or gives up a save that would hold the job on it
     meter.py         turns the workers' timings into input for the performance model; work_units.py does a program's

@@ -22,6 +22,7 @@ import math
 
 from msgspec import structs
 
+from ebbtide.directory.sharing import find_clash
 from ebbtide.job.engine.collectives import when
 from ebbtide.job.spec import CheckpointRef, Ending, JobSpec
 from ebbtide.protocol import peer
@@ -30,6 +31,7 @@ from ebbtide.runtime.actions import Commit, Connect, CoordinatorAction, Note, Se
 from ebbtide.runtime.coordinator.checkpointer import Checkpointer
 from ebbtide.runtime.coordinator.claim import JobClaim
 from ebbtide.runtime.coordinator.fences import Fences
+from ebbtide.runtime.coordinator.file_checks import FileChecks
 from ebbtide.runtime.coordinator.handoff import Wave
 from ebbtide.runtime.coordinator.holds import Hold, Holds, Purpose, Stage
 from ebbtide.runtime.coordinator.limit import Limit
@@ -41,7 +43,7 @@ from ebbtide.runtime.coordinator.reporting import Reporter
 from ebbtide.runtime.coordinator.rounds import EpochLayout, Round, Rounds
 from ebbtide.runtime.coordinator.succession import Succession
 from ebbtide.runtime.coordinator.watchdog import Deadlock, Stall, Watchdog
-from ebbtide.store.checkpoint import Manifest, Piece
+from ebbtide.store.checkpoint import Draft, Manifest, Piece
 from ebbtide.transport.link import UNANSWERED
 
 CONTROLLER_AWAY_S = 5.0  # with no directive for this long, the controller is taken to be away
@@ -58,6 +60,8 @@ class Coordinator:
         self.broken: Broken | None = None  # why the attempt cannot go on, though another may
         self.failed: str | None = None  # the job's own error, which ends the job
         self.loss: str | None = None  # as in `peer.Failed`
+        self.checks_files = False  # before it reports that failure, which a missing file of another rank may explain
+        self.stale_files: list[str] = []  # as in `peer.Done`
         self._task, self._attempt, self._stall_s = order.task, order.term, spec.stall_s
         self._directive: Directive | None = None
         self._created_at = self._directive_heard_at = now
@@ -72,6 +76,7 @@ class Coordinator:
         self.reconfig = Reconfiguration(order.task, self._out)
         self.checkpointer = Checkpointer(order.term, speed)
         self._holds, self._fences, self._program = Holds(self._out), Fences(spec.blocks), ProgramRun()
+        self._file_checks = FileChecks(self._out)
         self._meter = Meter(spec, speed)
         self._claim = JobClaim(speed, now)
         self._notices = Notices()
@@ -128,6 +133,10 @@ class Coordinator:
         self._review(now)
 
     def on_message(self, now: float, sender: int, message: peer.PeerMessage) -> None:
+        if isinstance(message, peer.FileUses):
+            self._on_clash(self._file_checks.add(sender, message))
+            self._review(now)
+            return
         if not self.live:
             self._on_message_while_not_in_charge(now, sender, message)
             return
@@ -162,11 +171,11 @@ class Coordinator:
                 self._out.append(Note("cleared", {"iteration": message.iteration, "seat": sender}))
                 self.reconfig.cleared(sender, message, self._meter)
                 if draft := self.checkpointer.cleared(sender, message):
-                    self._out.append(Commit(draft))
+                    self._commit(draft)
             case peer.Part():
                 self._out.append(Note("part", {"iteration": message.iteration, "seat": sender}))
                 if draft := self.checkpointer.add(sender, message):
-                    self._out.append(Commit(draft))
+                    self._commit(draft)
             case peer.SaveDelayed():
                 self.checkpointer.delayed(message.cause)
                 if self.rounds.in_first:
@@ -241,6 +250,8 @@ class Coordinator:
         if self.live:
             self._check_limit(now)
             self._check_progress(now)
+        if self.live and self._has_processes and self.rounds.current:
+            self._file_checks.review_round(now, self.rounds.age_s(now), self.rounds.current.layout.members)
         if self.live and self._is_program:
             self._end_timed_round(now)
         self._out += self.checkpointer.unrecorded.tick()
@@ -279,6 +290,7 @@ class Coordinator:
         self._out.append(Connect(places, []))
         self._out.append(Send(layout.members, peer.Prepare(0, places, [], {}, [])))
         go = self._claim.with_priority(peer.Go(first, 0, layout.epoch), now, model, len(layout.members))
+        go = structs.replace(go, shares_files=bool(self._directive and self._directive.shares_files))
         self._out += checkpointer.start(now, go, layout)
         if self._has_processes:
             self._holds.place(layout)
@@ -428,7 +440,9 @@ class Coordinator:
             self._meter.observe_setup(ended, now - self._created_at)
             self._reporter.read_load(now, self._meter.model)
         if ended.final:
+            self._out += [Send(ended.layout.members, peer.AllConcluded())] if self._has_processes else []
             return
+        self.stale_files = sorted({name for done in ended.dones.values() for name in done.stale_files})
         wall_s = self.rounds.advance(now)
         self._succession.release_predecessor()
         if iteration == peer.SETUP:
@@ -604,6 +618,16 @@ class Coordinator:
 
     # Failures, and what the controller is told.
 
+    def _commit(self, draft: Draft) -> None:
+        """Nothing is saved or published of a run in which a rank has missed another's file."""
+        self._on_clash(clash := find_clash(tree.uses for tree in draft.trees))
+        self._out += [] if clash else [Commit(draft)]
+
+    def _on_clash(self, clash: str | None) -> None:
+        if clash:
+            base = self.checkpointer.base
+            self.failed, self.broken = None, Broken(clash, output=base.output_links if base else b"", clash=True)
+
     def _on_crashed(self, now: float, sender: int, crash: peer.Crashed) -> None:
         if crash.is_unfit:
             self.reconfig.unreachable = [sender]
@@ -673,6 +697,7 @@ class Coordinator:
         """`witness` can no longer reach `task`. One of them is excluded, or the attempt breaks if both are needed."""
         if self.phase == "succeeded" and task == self.reconfig.layout.epoch.coordinator:
             self.broken = self.broken or Broken(cause)
+        self._on_clash(self._file_checks.add(task, None) if self.checks_files else None)
         if not self.live:
             return
         needed = self._needed()
@@ -706,6 +731,9 @@ class Coordinator:
                 now, awaited, reconfig.needs_bandwidth, reconfig.releases_tasks, job_bytes
             )
             self._release_unneeded_tasks()
+        blames_job = bool(self.failed or (self.broken and self.broken.blame == "job"))
+        has_run = self._has_processes and self.phase in ("running", "finishing")
+        self.checks_files = blames_job and has_run and self._file_checks.delays_failure(now, reconfig.layout.members)
         self._out += self._reporter.review(now, self, heartbeat)
 
     def _release_unneeded_tasks(self) -> None:

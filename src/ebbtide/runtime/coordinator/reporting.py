@@ -21,6 +21,8 @@ class AttemptStatus(Protocol):
     broken: Broken | None
     failed: str | None
     loss: str | None
+    checks_files: bool
+    stale_files: list[str]
 
     @property
     def live(self) -> bool: ...
@@ -89,8 +91,9 @@ class Reporter:
         seen = max(reconfig.assignment.number if reconfig.assignment else 0, reconfig.settled)
         offer, has_newer = checkpointer.unrecorded.offer, checkpointer.unrecorded.newest is not None
         # Reporting a failure ends the job at once, so that waits until the newest checkpoint can be offered with it.
-        failed = None if has_newer else status.failed
-        trouble = checkpointer.trouble, status.unsavable, status.broken, failed
+        failed = None if has_newer or status.checks_files else status.failed
+        broken = None if status.checks_files else status.broken
+        trouble = checkpointer.trouble, status.unsavable, status.stale_files, broken, failed
         times = self._started_at, self._load_read_at
         summary = phase, seen, reconfig.settled, self.holding, offer, has_newer, trouble, times
         changed, self._reported = summary != self._reported, summary
@@ -117,15 +120,16 @@ class Reporter:
             has_newer=has_newer,
             runs_on=status.runs_on,
             save_trouble=checkpointer.trouble,
+            stale_files=status.stale_files,
             unsavable=status.unsavable,
             is_storing=checkpointer.is_storing,
             unreachable=reconfig.unreachable,
-            broken=status.broken,
+            broken=broken,
             failed=failed,
             loss=self._loss(status.loss) if failed and status.loss else None,
         )
-        if changed and status.broken:
-            return [Note("broken", {"cause": status.broken.cause}), SendReport(report)]
+        if changed and broken:
+            return [Note("broken", {"cause": broken.cause}), SendReport(report)]
         return [SendReport(report)]
 
     def _loss(self, what: str) -> Loss:

@@ -80,10 +80,10 @@ class RankWorker:
         self._passed: ranks.PassFence | None = None  # the last fence, for a rank that was on its way here just then
         self._statuses: dict[int, int] = {}  # of its ranks that have ended
         self._ending: Ending | None = None  # why the program is cut short
-        self._is_halted = False
+        self._is_halted = self._is_concluding = False
         self._crash: peer.Crashed | None = None
         self._part: StorePart | None = None  # of the checkpoint in progress, until the coordinator has it
-        self._awaited_copies = 0  # `Copied` and `Concluded`, for that part
+        self._awaited_copies = 0  # `Copied`, `Concluded` and `AllConcluded`, for that part
         self._after_keeping: list[RankWorkerAction] | None = None  # what waits while `KeepOutput` is carried out
         self._given_up: int | None = None  # the iteration of the last checkpoint that was given up
 
@@ -135,7 +135,9 @@ class RankWorker:
                 self._out.append(Note("finishing", {"iteration": iteration}))
                 self.state, self.iteration = State.FINISHING, iteration
                 self._begin_part(iteration, save)
-                self._awaited_copies += 1
+                self._awaited_copies += 2
+            case peer.AllConcluded():
+                self._count_copy()
             case peer.PassFence(fence, exchanged):
                 self._fenced, self._passed = {}, ranks.PassFence(fence, exchanged)
                 self._order(self._passed)
@@ -244,7 +246,7 @@ class RankWorker:
             elif self.state is State.IN_ROUND and is_whole and self._is_round_over:
                 self._finish_round()
             elif self.state is State.FINISHING and is_whole:
-                self.state = State.CONCLUDING
+                self.state, self._is_concluding = State.CONCLUDING, True
                 self._order(ranks.Conclude(self.iteration))
             else:
                 return
@@ -354,7 +356,7 @@ class RankWorker:
         return activity
 
     def _on_probe(self, sender: int, probe: peer.Probe) -> None:
-        if self._absent or (self._awaited_copies and self.state is not State.CONCLUDING):
+        if self._absent or (self._awaited_copies and not self._is_concluding):
             return  # a restore or a copy that hangs must count as a stall
         self._has_progressed &= self._is_program  # a Python job's probes ask about the time since the last one
         activity = self._read_activity()
@@ -404,9 +406,13 @@ class RankWorker:
             part.pieces += self._unsaved.take()
             part.printed = {rank: self._unsaved.checksums[rank] for rank in self._mine} if self._is_program else None
             part.pieces += [] if event.result is None else [Piece("result", 0, memoryview(event.result))]
+        self._count_copy()
+
+    def _count_copy(self) -> None:
+        assert self._part
         self._awaited_copies -= 1
         if not self._awaited_copies:
-            self._store_part(part)
+            self._store_part(self._part)
 
     def _store_part(self, part: StorePart) -> None:
         if part.iteration == self._given_up:
