@@ -24,7 +24,7 @@ COMMANDS = {
     },
     "Run jobs": {
         "run": "run:run",
-        "check": "submit:check",
+        "check": "check:check",
         "submit": "submit:submit",
         "wait": "submit:wait",
         "list": "status:list_jobs",

@@ -1,4 +1,4 @@
-"""Commands that take a job's code, or follow it to its end: check, submit and wait."""
+"""Commands that take a job's code, or follow it to its end: submit and wait."""
 
 import contextlib
 import sys
@@ -146,46 +146,6 @@ def submit(
         finish(client, job, as_json=as_json, show_result=not parsable)
     elif as_json:
         output.print_json(job)
-
-
-@click.command()
-@click.argument("target", metavar="FILE.py:Class|JOB.toml")
-@params_option
-@include_option
-@runtime_option
-@click.option(
-    "--iterations", type=click.IntRange(min=0), help="0 checks to the end. [default: 10,000, or as many as take 20 s]"
-)
-@json_option
-def check(target: str, params: dict[str, Any], include: tuple[str, ...], iterations: int | None, as_json: bool) -> None:
-    """See whether moving a job's blocks changes its answer.
-
-    With no cluster, runs the job twice: once undisturbed, and once with its blocks repeatedly moved and restored.
-    Names the first block and iteration that differ, and then exits with 1.
-    """
-    from ebbtide.client.submission import as_file, check_params, load_job_config
-
-    if selection.runtime() == "processes":
-        from ebbtide.local.check_job import check as run_check
-    else:
-        from ebbtide.job.check import check as run_check
-
-    config = load_job_config(target)
-    with running_user_code(), Bar("Checking") as bar:
-        report = run_check(
-            as_file(config.target),
-            check_params(config.params | params),
-            [*config.include, *include],
-            iterations,
-            lambda done: bar.show(
-                f"{output.count(done, 'iteration')} the same", (iterations and done / iterations) or None
-            ),
-        )
-    if as_json:
-        output.print_json(report)
-    else:
-        click.echo(output.plain(report.summary))
-    sys.exit(0 if report.ok else 1)
 
 
 @click.command()

@@ -12,7 +12,6 @@ from ebbtide.local.messages import JOB, Request, Summary
 from ebbtide.protocol.control import Assignment, Directive, JobReport, Role, TaskOrder
 
 MOST_REFUSALS = 8
-ROLLBACK_SHARE = 0.3  # of the disturbances at which a rollback is possible
 
 
 @dataclass
@@ -88,7 +87,7 @@ class Conductor:
         if offer and (summary.saved is None or offer.rank > summary.saved.rank):
             summary.saved = offer
             summary.checkpoints += not (offer.stopped or offer.final)
-            self._may_roll_back = True  # only now, so that rollbacks cannot keep the job back
+            self._may_roll_back = True
             return True
         return False
 
@@ -100,8 +99,9 @@ class Conductor:
         """Rolls the job back, or else asks for a move and a checkpoint in turn. Returns the directive to send."""
         disturbance, saves = self._disturbance, False
         assert disturbance
+        is_drawn = self._random.random() < 1 / (2 + self.summary.rollbacks)  # ever rarer, so that the job gets on
         is_free = self._settled == self._assigned
-        if disturbance.rollbacks and self._may_roll_back and self._random.random() < ROLLBACK_SHARE:
+        if disturbance.rollbacks and self._may_roll_back and is_drawn:
             self.summary.rollbacks += 1
             self._begin_attempt(self._draw_hosts(self._draw_size()))
         elif is_free and disturbance.moves and not self._has_just_moved:
@@ -110,6 +110,8 @@ class Conductor:
             self._assign(staying, self._draw_hosts(size - len(staying)))
         elif is_free:
             saves, self._has_just_moved = True, False
+        else:  # a move that is being refused may take long to be declined
+            saves = self._random.random() < 0.1
         return structs.replace(self.directive(), ends_round=True, saves_soon=saves)
 
     def _draw_size(self) -> int:

@@ -3,23 +3,24 @@
 import asyncio
 import hmac
 import os
+import sys
 from collections.abc import Callable
 
 from ebbtide.base.history import History
 from ebbtide.directory.job_directory import JobDirectory, Site
+from ebbtide.job.environment import rank_environment
 from ebbtide.job.process.position import tracker
 from ebbtide.launcher.cores.table import CoreTable
 from ebbtide.launcher.interface import Event, Ranks
 from ebbtide.launcher.ranks import ProcessRanks
 from ebbtide.launcher.settings import Settings
-from ebbtide.protocol.control import HEARTBEAT_S, LaunchSpec
+from ebbtide.protocol.control import HEARTBEAT_S
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.store_io import RetryingStore
 from ebbtide.runtime.store_settings import open_store
 from ebbtide.runtime.stored_inputs import StoredInputs
 from ebbtide.snapshot.host import this_host
 from ebbtide.snapshot.setup import Mode
-from ebbtide.store.blobs import S3Spec
 
 SHOW_EVERY_S = HEARTBEAT_S / 2
 
@@ -29,6 +30,8 @@ def make_ranks(context: TaskContext, history: History, on_event: Callable[[Event
     inputs = StoredInputs(launch, context.network, context.code)
     store = RetryingStore(launch.blobs, context.network, lambda _: None)  # the agent hears of each failed call
     is_traced = host.mode is not Mode.UNTRACED
+    if not is_traced:
+        print(f"ebbtide: this worker's ranks can be neither moved nor saved: {host.why}", file=sys.stderr)
     context.scratch.mkdir(exist_ok=True)
     settings = Settings(
         job=order.job,
@@ -38,7 +41,7 @@ def make_ranks(context: TaskContext, history: History, on_event: Callable[[Event
         address=context.listener.getsockname()[0],
         host=host,
         secret=hmac.digest(launch.identity.secret.encode(), f"ranks of attempt {order.term}".encode(), "sha256"),
-        environment=_environment(launch),
+        environment=rank_environment(launch.environment),
         code=context.code,
         scratch=context.scratch,
         mapped_files=context.scratch.parent / "mapped",
@@ -67,12 +70,6 @@ def _site(context: TaskContext, is_traced: bool) -> Site:
         start=os.path.dirname(launch.spec.entry) or ".",
         watched=is_traced,
     )
-
-
-def _environment(launch: LaunchSpec) -> dict[str, str]:
-    """The worker's own, without any variable that holds a secret of the cluster. An image would keep it for good."""
-    secrets = [launch.identity.secret, *([launch.blobs.secret_key] if isinstance(launch.blobs, S3Spec) else [])]
-    return {name: value for name, value in os.environ.items() if value not in secrets}
 
 
 def _show_position(ranks: ProcessRanks) -> None:

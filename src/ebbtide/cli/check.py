@@ -1,0 +1,104 @@
+"""`ebbtide check`, for Python jobs and for MPI programs."""
+
+import sys
+from typing import TYPE_CHECKING, Any, Protocol
+
+import click
+from msgspec import structs
+
+from ebbtide.cli import output
+from ebbtide.cli.options import WORKERS, json_option, params_option
+from ebbtide.cli.output import Bar
+from ebbtide.cli.standard_input import standard_input
+from ebbtide.cli.submit import include_option, running_user_code, runtime_option
+from ebbtide.job import selection
+
+if TYPE_CHECKING:
+    from ebbtide.client.submission import JobConfig
+
+
+class _Report(Protocol):
+    @property
+    def ok(self) -> bool: ...
+
+    @property
+    def summary(self) -> str: ...
+
+
+@click.command()
+@click.argument(
+    "words", nargs=-1, required=True, metavar="FILE.py:Class | JOB.toml | -n RANKS -- PROGRAM [ARGUMENT]..."
+)
+@click.option("-n", "-np", "--ranks", type=WORKERS, help="Check an MPI program, with this many ranks.")
+@params_option
+@include_option
+@runtime_option
+@click.option(
+    "--iterations", type=click.IntRange(min=0), help="0 checks to the end. [default: 10,000, or as many as take 20 s]"
+)
+@json_option
+def check(
+    words: tuple[str, ...],
+    ranks: int | None,
+    params: dict[str, Any],
+    include: tuple[str, ...],
+    iterations: int | None,
+    as_json: bool,
+) -> None:
+    """See whether moving a job changes its answer.
+
+    With no cluster, runs the job twice: once undisturbed, and once with its blocks or ranks repeatedly moved and
+    restored. Names the first things that differ, and then exits with 1. A program runs in a copy of this directory.
+    """
+    from ebbtide.client.submission import JobConfig, load_job_config
+
+    is_command = ranks is not None and not words[0].lower().endswith(".toml")
+    if len(words) > 1 and not is_command:
+        raise click.UsageError(f"unexpected argument {words[1]!r}. For an MPI program, give -n RANKS -- PROGRAM")
+    config = JobConfig(command=list(words)) if is_command else load_job_config(words[0])
+    config = structs.replace(
+        config, workers=ranks or config.workers, include=[*config.include, *include], params=config.params | params
+    )
+    if config.command and (params or iterations is not None):
+        raise click.UsageError("a program takes neither parameters nor --iterations; give it a short case instead")
+    if is_command:
+        with standard_input() as stdin:
+            report = _check_program(structs.replace(config, stdin=stdin))
+    else:
+        report = _check_program(config) if config.command else _check_job(config, iterations)
+    if as_json:
+        output.print_json(report)
+    else:
+        click.echo(output.plain(report.summary))
+    sys.exit(0 if report.ok else 1)
+
+
+def _check_program(config: "JobConfig") -> _Report:
+    from ebbtide.client.program import plan_program
+    from ebbtide.local.check import check_program
+
+    if not (config.command and config.workers):
+        raise click.UsageError("a program needs `workers` (-n), its number of ranks")
+    with running_user_code(), Bar("Checking") as bar:
+        program, files = plan_program(config.command, config.directory or ".", config.include, config.stdin)
+        return check_program(program, files, config.workers, lambda doing: bar.show(doing, None))
+
+
+def _check_job(config: "JobConfig", iterations: int | None) -> _Report:
+    from ebbtide.client.submission import as_file, check_params
+
+    if selection.runtime() == "processes":
+        from ebbtide.local.check_job import check as run_check
+    else:
+        from ebbtide.job.check import check as run_check
+
+    with running_user_code(), Bar("Checking") as bar:
+        return run_check(
+            as_file(config.target),
+            check_params(config.params),
+            config.include,
+            iterations,
+            lambda done: bar.show(
+                f"{output.count(done, 'iteration')} the same", (iterations and done / iterations) or None
+            ),
+        )
