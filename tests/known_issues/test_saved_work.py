@@ -19,14 +19,6 @@ from tests.control.test_lost_catalogue import lose_catalogue, take_away
 from tests.control.world import World
 
 
-@pytest.mark.xfail(reason="nothing scrubs the store", raises=AssertionError, strict=True)
-def test_a_lost_second_copy_is_written_again():
-    archive(world := World(), job := ended(world))
-    copies = take_away(world, [key for key in world.blobs.objects if key.endswith(".copy")])
-    with world.restoring(job):
-        assert copies.keys() <= world.blobs.objects.keys()
-
-
 @pytest.mark.xfail(reason="only the catalogue said whose they are", raises=AssertionError, strict=True)
 def test_an_old_cluster_that_had_lost_its_catalogue_takes_no_jobs_of_another():
     ours, theirs = World(), World()

@@ -11,8 +11,8 @@ from tests.sim.tangle import Tangle
 NOTICE_S = 8.0
 
 
-def give_notice(stage, tasks):
-    stage.tasks[stage.report.task].on_notice(tasks, NOTICE_S)
+def give_notice(stage, tasks, left_s=NOTICE_S):
+    stage.tasks[stage.report.task].on_notice(tasks, left_s)
 
 
 def test_a_job_that_cannot_move_saves_early_in_the_notice_and_again_near_its_end():

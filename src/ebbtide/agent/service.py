@@ -17,6 +17,7 @@ import msgspec
 
 from ebbtide.agent import channel, machine
 from ebbtide.agent.children import Base, Children, remove_in_background, room_for_processes
+from ebbtide.agent.job_folder import keep_cleaners_out
 from ebbtide.agent.logs import Logs
 from ebbtide.arithmetic import probes
 from ebbtide.base.history import History
@@ -100,6 +101,7 @@ class Agent:
 
     async def run(self) -> machine.PowerOff:
         (self._directory / "jobs").mkdir(mode=0o700, parents=True, exist_ok=True)
+        keep_cleaners_out(self._directory)
         earlier = (*temporary_folders(self._directory), *(self._directory / "jobs").iterdir())
         remove_in_background(*earlier)  # an earlier incarnation's
         with open(self._directory / LEASE_FILE, "w+b", buffering=0) as file:  # mapped, so that a slow disk is no delay

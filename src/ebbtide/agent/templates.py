@@ -41,6 +41,7 @@ from ebbtide.agent.channel import (
     StoreCalled,
     tell,
 )
+from ebbtide.agent.job_folder import JobFolder
 from ebbtide.agent.logs import MACHINE_BYTES
 from ebbtide.base import history, linux
 from ebbtide.cloud.simulated import slowdown
@@ -91,14 +92,14 @@ def _run_template(channel: socket.socket, settings_file: int, entry: Entry) -> N
             store_settings.follow(Path(settings.store_file))
         _preload(settings)
         network = pkgutil.resolve_name(settings.network)()
-        Path(settings.folder).parent.mkdir(exist_ok=True)
+        folder = JobFolder(Path(settings.folder))
         failure = "" if Path(settings.folder).is_dir() else _fetch_in_child(channel, settings, network)
         request, channel, record = _fork_on_request(channel)
         with _process(channel, supervisor.NAME):
             supervisor_pid = supervisor.fork_supervised(channel, request.folder)
             lifeline.start_group(settings.lifeline)
             crashes.record_in(record)
-            _run_task(channel, supervisor_pid, request, settings, network, failure, entry)
+            _run_task(channel, supervisor_pid, request, settings, folder, network, failure, entry)
 
 
 def _run_task(
@@ -106,6 +107,7 @@ def _run_task(
     supervisor_pid: int,
     request: Fork,
     settings: JobSettings,
+    folder: JobFolder,
     network: Network,
     failure: str,
     entry: Entry,
@@ -128,12 +130,18 @@ def _run_task(
     def coordinated_by(address: str, task: int) -> None:
         _mention(channel, Coordinated(address, task))
 
+    def check_folders(has_failed: bool) -> None:
+        if order.role == "worker":  # a job that goes on well may have removed its temporary folder itself
+            folder.check(scratch, *([Path(environment["TMPDIR"])] if has_failed else []))
+
     store_waits.on_call = store_called
     linux.name_process(f"ebb-{order.role}")
     with contextlib.suppress(OSError):  # a container may forbid it
         Path("/proc/self/oom_score_adj").write_text(str(OOM_SCORE))
     shipped, scratch, environment = Path(settings.folder), Path(request.folder), dict(os.environ)
     builds_job = order.role == "worker" and settings.launch.spec.runtime == "greenlets" and not failure
+    if not failure:
+        folder.check()  # a task that ends before its announcement has the agent make a new template
     if builds_job:  # before the announcement, so that a full disk counts against the machine and not the job
         shipping.copy_for_one_process(shipped, scratch / CODE_FOLDER)
     launch = settings.launch
@@ -153,6 +161,7 @@ def _run_task(
     known = (order, settings.launch, settings.machine, network, listener, settings.controllers, settings.cores)
     factor = slowdown.watch()
     context = TaskContext(*known, ranks, serving, scratch, load_s, workdir, coordinated_by, shipped)
+    context = dataclasses.replace(context, check_folders=check_folders)
     entry(dataclasses.replace(context, slowdown=lambda: factor[0], show=partial(_show, channel)))
     _exit(0)
 

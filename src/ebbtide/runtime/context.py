@@ -34,3 +34,5 @@ class TaskContext:
     code: Path = Path()  # the machine's copy of the job's shipped files
     slowdown: Callable[[], float] = lambda: 1.0  # of a simulated machine
     show: Callable[[Printout], None] = lambda printout: None  # passes output to the live log, without blocking
+    # Raises if a worker's folders have been removed. It is told whether the job seems to have failed.
+    check_folders: Callable[[bool], None] = lambda has_failed: None

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from typing import Protocol
 
 from ebbtide.base.history import History
-from ebbtide.protocol.peer import PeerMessage
+from ebbtide.protocol.peer import Cleared, Failed, Part, PeerMessage
 from ebbtide.runtime.actions import Action, Connect, Note, Send
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.mesh import Mesh
@@ -49,6 +49,8 @@ class Shell(ABC):
         self._act()
 
     def _send(self, action: Send) -> None:
+        if isinstance(action.message, Part | Cleared | Failed):  # lost files would pass for the job's own doing
+            self._context.check_folders(isinstance(action.message, Failed))
         self.mesh.post(action.tasks, action.message)
 
     def _act(self) -> None:

@@ -66,12 +66,16 @@ def means_missing(error: str) -> bool:
     return bool(re.match(r"the job's (code,|files are damaged:) \S+ is missing", error))
 
 
-def check_bundle(blobs: Blobs, key: str, checksum: str) -> None:
-    """Raises `DamagedError` if a part is missing. Of the large files, it reads only what parity must rebuild."""
+def large_files_of(blobs: Blobs, key: str, checksum: str) -> list[Span]:
     archive = io.BytesIO(get_checked(blobs, key, checksum))
     index = read_bundle_index(zipfile.Path(archive)) if zipfile.is_zipfile(archive) else BundleIndex()
-    sizes, spans = blobs.sizes(key + FILES_SUFFIX), filter(None, (index.files, *(one.span for one in index.inputs)))
-    for chunk in (chunk for span in spans for chunk in beside(key, span).by_chunk()):
+    return [beside(key, span) for span in (index.files, *(one.span for one in index.inputs)) if span]
+
+
+def check_bundle(blobs: Blobs, key: str, checksum: str) -> None:
+    """Raises `DamagedError` if a part is missing. Of the large files, it reads only what parity must rebuild."""
+    spans, sizes = large_files_of(blobs, key, checksum), blobs.sizes(key + FILES_SUFFIX)
+    for chunk in (chunk for span in spans for chunk in span.by_chunk()):
         if not chunk.objects().items() <= sizes.items():
             ChunkReader(blobs).read(chunk)
 

@@ -63,6 +63,11 @@ class Span(Struct, frozen=True, array_like=True):
         chunks = range(self.offset // CHUNK_BYTES, -(-(self.offset + self.length) // CHUNK_BYTES))
         return {f"{self.key}.{chunk}": min(CHUNK_BYTES, self.stream_bytes - chunk * CHUNK_BYTES) for chunk in chunks}
 
+    def checksums_by_page(self) -> dict[int, bytes]:
+        """Pages are numbered from the start of the stream."""
+        checksums = (self.checksums[at : at + _SUM_BYTES] for at in range(0, len(self.checksums), _SUM_BYTES))
+        return dict(enumerate(checksums, self.offset // PAGE_BYTES))
+
     def by_chunk(self) -> Iterator["Span"]:
         """Cuts the span wherever a new chunk begins."""
         start = 0
@@ -108,7 +113,7 @@ def put_chunked(objects: Objects, key: str, parts: Sequence[Buffer]) -> Span:
                     parity[at : at + len(view)] ^= np.frombuffer(view, np.uint8)
                     at += len(view)
                 for page in _cut(chunk, PAGE_BYTES):
-                    checksums += _checksums(page[0] if len(page) == 1 else memoryview(b"".join(page)))
+                    checksums += page_checksums(page[0] if len(page) == 1 else memoryview(b"".join(page)))
                 size += at
             store(f"p{first // STRIPE_CHUNKS}", [parity.data])
         for stored in storing:
@@ -228,7 +233,7 @@ class ChunkWriter:
         def store() -> bytes:
             data = buffer.data[:length]
             self._objects.put(key, [data])
-            return _checksums(data) if summed else b""
+            return page_checksums(data) if summed else b""
 
         self._storing.append((self._threads.submit(store), buffer))
 
@@ -287,7 +292,7 @@ class ChunkReader:
         try:
             with suppress(MissingBlobError):
                 data = memoryview(self._objects.get(f"{pages.key}.{chunk}", offset, pages.length)).toreadonly()
-                if _checksums(data) == pages.checksums:
+                if page_checksums(data) == pages.checksums:
                     return data
                 fault = "damaged"
         except BlobsError:  # it may be this one object that cannot be read
@@ -312,7 +317,7 @@ class ChunkReader:
             for name, length in lengths.items():
                 if length > 0:
                     rebuilt[:length] ^= np.frombuffer(self._objects.get(f"{page.key}.{name}", offset, length), np.uint8)
-            if _checksums(rebuilt.data) == page.checksums:
+            if page_checksums(rebuilt.data) == page.checksums:
                 return rebuilt.data.toreadonly()
         raise DamagedError(f"{page.key}.{chunk} is {fault} near byte {offset}, and its parity cannot rebuild it")
 
@@ -340,6 +345,5 @@ class SpanFile(io.RawIOBase):
         return count
 
 
-def _checksums(data: memoryview) -> bytes:
-    """Of each page."""
+def page_checksums(data: memoryview) -> bytes:
     return b"".join(xxhash.xxh3_64_digest(data[at : at + PAGE_BYTES]) for at in range(0, len(data), PAGE_BYTES))

@@ -104,9 +104,14 @@ def read_and_mend_document(blobs: Blobs, key: str, kind: type[T]) -> T:
     return _decode_document(key, data, kind)
 
 
+def is_intact_document(data: memoryview) -> bool:
+    return checksum([data[_CHECKSUM_CHARS:]]) == str(data[:_CHECKSUM_CHARS], "latin-1")
+
+
 def _checked_document(objects: Objects, key: str) -> memoryview:
     data = get_unchecked(objects, key)
-    verify(key, [data[_CHECKSUM_CHARS:]], str(data[:_CHECKSUM_CHARS], "latin-1"))
+    if not is_intact_document(data):
+        raise DamagedError(f"{key} fails its checksum")
     return data
 
 

@@ -116,6 +116,7 @@ class SimulatedMachine:
         }
         if site.history:
             environment[DIRECTORY_VARIABLE] = str(site.history)
+        (site.directory / "logs").mkdir(exist_ok=True)
         with open(site.directory / "logs" / f"{boot.id}.log", "ab") as log:
             return await asyncio.create_subprocess_exec(
                 *(sys.executable, "-m", "ebbtide.agent", str(home / "agent.json")),

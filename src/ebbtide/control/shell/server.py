@@ -26,6 +26,7 @@ from ebbtide.control.shell.http import application, refusing_odd_expectations
 from ebbtide.control.shell.leader import LeaderTerm
 from ebbtide.control.shell.metrics import Timings
 from ebbtide.control.shell.ownership import Ownership
+from ebbtide.control.shell.scrubber import Scrubber
 from ebbtide.store import sqlite
 from ebbtide.store.blobs import open_blobs
 from ebbtide.store.records import DeposedError, EtcdSpec, Leadership, Records, RecordsError, SqliteSpec, open_records
@@ -147,7 +148,10 @@ class _Candidate:
             del loaded
             if self._ownership.accept_loss:
                 self.leader.core.archiver.accept_loss()
-            await self.leader.run(self._ownership.watch(leadership, self.leader.core), self._resign_if_cut_off())
+            scrubbing = Scrubber(self.leader.core, resources.blobs, self._health).run()
+            await self.leader.run(
+                self._ownership.watch(leadership, self.leader.core), self._resign_if_cut_off(), scrubbing
+            )
             if not self._resignation.is_resigning:
                 log.warning("deposed")
                 return

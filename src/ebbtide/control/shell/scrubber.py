@@ -1,0 +1,139 @@
+"""Has the leader scrub the data of ended and suspended jobs, one job at a time. See `store/scrub.py`.
+
+Nothing is recorded. Each leader begins a round of its own, in a random order, so short terms still cover every job.
+"""
+
+import asyncio
+import logging
+import random
+import threading
+import time
+from dataclasses import dataclass
+
+from ebbtide.control.archive.catalogue import Catalogue
+from ebbtide.control.core import records
+from ebbtide.control.core.controller import Controller
+from ebbtide.control.shell.health import Health
+from ebbtide.job.spec import CheckpointRef
+from ebbtide.store.blobs import Blobs, BlobsError
+from ebbtide.store.redundancy import DamagedError
+from ebbtide.store.scrub import Scrub
+
+FIRST_ROUND_AFTER_S = 600.0  # by then the jobs that a new leader restarts have read their checkpoints
+ROUND_EVERY_S = 7 * 86400.0
+RETRY_S = 3600.0
+REST = 19  # times as long as it has worked, so it takes a twentieth of one connection and of one core
+_LONGEST_REST_S = 60.0
+_NAMED_JOBS = 5
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class _Stored:
+    """What a job that does not run keeps in the checkpoint store."""
+
+    code_key: str
+    code_checksum: str
+    checkpoints: list[CheckpointRef]
+    kept_output: list[bytes]
+    documents: list[str]
+
+
+class Scrubber:
+    """Mends what it can, and warns of each job that has lost data for good."""
+
+    def __init__(self, core: Controller, blobs: Blobs, health: Health) -> None:
+        self._core, self._blobs, self._health, self._catalogue = core, blobs, health, Catalogue(blobs)
+        self._losses: dict[str, str] = {}  # the first of each job's
+        self._is_over = threading.Event()
+        self._rested_at = 0.0
+
+    async def run(self) -> None:
+        """Until it is cancelled. A job with a loss is read again soon, since the store may have been incomplete."""
+        unfinished, round_at = list[str](), 0.0
+        try:
+            await asyncio.sleep(FIRST_ROUND_AFTER_S)
+            while True:
+                try:
+                    if time.monotonic() >= round_at:
+                        unfinished, round_at = await self._all_jobs(), time.monotonic() + ROUND_EVERY_S
+                except (BlobsError, DamagedError) as error:
+                    log.warning("cannot list the jobs to scrub: %s", error)
+                unfinished = [job for job in unfinished if not await self._scrub_job(job)]
+                await asyncio.sleep(RETRY_S)
+        finally:
+            self._is_over.set()
+            self._health.warn("scrub", None)
+
+    async def _all_jobs(self) -> list[str]:
+        jobs, view = list(self._core.jobs), self._core.archiver.view()
+        jobs += await asyncio.to_thread(lambda: [entry.id for entry in self._catalogue.by_submission(view)])
+        return random.sample(jobs, len(jobs))
+
+    async def _scrub_job(self, job: str) -> bool:
+        """Returns whether the job needs no further look in this round."""
+        scrub = Scrub(self._blobs, self._rest)
+        try:
+            if stored := await self._find(job):
+                await asyncio.to_thread(self._scrub, scrub, stored)
+            stored_now = await self._find(job) if scrub.mended or scrub.losses else stored
+            if stored_now != stored:  # what seemed lost was deleted on purpose
+                scrub.losses.clear()
+            if scrub.mended and stored_now is None:
+                await asyncio.to_thread(self._blobs.delete, scrub.mended)
+            elif scrub.mended:
+                log.warning("job %s: wrote %d lost or damaged objects again", job, len(scrub.mended))
+        except DamagedError as error:
+            scrub.losses.append(str(error))
+        except Exception as error:  # one job's odd data must not end the leader's term
+            log.warning("cannot scrub job %s: %r", job, error)
+            return False
+        self._note_losses(job, scrub.losses)
+        return not scrub.losses
+
+    async def _find(self, id: str) -> _Stored | None:
+        """None if the job is deleted. One that runs has only its code, since it replaces its checkpoints."""
+        if job := self._core.jobs.get(id):
+            return _stored(job.full_id, job.submitted, job.record if job.is_stopped else None, [])
+        query = self._core.archiver.query(id, None)
+        entry = await asyncio.to_thread(self._catalogue.find, query) if query else None
+        if not entry or entry.id != id:
+            return None
+        loaded = records.Loaded((await asyncio.to_thread(self._catalogue.load, entry)).records)
+        submitted, record = loaded.folder("specs", records.SpecRecord)[id], loaded.one(f"jobs/{id}", records.JobRecord)
+        return _stored(entry.full_id, submitted, record, [entry.key])
+
+    def _scrub(self, scrub: Scrub, stored: _Stored) -> None:
+        self._rested_at = time.monotonic()
+        scrub.bundle(stored.code_key, stored.code_checksum)
+        for key in stored.documents:
+            scrub.document(key)
+        for ref in stored.checkpoints:
+            scrub.checkpoint(ref)
+        for links in stored.kept_output:
+            scrub.output(links)
+        scrub.finish()
+
+    def _rest(self) -> None:
+        if self._is_over.wait(min(REST * (time.monotonic() - self._rested_at), _LONGEST_REST_S)):
+            raise BlobsError("this controller no longer leads")
+        self._rested_at = time.monotonic()
+
+    def _note_losses(self, job: str, losses: list[str]) -> None:
+        self._losses.pop(job, None)
+        if losses:
+            self._losses[job] = losses[0]
+        named = [f"job {id} has lost stored data: {loss}" for id, loss in sorted(self._losses.items())]
+        more = [f"so have {len(named) - _NAMED_JOBS} more jobs"] if len(named) > _NAMED_JOBS else []
+        self._health.warn("scrub", "; ".join(named[:_NAMED_JOBS] + more) or None)
+
+
+def _stored(
+    full_id: str, submitted: records.SpecRecord, record: records.JobRecord | None, documents: list[str]
+) -> _Stored:
+    code = records.code_key(full_id, submitted.upload or submitted.code_checksum), submitted.code_checksum
+    if record is None:
+        return _Stored(*code, [], [], documents)
+    refs = record.set_aside, *record.checkpoints, None if record.checkpoints else submitted.origin
+    return _Stored(*code, [ref for ref in refs if ref], list(record.kept_output.values()), documents)
