@@ -1,1 +1,27 @@
-# Scrubbing
+# Scrubbing the checkpoint store
+
+Everything is stored twice or with parity, but a read stops at the first good copy. So a result that lay for a year could lose one copy
+unnoticed, and then the other.
+
+| option | outcome |
+| --- | --- |
+| Mend on reading | Done already for an archived job's first copy. A job that nobody reads is the one at risk. |
+| Compare listings, and copy whatever lacks its twin | Needs no reads and no knowledge of formats. But it cannot see a flipped bit, cannot tell a stream's lost last chunk from its end, and would write unchecked bytes into a store that is still being copied back. |
+| Leave it to the store | Garage scrubs its own blocks. A folder does not, and no store notices an object that somebody has deleted. |
+| **Follow each job's manifests, and read both copies** | Chosen. Nothing is written unless it passes the checksums that the manifest holds. |
+
+A pass over 1 GiB of state in a folder took 0.46 to 1.27 s from the page cache, and one over a tiny job 1 to 2 ms (three runs each). The leader rests 19 times as long as it works,
+so it covers about 40 to 110 MiB/s from such a folder, and a twentieth of one connection's rate from a bucket. A round begins ten minutes into a leader's term, and then weekly.
+
+It lives in the controller's shell and records nothing. A recorded position would spare repeated work after a takeover, but a random order covers every job
+without one more record. The one hazard is a job that is deleted meanwhile, so the job is looked up again afterwards, and what was written is deleted if it is gone.
+
+A stream may hold pages that no manifest needs any more, and whose checksums are therefore unknown. If such a stripe disagrees with its parity, nothing
+shows which is wrong, so the parity is left alone unless it is missing.
+
+The first test expected every deleted copy back. That was wrong: a job's folder also holds objects that no manifest names, such as the manifest from before its
+result. The test now deletes every second copy, lets the scrub run, deletes every first copy, and reads the whole job. The first run also showed that an ended job keeps two
+checkpoints, of which the scrub had read only the newer.
+
+**Not covered.** A running job's checkpoints and output, until it stops. The catalogue's pages, which can be rebuilt. What a failed job printed after its
+last checkpoint. States that 0.4.0 or an earlier release stored once: a second copy would double their size unasked.
