@@ -40,6 +40,12 @@ the moment at which it asked and the present.
 
 A gap that was measured is not yet a gap that is charged: see [outages charged as use](bugs/f1-outages-charged-as-use.md).
 
+## Expiry
+
+A wall clock that was set forward while everything was off expired request ids, and deleted ended jobs under `retain_s`. We first called that inherent, since nothing tells such a step from
+time that has passed. But the two need not be told apart: keeping a job too long costs some space, and deleting it too soon cannot be undone. So the cluster's record lists each gap of over a minute
+between leaders, and ages leave those out. Trusting a gap that the cloud's clock confirms was rejected, because the simulated cloud takes its time from the same host.
+
 ## What is left
 
 - A controller that has never reached the cloud measures the gap on its wall clock. That is right for a step that the last

@@ -4,7 +4,7 @@ A notice drained its machine, and nothing more. Two trials on a running cluster 
 
 1. **A job that could not move did not save.** With checkpoints ten minutes apart, it got notice at iteration 200 and lost everything. That
    happened with no other machine to be had, with a boot of 150 s, and with no controller.
-2. **A job that had moved was rolled back.** Eight workers of 16 MiB each could upload 96 KiB/s, which is about what Garage gives a worker of a full
+2. **A job that had moved was rolled back.** Eight workers of 16 MiB each could upload 96 KiB/s, which is half of what Garage gives a worker of a full
    fleet. The move ended after 7 s of the 120, but a worker that leaves is held until its part of a checkpoint is stored. The machine
    ended, and the job went from iteration 267 to 0.
 

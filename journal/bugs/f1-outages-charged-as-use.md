@@ -22,8 +22,9 @@ Such a machine now counts as unheard since its launch (`tests/scheduler/test_led
 **Test.** `tests/control/test_outages.py`, and `test_the_cloud_says_how_long_ago_a_machine_ended` in `tests/cloud/test_contract.py`.
 
 **Left.** A job that dies in an outage is not charged for the time after its last checkpoint.
-If the wall clock steps forward while everything is off, jobs and keys expire as if that time had passed; nothing can tell the two apart.
+Its machines' ends do not tell,
+since they idle for a while first.
 
 **Limits.** EC2's end times were tried only against moto.
 
-No fix of what is left was tried. `tests/known_issues/test_controller.py` shows both.
+No fix of what is left was tried. `tests/known_issues/test_controller.py` shows it.

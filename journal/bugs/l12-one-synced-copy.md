@@ -1,6 +1,6 @@
 # Garage could confirm an object with one copy synced, and a damaged archive copy stayed damaged
 
-Status: partly fixed
+Status: fixed
 
 **Found by** reasoning; the journal admitted both.
 
@@ -14,5 +14,4 @@ archived job or a page that cannot be read is written again from the second.
 **Test.** `test_a_write_is_refused_if_one_of_the_two_nodes_that_synced_it_lacks_it`, which stages the missed write, and
 `test_a_lost_copy_is_written_again_when_it_is_read`.
 
-**Left.** Nothing scrubs the store, so damage to a second copy is not seen. A checkpoint's objects are not rewritten.
-No fix was tried. `tests/known_issues/test_saved_work.py` shows it.
+**Later.** Damage to a second copy, or to a checkpoint's objects, was still not seen. The leader now [scrubs the store](../scrubbing.md).

@@ -1,6 +1,6 @@
 # An unmounted store passed for a new one
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model). Jobs that were confirmed meanwhile vanished when the volume came back.
 
@@ -14,5 +14,5 @@ load; it now waits too. Another cluster's records, and an etcd that has lost eve
 **Test.** `tests/cluster/test_own_stores.py`, `test_volumes_that_are_mounted_late_are_waited_for_and_a_loss_can_be_accepted`, and
 `test_a_cluster_that_was_configured_and_never_started_gets_its_records`.
 
-**Left.** An emptied etcd is believed if its launchers' folders are new as well, and the checkpoint store is down at that moment.
-No fix was tried. `tests/known_issues/test_saved_work.py` shows it.
+**Later.** An emptied etcd was still believed if its launchers' folders were new as well, and the checkpoint store was down at that moment. Now no
+controller leads on an empty etcd until the checkpoint store has answered. So a new cluster with a wrong bucket key fails at `up`, and names the cause.

@@ -1,6 +1,6 @@
 # A refused request took effect later
 
-Status: partly fixed
+Status: fixed
 
 **Found by** independent testers (models). A refused `limits`, `pool` or `delete` was carried out when its key came again. A refused `scale`
 left its pin. A repeated drain was refused, and its key could drain another machine. `resume --all` ran a job that its owner had suspended
@@ -19,6 +19,6 @@ cannot be used for a corrected request.
 **Test.** `tests/control/test_requests.py` and `tests/live/test_late_jobs.py`. `tests/upgrade` repeats submissions of 0.2.0, which had been
 mended before.
 
-**Still open.** An independent tester (a model) repeated a cancel after its job's deletion, and got `suspending` for `cancelled`. The record holds the
-status from when the request was carried out, but the API waits for the job to stop before it answers. No fix was tried.
-`tests/known_issues/test_controller.py` shows it.
+**A later case.** An independent tester (a model) repeated a cancel after its job's deletion, and got `suspending` for `cancelled`. The record holds the
+status from when the request was carried out, but the API waits for the job to stop before it answers. The kept answer is now rewritten when the job ends. Keeping `cancelled`
+from the start would be wrong for a job that completes meanwhile. The test is in `tests/control/test_commands.py`.

@@ -1,6 +1,6 @@
 # A burst of large jobs could fill the checkpoint store's reserve
 
-Status: partly fixed
+Status: fixed
 
 **Found by** reading: the journal admitted it.
 
@@ -24,7 +24,9 @@ saving, and threw their work away. It now leaves alone any attempt that was iter
 **Cost.** A job that is put back runs its setup and first iteration again. A large job that would have got by with fewer checkpoints now
 waits while any other job runs.
 
-**Still open.** A job is not put back once it has run for `suspend_s` (300 s), since that would throw much work away. So jobs with longer
-setups, or whose state grows later, can still fill the store.
+**Long setups and growing states.** At first a job was never put back once it had saved, or had run for `suspend_s` (300 s). But a job that has just saved loses
+next to nothing. So the record now keeps the size at which a job was admitted. A job that was never admitted, or has outgrown that size by a quarter, is judged at each
+report, and put back as soon as it has under 300 s of unsaved work. Suspending it would have needed a person to resume it. A job that keeps its size still runs on
+when the store fills. A job that grows beyond all the room in one step never records that size, and iterates on unsaved, with the cause in `status`.
 
-**Tests.** `tests/control/test_store_room.py`, and for the open part `tests/known_issues/test_controller.py`.
+**Tests.** `tests/control/test_store_room.py`.

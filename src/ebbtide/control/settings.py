@@ -89,13 +89,13 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     kernels: dict[str, str] | None = None  # variables that force numerical kernels on every machine
     store_members: dict[str, str] = {}  # the address of each one's launcher, which `records` has the certificate for
     has_reaper: bool = False
-    format: Literal[1, 2, 3] = 3  # from 3 on, an SQLite store gets its first database when the cluster is made
+    format: Literal[1, 2, 3, 4] = 4  # from 3 on, an SQLite store gets its first database when the cluster is made
 
 
 class StoredSettings(Settings, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Settings as read from a file. One that names no format is of format 1."""
 
-    format: Literal[1, 2, 3] = 1
+    format: Literal[1, 2, 3, 4] = 1
 
     def __post_init__(self) -> None:
         if self.format == 1:

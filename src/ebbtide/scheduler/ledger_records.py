@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from ebbtide.arithmetic.fingerprint import Fingerprint
 
-RECORD_VERSION = 2  # 1 is read too. It lacks `Totals.leader_is_new` and `Machine.unheard_since`
+RECORD_VERSION = 3  # earlier versions lack some fields, and are read with their defaults
 PREFIX = "pool/"
 MACHINES, LAUNCHES, TOTALS = f"{PREFIX}machines/", f"{PREFIX}launches/", f"{PREFIX}totals"
 

@@ -13,7 +13,7 @@
     failure_detector, rollcall which machines and jobs have been silent for too long
     store_reach                which machines cannot reach the checkpoint store
     accounts, save_budget      each job's share of the bill, and how often jobs may save
-    outages                    what is charged for a time in which no controller ran
+    outages, ages              what is charged for a time in which no controller ran, and what expires after it
 
 The other modules keep job logs, archive and delete ended jobs, and build the API's views.
 

@@ -35,7 +35,7 @@ from ebbtide.job.spec import CheckpointRef, JobSpec, Limits
 from ebbtide.protocol.api import Decision, FleetSample, JobState, LogLine, Resize, Sample, ScaleStatus, StopCause
 from ebbtide.protocol.control import Assignment, Blame, Role
 
-FORMAT = 2  # format 1 lacks some fields, and is read with their defaults
+FORMAT = 3  # earlier formats lack some fields, and are read with their defaults
 CLUSTER = "cluster"  # the write group, and the record, of whatever concerns no job
 CLOCK = "clock"
 FLEET_SERIES = "fleet-series"

@@ -6,6 +6,7 @@ ownership     checks that the stores are this deployment's own, before a leader 
 clock         the cluster's clock, which goes on from one leader term to the next
 connections   the links to agents and coordinators
 background    calls to the cloud and the checkpoint store
+services      warns of a failing store or store member; `scrubber` mends the data of jobs that do not run
 slicing       shares the event loop between long work and urgent work
 http, routes  the HTTP API; `call` is one request, and `health` and `metrics` are served by standbys too
 """

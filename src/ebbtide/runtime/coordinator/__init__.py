@@ -34,6 +34,7 @@ The other modules
     file_checks.py   whether a rank that fails or waits has missed another rank's file
     file_list.py     the job's files in each checkpoint, and who gets them back at a restore
     notices.py       saves before a preempted machine ends, or gives up a save that would hold the job on it
+    limit.py         the job's limit on time or cost, while no controller enforces it
     meter.py         turns the workers' timings into input for the performance model; work_units.py does a program's
     claim.py         the job's priority for shared cores
     watchdog.py      detects deadlocks and stalls
