@@ -13,16 +13,19 @@ enum {
     COPY_BYTES_PER_NS = 10,       /* the one copy that any MPI makes */
     NETWORK_NS = 15 * MICROSECOND, /* the latency of TCP between two machines */
     NETWORK_BITS_PER_NS = 10,
-    SWITCH_NS = 2 * MICROSECOND, /* in less than this, a thread cannot have lost its core and got it back */
+    SHORT_LAP_NS = 100 * MICROSECOND, YIELD_NS = 2 * MICROSECOND,
     TURN_NS = 10 * MICROSECOND,  /* MPI comes back sooner than this from a poll that found nothing, if it is waiting */
     /* An interrupt is charged to the thread, and makes one turn long. Short turns earn the credit that excuses it. */
     LONGEST_INTERRUPT_NS = MILLISECOND, INTERRUPT_CREDIT = 8, MOST_CREDIT = 3 * INTERRUPT_CREDIT,
 };
 
+/* The kernel's other name for CLOCK_THREAD_CPUTIME_ID. Under that one, the tracer stops a restored rank to add its past. */
+enum { THREAD_CLOCK = -2 };
+
 static PER_THREAD struct {
     int64_t wall_ns, cpu_ns; /* at the thread's last entry or exit */
     int64_t turn_ns;         /* an absence shorter than this is part of a wait */
-    int credit;
+    int64_t read_at_ns, credit;
 } thread;
 bool is_threaded;
 static int64_t network_free_ns; /* when the rank's last message to another machine would have left */
@@ -36,16 +39,22 @@ static int64_t read_clock(clockid_t which) {
 
 int64_t now_ns(void) { return read_clock(CLOCK_MONOTONIC); }
 
-/* The time since the thread's last lap. Reading its processor time is a system call, which a short lap is spared. */
-struct lap {
-    int64_t wall_ns, cpu_ns;
-};
-static struct lap end_lap(void) {
-    int64_t wall_ns = now_ns() - thread.wall_ns;
-    int64_t cpu_ns = wall_ns < SWITCH_NS ? wall_ns : read_clock(CLOCK_THREAD_CPUTIME_ID) - thread.cpu_ns;
-    thread.wall_ns += wall_ns;
+struct lap { int64_t wall_ns, cpu_ns; };
+enum activity { PROGRAM, LIBRARY, WAIT };
+
+/* The time since the thread's last lap. Reading its processor time costs as much as three messages, so that of a short
+ * lap is assumed. The corrections fall on the library's laps, and on long ones, where they matter least. */
+static struct lap end_lap(enum activity activity) {
+    int64_t time_ns = now_ns(), wall_ns = time_ns - thread.wall_ns;
+    int64_t cpu_ns = activity == WAIT && settings.crowded ? smaller(wall_ns, YIELD_NS) : wall_ns;
+    if ((activity == PROGRAM ? wall_ns : time_ns - thread.read_at_ns) >= SHORT_LAP_NS) {
+        int64_t reading_ns = read_clock(THREAD_CLOCK);
+        if (reading_ns < thread.cpu_ns - MILLISECOND) thread.cpu_ns = 0; /* a restored thread starts again from zero */
+        cpu_ns = reading_ns - thread.cpu_ns;
+        thread.read_at_ns = time_ns;
+    }
+    thread.wall_ns = time_ns;
     thread.cpu_ns += cpu_ns;
-    if (cpu_ns < -MILLISECOND) cpu_ns = thread.cpu_ns; /* a restored thread's processor time starts again from zero */
     return (struct lap){wall_ns, clamp(cpu_ns, 0, wall_ns)};
 }
 
@@ -77,7 +86,7 @@ int64_t clock_enter(void) {
     static void* last_thread;
     is_threaded |= last_thread && last_thread != &thread;
     last_thread = &thread;
-    struct lap lap = end_lap();
+    struct lap lap = end_lap(PROGRAM);
     thread.credit = smaller(thread.credit + (lap.cpu_ns < thread.turn_ns ? 1 : -INTERRUPT_CREDIT), MOST_CREDIT);
     if (thread.turn_ns && thread.credit >= 0 && lap.cpu_ns < LONGEST_INTERRUPT_NS) {
         count_wait(lap);
@@ -91,9 +100,9 @@ int64_t clock_enter(void) {
 
 /* A program may do a little work between two tests, so only a tight loop of them counts as a wait. */
 int64_t clock_leave(bool waited) {
-    struct lap lap = end_lap();
+    struct lap lap = end_lap(waited ? WAIT : LIBRARY);
     if (waited) count_wait(lap);
-    thread.turn_ns = !waited || has_completion() ? 0 : test_depth ? MICROSECOND : TURN_NS;
+    thread.turn_ns = !waited || has_news() ? 0 : test_depth ? MICROSECOND : TURN_NS;
     return thread.wall_ns;
 }
 
@@ -124,7 +133,7 @@ void clock_receive(struct arrival arrival, int64_t bytes) {
 /* For Python jobs. Brings the counters up to date, and adds time that stands for work but used no processor. */
 EXPORT void ebbtide_add_work(int64_t nanoseconds) {
     lock();
-    int64_t work_ns = end_lap().cpu_ns + nanoseconds;
+    int64_t work_ns = end_lap(PROGRAM).cpu_ns + nanoseconds;
     own->counters.work_ns += work_ns;
     advance(work_ns);
     unlock();

@@ -66,6 +66,7 @@ void post_receive(struct transfer receive);
 void cancel_receive(void* context);
 bool progress(void); /* true if any byte moved */
 bool has_completion(void);
+bool has_news(void);
 bool take_completion(bool failed, struct fi_cq_err_entry* entry); /* only if the oldest one is of that kind */
 bool has_backlog(void);
 int awaited_rank(void);

@@ -9,7 +9,8 @@
 typedef intptr_t word;
 typedef int mpi_call(word, word, word, word, word, word, word, word, word);
 #define PARAMETERS word a, word b, word c, word d, word e, word f, word g, word h, word i
-enum { HELD_NAP = 20 * MILLISECOND, MPICH_COMM_NULL = 0x04000000, MPICH_COMM_SELF = 0x44000001, ABI_COMM_SELF = 0x102 };
+enum { HELD_NAP = 20 * MILLISECOND, RARE_TAG = 32749 }; /* a probe that finds a message serves nobody */
+enum { MPICH_COMM_NULL = 0x04000000, MPICH_WORLD = 0x44000000, ABI_WORLD = 0x101 };
 
 PER_THREAD int test_depth, collective_depth;
 
@@ -46,19 +47,20 @@ TEST(Test) TEST(Testall) TEST(Testany) TEST(Testsome) TEST(Iprobe) TEST(Improbe)
 TEST(Request_get_status) TEST(Request_get_status_all) TEST(Request_get_status_any) TEST(Request_get_status_some)
 TEST(Parrived)
 
-static word comm_self(void) {
-    if (dlopen("libmpi_abi.so.1", RTLD_LAZY | RTLD_NOLOAD)) return ABI_COMM_SELF;
-    void* open_mpi = dlsym(RTLD_DEFAULT, "ompi_mpi_comm_self"); /* the program itself may hold the copy that is in use */
-    if (!open_mpi) open_mpi = find_in_mpi("ompi_mpi_comm_self");
-    return open_mpi ? (word)open_mpi : MPICH_COMM_SELF;
+static word comm_world(void) {
+    if (dlopen("libmpi_abi.so.1", RTLD_LAZY | RTLD_NOLOAD)) return ABI_WORLD;
+    void* open_mpi = dlsym(RTLD_DEFAULT, "ompi_mpi_comm_world"); /* the program itself may hold the copy that is in use */
+    if (!open_mpi) open_mpi = find_in_mpi("ompi_mpi_comm_world");
+    return open_mpi ? (word)open_mpi : MPICH_WORLD;
 }
 
 /* To its peers, a held rank is like one that is slow within the collective, provided that its MPI goes on serving them. */
 static void hold(enum door_kind kind, int64_t number) {
     static void* _Atomic real;
+    int rank = settings.rank;
     unlock();
     mpi_call* probe = find_once(&real, "PMPI_Iprobe");
-    word self = comm_self(), found, status[8];
+    word world = comm_world(), found, status[8];
     for (lock(); number >= settings.hold_at[kind];) {
         clock_enter();
         end_wait();
@@ -66,7 +68,7 @@ static void hold(enum door_kind kind, int64_t number) {
         clock_leave(true);
         unlock();
         test_depth++;
-        probe(0, 0, self, (word)&found, (word)status, 0, 0, 0, 0);
+        probe(rank, RARE_TAG, world, (word)&found, (word)status, 0, 0, 0, 0);
         test_depth--;
         lock();
     }

@@ -176,6 +176,7 @@ static struct operation* destination(int from, const struct envelope* envelope) 
 
 void stream_arrived(int from, const char* bytes, int64_t size) {
     struct stream* stream = &streams[from];
+    end_wait(); /* also if it is the keeper that reads */
     for (int64_t taken; size; size -= taken, bytes += taken) {
         struct operation* into = stream->incoming;
         if (into) {
@@ -238,6 +239,9 @@ int awaited_rank(void) { return posted[TAGGED].first ? posted[TAGGED].first->ask
 /* Completions */
 
 bool has_completion(void) { return completed.first; }
+
+/* That a peek has found nothing is no news. */
+bool has_news(void) { return completed.first && (completed.first->error != ENOMSG || completed.first->next); }
 
 bool take_completion(bool failed, struct fi_cq_err_entry* entry) {
     if (!completed.first || (completed.first->error != 0) != failed) return false;

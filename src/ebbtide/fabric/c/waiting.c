@@ -41,7 +41,7 @@ bool nap(int64_t nanoseconds) {
     struct box* box = own;
     box->asleep = link_poller >= 0 ? ON_SOCKETS : ON_FUTEX;
     bool has_moved = progress();
-    if (!has_moved && !has_completion() && !is_lock_wanted()) {
+    if (!has_moved && !has_news() && !is_lock_wanted()) {
         box->counters.awaited = awaited_rank();
         box->counters.idle_ns = wait.polls ? wait.lasted_ns : 0;
         if (link_poller < 0) syscall(SYS_futex, &box->asleep, FUTEX_WAIT, ON_FUTEX, &time);
@@ -92,7 +92,7 @@ static bool rest(void) {
 void poll_or_rest(void) {
     if (clock_enter()) end_wait();
     skips_yield = !is_threaded && !test_depth;
-    bool is_fruitless = !has_completion() && !progress();
+    bool is_fruitless = !has_news() && !progress();
     if (!is_fruitless || rest()) end_wait();
     int64_t time_ns = clock_leave(is_fruitless);
     if (wait.polls == 1) wait.began_ns = time_ns;
