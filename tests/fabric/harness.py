@@ -52,9 +52,9 @@ class Ranks:
         self._numbers = itertools.count()
         self._cleanup = ExitStack()
         self._selector = self._cleanup.enter_context(selectors.DefaultSelector())
-        mpi_folder = self._cleanup.enter_context(tempfile.TemporaryDirectory())
-        link_mpi(Path(mpi_folder))
-        shared = job_environment(count, {**os.environ, "OPENBLAS_NUM_THREADS": "1"}, mpi_folder)
+        self.mpi_folder = self._cleanup.enter_context(tempfile.TemporaryDirectory())
+        link_mpi(Path(self.mpi_folder))
+        shared = job_environment(count, {**os.environ, "OPENBLAS_NUM_THREADS": "1"}, self.mpi_folder)
         for port in self.ports:
             port.set_waiting(Waiting(spin_s=0.0002, crowded=True))
             self._start(port, [str(word) for word in command], shared | dict(environment or {}))

@@ -1,0 +1,1 @@
+"""The message library beside `mpiexec`."""

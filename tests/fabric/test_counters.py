@@ -1,0 +1,142 @@
+"""What a worker can learn of a running rank, and where it can hold one."""
+
+import pytest
+
+from ebbtide.fabric.events import AtDoor, Door, DoorKind
+from ebbtide.fabric.port import Waiting
+from tests.fabric.puppets import Puppets
+
+SUM = "world.Allreduce(MPI.IN_PLACE, bytearray(1), MPI.BOR)"
+
+
+@pytest.mark.parametrize(("kind", "call"), [(DoorKind.COLLECTIVE, SUM), (DoorKind.PCONTROL, "MPI.Pcontrol(1)")])
+def test_ranks_stay_at_a_door_through_a_move_until_they_are_let_go(kind, call):
+    with Puppets(3) as ranks:
+        for port in ranks.ports:
+            port.hold_at(Door(5, kind))
+        ranks.place([0, 0, 1])
+        ranks.drain()  # so the order has arrived
+        ranks.attach()
+        ranks.tell_all(f"len([{call} for _ in range(9)])")
+        ranks.wait_until(lambda: len(ranks.seen(AtDoor)) == 3)
+        assert {(event.door, event.held) for event in ranks.seen(AtDoor).values()} == {(Door(5, kind), True)}
+        ranks.drain()
+        ranks.place([1, 0, 0])
+        ranks.serve(0.1)
+        assert {each.collectives + each.pcontrols for each in (port.counters() for port in ranks.ports)} == {5}
+        for port in ranks.ports:
+            port.hold_at(None)
+        assert ranks.answers() == [9] * 3
+
+
+def test_a_held_rank_still_serves_a_rank_that_needs_it_to_reach_the_door():
+    with Puppets(2) as ranks:
+        ranks.place([0, 1])
+        ranks.tell_all("bool(window := MPI.Win.Create(bytearray(b'held'), comm=world))")
+        ranks.answers()
+        ranks.ports[0].hold_at(Door(1))
+        ranks.drain()
+        ranks.attach()
+        ranks.tell(0, "world.Barrier()")
+        ranks.wait_until(lambda: ranks.seen(AtDoor))
+        assert (
+            ranks.ask(1, "[window.Lock(0), window.Get(got := bytearray(4), 0), window.Unlock(0)] and bytes(got)")
+            == b"held"
+        )
+
+
+def test_only_collectives_of_all_ranks_are_doors_and_a_report_stops_nobody():
+    with Puppets(3) as ranks:
+        ranks.ports[0].report_at(Door(2))
+        ranks.place([0, 0, 0])
+        ranks.tell_all(
+            "[each.Barrier() for each in (world, world.Dup(), world.Split(world.rank % 2), MPI.COMM_SELF, world)]"
+        )
+        ranks.answers()
+        assert [port.counters().collectives for port in ranks.ports] == [3] * 3
+        ranks.drain()
+        assert [(event.door, event.held) for _, event in ranks.events if isinstance(event, AtDoor)] == [
+            (Door(2), False)
+        ]
+
+
+def test_messages_and_partners_are_counted_across_placements():
+    with Puppets(3) as ranks:
+        sent, _, taken = (port.counters() for port in ranks.ports)
+        for port in ranks.ports:
+            port.take_partners()
+        for machines in [0, 0, 0], [0, 1, 2]:
+            ranks.place(machines)
+            ranks.tell(0, "world.Send(bytes(1000), 2)")
+            ranks.ask(2, "world.Recv(bytearray(1000), 0)")
+            ranks.answer(0)
+            ranks.drain()
+        sender, _, receiver = (port.counters() for port in ranks.ports)
+        assert sender.messages_sent - sent.messages_sent == receiver.messages_taken - taken.messages_taken == 2
+        assert sender.bytes_sent - sent.bytes_sent == receiver.bytes_taken - taken.bytes_taken == 2000
+        ranks.place([0, 0, 0])
+        ranks.tell_all(SUM)
+        ranks.answers()
+        assert [port.take_partners() for port in ranks.ports] == [[2], [], []]
+        assert ranks.ports[0].take_partners() == []
+
+
+@pytest.mark.parametrize("wait", ["world.Recv(bytearray(99), 1)", "world.Probe(1)"])
+@pytest.mark.parametrize("machines", [[0, 0], [0, 1]])
+def test_a_waiting_rank_sleeps_and_says_so_and_one_outside_mpi_does_not(machines, wait):
+    with Puppets(2) as ranks:
+        ranks.place(machines)
+        ranks.tell(0, f"[start := time.process_time(), {wait}] and time.process_time() - start")
+        ranks.wait_until(lambda: ranks.ports[0].counters().idle_s > 0.5)
+        assert ranks.ports[1].counters().idle_s == 0
+        ranks.ask(1, "world.send(0, 0)")
+        assert ranks.answer(0) < 0.1
+        counters = ranks.ports[0].counters()
+        assert counters.idle_s == 0 and counters.wait_s > 0.5 and counters.wait_cpu_s < 0.1
+
+
+def test_the_spin_can_be_changed_within_a_wait():
+    with Puppets(2) as ranks:
+        ranks.ports[0].set_waiting(Waiting(spin_s=1000))
+        ranks.place([0, 0])
+        ranks.tell(0, "world.Recv(bytearray(99), 1)")
+        ranks.wait_until(lambda: ranks.ports[0].counters().wait_s > 0.2)
+        assert not any(ranks.ports[0].counters().idle_s for _ in range(1000))
+        ranks.ports[0].set_waiting(Waiting(spin_s=0))
+        ranks.wait_until(lambda: ranks.ports[0].counters().idle_s)
+        assert ranks.ports[0].counters().awaited == 1
+
+
+def clocks(ranks: Puppets) -> list[int]:
+    return [round(port.counters().clock_s / 100) * 100 for port in ranks.ports]
+
+
+@pytest.mark.parametrize(("workers", "expected"), [([0, 1, 2], [300, 500, 100]), ([0, 0, 1], [400, 600, 100])])
+def test_the_clock_follows_the_critical_path_on_the_same_workers(workers, expected):
+    with Puppets(3) as ranks:
+        ranks.place([0, 0, 1], workers)
+        ranks.tell_all(SUM)
+        ranks.answers()
+        for rank, line in (2, "work(100)"), (1, "work(100)"), (0, "work(300), world.send(0, 1), world.send(0, 2)"):
+            ranks.ask(rank, line)
+        ranks.ask(1, "world.recv(), work(200)")
+        assert clocks(ranks) == expected
+        ranks.drain()
+        ranks.place([0, 0, 1], workers, epoch=1)
+        ranks.ask(2, "world.recv()")  # sent in the last epoch
+        ranks.drain()
+        assert clocks(ranks) == [0, 0, 0]
+
+
+def test_computing_counts_as_work_and_waiting_does_not():
+    with Puppets(2) as ranks:
+        ranks.ports[1].set_waiting(Waiting(spin_s=1000))
+        ranks.place([0, 0])
+        ranks.deliver(0, 1, "start")
+        before = [port.counters() for port in ranks.ports]
+        ranks.tell(0, "compute(0.3), world.send(0, 1)")
+        ranks.ask(1, "world.recv()")
+        sender, receiver = (port.counters() for port in ranks.ports)
+        assert sender.work_s - before[0].work_s == pytest.approx(0.3, abs=0.1)
+        assert receiver.work_s - before[1].work_s < 0.1
+        assert receiver.clock_s >= before[0].clock_s + 0.299
