@@ -6,10 +6,10 @@ import resource
 import struct
 import time
 
-from ebbtide.snapshot import file_calls, plain, seccomp, table, x86_64
+from ebbtide.snapshot import file_calls, plain, printing, seccomp, table, x86_64
 from ebbtide.snapshot.path_calls import named_paths
 from ebbtide.snapshot.ptrace import Task, as_int, failed
-from ebbtide.snapshot.seccomp import ALWAYS, Test, When
+from ebbtide.snapshot.seccomp import ALWAYS, Test, When, has_any
 from ebbtide.snapshot.table import Refusal, Treatment
 from ebbtide.snapshot.tree import Tree
 from ebbtide.snapshot.x86_64 import Registers
@@ -22,13 +22,21 @@ _CPU_TIMES = {
     "getrusage": (resource.RUSAGE_SELF, resource.RUSAGE_THREAD),
 }
 _STATS = {"stat": 1, "lstat": 1, "fstat": 1, "newfstatat": 2, "statx": 4}  # where the result goes
+_RARE_FLAGS: dict[str, When] = {
+    "mmap": [[has_any(3, table.RARE_MMAP_FLAGS)]],
+    "madvise": [[Test(2, table.RARE_ADVICE)]],
+    **dict.fromkeys(table.RARE_FLAG_CALLS, ALWAYS),
+}
+_WRITE = x86_64.CALL_NUMBERS["write"]
 _STATX_INODE_AT, _STATX_DEVICE_AT = 32, 136
 # The tracer meets these over a bad descriptor, pointer or path, on which the call itself then fails.
 _CALLERS_FAULT = errno.ENOENT, errno.EFAULT, errno.ENOTDIR, errno.ENAMETOOLONG, errno.ELOOP
 
 
 def filter_for(tree: Tree) -> bytes:
-    stops: list[dict[str, When]] = [file_calls.CHANGES]
+    stops: list[dict[str, When]] = [file_calls.CHANGES, _RARE_FLAGS]
+    if tree.prints_freely:
+        stops.append(printing.STOPS)
     if tree.watches_reads:
         stops.append(file_calls.READS)
     if tree.restored:
@@ -45,6 +53,10 @@ def filter_for(tree: Tree) -> bytes:
 def on_call(tree: Tree, task: Task) -> None:
     registers = task.registers()
     try:
+        if registers.number == _WRITE and not os.readlink(
+            f"/proc/{task.tid}/fd/{as_int(registers.arguments[0])}"
+        ).startswith("/"):
+            return  # to a pipe or socket, which is the commonest stop by far
         _serve(tree, task, x86_64.CALL_NAMES[registers.number], registers)
     except OSError as error:
         if error.errno not in _CALLERS_FAULT:
@@ -55,8 +67,12 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
     arguments, treatment = registers.arguments, table.treatment(name)
     if treatment in (Treatment.REFUSED, Treatment.BY_OPTION):
         return _note_effect(tree, task, name, as_int(arguments[0]), as_int(arguments[1]))
+    if name in printing.REDIRECTIONS and tree.prints_freely and task.pid not in tree.redirected:
+        return printing.stop_all_writes(tree, task, registers)
     if name == "exit_group" and tree.setup.before_process_end:
         return tree.setup.before_process_end(task.pid)
+    if name in _RARE_FLAGS and (name != "mmap" or arguments[3] & table.RARE_MMAP_FLAGS):
+        tree.may_have_rare_flags = True
     paths = named_paths(tree.view, task, name, arguments)
     if len(paths) == 2 and not paths[0].host.startswith("/proc/"):
         first, second = (tree.view.mount_of(path.host) for path in paths)

@@ -1,6 +1,7 @@
 """Reads a frozen rank into an image, or says by name why it cannot."""
 
 import ctypes
+import functools
 import os
 import signal
 import time
@@ -20,12 +21,12 @@ from ebbtide.snapshot.stub import DATA_AT
 from ebbtide.snapshot.table import Prctl, Refusal
 from ebbtide.snapshot.tree import Tree
 
-_KNOWN_FLAGS = table.MAPPED_FLAGS | set(table.ADVISED_FLAGS)
 # Fields of /proc/PID/stat, as proc(5) numbers them. The heap's start stands in for its end, which only `brk` tells.
 _LAYOUT_FIELDS, _HEAP_END = (26, 27, 45, 46, 47, 47, 28, 48, 49, 50, 51), 5
 _EXIT_STATUS_FIELD = 52
 _SIGEV_NONE, _SIGEV_THREAD_ID = 1, 4
 _MOST_READINGS = 50
+_LARGEST_SEARCH_BYTES = 4 << 30
 _AT_THE_STUB = "one lies at the addresses that a restore needs"
 
 
@@ -53,8 +54,8 @@ class Capture:
         for pid in self._tree.pids():
             with suppress(OSError, KeyError):  # it has just ended
                 status = procfs.fields(f"/proc/{pid}/status")
-                size += sum(int(status[field].split()[0]) << 10 for field in ("RssAnon", "VmSwap"))
-                for area in procfs.detailed_areas(pid):
+                size += sum(procfs.size(status[field]) for field in ("RssAnon", "VmSwap"))
+                for area in procfs.areas(pid):
                     with suppress(OSError, Unsavable):  # that is for the capture to say, if it is still so
                         self._sources.of_mapped_name(area)
         with suppress(OSError, Unsavable):
@@ -81,7 +82,7 @@ class Capture:
         descriptors.check_peers()
         for pid, process in zip(order, head.processes, strict=True):
             self._memory(pid, process)
-        head.size = self._plan.size
+        head.size, tree.may_have_rare_flags = self._plan.size, head.has_rare_flags
 
     def copy(self, buffer: Buffer) -> Image:
         self._plan.copy(contents := buffer.reserve(self.head.size))
@@ -244,30 +245,50 @@ class Capture:
         return PosixTimer(timer.clock, event, stub.ask(leader, 32, "timer_gettime", timer.id, DATA_AT))
 
     def _memory(self, pid: int, process: Process) -> None:
-        areas = procfs.detailed_areas(pid)
+        areas = self._areas(pid)
         if [(area.start, area.end) for area in areas if stub.overlaps(area.start, area.end)] != stub.AREAS:
             raise Unsavable(_AT_THE_STUB, Refusal.MAPPING)
-        with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pagemap:
+        with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as file:
+            pagemap = pages.Pagemap(file.fileno())
             for area in areas:
                 if area.name == vdso.NAME:
                     process.vdso_at = area.start
                 if not area.name.startswith((*vdso.PARTS, "[vsyscall")) and not stub.overlaps(area.start, area.end):
-                    process.mappings.append(self._mapping(pid, area, pagemap.fileno(), process.runs))
+                    process.mappings.append(self._mapping(pid, area, pagemap, process.runs))
         process.runs_at = self._plan.add_memory(pid, process.runs).offset
 
-    def _mapping(self, pid: int, area: procfs.Area, pagemap: int, all_runs: list[pages.Run]) -> Mapping:
+    def _areas(self, pid: int) -> list[procfs.Area]:
+        """Only smaps has flags, and tells which large reservations need not be searched for pages."""
+        status = self._statuses[pid]
+        untouched = procfs.size(status["VmSize"]) - procfs.size(status["VmRSS"])
+        if not self._tree.may_have_rare_flags and untouched < _LARGEST_SEARCH_BYTES:
+            areas = procfs.areas(pid)
+            ends = {area.end for area in areas}
+            if any(area.name == procfs.STACK and area.start not in ends for area in areas):  # it is in one piece
+                return areas
+        areas = procfs.detailed_areas(pid)
+        flags = {area.flags for area in areas if area.name != procfs.STACK}
+        self.head.has_rare_flags |= not table.RARE_FLAGS.isdisjoint(" ".join(flags).split())
+        return areas
+
+    def _mapping(self, pid: int, area: procfs.Area, pagemap: pages.Pagemap, all_runs: list[pages.Run]) -> Mapping:
         source = self._sources.of_area(pid, area)
-        if unknown := set(area.flags.split()) - _KNOWN_FLAGS:
-            raise Unsavable(f"{area.name or 'memory'} has the flags {' '.join(sorted(unknown))}", Refusal.MAPPING)
+        if unknown := _unknown_flags(area.flags):
+            raise Unsavable(f"{area.name or 'memory'} has the flags {unknown}", Refusal.MAPPING)
         # Some file systems show another number in a map than `stat` gives. A file that is replaced shows as deleted.
         renumbered = isinstance(source, Stored) and self.head.stored[source.index].version.inode != area.inode[1]
-        if renumbered and os.readlink(f"/proc/{pid}/map_files/{area.start:x}-{area.end:x}") != area.name:
+        if renumbered and os.readlink(procfs.link(pid, area)) != area.name:
             raise Unsavable(f"{area.name} has just been replaced", Refusal.BUSY)
         runs = []
         if source is None and area.inode[1] and area.name != "/dev/zero":  # such as a library that has been upgraded
             runs = pages.whole_runs(area.start, area.end)
         elif area.has_own_pages and area.permissions[3] == "p" and "dp" not in area.flags:
-            runs = pages.own_runs(pagemap, area.start, area.end)
+            runs = pagemap.own_runs(area.start, area.end)
         all_runs += runs
-        saved_bytes = sum(size for _, size in runs)
+        saved_bytes = sum(size for _, size in runs) if runs else 0
         return Mapping(area.start, area.end, area.permissions, area.flags, source, area.offset, saved_bytes)
+
+
+@functools.cache
+def _unknown_flags(flags: str) -> str:
+    return " ".join(sorted(set(flags.split()) - table.MAPPED_FLAGS - set(table.ADVISED_FLAGS)))

@@ -24,4 +24,4 @@ class RankGone(SnapshotError):
 
 
 class CannotGoOn(SnapshotError):
-    """The rank was killed, because it was about to do what could not be done rightly after its move."""
+    """The rank was killed, because it was about to do what the tracer could not make come out right."""

@@ -14,6 +14,7 @@ from ebbtide.snapshot.tree import Tree
 
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 _FICLONE, _FICLONERANGE = 0x40049409, 0x4020940D
+_MAP_KIND = mmap.MAP_SHARED | mmap.MAP_ANONYMOUS
 _RWF_APPEND = 0x10
 _KEEP_SIZE = 1
 _FIRST_IS_A_DESCRIPTOR = """write writev pwrite64 pwritev pwritev2 ftruncate fallocate sendfile ioctl fchmod fchown
@@ -24,7 +25,7 @@ _DESCRIPTORS = dict.fromkeys(_FIRST_IS_A_DESCRIPTOR.split(), 0) | {"splice": 2, 
 CHANGES: dict[str, When] = {
     "open": [[has_any(1, _WRITING)]],
     "openat": [[has_any(2, _WRITING)]],
-    "mmap": [[Test(3, [mmap.MAP_SHARED], mmap.MAP_SHARED | mmap.MAP_ANONYMOUS)]],
+    "mmap": [[Test(3, [mmap.MAP_SHARED], _MAP_KIND)]],
     "ioctl": [[Test(1, [_FICLONE, _FICLONERANGE])]],
 }
 READS = dict.fromkeys([*PATH_CALLS, "getdents", "getdents64"], ALWAYS)
@@ -45,7 +46,7 @@ def tell_maps(tree: Tree) -> None:
     """A store into a shared map makes no system call, so the watcher must take the whole map as written."""
     for pid in tree.pids() if tree.maps_files_to_write else ():
         try:
-            areas = procfs.detailed_areas(pid)
+            areas = procfs.areas(pid)
         except (FileNotFoundError, ProcessLookupError):
             continue
         for area in areas:
@@ -103,7 +104,7 @@ def _on_open(tree: Tree, path: str, flags: int) -> Iterator[FileEvent]:
 
 
 def _on_descriptor(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]) -> FileEvent | None:
-    if name not in _DESCRIPTORS:
+    if name not in _DESCRIPTORS or (name == "mmap" and arguments[3] & _MAP_KIND != mmap.MAP_SHARED):
         return None
     descriptor = as_int(arguments[_DESCRIPTORS[name]])
     handle = f"/proc/{task.tid}/fd/{descriptor}"

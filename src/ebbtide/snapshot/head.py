@@ -242,6 +242,7 @@ class Head(Struct, kw_only=True):
     vdso: bytes
     main: int  # the id of the first process
     processes: list[Process] = []  # parents first
+    has_rare_flags: bool = False
     repeated_calls: list[tuple[str, int, int]]
     open_files: list[OpenFile] = []
     pipes: dict[int, Pipe] = {}

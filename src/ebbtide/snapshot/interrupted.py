@@ -86,7 +86,7 @@ def on_entry(task: Task, offsets: clocks.Offsets) -> None:
         if name in _MILLISECONDS:
             task.change_arguments(registers, {_MILLISECONDS[name]: -(-left_ns // 10**6)})
         else:
-            task.write(registers.below_stack(16), clocks.timespec(left_ns))
+            task.write_anywhere(registers.below_stack(16), clocks.timespec(left_ns))
             task.change_arguments(registers, {_TIMESPECS[name]: registers.below_stack(16)})
 
 

@@ -4,7 +4,7 @@ import os
 import socket
 import struct
 
-from ebbtide.snapshot import enclosure, home, plain, stub, x86_64
+from ebbtide.snapshot import enclosure, home, plain, printing, stub, x86_64
 from ebbtide.snapshot.ptrace import ALL_SIGNALS, Task
 from ebbtide.snapshot.setup import TEMPORARY, Command
 from ebbtide.snapshot.stub import Call
@@ -19,6 +19,7 @@ def launch(tree: Tree, command: Command, template: Template | None) -> None:
     home.make(tree.view.home)
     command = Command(list(command.argv), {**command.env, "TMPDIR": TEMPORARY}, command.cwd)
     given = tree.setup.given
+    tree.prints_freely = given.keys() >= set(printing.STREAMS)
     spare = dict(zip(given, sorted(set(range(1, 2 * len(given) + 1)) - set(given)), strict=False))
     ours, theirs = socket.socketpair()
     with ours:
@@ -34,6 +35,7 @@ def launch(tree: Tree, command: Command, template: Template | None) -> None:
     # Programs name files and seed generators by their process ids, so those of ranks must differ.
     enclosure.set_last_id(tree, _FIRST_ID + _IDS_APART * tree.setup.number - 1)
     if template:  # the template's own code forks, so that its libraries hear of it
+        tree.may_have_rare_flags = True
         init.put_back(before, ALL_SIGNALS)
         init.run_to_birth()
         init.run_to_syscall()

@@ -4,7 +4,6 @@ import array
 import errno
 import itertools
 import os
-import re
 import struct
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
@@ -20,7 +19,7 @@ Run = tuple[int, int]  # an address and a size
 _MOST_RUNS, _MOST_BYTES = 1024, 1 << 30  # in one call
 # The top byte of a page's entry in /proc/PID/pagemap: whether it is in memory or swapped, and is not a file's.
 _IS_OWN = bytes(bool(top & 0xC0 and not top & 0x20) for top in range(256))
-_OWN_RUN = re.compile(b"\1+")
+_PAGES_AHEAD = 512
 
 
 class Plan:
@@ -52,15 +51,26 @@ def within(pages: memoryview, span: Span) -> memoryview:
     return pages[span.offset : span.offset + span.size]
 
 
-def own_runs(pagemap: int, start: int, end: int) -> list[Run]:
-    """The pages of a private mapping that the process has a copy of its own of."""
-    runs = []
-    for at in range(start, end, _MOST_BYTES):
-        entries = os.pread(pagemap, min(end - at, _MOST_BYTES) // PAGE_BYTES * 8, at // PAGE_BYTES * 8)
-        for match in _OWN_RUN.finditer(entries[7::8].translate(_IS_OWN)):
-            first, last = match.span()
-            runs.append((at + first * PAGE_BYTES, (last - first) * PAGE_BYTES))
-    return runs
+class Pagemap:
+    """Reads /proc/PID/pagemap some way ahead, since most mappings are small and lie side by side."""
+
+    def __init__(self, descriptor: int) -> None:
+        self._descriptor, self._first, self._own = descriptor, 0, b""
+
+    def own_runs(self, start: int, end: int) -> list[Run]:
+        """The pages of a private mapping that the process has a copy of its own of. Ask in rising order."""
+        runs = []
+        for at, size in whole_runs(start, end):
+            page, count = at // PAGE_BYTES, size // PAGE_BYTES
+            if page + count > self._first + len(self._own):
+                entries = os.pread(self._descriptor, 8 * max(count, _PAGES_AHEAD), 8 * page)
+                self._first, self._own = page, entries[7::8].translate(_IS_OWN)
+            index, last = page - self._first, page - self._first + count
+            while (found := self._own.find(1, index, last)) >= 0:
+                if (index := self._own.find(0, found, last)) < 0:
+                    index = last
+                runs.append(((self._first + found) * PAGE_BYTES, (index - found) * PAGE_BYTES))
+        return runs
 
 
 def whole_runs(start: int, end: int) -> list[Run]:

@@ -79,7 +79,7 @@ def on_exec(tree: Tree, task: Task) -> None:
     with task.borrowed():
         stub.plant(task)
     if tree.restored:
-        vdso.shift_clocks(task.tid, tree.offsets)
+        vdso.shift_clocks(task, tree.offsets)
 
 
 def on_signal(tree: Tree, task: Task) -> None:
@@ -105,7 +105,7 @@ def undo_birth(parent: Task, child: Task, has_stopped: bool, is_thread: bool) ->
         child.call("exit", 0)
     parent.run_to_syscall()
     registers = parent.registers()
-    registers.ip, registers.result, registers.number = registers.ip - len(x86_64.SYSCALL), registers.number, -1
+    registers.wind_back(registers.number)
     parent.set_registers(registers)
     if not is_thread:
         with parent.borrowed(), suppress(ChildProcessError):

@@ -4,22 +4,24 @@ import functools
 import itertools
 import os
 import re
+from contextlib import suppress
+from stat import S_IWUSR
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from ebbtide.base import linux
 from ebbtide.snapshot import x86_64
 
 DELETED = " (deleted)"
+STACK = "[stack]"
 Inode = tuple[int, int]  # a device, and a number on it
 
 _FIELD = re.compile(r"^(\w+)\s*:[ \t]*(.*)", re.M)
-_AREA = r"(\w+)-(\w+) (\S+) (\w+) (\w+):(\w+) (\d+) *(.*)\n"
-_MAPS = re.compile(_AREA)
-_SMAPS = re.compile(_AREA + r"(?:.*\n)*?Anonymous: +(\d+).*\n(?:.*\n)*?Swap: +(\d+).*\n(?:.*\n)*?VmFlags: (.*)\n")
+_SMAPS = re.compile(r"(.*)\n(?:.*\n)*?Anonymous: +(\d+).*\n(?:.*\n)*?Swap: +(\d+).*\n(?:.*\n)*?VmFlags: (.*)\n")
 
 
-class Area(Struct):
+class Area(Struct, frozen=True):
     """One mapping of a process."""
 
     start: int
@@ -28,7 +30,7 @@ class Area(Struct):
     offset: int
     inode: Inode
     name: str
-    has_own_pages: bool = False  # this and the flags are known only from `detailed_areas`
+    has_own_pages: bool = True  # or may have
     flags: str = ""
 
 
@@ -53,6 +55,11 @@ def fields(path: str) -> dict[str, str]:
     return dict(_FIELD.findall(read(path)))
 
 
+def size(field: str) -> int:
+    """The bytes in a field such as `12 kB`."""
+    return int(field.split()[0]) << 10
+
+
 def stat(pid: int) -> dict[int, bytes]:
     """The fields of /proc/PID/stat, as proc(5) numbers them."""
     return dict(enumerate(linux.status_fields(pid), 3))
@@ -70,22 +77,35 @@ def position_and_flags(tid: int, descriptor: int) -> tuple[int, int]:
 
 
 def areas(pid: int) -> list[Area]:
-    return [_area(*row) for row in _MAPS.findall(read(f"/proc/{pid}/maps"))]
+    """With only the flags that an ordinary mapping has."""
+    found = list(map(_area, read(f"/proc/{pid}/maps").split("\n")[:-1]))
+    for index, area in enumerate(found):
+        if area.permissions[3] == "s":
+            with suppress(FileNotFoundError):  # a running process has just unmapped it
+                if os.lstat(link(pid, area)).st_mode & S_IWUSR:
+                    found[index] = replace(area, flags=f"{area.flags} mw")
+    return found
+
+
+def link(pid: int, area: Area) -> str:
+    """A link to a mapping's file. Its mode says how the file was opened."""
+    return f"/proc/{pid}/map_files/{area.start:x}-{area.end:x}"
 
 
 def detailed_areas(pid: int) -> list[Area]:
-    return [_area(*row) for row in _SMAPS.findall(read(f"/proc/{pid}/smaps"))]
+    return [
+        replace(_area(line), has_own_pages=anonymous != "0" or swapped != "0", flags=flags)
+        for line, anonymous, swapped, flags in _SMAPS.findall(read(f"/proc/{pid}/smaps"))
+    ]
 
 
-def _area(*row: str) -> Area:
-    start, end, permissions, offset, major, minor, number, name, *details = row
-    name = name.replace(r"\012", "\n")
-    device = os.makedev(int(major, 16), int(minor, 16))
-    area = Area(int(start, 16), int(end, 16), permissions, int(offset, 16), (device, int(number)), name)
-    if details:
-        anonymous, swapped, area.flags = details
-        area.has_own_pages = anonymous != "0" or swapped != "0"
-    return area
+@functools.lru_cache(1 << 13)  # most lines are the same at each capture
+def _area(line: str) -> Area:
+    span, permissions, offset, device, number, name = line.split(" ", 5)
+    start, end, major, minor = (int(word, 16) for word in (*span.split("-"), *device.split(":")))
+    name = name.lstrip(" ").replace(r"\012", "\n")
+    flags = "gd" if name == STACK else "nr"  # any other may be a reservation, which must not count against memory
+    return Area(start, end, permissions, int(offset, 16), (os.makedev(major, minor), int(number)), name, flags=flags)
 
 
 class Timer(Struct):

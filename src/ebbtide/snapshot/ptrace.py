@@ -267,6 +267,11 @@ class Task:
     def write(self, address: int, data: bytes) -> None:
         self._copy("process_vm_writev", ctypes.create_string_buffer(data, len(data)), address)
 
+    def write_anywhere(self, address: int, data: bytes) -> None:
+        """Slower than `write`, but it can change code, and makes a stack grow."""
+        with open(f"/proc/{self.tid}/mem", "r+b", buffering=0) as memory:
+            os.pwrite(memory.fileno(), data, address)
+
     def read_words(self, address: int, count: int) -> tuple[int, ...]:
         return struct.unpack(f"{count}q", self.read(address, 8 * count))
 

@@ -12,10 +12,10 @@ from contextlib import ExitStack, suppress
 import msgspec
 
 from ebbtide.base.folders import remove_tree
-from ebbtide.snapshot import clocks, enclosure, home, known_files, limits, plain, procfs, stub, x86_64
+from ebbtide.snapshot import clocks, enclosure, home, known_files, limits, plain, printing, procfs, stub, x86_64
 from ebbtide.snapshot.errors import Unfit
 from ebbtide.snapshot.file_events import Open
-from ebbtide.snapshot.head import Head, Named, Process, RegularFile, Stored, Thread
+from ebbtide.snapshot.head import GivenFile, Head, Named, Process, RegularFile, Stored, Thread
 from ebbtide.snapshot.image import PAGE_BYTES
 from ebbtide.snapshot.ptrace import ALL_SIGNALS, Task
 from ebbtide.snapshot.restore_descriptors import OpenFiles
@@ -74,8 +74,16 @@ def _recall(tree: Tree, head: Head, stand_ins: Mapping[Stored, str]) -> None:
     tree.offsets = clocks.Offsets.continuing(head.clocks_ns)
     tree.inherited_limits = [soft for soft, _ in limits.allowed([(soft, soft) for soft in head.inherited_limits])]
     tree.stand_ins = {os.path.realpath(path): head.stored[source.index].path for source, path in stand_ins.items()}
+    tree.may_have_rare_flags = head.has_rare_flags
+    tree.prints_freely = all(_prints_to_its_worker(head, process) for process in head.processes)
     tree.view.aliases = {os.fsdecode(alias): os.fsdecode(inside) for alias, inside in head.aliases.items()}
     tree.view.program = next(os.fsdecode(process.program) for process in head.processes if process.id == head.main)
+
+
+def _prints_to_its_worker(head: Head, process: Process) -> bool:
+    kept = (each for each in process.descriptors if not each.close_on_exec)
+    given = {each.number for each in kept if isinstance(head.open_files[each.file].state, GivenFile)}
+    return given.issuperset(printing.STREAMS)
 
 
 def _find_named_files(tree: Tree, head: Head) -> None:

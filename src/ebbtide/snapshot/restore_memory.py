@@ -62,7 +62,7 @@ def _clear_and_place_vdso(tree: Tree, task: Task, head: Head, process: Process) 
         task.write(process.vdso_at, vdso.bridge(head.vdso, goal))
         task.call("mprotect", process.vdso_at, len(head.vdso), stub.READ_EXECUTE)
     if tree.plain:
-        vdso.shift_clocks(task.tid, tree.offsets)
+        vdso.shift_clocks(task, tree.offsets)
 
 
 def _protection(mapping: Mapping) -> int:

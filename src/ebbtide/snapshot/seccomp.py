@@ -24,6 +24,7 @@ _VERDICTS = {
 _Instruction = tuple[int, int, int, int]  # the operation, how many to skip if it holds and if not, and its operand
 
 SET_MODE_FILTER = 1
+ALL_THREADS = 1
 SPEC_ALLOW = 4  # without this flag, kernels before 5.16 slow every filtered process against speculation
 
 
@@ -49,18 +50,23 @@ def program(*stops: Mapping[str, When]) -> bytes:
     """A call that is named in any of `stops` stops only as they say. The table decides for the rest."""
     code: list[_Instruction] = [(_LOAD, 0, 0, _ARCH_AT), (_IF_EQUAL, 1, 0, x86_64.AUDIT_ARCH), _return(_KILL)]
     code.append((_LOAD, 0, 0, _NUMBER_AT))
-    code += _for_call("madvise", [[Test(2, [table.ABSENT_ADVICE])]], _FAIL | errno.EINVAL)
     verdicts = {number: _VERDICTS[table.treatment(name)] for number, name in x86_64.CALL_NAMES.items()}
     for name in dict.fromkeys(itertools.chain(*stops)):
         when = [tests for each in stops for tests in each.get(name, [])]
         if all(when):
-            code += _for_call(name, when, _STOP)
+            code += _for_call(name, when)
         else:
             verdicts[x86_64.CALL_NUMBERS[name]] = _STOP
     absent = _VERDICTS[Treatment.ABSENT]
     for verdict, numbers in itertools.groupby(range(max(verdicts) + 1), lambda number: verdicts.get(number, absent)):
         code += [(_IF_ABOVE, 1, 0, max(numbers)), _return(verdict)]
     return _assemble([*code, _return(absent)])
+
+
+def stopping(names: Sequence[str]) -> bytes:
+    """A filter to add to the first, with which these calls always stop."""
+    code = [instruction for name in names for instruction in _for_call(name, ALWAYS)]
+    return _assemble([(_LOAD, 0, 0, _NUMBER_AT), *code, _return(_ALLOW)])
 
 
 def _assemble(code: list[_Instruction]) -> bytes:
@@ -71,8 +77,10 @@ def _return(verdict: int) -> _Instruction:
     return _RETURN, 0, 0, verdict
 
 
-def _for_call(name: str, when: When, verdict: int) -> list[_Instruction]:
-    code = [instruction for tests in when for instruction in _if_all(tests, verdict)] + [_return(_ALLOW)]
+def _for_call(name: str, when: When) -> list[_Instruction]:
+    code = [instruction for tests in when for instruction in _if_all(tests, _STOP)] + [_return(_ALLOW)]
+    if name == "madvise":
+        code[:0] = _if_all([Test(2, [table.ABSENT_ADVICE])], _FAIL | errno.EINVAL)
     return [(_IF_EQUAL, 0, len(code), x86_64.CALL_NUMBERS[name]), *code]
 
 

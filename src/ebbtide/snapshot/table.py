@@ -119,6 +119,12 @@ DEVICES = "/dev/null", "/dev/zero", "/dev/urandom", "/dev/random"  # they have n
 # `madvise` sets, with the advice.
 MAPPED_FLAGS = {"rd", "wr", "ex", "sh", "mr", "mw", "me", "ms", "gd", "dw", "ac", "nr", "sd", "lo", "lf", "dp"}
 ADVISED_FLAGS = {"rr": 1, "sr": 2, "dc": 10, "mg": 12, "hg": 14, "nh": 15, "dd": 16, "wf": 18}
+# Reading smaps is slow, so it is done only if one of these flags may be set. The others are hints, or follow from the
+# permissions. Only the calls and advice below set these, and `mmap` with MAP_DROPPABLE, GROWSDOWN, LOCKED or HUGETLB.
+RARE_FLAGS = {"gd", "lo", "dp", "dc", "wf"}
+RARE_FLAG_CALLS = "mlock", "mlock2", "mlockall"
+RARE_ADVICE = ADVISED_FLAGS["dc"], ADVISED_FLAGS["wf"]
+RARE_MMAP_FLAGS = 0x8 | 0x100 | 0x2000 | 0x40000
 
 
 class Refusal(enum.Enum):

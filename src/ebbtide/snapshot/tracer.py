@@ -185,6 +185,7 @@ class Tracer:
         tree, code = self.tree, os.waitstatus_to_exitcode(status)
         for known in tree.old_ids, tree.earlier_cpu_ns, self._vdso_at:
             known.pop(tid, None)
+        tree.redirected.discard(tid)
         if (task := tree.tasks.pop(tid, None)) and task.pid == tid and self.begun.done():
             self._on_process_end(tid, code)
         if tid == tree.main and not self.ended.done():

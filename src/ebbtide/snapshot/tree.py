@@ -53,6 +53,9 @@ class Tree:
         self.linked: dict[Inode, str] = {}  # the last hard link that it made to each file
         self.deleted_and_own: set[tuple[str, Inode]] = set()  # files that no other rank was found to hold
         self.maps_files_to_write = False
+        self.prints_freely = False  # see `printing`
+        self.redirected: set[int] = set()  # the processes that no longer do
+        self.may_have_rare_flags = False  # on a mapping; see the table
 
         # What a restore could not keep, so that the tracer makes up for it.
         self.restored = False

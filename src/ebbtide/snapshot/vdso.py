@@ -8,6 +8,7 @@ from collections.abc import Iterator, Mapping
 
 from ebbtide.snapshot import procfs, x86_64
 from ebbtide.snapshot.clocks import Offsets
+from ebbtide.snapshot.ptrace import Task
 
 NAME = "[vdso]"
 PARTS = "[vdso", "[vvar"  # how the names of its code and data begin
@@ -34,12 +35,11 @@ def call_offset() -> int:
     return code().index(x86_64.SYSCALL, min(_functions(code()).values()))
 
 
-def shift_clocks(pid: int, offsets: Offsets) -> None:
+def shift_clocks(task: Task, offsets: Offsets) -> None:
     """Without a time namespace, the process's own copy of `clock_gettime` is made to add the offsets."""
-    at, spare, entry = address(pid), _spare(code()), _functions(code())["clock_gettime"]
-    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
-        os.pwrite(memory.fileno(), x86_64.shifted_clock([offsets.of(clock) for clock in range(8)]), at + spare)
-        os.pwrite(memory.fileno(), x86_64.near_jump(entry, spare), at + entry)
+    at, spare, entry = address(task.tid), _spare(code()), _functions(code())["clock_gettime"]
+    task.write_anywhere(at + spare, x86_64.shifted_clock([offsets.of(clock) for clock in range(8)]))
+    task.write_anywhere(at + entry, x86_64.near_jump(entry, spare))
 
 
 def bridge(old: bytes, new_at: int) -> bytes:

@@ -1,6 +1,7 @@
 """How a rank's names for files relate to this host's."""
 
 import errno
+import functools
 import os
 from collections.abc import Callable
 
@@ -22,6 +23,9 @@ class View:
         self.program = ""  # what a restored process runs, where the kernel has only the empty program for it
         self._mounted = setup.mode is Mode.NAMESPACES
         self._host_id = host_id
+        # A rank asks about the same few paths at each write and each capture.
+        self.is_watched = functools.lru_cache(1024)(self._is_watched)
+        self.mount_of = functools.lru_cache(1024)(self._mount_of)
 
     def outside(self, path: str) -> str:
         """This host's name for a path of the rank's."""
@@ -41,13 +45,13 @@ class View:
         """This host's name for a path that /proc shows for the rank."""
         return self.outside(path) if self._mounted else path
 
-    def is_watched(self, path: str) -> bool:
+    def _is_watched(self, path: str) -> bool:
         """Whether the watcher is told of this path of the host's."""
         if is_within(path, self.job_folder):
             return True
         return path[0] == "/" and not (path.startswith(("/proc/", "/sys/", "/dev/", "/memfd:")) or self.at_home(path))
 
-    def mount_of(self, path: str) -> str | None:
+    def _mount_of(self, path: str) -> str | None:
         """Which of the rank's own folders this path of the host's lies in."""
         return next((inside for inside, outside in self.mounts.items() if is_within(path, outside)), None)
 

@@ -82,6 +82,10 @@ class Registers(ctypes.Structure):
         for index, value in values.items():
             setattr(self, _ARGUMENTS[index], value)
 
+    def wind_back(self, number: int) -> None:
+        """After a system call, has the same instruction make this one."""
+        self.ip, self.result, self.number = self.ip - len(SYSCALL), number, -1
+
     def below_stack(self, size: int) -> int:
         """An address for a few bytes that the program cannot be using, since a signal could overwrite them."""
         return self.sp - _RED_ZONE_BYTES - size
