@@ -20,6 +20,10 @@ def public():
 def states(public):
     if not shutil.which("cc"):
         pytest.skip("needs a C compiler")
+    return build_states(public)
+
+
+def build_states(public):
     source = Path(__file__).with_name("states.c")
     flags = ["-O1", "-w", "-mavx", "-pthread", "-rdynamic", "-U_FORTIFY_SOURCE"]
     subprocess.run(["cc", *flags, source, "-o", public / "states", "-lm", "-ldl", "-lrt"], check=True)

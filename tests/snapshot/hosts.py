@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures.thread  # noqa: F401  (an ordinary user may be unable to read Python's own files)
 import ctypes
 import errno
+import faulthandler
 import importlib
 import os
 import pickle
@@ -34,7 +35,6 @@ class Host(NamedTuple):
             input=pickle.dumps((self.as_root, self.denied, module, function.__name__, arguments)),
             capture_output=True,
             cwd=Path(__file__).parents[2],
-            timeout=280,
         )
         assert not done.returncode and not done.stderr, done.stderr.decode()
         return pickle.loads(done.stdout)
@@ -49,6 +49,7 @@ HOSTS = {
 
 
 def main():
+    faulthandler.dump_traceback_later(280, exit=True)
     as_root, denied, module, name, arguments = pickle.load(sys.stdin.buffer)
     function, libc = getattr(importlib.import_module(module), name), ctypes.CDLL(None)
     resource.setrlimit(resource.RLIMIT_NOFILE, (1024, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))

@@ -412,6 +412,12 @@ CASE(cpu_clocks, RESTORED, RESTORED) {
   CHECK(now(CLOCK_PROCESS_CPUTIME_ID) > .1 && now(CLOCK_THREAD_CPUTIME_ID) > .1);
   CHECK(used.ru_utime.tv_sec + used.ru_utime.tv_usec * 1e-6 > .1);
 }
+CASE(spinning_on_a_cpu_clock, RESTORED, RESTORED) { /* the vdso makes a system call for it, at which a restored rank stops */
+  clock_t before = clock(), after;
+  handle(SIGTRAP, 0), sigprocmask(SIG_BLOCK, only(SIGTRAP), 0), start(idle);
+  for (ready(); pthread_tryjoin_np(thread, 0); before = after) CHECK((after = clock()) >= before);
+  raise(SIGTRAP), CHECK(!signals_caught), sigprocmask(SIG_UNBLOCK, only(SIGTRAP), 0), CHECK(signals_caught == 1);
+}
 static struct timespec* soon(void) {
   static struct timespec time;
   syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &time); /* not through the vdso */
@@ -455,10 +461,10 @@ static int wait_one_way(int way) {
   }
 }
 static void* keep_waiting(void* way) {
-  while (gate_is_shut()) {
+  do {
     double before = now(CLOCK_MONOTONIC);
     CHECK(!wait_one_way((long)way) && now(CLOCK_MONOTONIC) - before > .1499);
-  }
+  } while (gate_is_shut());
   return 0;
 }
 CASE(waits, RESTORED, RESTORED) {
@@ -677,6 +683,16 @@ CASE(shared_descriptor_table, CLONE_FLAGS, PLAIN_CHILDREN) {
 }
 CASE(system_v_memory, CALL, CALL) { shmctl(shmget(IPC_PRIVATE, PAGE, 0600), IPC_RMID, 0), gate(); }
 CASE(other_prctl, CALL, CALL) { CHECK(!prctl(PR_SET_TSC, PR_TSC_ENABLE)), gate(); }
+CASE(other_prctl_in_an_ended_child, RESTORED, RESTORED) {
+  int child = fork();
+  if (!child) _exit(prctl(PR_SET_TSC, PR_TSC_ENABLE));
+  CHECK(!status_of(child)), gate();
+}
+static void* run_again(void* unused) { return execl("/proc/self/exe", "states", "exec_by_a_thread", NULL), NULL; }
+CASE(exec_by_a_thread, RESTORED, RESTORED) {
+  if (!getenv("AGAIN")) setenv("AGAIN", "1", 1), ready();
+  if (gate_is_shut()) start(run_again), join(), CHECK(!"exec has failed");
+}
 CASE(failed_unlisted_call, RESTORED, RESTORED) { CHECK(shmctl(-1, IPC_RMID, 0)), gate(); }
 
 int main(int argc, char** argv) {

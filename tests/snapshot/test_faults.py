@@ -159,6 +159,17 @@ async def test_freezes_and_thaws_take_effect_in_order(states):
         assert await run.finish() == "right"
 
 
+@pytest.mark.parametrize("mode", [Mode.NAMESPACES, Mode.PLAIN])
+async def test_a_rank_that_is_killed_within_a_threads_exec_goes(states, mode):
+    for turn in range(30):
+        async with Run(states, "exec_by_a_thread", mode=mode) as run:
+            await run.until_printed()
+            await asyncio.sleep(turn * 1e-4)
+            if turn % 2:
+                run.rank.signal(signal.SIGKILL)
+                await run.rank.gone
+
+
 WORKER = """
 import asyncio, sys
 from ebbtide.snapshot.setup import Mode

@@ -19,7 +19,7 @@ async def disturbed(argv, seed, acts=9):
     chance, saved = random.Random(seed), None
     async with Run(*argv) as run, asyncio.timeout(200):
         await run.until_printed()
-        for act in ["checkpoint", *chance.sample(["checkpoint", "move", "roll back"] * (acts // 3), acts)]:
+        for act in ["checkpoint", *chance.sample(["checkpoint", "move", "roll back"] * (acts // 3), acts // 3 * 3)]:
             for tries_left in reversed(range(50)):  # a refusal must pass, as when a folder is half listed
                 await asyncio.sleep(chance.uniform(0, 0.03))
                 try:

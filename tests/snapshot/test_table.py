@@ -3,9 +3,10 @@
 import asyncio
 import re
 import traceback
+from contextlib import suppress
 from pathlib import Path
 
-from ebbtide.snapshot.errors import Unsavable
+from ebbtide.snapshot.errors import RankGone, Unsavable
 from ebbtide.snapshot.host import this_host
 from ebbtide.snapshot.setup import Mode
 from tests.snapshot.rig import Run, from_another_kernel
@@ -51,3 +52,15 @@ def test_each_kind_of_state_is_restored_or_refused_by_name(host, states):
         if outcome.partition(" ")[0] != (plain if host.denied else with_namespaces)
     ]
     assert not wrong, "\n".join(wrong)
+
+
+async def test_each_kind_of_wait_ends_though_the_rank_is_moved_more_often_than_it_lasts(states):
+    async with Run(states, "waits") as run:
+        (run.folder / "gate").touch()
+        with suppress(RankGone):
+            for _ in range(1000):
+                await asyncio.sleep(0.01)
+                with suppress(Unsavable):  # as it ends
+                    await run.move()
+            raise AssertionError("the waits do not end")
+        assert await run.finish() == "right"

@@ -65,7 +65,7 @@ def on_call(tree: Tree, task: Task) -> None:
 
 def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
     arguments, treatment = registers.arguments, table.treatment(name)
-    if treatment in (Treatment.REFUSED, Treatment.BY_OPTION):
+    if treatment in (Treatment.REFUSED, Treatment.REFUSED_IN_PROCESS, Treatment.BY_OPTION):
         return _note_effect(tree, task, name, as_int(arguments[0]), as_int(arguments[1]))
     if name in printing.REDIRECTIONS and tree.prints_freely and task.pid not in tree.redirected:
         return printing.stop_all_writes(tree, task, registers)
@@ -95,10 +95,14 @@ def _note_effect(tree: Tree, task: Task, name: str, option: int, value: int) -> 
     def note(after: Registers) -> None:
         if failed(after.result):
             return
+        refusal = f"{name}({option:#x})" if name.endswith("prctl") else name, Refusal.CALL
         if repeated:
             tree.repeated_calls.add((name, option, value))
-        elif not tree.refusal:
-            tree.refusal = f"{name}({option:#x})" if name.endswith("prctl") else name, Refusal.CALL
+        elif table.treatment(name) is Treatment.REFUSED:
+            tree.refusal = tree.refusal or refusal
+        else:
+            for thread in (other for other in tree.tasks.values() if other.pid == task.pid):
+                thread.refusal = thread.refusal or refusal
 
     if repeated or not (harmless or name == "membarrier"):
         task.at_return.append(note)

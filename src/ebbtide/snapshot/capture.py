@@ -107,8 +107,8 @@ class Capture:
         for task in tree.tasks.values():
             if task.suspended:
                 raise Unsavable(cause=Refusal.STOPPED)
-            if task.unusual:
-                raise Unsavable(cause=Refusal.CLONE_FLAGS)
+            if task.refusal:
+                raise Unsavable(*task.refusal)
             if tree.plain and plain.holds_robust_mutex(task):
                 raise Unsavable(cause=Refusal.PLAIN_MUTEX)
 

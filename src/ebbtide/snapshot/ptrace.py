@@ -9,6 +9,7 @@ import errno
 import os
 import signal
 import struct
+import time
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -16,12 +17,13 @@ from contextlib import contextmanager, suppress
 from ebbtide.snapshot import procfs, x86_64
 from ebbtide.snapshot.head import Unfinished
 from ebbtide.snapshot.image import PAGE_BYTES
+from ebbtide.snapshot.table import Refusal
 from ebbtide.snapshot.x86_64 import CALL_NUMBERS, Registers
 
 _syscall = ctypes.CDLL(None, use_errno=True).syscall
 _syscall.restype, _syscall.argtypes = ctypes.c_long, [ctypes.c_long] + [ctypes.c_void_p] * 6
 
-_CONT, _GETREGS, _SETREGS, _SYSCALL = 7, 12, 13, 24
+_CONT, _SINGLESTEP, _GETREGS, _SETREGS, _SYSCALL = 7, 9, 12, 13, 24
 _SETOPTIONS, _GETEVENTMSG, _GETSIGINFO, _SETSIGINFO, _GETREGSET, _SETREGSET = range(0x4200, 0x4206)
 _SEIZE, _INTERRUPT, _LISTEN, _PEEKSIGINFO, _GETSIGMASK, _SETSIGMASK = range(0x4206, 0x420C)
 _GET_RSEQ_CONFIGURATION = 0x420F
@@ -29,6 +31,7 @@ _DIE_WITH_TRACER = 0x100000
 _FOLLOW_ALL = 0x9F  # forks, vforks, clones, execs and seccomp; and stops at system calls are told apart
 _OWN_TRACEES = 0x60000000  # __WALL | __WNOTHREAD
 _SIGINFO_BYTES = 128
+_MOST_STEPS = 1000
 _RESTART_RESULTS = range(-516, -511)
 
 ALL_SIGNALS = b"\xff" * 8
@@ -87,6 +90,9 @@ class Stops:
             self.living.add(tid)
         else:
             self.living.discard(tid)
+        if status >> 16 == Event.EXEC:  # any earlier stop under this id was of a main thread that the exec has ended
+            for stale in [stop for stop in self._put_off if stop[0] == tid]:
+                self._put_off.remove(stale)
         return tid, status
 
     def next(self) -> tuple[int, int]:
@@ -104,6 +110,7 @@ class Stops:
         while True:
             if index == len(self._put_off):
                 self._put_off.append(self._wait())
+                index = len(self._put_off) - 1
             tid, status = self._put_off[index]
             if self.killed or (tid in (wanted, self.vital) and not os.WIFSTOPPED(status)):
                 raise call_error("waitpid", errno.ESRCH)
@@ -119,7 +126,7 @@ class Task:
     def __init__(self, tid: int, stops: Stops) -> None:
         self.tid, self.stops = tid, stops
         self.pid = tid  # of its process
-        self.unusual = False  # it was made with other flags than `fork`, `vfork` and `pthread_create` use
+        self.refusal: tuple[str, Refusal] | None = None  # which the tasks that it makes inherit
         self.call_at = x86_64.STUB_CALL_AT  # the address of some instruction that makes a system call
         self.held = False  # the tracer keeps it stopped
         self.suspended = False  # by SIGSTOP or the like
@@ -194,6 +201,25 @@ class Task:
 
     def run_to_birth(self) -> None:
         self._run_until(_CONT, lambda event, _: event in BIRTHS)
+
+    def leave(self, code: range) -> None:
+        """Takes it out of some code, or as far as a system call there. It then stops again, for the tracer to serve."""
+        status, trap = self.status(), 1 << signal.SIGTRAP - 1
+        if any(int(status[field], 16) & trap for field in ("SigIgn", "SigPnd", "ShdPnd")):
+            self._ptrace(_SYSCALL)  # a step would disturb the program's own SIGTRAP, so this trusts to luck
+            time.sleep(20e-6)
+            return self.interrupt()
+        mask, at_call = self.mask(), False
+        self.set_mask(struct.pack("q", ~trap))
+        for _ in range(_MOST_STEPS):
+            address = self.registers().ip
+            if address not in code or (at_call := self.read(address, len(x86_64.SYSCALL)) == x86_64.SYSCALL):
+                break
+            self._run_until(_SINGLESTEP, lambda event, number: not event and number == signal.SIGTRAP)
+        self.set_mask(mask)
+        if not at_call:
+            self.interrupt()
+        self._ptrace(_SYSCALL)
 
     def adopt_newborn(self) -> "Task":
         child = Task(self.newborn, self.stops)

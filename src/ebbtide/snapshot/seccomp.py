@@ -19,6 +19,7 @@ _VERDICTS = {
     Treatment.BY_OPTION: _STOP,
     Treatment.ABSENT: _FAIL | errno.ENOSYS,
     Treatment.UNSUPPORTED: _FAIL | errno.EOPNOTSUPP,
+    Treatment.REFUSED_IN_PROCESS: _STOP,
     Treatment.REFUSED: _STOP,
 }
 _Instruction = tuple[int, int, int, int]  # the operation, how many to skip if it holds and if not, and its operand

@@ -11,9 +11,10 @@ import signal
 class Treatment(enum.Enum):
     HARMLESS = enum.auto()  # it leaves no state, or only state that a capture reads or refuses
     CHANGES_FILES = enum.auto()  # the rank's watcher is told first
-    BY_OPTION = enum.auto()  # harmless, made again at a restore, or refused, as its first argument says
+    BY_OPTION = enum.auto()  # harmless, made again at a restore, or refused in the process, as its first argument says
     ABSENT = enum.auto()  # it could change files unseen, so it fails with ENOSYS, as does any call newer than the table
     UNSUPPORTED = enum.auto()  # a rollback could not undo it, so it fails with EOPNOTSUPP
+    REFUSED_IN_PROCESS = enum.auto()  # as REFUSED, but only until the process and those that it then starts have ended
     REFUSED = enum.auto()  # it runs, and if it succeeds the rank can never be saved
 
 
@@ -56,6 +57,11 @@ _CALLS = {
     Treatment.BY_OPTION: "prctl arch_prctl membarrier",
     Treatment.ABSENT: "io_uring_setup io_setup openat2 open_by_handle_at",
     Treatment.UNSUPPORTED: "setxattr lsetxattr fsetxattr removexattr lremovexattr fremovexattr",
+    Treatment.REFUSED_IN_PROCESS: """
+        setuid setgid setreuid setregid setresuid setresgid setfsuid setfsgid setgroups capset chroot unshare setns
+        seccomp landlock_create_ruleset landlock_add_rule landlock_restrict_self sched_setattr ioprio_set pkey_alloc
+        pkey_free pkey_mprotect modify_ldt perf_event_open userfaultfd name_to_handle_at
+    """,
 }
 _TREATMENTS = {name: treatment for treatment, names in _CALLS.items() for name in names.split()}
 

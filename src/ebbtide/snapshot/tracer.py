@@ -145,7 +145,7 @@ class Tracer:
             _kill(tid)
         with suppress(ChildProcessError):
             while True:
-                if last and stops.living == last:
+                if last & stops.living and not any(map(_kill, stops.living - last)):
                     _kill(stops.vital)
                 tid, status = stops.next()
                 if not os.WIFSTOPPED(status):
@@ -163,7 +163,7 @@ class Tracer:
                     return Unsavable(cause=Refusal.MAIN_THREAD_ENDED)
                 if too_late:
                     return Unsavable(f"a thread does not stop, and its state is {state}", Refusal.BUSY)
-        return None
+        return Unsavable("a thread does not stop", Refusal.BUSY) if too_late else None
 
     def _handle(self, tid: int, status: int) -> None:
         tree = self.tree
@@ -187,11 +187,19 @@ class Tracer:
             known.pop(tid, None)
         tree.redirected.discard(tid)
         if (task := tree.tasks.pop(tid, None)) and task.pid == tid and self.begun.done():
+            for thread in [other for other in tree.tasks.values() if other.pid == tid]:
+                self._forget(thread.tid)  # it was killed within its exec
             self._on_process_end(tid, code)
         if tid == tree.main and not self.ended.done():
             self.ended.set_result(Ending(code, tree.error))
         if tid == tree.stops.vital:
             tree.stops.killed = True
+
+    def _forget(self, tid: int) -> None:
+        self.tree.tasks.pop(tid, None)
+        self.tree.old_ids.pop(tid, None)
+        self.tree.stops.living.discard(tid)
+        self._unannounced.discard(tid)
 
     def _on_first_sight(self, tid: int) -> Task | None:
         self._unannounced.add(tid)
@@ -233,12 +241,11 @@ class Tracer:
         """A thread within the vdso must first leave it, since the vdso's code differs from kernel to kernel."""
         if task.pid not in self._vdso_at:
             self._vdso_at[task.pid] = vdso.address(task.tid)
-        if task.suspended or not 0 <= task.registers().ip - self._vdso_at[task.pid] < len(vdso.code()):
+        code = range(self._vdso_at[task.pid], self._vdso_at[task.pid] + len(vdso.code()))
+        if task.suspended or task.registers().ip not in code:
             task.held = True
         else:
-            task.resume()
-            time.sleep(20e-6)
-            task.interrupt()
+            task.leave(code)
 
     def _on_birth(self, parent: Task, event: int) -> None:
         tree, tid, registers = self.tree, parent.event_message(), parent.registers()
@@ -257,7 +264,8 @@ class Tracer:
             if os.path.exists(f"/proc/{tid}"):  # it may have been killed, and waited for, before it first stopped
                 tree.add(child)
         if born := tree.tasks.get(tid):
-            born.unusual = parent.unusual or not is_usual_clone(flags, exit_signal)
+            unusual = None if is_usual_clone(flags, exit_signal) else ("", Refusal.CLONE_FLAGS)
+            born.refusal = born.refusal or parent.refusal or unusual
             born.vforked = event == Event.VFORK and not born.has_executed
             if born.vforked and born.held:
                 born.held = False
@@ -267,9 +275,7 @@ class Tracer:
     def _on_exec(self, task: Task) -> None:
         tree = self.tree
         if (former := task.event_message()) != task.tid:  # another thread called exec, and took the main one's id
-            tree.tasks.pop(former, None)
-            tree.old_ids.pop(former, None)
-            tree.stops.living.discard(former)
+            self._forget(former)
         self._vdso_at.pop(task.pid, None)
         task.vforked, task.has_executed, task.held, task.at_return, task.unfinished = False, True, False, [], None
         if tree.plain:
@@ -277,9 +283,13 @@ class Tracer:
             plain.on_exec(tree, task)
 
 
-def _kill(tid: int) -> None:
-    with suppress(ProcessLookupError):  # a thread that calls exec gives up its id unannounced
+def _kill(tid: int) -> bool:
+    """Whether there was such a task. A thread that calls exec gives up its id unannounced."""
+    try:
         os.kill(tid, signal.SIGKILL)
+    except ProcessLookupError:
+        return False
+    return True
 
 
 def promise() -> Future[Any]:
