@@ -8,6 +8,7 @@ policies          the policies' bills and lateness, simulated
 recovery          how long recovery takes after each kind of fault
 controller_scale  the controller under hundreds of jobs and a thousand machines
 stores            the stores' speed, and moving a large array into and out of a job
+snapshots         what tracing costs a rank, and each part of saving and restoring it
 yardstick         scores a report of `simulate` or `replay`, with no code of Ebbtide's
 real_replay       scores a replay of real compute against runs under `mpiexec`
 """
