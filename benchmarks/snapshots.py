@@ -69,7 +69,9 @@ async def main(mode, folder):
 
     def setup():
         home = tempfile.mkdtemp(dir=folder)
-        return Setup(number=0, mode=mode, home=home, job_folder=f"{folder}/job", given={1: into, 2: into}, watcher=Watcher())
+        return Setup(
+            number=0, mode=mode, home=home, job_folder=f"{folder}/job", given={1: into, 2: into}, watcher=Watcher()
+        )
 
     async def start(code, *arguments, template=None):
         command = Command([sys.executable, "-c", code, *arguments], ENV, setup().inside(f"{folder}/job"))

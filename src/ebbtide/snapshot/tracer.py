@@ -123,6 +123,8 @@ class Tracer:
         """A kill makes whatever was under way fail in some odd way, which must not be taken for the cause."""
         tree = self.tree
         try:
+            if tree.stops.vital and not tree.settled:
+                tree.init.mask()
             for task in tree.tasks.values():
                 if task.held or not self.begun.done():
                     task.mask()
