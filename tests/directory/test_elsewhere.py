@@ -62,6 +62,16 @@ def test_a_file_that_somebody_else_has_changed_is_left_alone_and_never_read(tmp_
         job.ranks[2].read(log)
 
 
+def test_a_renamed_file_keeps_its_new_name_if_the_user_has_taken_the_old_one(tmp_path, home):
+    job = Job(tmp_path)
+    job.ranks[0].rename(home / "old", home / "renamed")
+    (home / "old").write_text("the user's new file")
+    before = contents(home)
+    job.restart()
+    assert contents(home) == before
+    assert job.workers[0].stale_files() == [str(home / "old"), str(home / "renamed")]
+
+
 def test_a_file_that_does_not_follow_a_move_can_be_read_again_once_it_is_written_anew(tmp_path, home):
     job = Job(tmp_path)
     job.ranks[1].mkdir(home / "local")
@@ -73,6 +83,21 @@ def test_a_file_that_does_not_follow_a_move_can_be_read_again_once_it_is_written
     job.save()
     job.restart()
     assert job.ranks[1].read(path) == b"second"
+
+
+def test_a_rank_that_moves_away_from_another_ranks_file_may_not_read_what_it_finds_there(tmp_path, home):
+    job = Job(tmp_path)
+    job.ranks[0].write(home / "table", b"the job's")
+    job.ranks[0].append(home / "log", b"before")
+
+    def meanwhile():
+        (home / "table").write_bytes(b"another machine's")
+        job.ranks[0].append(home / "log", b"during the move")
+
+    job.move(1, meanwhile)
+    assert job.ranks[1].read(home / "log").endswith(b"during the move")
+    with pytest.raises(CannotKeepFiles, match="table"):
+        job.ranks[1].read(home / "table")
 
 
 def test_a_change_is_known_though_its_journal_is_lost_with_its_machine(tmp_path, home):

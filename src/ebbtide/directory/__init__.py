@@ -15,6 +15,7 @@ moves with it. Each tree has an undo journal, from which the tree can be read as
     sharing.py         private mode: decides from those notes that a rank needs another rank's file
     merging.py         makes one shared tree of the ranks' own, when a job leaves private mode
     elsewhere.py       files that a job writes outside its directory
+    notices.py         names those files in the store, where there is no shared file system
     shared_folder.py   the cluster's shared file system
     room.py            notices a full disk
     caches.py          keeps libraries' caches out of the directory

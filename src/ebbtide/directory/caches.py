@@ -3,7 +3,8 @@
 Left alone, each would be a file that all ranks write and read, in the job's directory or in the user's home.
 """
 
-_CACHE_FOLDERS = ("XDG_CACHE_HOME", "NUMBA_CACHE_DIR", "MPLCONFIGDIR", "CYTHON_CACHE_DIR", "CCACHE_DIR")
+# Matplotlib, fontconfig and most just-in-time compilers follow the first.
+_CACHE_FOLDERS = ("XDG_CACHE_HOME", "NUMBA_CACHE_DIR", "CYTHON_CACHE_DIR", "CCACHE_DIR")
 
 
 def cache_variables(home: str) -> dict[str, str]:

@@ -9,6 +9,7 @@ Each interval of the journal has a folder for each path:
     was             the state before the first change
     piece.<n>       old bytes, as in a tree's journal; all of them, if the name is removed
     by.<worker>     the state after that worker's last call, and whether a call is under way
+    renamed         the file has come from another name, or gone to one
     foreign         something other than the job has changed the file, or it cannot be read, so it must be left alone
 """
 
@@ -51,7 +52,8 @@ class Carried(Struct, frozen=True):
     """What a moving rank knows of files elsewhere."""
 
     began_from: Point
-    states: list[Entry]
+    states: list[Entry]  # of all that the job has written, as the rank's old machine sees them
+    own: list[bytes]  # those that the rank has written itself
     stale: list[bytes]
 
 
@@ -88,23 +90,25 @@ class _Record:
         is_noted = any(note[:1] != _IDLE or note[1:] == _digest(state) for note in notes)
         return is_noted or state != state_of(self.path)
 
-    def undo(self, journal: Path) -> bool:
-        was, state = self.was(), state_of(self.path)
+    def may_undo(self) -> bool:
+        """Whether this machine finds the file just as the job has left it, or as it was."""
+        state, notes = state_of(self.path), self.notes()
+        busy = [note for note, text in notes.items() if text[:1] == _BUSY]
+        if any(_is_locked(self.folder.parents[2] / note.name) for note in busy):
+            (self.folder / "foreign").touch()  # the worker is only paused, so its rank's call may yet run
         if (self.folder / "foreign").exists():
             return False
-        is_ours = False
-        for note, text in self.notes().items():
-            if text[:1] == _BUSY:
-                if _is_locked(journal.with_name(note.name)):  # its worker is only paused, so the call may yet run
-                    (self.folder / "foreign").touch()
-                    return False
-                is_ours |= not state.mode or 0 <= os.lstat(self.path).st_ctime_ns - note.stat().st_mtime_ns < _CALL_NS
-            is_ours |= text[1:] == _digest(state)
-        if is_ours:
+        if _digest(state) in (_digest(self.was()), *(text[1:] for text in notes.values())):
+            return True
+        began = [note.stat().st_mtime_ns for note in busy]
+        return any(not state.mode or 0 <= os.lstat(self.path).st_ctime_ns - at < _CALL_NS for at in began)
+
+    def undo(self) -> None:
+        was, state = self.was(), state_of(self.path)
+        if was != state or any(self.folder.glob("piece.*")):  # or else the record may be of another machine's file
             (self.folder / "by.undo").write_bytes(_BUSY)
             self._put_back(was, state)
             remove_tree(self.folder)
-        return is_ours or _digest(state) == _digest(was)
 
     def _put_back(self, was: Entry, state: Entry) -> None:
         path = Path(os.fsdecode(self.path))
@@ -123,7 +127,7 @@ class _Record:
             path.parent.mkdir(parents=True, exist_ok=True)
         if stat.S_ISLNK(was.mode) and not is_same_file:
             os.symlink(was.target, path)
-        if stat.S_ISREG(was.mode) and was != state:
+        if stat.S_ISREG(was.mode):
             with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
                 for piece in self.folder.glob("piece.*"):
                     (self.folder / "by.undo").touch()  # so that the next attempt can finish an undo that is cut short
@@ -145,52 +149,70 @@ class Elsewhere:
         self._was_there: dict[bytes, bool] = {}  # before this worker first changed it
         self._left: dict[bytes, Entry] = {}  # the state in which this worker has left each path in this interval
         self._unflushed: set[bytes] = set()
+        self._listed: set[bytes] = set()
         self._under_way = Counter[bytes]()
         with taking_over(parent, attempt) as older:
             for number in reversed(older):
                 self._undo(parent / str(number) / FENCED, number)
             self._journal.mkdir(exist_ok=True)
-        self._sign_of_life = self._journal.with_name(self._note).open("wb")
-        fcntl.flock(self._sign_of_life, fcntl.LOCK_EX)
+        # It lists the paths that this worker knows of. The lock on it shows that the worker is alive.
+        self._list = self._journal.with_name(self._note).open("wb", buffering=0)
+        fcntl.flock(self._list, fcntl.LOCK_EX)
         self._interval = self._journal
         self.turn(0)
 
     def _undo(self, journal: Path, attempt: int) -> None:
         for interval in (one for one in reversed(intervals_in(journal)) if (attempt, one) >= self._began_from):
             paths = [decode_entry(was.read_bytes()).path for was in journal.glob(f"{interval}/*/was")]
-            for path in sorted(paths, reverse=True):  # a folder's contents come before it
-                is_undone = False
+            # A folder's contents come before it.
+            records = [_Record(journal / str(interval), path) for path in sorted(paths, reverse=True)]
+            renamed = [record for record in records if (record.folder / "renamed").exists()]
+            # A renamed file leaves its new name only once it is back under its old one, so renames are undone together.
+            blocked = [] if all(record.may_undo() for record in renamed) else renamed
+            returning = [record for record in renamed if not os.path.lexists(record.path)]
+            for record in dict.fromkeys(returning + records):
                 with suppress(OSError):
-                    is_undone = _Record(journal / str(interval), path).undo(journal)
-                if not is_undone and not os.path.isdir(path):
-                    self.stale.add(path)
+                    if record not in blocked and record.may_undo():
+                        record.undo()
+                        continue
+                blocked = renamed if record in returning else blocked
+                if not os.path.isdir(record.path):
+                    self.stale.add(record.path)
 
-    def expect(self, states: Iterable[Entry]) -> None:
+    def expect(self, states: Iterable[Entry], excuses: Callable[[Entry], bool] = lambda state: False) -> None:
         """The job relies on these states."""
         for state in sorted(states, key=lambda state: state.path):
+            self._add_to_list(state.path)
             if stat.S_ISDIR(state.mode):
                 with suppress(OSError):
                     os.makedirs(state.path, stat.S_IMODE(state.mode), exist_ok=True)
-            elif _digest(found := state_of(state.path)) != _digest(state):
-                # Other workers of this attempt may be writing it already.
-                record = _Record(self._interval, state.path)
-                if state.size < 0 or found.inode != state.inode or not record.explains_the_file():
-                    self.stale.add(state.path)
+            elif _digest(state_of(state.path)) != _digest(state) and not excuses(state):
+                self.stale.add(state.path)
 
-    def assign(self, rank: int, states: Iterable[Entry]) -> None:
-        """From now on these files' states are saved and moved with the rank."""
-        self._paths[rank].update(state.path for state in states)
+    def assign(self, rank: int, paths: Iterable[bytes]) -> None:
+        """From now on these files' states are saved with the rank."""
+        self._paths[rank].update(paths)
 
     def receive(self, rank: int, carried: Carried) -> None:
-        self.expect(carried.states)
-        self.assign(rank, carried.states)
+        def has_been_written_since(state: Entry) -> bool:
+            is_namesake = state.path in self._paths[rank] and state_of(state.path).inode != state.inode
+            return not is_namesake and _Record(self._interval, state.path).explains_the_file()
+
+        self.assign(rank, carried.own)
+        self.expect(carried.states, has_been_written_since)
         self.stale.update(carried.stale)
+
+    def _add_to_list(self, path: bytes) -> None:
+        if path not in self._listed:
+            self._listed.add(path)
+            self._list.write(path + b"\0")
 
     def before_change(self, rank: int, path: bytes, start: int = 0, end: int = END) -> Callable[[], None]:
         """By default the whole file is about to go. Returns what to call when the rank's call has run."""
         record, state = _Record(self._interval, path), state_of(path)
         if path not in self._was_there:
             self._on_first_change(state)
+            self._add_to_list(path)
             self._was_there[path] = bool(state.mode)
         self._paths[rank].add(path)
         self._unflushed.add(path)
@@ -208,6 +230,9 @@ class Elsewhere:
                     publish(piece, read_piece(os.fsdecode(path), number), durably=True)
         self._write_note(record, +1)
         return lambda: self._write_note(record, -1)
+
+    def note_rename(self, path: bytes) -> None:
+        (_Record(self._interval, path).folder / "renamed").touch()
 
     def _write_note(self, record: _Record, calls: int) -> None:
         self._under_way[record.path] += calls
@@ -251,7 +276,9 @@ class Elsewhere:
         return states + [Entry(path, size=-1) for path in sorted(self.stale)]  # no file is ever in that state
 
     def carried(self, rank: int) -> Carried:
-        return Carried(self._began_from, list(map(state_of, self._paths[rank])), list(self.stale))
+        """The rank may read what any other has written."""
+        paths = {path for one in self._journal.parent.glob("by.*") for path in one.read_bytes().split(b"\0")[:-1]}
+        return Carried(self._began_from, list(map(state_of, paths)), list(self._paths[rank]), list(self.stale))
 
     def drop(self, rank: int) -> None:
         self._paths.pop(rank, None)
@@ -261,7 +288,7 @@ class Elsewhere:
             remove_tree(self._journal / str(number))
 
     def close(self) -> None:
-        self._sign_of_life.close()
+        self._list.close()
 
 
 def _is_locked(path: Path) -> bool:

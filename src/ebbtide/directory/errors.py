@@ -18,6 +18,10 @@ class Fenced(DirectoryError):
         super().__init__("a newer attempt has taken over the job's files")
 
 
+class Unmounted(DirectoryError):
+    """This machine does not see the cluster's shared folder, so the job should run on another."""
+
+
 class CannotKeepFiles(Exception):
     """No rollback would help, so the job fails, and keeps its saved work."""
 

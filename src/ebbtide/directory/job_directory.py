@@ -28,6 +28,7 @@ from ebbtide.directory.elsewhere import Carried, Elsewhere, Point
 from ebbtide.directory.errors import CannotKeepFiles, Fenced, naming_trouble
 from ebbtide.directory.journal import Journal, Past, interval_after, iteration_before, pieces_between
 from ebbtide.directory.merging import Parts, merged, parts_of
+from ebbtide.directory.notices import give_notice, noticed
 from ebbtide.directory.noting import Noter
 from ebbtide.directory.rank_files import RankFiles
 from ebbtide.directory.room import Room
@@ -39,7 +40,6 @@ from ebbtide.snapshot.file_events import END
 from ebbtide.store.blobs import Blobs, Buffer
 from ebbtide.store.checkpoint import CheckpointStore
 from ebbtide.store.chunks import ChunkReader
-from ebbtide.store.redundancy import original, read_document, write_document
 from ebbtide.store.trees import ELSEWHERE, SHARED, Entry, SavedTree
 
 Mode = Literal["shared", "private"]
@@ -114,12 +114,23 @@ class JobDirectory:
         with naming_trouble(site.shared.path if site.shared and is_shared else site.scratch):
             elsewhere = self._open_elsewhere(began_from)
             self._inherited = [one for tree in trees if tree.rank == ELSEWHERE for one in tree.entries(self._reader)]
-            elsewhere.expect([*self._inherited, *(self._noticed(began_from) if site.attempt > 1 else ())])
+            known = {state.path for state in self._inherited}
+            since = noticed(self._blobs, site.job, began_from, site.attempt)
+            elsewhere.expect([*self._inherited, *(state for state in since if state.path not in known)])
             self._trees = {tree.rank: tree for tree in trees if tree.rank != ELSEWHERE}
             self._iteration = iteration_before(began_from[1])
             if is_shared:
                 entries, self._parts = merged(self._reader, list(self._trees.values()), self._start)
                 self._open_shared(entries, began_from)
+
+    @property
+    def is_shared(self) -> bool:
+        return self._common is not None
+
+    def check_mounted(self) -> None:
+        """Blocks. Raises `Unmounted` if a rank in shared mode could not move here."""
+        if self._site.shared:
+            self._site.shared.of_job(self._site.job)
 
     def add_rank(self, rank: int, parcel: Buffer | None = None) -> RankFiles:
         """Blocks. Puts the rank's files in place, before it is started or restored. `parcel` is from `pack`."""
@@ -128,7 +139,7 @@ class JobDirectory:
                 return self._unpack(rank, memoryview(parcel))
             assert self._elsewhere, "only a rank that has moved can come before `begin`"
             with self._lock:
-                self._elsewhere.assign(rank, self._inherited if rank == 0 else [])
+                self._elsewhere.assign(rank, (state.path for state in self._inherited if rank == 0))
             if self._common:
                 uses = self._parts[rank].uses if rank in self._parts else None
                 return self._watch(rank, self._common, uses, self._iteration)
@@ -244,20 +255,7 @@ class JobDirectory:
         return self._elsewhere
 
     def _give_notice(self, state: Entry) -> None:
-        """The journal would be lost with this machine, but the file may not be. The next attempt must know of it."""
-        key = f"jobs/{self._site.job}/{ELSEWHERE_FOLDER}/{self._site.attempt}/{self._interval}/{secrets.token_hex(8)}"
-        write_document(self._blobs, key, state)
-
-    def _noticed(self, since: Point) -> list[Entry]:
-        """The earliest known state of each file elsewhere that the job first changed after its checkpoint."""
-        notices = []
-        for key in set(map(original, self._blobs.keys(f"jobs/{self._site.job}/{ELSEWHERE_FOLDER}/"))):
-            attempt, interval = map(int, key.split("/")[-3:-1])
-            if (attempt, interval) >= since and attempt < self._site.attempt:
-                notices.append((attempt, interval, read_document(self._blobs, key, Entry)))
-        notices.sort(key=lambda notice: (*notice[:2], notice[2].modified_ns), reverse=True)
-        known = {state.path for state in self._inherited}
-        return list({state.path: state for *_, state in notices if state.path not in known}.values())
+        give_notice(self._blobs, self._site.job, (self._site.attempt, self._interval), state)
 
     def _open_shared(self, entries: list[Entry] | None, began_from: Point) -> Journal:
         """The first worker to come builds the tree. One that joins later has no `entries`."""

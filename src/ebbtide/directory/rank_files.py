@@ -88,6 +88,8 @@ class RankFiles:
                 for below in sorted({"", *names_below(old), *names_below(new)}):
                     self.elsewhere.before_read(os.fsencode(old + below))
                     afters += self._keep_name(old + below) + self._keep_name(new + below)
+                    for name in () if is_within(new, self.job_folder) else (old, new):
+                        self.elsewhere.note_rename(os.fsencode(name + below))
                 self.elsewhere.stale.discard(os.fsencode(new))
                 return afters
             case Write(path, handle, start, end, _, unlinked) if start < end:

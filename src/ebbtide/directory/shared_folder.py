@@ -12,7 +12,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from ebbtide.directory.errors import DirectoryError
+from ebbtide.directory.errors import Unmounted
 
 ELSEWHERE_FOLDER = "elsewhere"
 NO_SHARED_FOLDER = "but the cluster has no shared file system; see `stores.shared` in its cluster file"
@@ -26,5 +26,5 @@ class SharedFolder(Struct, frozen=True):
 
     def of_job(self, job: str) -> Path:
         if not self.is_visible():
-            raise DirectoryError(f"this machine does not see the cluster's shared folder, {self.path}; is it mounted?")
+            raise Unmounted(f"this machine does not see the cluster's shared folder, {self.path}; is it mounted?")
         return Path(self.path).resolve() / job

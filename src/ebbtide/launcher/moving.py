@@ -17,6 +17,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+from ebbtide.directory.errors import Unmounted
 from ebbtide.launcher import interface
 from ebbtide.launcher.resident import NO_IMAGE, Household, Resident
 from ebbtide.snapshot.buffer import Buffer
@@ -37,6 +38,7 @@ class _Label(Struct, frozen=True):
     files: list[MappedFile]
     enclosed: list[str]  # by SHA-256
     sizes: list[int]
+    needs_shared_folder: bool
 
 
 @dataclass(frozen=True)
@@ -47,11 +49,14 @@ class Shipment:
     enclosed: dict[str, memoryview]
     record: bytes = b""
     private_files: memoryview = _NO_FILES
+    needs_shared_folder: bool = False
 
     def encode(self) -> list[blobs.Buffer]:
         parts = [self.image.pages, self.private_files, *self.enclosed.values()]
         sizes = [part.nbytes for part in parts]
-        label = msgspec.msgpack.encode(_Label(self.record, self.image.head, self.image.files, [*self.enclosed], sizes))
+        label = msgspec.msgpack.encode(
+            _Label(self.record, self.image.head, self.image.files, [*self.enclosed], sizes, self.needs_shared_folder)
+        )
         return [_LABEL_LENGTH.pack(len(label)) + label, *parts]
 
     @classmethod
@@ -60,7 +65,7 @@ class Shipment:
         label = msgspec.msgpack.decode(body[_LABEL_LENGTH.size : start], type=_Label)
         pages, private, *files = (body[low:high] for low, high in pairwise(accumulate(label.sizes, initial=start)))
         enclosed = dict(zip(label.enclosed, files, strict=True))
-        return cls(Image(label.head, pages, label.files), enclosed, label.record, private)
+        return cls(Image(label.head, pages, label.files), enclosed, label.record, private, label.needs_shared_folder)
 
 
 @dataclass
@@ -83,7 +88,9 @@ class Departures:
             with suppress(SnapshotError):  # the capture will name it
                 plan.described = await resident.process.prepare(plan.buffer)
         wanted = [file for file in plan.described.files if file.sha256 in lacks.decode().split()]
-        shipment = Shipment(plan.described, await asyncio.to_thread(_read, wanted))
+        shipment = Shipment(
+            plan.described, await asyncio.to_thread(_read, wanted), needs_shared_folder=self._directory.is_shared
+        )
         self._emit(interface.Described(resident.rank, shipment.encode()))
 
     async def pack(self, resident: Resident, record: bytes) -> None:
@@ -102,12 +109,15 @@ class Arrivals:
 
     def __init__(self, household: Household) -> None:
         self._emit, self._folder = household.background.emit, household.settings.mapped_files
+        self._directory = household.settings.directory
         self._fetching = asyncio.Lock()  # the ranks of a job lack the same files
 
     async def expect(self, rank: int, shipment: Shipment) -> None:
         try:
+            if shipment.needs_shared_folder:
+                await asyncio.to_thread(self._directory.check_mounted)
             lacking = await asyncio.to_thread(self._take_in, shipment)
-        except Unfit as error:
+        except (Unfit, Unmounted) as error:
             self._emit(interface.Unfit(rank, str(error)))
         else:
             self._emit(interface.Lacks(rank, " ".join(lacking).encode()) if lacking else interface.Expected(rank))

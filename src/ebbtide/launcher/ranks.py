@@ -6,6 +6,7 @@ from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
+from ebbtide.directory.errors import Unmounted
 from ebbtide.fabric.port import Waiting
 from ebbtide.job.process.position import Position
 from ebbtide.launcher import interface
@@ -142,8 +143,15 @@ class ProcessRanks:
     def _found(self, records: dict[int, Record], trees: Sequence[SavedTree], shares_files: bool) -> list[Resident]:
         """Admits the ranks with which an attempt begins. Each first waits for the job's directory."""
         settings = self._settings
-        begin = partial(settings.directory.begin, trees, shares_files)
-        begun = self._background.run(asyncio.to_thread(settings.retry, begin))
+
+        async def begin() -> None:
+            try:
+                await asyncio.to_thread(settings.retry, partial(settings.directory.begin, trees, shares_files))
+            except Unmounted as error:
+                self._background.emit(interface.Unfit(min(records), str(error)))
+                raise asyncio.CancelledError from error
+
+        begun = self._background.run(begin())
         founders = [self._admit(rank, record) for rank, record in records.items()]
         for resident in founders:
             resident.then(lambda: begun)

@@ -80,6 +80,8 @@ class Conductor:
             if cause and cause not in summary.refusals and len(summary.refusals) < MOST_REFUSALS:
                 summary.refusals.append(cause)
         if report.broken and report.broken.clash:
+            if self._shares_files:  # the checkpoint has that file only in parts
+                summary.saved = None
             self._shares_files = True
             self._begin_attempt([worker.host for worker in self._workers])
             return True

@@ -6,7 +6,9 @@ that other ranks have written there, and the job then needs a shared file system
 
 import importlib.metadata
 import os
+import pkgutil
 import posix
+from collections.abc import Callable
 
 IMPORT_FLAG = os.O_APPEND  # it means nothing for a folder, and the tracer sees it among the descriptor's flags
 
@@ -14,14 +16,28 @@ IMPORT_FLAG = os.O_APPEND  # it means nothing for a folder, and the tracer sees 
 def mark_listings_by_imports() -> None:
     # The importer looks this function up in `posix` at each call, whereas `os.listdir` is bound already.
     posix.listdir = _marked_listing  # type: ignore[assignment]
-    folder = importlib.metadata.FastPath  # type: ignore[attr-defined]
-    unmarked = folder.children  # which also reads zip files
-    folder.children = lambda self: _marked_listing(self.root) if os.path.isdir(self.root) else unmarked(self)
+    vars(importlib.metadata)["os"] = _OsWith(_marked_listing)
+    vars(pkgutil)["os"] = _OsWith(_possible_modules)
 
 
-def _marked_listing(path: str = ".") -> list[str]:
+class _OsWith:
+    """The module `os`, with another `listdir`."""
+
+    def __init__(self, listdir: Callable[[str], list[str]]) -> None:
+        self.listdir = listdir
+
+    def __getattr__(self, name: str) -> object:
+        return getattr(os, name)
+
+
+def _possible_modules(path: str) -> list[str]:
+    """`pkgutil` asks about each name that it is given, which for a common log would count as reading it."""
+    return _marked_listing(path, lambda entry: entry.name.endswith((".py", ".pyc", ".so")) or not entry.is_file())
+
+
+def _marked_listing(path: str = ".", is_wanted: Callable[[os.DirEntry[str]], bool] = bool) -> list[str]:
     descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY | IMPORT_FLAG)
     try:
-        return os.listdir(descriptor)
+        return [entry.name for entry in os.scandir(descriptor) if is_wanted(entry)]
     finally:
         os.close(descriptor)

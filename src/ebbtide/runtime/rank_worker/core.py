@@ -181,7 +181,7 @@ class RankWorker:
                 self._statuses[rank], self._has_progressed = status, True
             case ranks.Aborted(status, cause):
                 self._ending = self._ending or Ending(status, cause)
-            case ranks.Unfit(rank, cause) if rank in self._absent:
+            case ranks.Unfit(rank, cause) if rank in self._mine:
                 self._report_crash(peer.Crashed(f"rank {rank} cannot be restored: {cause}", "machine", is_unfit=True))
             case ranks.Unfit():
                 self._moves.found_unfit(event)
