@@ -1,0 +1,157 @@
+"""Real ranks' files, through moves, kills and the loss of their directory."""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from ebbtide.base.cluster_files import JOB_DIRECTORIES
+from ebbtide.job.selection import using
+from tests.conftest import copy_of, eventually, globbed
+from tests.directory import jobs
+
+PATIENCE_S = 120
+
+
+@pytest.fixture
+def stores():
+    return {}
+
+
+@pytest.fixture
+def cluster(start_cluster, stores):
+    return start_cluster(speed=30, cloud={"slots_per_machine": 2}, stores=stores)
+
+
+@pytest.fixture
+def pace(tmp_path):
+    (tmp_path / "pace").touch()
+    return tmp_path / "pace"
+
+
+def submit(client, name, pace):
+    with using("processes"):
+        entry = f"{copy_of(jobs, pace.parent)}:{name}"
+        return client.submit(entry, {"pace": str(pace)}, workers=2, min_workers=1, policy="fixed").id
+
+
+def once(client, job, holds):
+    def look():
+        status = client.job(job)
+        assert not status.has_stopped, status.error
+        return holds(status) and status
+
+    return eventually(look, PATIENCE_S)
+
+
+def kill_a_worker(client, job):
+    before = once(client, job, lambda status: status.state == "running" and status.iteration > (status.saved or 1e9))
+    os.kill(
+        next(task.pid for task in client.seats(job) if (task.role, task.state) == ("worker", "member")), signal.SIGKILL
+    )
+    once(client, job, lambda status: status.rollbacks > before.rollbacks and status.state == "running")
+
+
+def disturb(client, job):
+    once(client, job, lambda status: status.saved)
+    for workers in (1, 2):
+        client.scale(job, workers)
+        once(client, job, lambda status, workers=workers: status.workers == workers)
+    kill_a_worker(client, job)
+
+
+def finish(client, job, pace):
+    pace.unlink()
+    status = client.wait(job, PATIENCE_S)
+    assert status.state == "completed", status.error
+    folder = pace.with_name(f"files-of-{job}")
+    return {str(path.relative_to(folder)): path.read_bytes() for path in client.save_files(job, folder)}
+
+
+def lines_of(client, job):
+    return "".join(f"{iteration}\n" for iteration in range(client.job(job).iteration))
+
+
+def test_a_programs_files_end_as_under_mpiexec(cluster, client, pace, tmp_path):
+    project, plain, log = tmp_path / "project", tmp_path / "plain", tmp_path / "elsewhere"
+    project.mkdir()
+    (project / "deck").write_text("17")
+    shutil.copy(Path(__file__).with_name("solver.py"), project)
+    shutil.copytree(project, plain)
+    command = [sys.executable, "solver.py", log]
+    job = client.run([*command, pace], 3, directory=project, min_workers=1, policy="fixed").id
+    eventually(log.exists, PATIENCE_S)
+    disturb(client, job)
+    client.suspend(job)
+    eventually(lambda: not globbed(cluster.directory, f"{JOB_DIRECTORIES}/*/*/*/tree"), PATIENCE_S)
+    client.resume(job)
+    kill_a_worker(client, job)
+    files, elsewhere = finish(client, job, pace), log.read_bytes()
+
+    log.unlink()
+    mpiexec = Path(sys.executable).with_name("mpiexec")
+    subprocess.run([mpiexec, "-n", "3", *command, files["steps"]], cwd=plain, check=True)
+    expected = {str(path.relative_to(plain)): path.read_bytes() for path in plain.rglob("*") if path.is_file()}
+    differing = {name for name in files.keys() | expected.keys() if files.get(name) != expected.get(name)}
+    assert {name for name in differing if not name.startswith("common.db")} == {"deck", "solver.py"}  # it has a salt
+    assert elsewhere == log.read_bytes()
+    eventually(lambda: not globbed(cluster.directory, f"{JOB_DIRECTORIES}/*/*/*/tree"), PATIENCE_S)
+
+
+@pytest.mark.parametrize("stores", [{"shared": ""}])
+def test_with_no_shared_file_system(client, pace):
+    job = submit(client, "KeepsToItself", pace)
+    disturb(client, job)
+    files, lines = finish(client, job, pace), lines_of(client, job).encode()
+    assert client.result(job) == [[client.job(job).iteration] * 3] * 3
+    assert [files[name] for name in ("log.txt", "log.rank-1.txt", "log.rank-2.txt", "part-1")] == [lines] * 4
+    assert files["_parent/results/2"] == b"2\n"
+
+    status = client.wait(submit(client, "MergesParts", pace), PATIENCE_S)
+    assert (status.state, status.saved) == ("failed", 1)
+    assert "rank 0 needs 'part-1', which rank 1 wrote, but the cluster has no shared file system" in status.error
+
+    with using("processes"):
+        heir = client.submit(f"{copy_of(jobs, pace.parent)}:Paced", from_job=status.id).id
+    assert client.wait(heir, PATIENCE_S).state == "completed"
+    assert client.files(heir) == client.files(status.id)
+
+
+def test_a_job_whose_blocks_need_each_others_files_goes_on_in_one_directory(client, pace):
+    for name, rollbacks in {"MergesParts": 1, "OpensParts": 1, "AwaitsParts": 1, "ReadsTheLog": 2}.items():
+        pace.touch()
+        early = once(client, job := submit(client, name, pace), lambda status: status.saved)
+        assert early.rollbacks == (name == "AwaitsParts")
+        files, lines = finish(client, job, pace), lines_of(client, job)
+        assert (client.result(job), client.job(job).rollbacks) == ([lines] * 3, rollbacks), name
+        logged = b"".join(data for name, data in files.items() if name.startswith("log"))
+        assert sorted(logged.decode().split()) == sorted(3 * lines.split()), name
+
+
+def test_a_users_own_change_is_kept_and_the_job_stops_before_it_reads_that_file(client, pace):
+    job, log = submit(client, "WritesElsewhere", pace), pace.with_suffix(".log")
+    once(client, job, lambda status: status.saved)
+    client.suspend(job)
+    eventually(lambda: client.job(job).state == "suspended", PATIENCE_S)
+    log.write_text("mine\n")
+    client.resume(job)
+    once(client, job, lambda status: str(log) in status.reason)
+    pace.unlink()
+    status = client.wait(job, PATIENCE_S)
+    assert status.state == "failed" and f"the job needs '{log}'" in status.error
+    assert log.read_text().startswith("mine\n")
+
+
+def test_a_program_waits_while_its_machines_do_not_see_the_shared_folder(start_cluster, tmp_path):
+    (tmp_path / "mount").touch()
+    (project := tmp_path / "project").mkdir()
+    with start_cluster(speed=30, stores={"shared": str(tmp_path / "mount/jobs")}).client() as client:
+        job = client.run(["sh", "-c", "echo done > out"], 1, directory=project).id
+        once(client, job, lambda status: "does not see the cluster's shared folder" in status.reason)
+        (tmp_path / "mount").unlink()
+        assert client.wait(job, PATIENCE_S).state == "completed"
+        assert client.files(job) == {"out": 5}
