@@ -97,6 +97,13 @@ def process_cpu_s(pid: int) -> float:
     return time.clock_gettime(~pid << 3 | _CPUCLOCK_SCHED)  # the clock that clock_getcpuclockid(3) would name
 
 
+def queued_s(pid: int) -> float:
+    """For how long a process's first thread has waited for a processor. 0 if it has ended, or that is not counted."""
+    with suppress(OSError):
+        return int(Path(f"/proc/{pid}/schedstat").read_bytes().split()[1]) / 1e9
+    return 0.0
+
+
 def private_bytes(pid: int) -> int:
     """A process's resident memory that no file holds. 0 if it has ended."""
     with suppress(OSError):

@@ -49,7 +49,7 @@ class Hold:
         if hooks and order.states and not self._is_decided:
             hooks.order(LocateState(send=not is_whole))
             await resident.until(lambda: self._is_decided or hooks.at_boundary)
-        port.drain()
+        resident.drain()
         await resident.until(lambda: self._is_decided or port.is_detached)
         if self._is_decided:
             return

@@ -35,7 +35,7 @@ class Hooks:
         self.located: messages.StateLocated | None = None
         self.is_state_only = False
         self.is_sleeping = False  # it waits for its turn on the core
-        self.is_exiting = False
+        self.has_slept = self.is_exiting = False
         self._payload = b""  # of the last reply that had one: the job's result, or the state
         self._rank, self._settings, self._background = rank, settings, background
         self._on_change, self._spend = on_change, spend
@@ -139,7 +139,7 @@ class Hooks:
             case messages.Spend(0.0):
                 self.wake(0.0)
             case messages.Spend(seconds):
-                self.is_sleeping = True
+                self.is_sleeping = self.has_slept = True
                 self._spend(self._rank, seconds * self._settings.slowdown())
             case messages.ReadInput():
                 self._background.run(self._read_input(event))

@@ -8,7 +8,8 @@ from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from os import getpid
-from time import perf_counter
+from time import perf_counter, process_time
+from typing import NamedTuple
 
 from ebbtide.base import linux
 from ebbtide.fabric.events import Counters
@@ -32,8 +33,19 @@ class _Account:
     cpu_s: float = 0.0
     cpu_at_round_s: float = 0.0
     cpu_at_activity_s: float = 0.0
+    unhindered_s: float = 0.0  # up to the last round: free to run, and not queued for a processor
+    own_s: float = 0.0  # in this epoch: its work, and its own sleeps and waits for files
     memory_bytes: int = 0
     partners: list[int] = field(default_factory=list)
+
+
+class _Round(NamedTuple):
+    """What one rank has done in a round."""
+
+    timings: list[float]
+    ideal_s: float  # since the epoch began
+    waits: int
+    sent_bytes: int  # to other workers, estimated from how many of its partners are there
 
 
 class Meter:
@@ -42,7 +54,7 @@ class Meter:
         self._residents, self._machine_cores = residents, machine_cores
         self._accounts: dict[int, _Account] = {}
         self._cpu_s = self._busy_s = self._probed_at = self._read_memory_at = 0.0
-        self._probe = Probe()
+        self._probe, self._worker_cpu_s = Probe(), process_time()
 
     def add(self, resident: Resident) -> None:
         self._accounts[resident.rank] = _Account(resident.ports.fabric.counters())
@@ -63,20 +75,9 @@ class Meter:
 
     def usage(self, iteration: int, core: WorkerCore) -> Usage:
         use, now = core.account(iteration), perf_counter()
-        timings, sent_bytes, waits, ideal_s = {}, 0, 0, 0.0
-        for rank, resident in self._residents.items():
-            account, port = self._accounts[rank], resident.ports.fabric
-            before, account.counters = account.counters, port.counters()
-            polled_s = account.counters.wait_cpu_s - before.wait_cpu_s
-            timings[rank] = [max(account.cpu_s - account.cpu_at_round_s - polled_s, 0.0)]
-            account.cpu_at_round_s, account.partners = account.cpu_s, port.take_partners() or account.partners
-            elsewhere = [partner for partner in account.partners if partner not in self._residents]
-            sent = account.counters.bytes_sent - before.bytes_sent
-            sent_bytes += sent * len(elsewhere) // len(account.partners) if account.partners else sent
-            waits = max(waits, account.counters.waits - before.waits)
-            ideal_s = max(ideal_s, account.counters.clock_s)
-            if resident.hooks and (finished := resident.hooks.finished):
-                timings[rank] = finished.seconds
+        worker_s, self._worker_cpu_s = process_time() - self._worker_cpu_s, process_time()
+        rounds = {rank: self._end_round(resident, worker_s) for rank, resident in self._residents.items()}
+        timings = {rank: one.timings for rank, one in rounds.items()}
         work_s = sum(map(sum, timings.values()))
         if core.only_sleeps:
             used_s, on_core_s = use.held_s, use.slept_s
@@ -90,13 +91,13 @@ class Meter:
             timings,
             sizes={rank: self._accounts[rank].memory_bytes for rank in self._residents},
             partners={rank: self._accounts[rank].partners for rank in self._residents},
-            ideal_s=ideal_s,
+            ideal_s=max((one.ideal_s for one in rounds.values()), default=0.0),
             probe_s=probe_s,
             machine_cores=0 if core.only_sleeps else self._machine_cores,
             used_s=used_s,
             core_wait_s=use.waited_s,
-            turns=use.turns if core.only_sleeps else max(waits, 1),
-            sent_bytes=sent_bytes,
+            turns=use.turns if core.only_sleeps else max([1, *(one.waits for one in rounds.values())]),
+            sent_bytes=sum(one.sent_bytes for one in rounds.values()),
             memory_bytes=memory_bytes,
             spans=use.spans,
             on_core_s=max(on_core_s, 0.0),
@@ -120,6 +121,27 @@ class Meter:
         """Where a Python job's ranks are, of those that wait neither for another rank nor for a core."""
         running = (resident.hooks for resident in self._residents.values() if resident.is_computing)
         return [position for hooks in running if hooks and not hooks.is_sleeping and (position := hooks.position)]
+
+    def _end_round(self, resident: Resident, worker_s: float) -> _Round:
+        """`worker_s` is the worker's own processor time in the round, which includes that of tracing."""
+        account, port = self._accounts[resident.rank], resident.ports.fabric
+        before, now = account.counters, port.counters()
+        computed_s = max(account.cpu_s - account.cpu_at_round_s - (now.wait_cpu_s - before.wait_cpu_s), 0.0)
+        # The critical-path clock counts only computing, but a rank's sleeps and waits for files would take as long
+        # under `mpiexec`. All else that may have delayed the rank is taken off in full, so this errs on the low side.
+        unhindered_s = resident.active_s() - sum(map(linux.queued_s, resident.pids()))
+        blocked_s = unhindered_s - account.unhindered_s - (now.wait_s - before.wait_s) - computed_s - worker_s
+        account.own_s = blocked_s + now.work_s - before.work_s + (account.own_s if now.epoch == before.epoch else 0.0)
+        account.counters, account.cpu_at_round_s, account.unhindered_s = now, account.cpu_s, unhindered_s
+        partners = account.partners = port.take_partners() or account.partners
+        leaving = sum(other not in self._residents for other in partners) / len(partners) if partners else 1.0
+        hooks = resident.hooks
+        return _Round(
+            timings=hooks.finished.seconds if hooks and hooks.finished else [computed_s],
+            ideal_s=now.clock_s if hooks and hooks.has_slept else max(now.clock_s, account.own_s),
+            waits=now.waits - before.waits,
+            sent_bytes=round((now.bytes_sent - before.bytes_sent) * leaving),
+        )
 
     def _read_memory(self) -> int:
         """The worker's own memory includes the buffers. Pages that ranks share count for each, as after a move."""

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
+from time import perf_counter
 
 import msgspec
 from msgspec import Struct
@@ -86,7 +87,9 @@ class Resident:
         self.is_held = False  # frozen for a capture or by a restore, until the next placement
         self._household, self._emit = household, household.background.emit
         self.holds_locks = False  # on files, as of its last capture
-        self._is_dismissed = False
+        self._is_dismissed = self._is_attached = False
+        self._active_s = 0.0
+        self._active_since: float | None = None
         self._files: RankFiles | None = None
         self._mpi_pid: int | None = None
         self._mpi_status: int | None = None  # of an MPI process that has ended without `MPI_Finalize`
@@ -142,7 +145,22 @@ class Resident:
             self._changed.clear()
             await self._changed.wait()
 
+    def active_s(self) -> float:
+        """For how long the rank has been active here, and not paused for want of a core."""
+        now = perf_counter()
+        self._active_s += 0.0 if self._active_since is None else now - self._active_since
+        self._active_since = (
+            now if self.is_active and self._is_attached and not self._household.core.is_paused else None
+        )
+        return self._active_s
+
+    def drain(self) -> None:
+        self._is_attached = False
+        self.ports.fabric.drain()
+        self.notify()
+
     def notify(self) -> None:
+        self.active_s()
         self._changed.set()
         self._household.on_change()
 
@@ -179,7 +197,7 @@ class Resident:
         """Joins the placement that is in force, if there is one, and runs on."""
         if seat := self._household.placements.seat(self.rank):
             self.ports.fabric.attach(*seat)
-            self.is_held = False
+            self.is_held, self._is_attached = False, True
             self._thaw_if_free()
         self.notify()
 
@@ -200,6 +218,7 @@ class Resident:
 
     async def follow_core(self) -> None:
         """Stands still for as long as the worker waits for a core."""
+        self.active_s()
         if self._household.core.is_paused and self.process:
             with suppress(SnapshotError):  # the kernel then shares the core out
                 await self.process.freeze()

@@ -40,6 +40,9 @@ from ebbtide.store.trees import SavedTree
 from ebbtide.transport.pacing import UploadPriority
 
 COPY_SHARE = 0.005  # the share of a worker's core that copying and storing may take
+# Saving ranks whole costs tens of milliseconds however small they are. Where `COPY_SHARE` would stretch the gap beyond
+# this many times the interval that was asked for, saving may take up to the larger share.
+MOST_INTERVALS, MOST_COPY_SHARE = 30, 0.02
 STORE_SHARE = 1 / 3  # the share of the time for which a job may keep the store busy
 NOTICE_SHARE = 0.4  # workers are warned this share of the interval ahead, to get memory for their copies
 LONGEST_WAIT_S = 120.0  # the longest that a checkpoint waits for a lengthy handoff to end
@@ -327,7 +330,8 @@ class Checkpointer:
         # After an outage the time taken says nothing about the store's load, and much work is unsaved.
         # Nor does the time for new files count: a longer gap would only bring more of them.
         store_s = 0.0 if self.trouble else now - save.began - save.crawled_s - save.files_s
-        self._gap_s = max(self.interval_s, save.cpu_s / COPY_SHARE, store_s / STORE_SHARE)
+        longest_s = max(MOST_INTERVALS * self.interval_s, save.cpu_s / MOST_COPY_SHARE)
+        self._gap_s = max(self.interval_s, min(save.cpu_s / COPY_SHARE, longest_s), store_s / STORE_SHARE)
         self.due_at, self.copied_at, self.store_s = save.began + self._gap_s, save.began, store_s
         self._save, self.base, self.trouble, self.has_final_states = None, manifest, None, ref.stopped
         if (replaced := self.unrecorded.newest) and not ref.final:

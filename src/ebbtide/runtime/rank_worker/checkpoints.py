@@ -28,6 +28,7 @@ class PartWriter:
     def store(self, checkpoints: CheckpointStore, part: StorePart) -> peer.Part:
         """Returns the message for the coordinator. Small pieces go in it, and are stored with other workers'."""
         began, extents, pieces = time.thread_time(), [], list(part.pieces)
+        began_at = time.monotonic()
         whole = {copy.rank: copy.saved for copy in part.copies if copy.saved}
         if whole:
             extents = self._images.store(checkpoints, part.iteration, whole, part.order.previous, makes_base=0 in whole)
@@ -37,6 +38,8 @@ class PartWriter:
         if sum(piece.data.nbytes for piece in pieces) > part.order.inline_bytes:
             extents, pieces = extents + checkpoints.store(part.iteration, self._attempt, pieces), []
         cpu_s, files_began = part.copy_s + time.thread_time() - began, time.monotonic()
+        if whole and not part.order.previous:  # a job's first images bring its libraries, which no later ones repeat
+            cpu_s, files_began = 0.0, began_at
         trees = []
         for boundary in part.files:
             trees = boundary.store(checkpoints)
