@@ -185,7 +185,10 @@ class ModelRanks:
             self._tell(ranks.Refused(order.hold, refusal))
         else:
             self._images = order, {rank: pickle.dumps(self.here[rank]) for rank in frozen}
-            self._tell(ranks.Captured(order.hold, self.habits.shares_files))
+            self._tell(ranks.Frozen(order.hold))
+
+    def _examine(self, order):
+        self._tell(ranks.Captured(self._images[0].hold, self.habits.shares_files))
 
     def _copy(self, order):
         (capture, images), copies = self._images, []

@@ -2,7 +2,8 @@
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from functools import partial
 
 from ebbtide.directory.job_directory import Boundary
@@ -25,8 +26,12 @@ class Hold:
         self._is_decided = False  # refused or called off
         self._began_cpu_s = time.process_time()
         self._copies: list[interface.RankCopy] = []
-        takes = [resident.then(partial(self._take, resident)) for resident in residents]
-        household.background.run(self._answer(takes))
+        freezes = [resident.then(partial(self._freeze, resident)) for resident in residents]
+        household.background.run(self._await_freezes(freezes))
+
+    def examine(self) -> None:
+        captures = [resident.then(partial(self._capture, resident)) for resident in self._residents]
+        self._household.background.run(self._await_captures(captures))
 
     def end(self) -> None:
         self._is_decided = True
@@ -38,45 +43,60 @@ class Hold:
         copies = [resident.then(partial(self._copy, resident)) for resident in self._residents]
         self._household.background.run(self._hand_over(order, boundary, copies))
 
-    async def _take(self, resident: Resident) -> None:
-        order, hooks, port = self._order, resident.hooks, resident.ports.fabric
-        moves = resident.rank in order.movers
+    def _is_whole(self, resident: Resident) -> bool:
+        """Whether the rank needs an image. An untraced one's files cannot be rolled back, so it must be refused."""
+        is_traced = self._household.settings.host.mode is not Mode.UNTRACED
+        needs_none = resident.hooks and resident.hooks.is_state_only and is_traced
+        return resident.rank in self._order.movers or (self._order.images and not needs_none)
+
+    async def _freeze(self, resident: Resident) -> None:
+        hooks = resident.hooks
         if hooks:  # a rank that has adopted a state may still be loading, which needs its messages
             await resident.until(lambda: self._is_decided or hooks.at_boundary)
-        # An untraced rank's files cannot be rolled back, so its capture is refused even if it needs no image.
-        is_traced = self._household.settings.host.mode is not Mode.UNTRACED
-        is_whole = moves or (order.images and not (hooks and hooks.is_state_only and is_traced))
-        if hooks and order.states and not self._is_decided:
-            hooks.order(LocateState(send=not is_whole))
+        if hooks and self._order.states and not self._is_decided:
+            hooks.order(LocateState(send=not self._is_whole(resident)))
             await resident.until(lambda: self._is_decided or hooks.at_boundary)
         resident.drain()
-        await resident.until(lambda: self._is_decided or port.is_detached)
+        await resident.until(lambda: self._is_decided or resident.ports.fabric.is_detached)
         if self._is_decided:
             return
-        try:
+        with self._refusing(resident):
             if resident.status is None and not resident.is_alive:
                 raise Unsavable("it is ending")
-            if is_whole or not order.states:  # in a move, those that stay must not touch the movers' files
+            # In a move, the ranks that stay are frozen too, so that they cannot touch the movers' files.
+            if self._is_whole(resident) or not self._order.states:
                 await resident.freeze()
-            if is_whole:
-                self.records[resident.rank] = await resident.capture()
-            resident.ports.flush_output()
-        except SnapshotError as error:
-            if not self._is_decided:
-                act = "saved" if order.states else "moved" if moves else "held"
-                cause = f"rank {resident.rank} cannot be {act}: {error}"
-                self._household.background.emit(interface.Refused(order.hold, cause))
-                self.end()
 
-    async def _answer(self, takes: list[asyncio.Task[None]]) -> None:
-        await asyncio.gather(*takes)
-        if not self._is_decided and (self._order.states or self._order.movers):
+    async def _capture(self, resident: Resident) -> None:
+        with self._refusing(resident):
+            if self._is_whole(resident) and not self._is_decided:
+                self.records[resident.rank] = await resident.capture()
+        resident.ports.flush_output()
+
+    @contextmanager
+    def _refusing(self, resident: Resident) -> Iterator[None]:
+        try:
+            yield
+        except SnapshotError as error:
+            order = self._order
+            act = "saved" if order.states else "moved" if resident.rank in order.movers else "held"
+            self._answer(interface.Refused(order.hold, f"rank {resident.rank} cannot be {act}: {error}"))
+            self.end()
+
+    async def _await_freezes(self, freezes: list[asyncio.Task[None]]) -> None:
+        await asyncio.gather(*freezes)
+        self._answer(interface.Frozen(self._order.hold))
+
+    async def _await_captures(self, captures: list[asyncio.Task[None]]) -> None:
+        if self._order.states or self._order.movers:
             await asyncio.to_thread(self._household.settings.directory.flush)
+        await asyncio.gather(*captures)
+        movers = (resident for resident in self._residents if resident.rank in self._order.movers)
+        self._answer(interface.Captured(self._order.hold, any(mover.shares_files for mover in movers)))
+
+    def _answer(self, event: interface.Event) -> None:
         if not self._is_decided:
-            movers = (resident for resident in self._residents if resident.rank in self._order.movers)
-            self._household.background.emit(
-                interface.Captured(self._order.hold, any(one.shares_files for one in movers))
-            )
+            self._household.background.emit(event)
 
     async def _hand_over(self, order: interface.Copy, boundary: Boundary, copies: list[asyncio.Task[None]]) -> None:
         await asyncio.gather(*copies)

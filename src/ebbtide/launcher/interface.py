@@ -106,10 +106,10 @@ class Reserve:
 
 @dataclass(frozen=True)
 class Capture:
-    """Drain and detach every rank, as all workers do at this moment. Then freeze those that are to be moved or saved.
+    """Drain and detach every rank, as all workers do at this moment. Then freeze them.
 
-    Answered by `Captured` as soon as nothing can be refused any more, or else by `Refused`. Either way the ranks stay
-    detached until `Attach`. Nothing counts as saved or moved until `Copy` or `Pack`, which may never come.
+    Answered by `Frozen` or `Refused`. Either way the ranks stay detached until `Attach`. Nothing counts as saved or
+    moved until `Examine` and then `Copy` or `Pack`, which may never come.
     One capture is for a move or for a checkpoint, and never for both.
     """
 
@@ -117,6 +117,11 @@ class Capture:
     movers: Sequence[int] = ()
     images: bool = False  # every rank is to be saved whole, unless the job declares that `state` is all that it has
     states: bool = False  # every rank's `state`, if it has one, and the job's files are to be saved
+
+
+@dataclass(frozen=True)
+class Examine:
+    """Every rank of the job is frozen. Answered by `Captured` once nothing can be refused, or else by `Refused`."""
 
 
 @dataclass(frozen=True)
@@ -202,6 +207,7 @@ Order = (
     | Attach
     | Reserve
     | Capture
+    | Examine
     | Copy
     | Describe
     | Expect
@@ -247,6 +253,11 @@ class Concluded:
 class Opened:
     placement: int
     contact: bytes  # all that other workers need in order to reach the ranks here
+
+
+@dataclass(frozen=True)
+class Frozen:
+    hold: int
 
 
 @dataclass(frozen=True)
@@ -370,6 +381,7 @@ Event = (
     | Stepped
     | Concluded
     | Opened
+    | Frozen
     | Captured
     | Refused
     | Copied

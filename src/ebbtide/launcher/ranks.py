@@ -67,6 +67,9 @@ class ProcessRanks:
                     self._reserving = run(self._reserve())
             case interface.Capture():
                 self._capture(order)
+            case interface.Examine():
+                assert self._hold
+                self._hold.examine()
             case interface.Copy():
                 assert self._hold
                 self._hold.copy(order)

@@ -130,11 +130,17 @@ class OpenPlacement(_Message, frozen=True):
 
 
 class Hold(_Message, frozen=True):
-    """Every member is at a boundary. Drain the ranks, and capture some or all of them. Answered by `Held`."""
+    """Every member is at a boundary. Drain and freeze the ranks. Answered by `Still`, or by a `Held` that refuses."""
 
     number: int
     movers: list[int]  # the ranks that are to move; if there are none, the hold is for a checkpoint
     images: bool  # that checkpoint is to hold the ranks whole, and not only their states
+
+
+class AllStill(_Message, frozen=True):
+    """No rank of the job runs, so none can rename a file that another has open. Capture them, and answer `Held`."""
+
+    number: int
 
 
 class Attach(_Message, frozen=True):
@@ -242,6 +248,12 @@ class PlacementOpen(_Message, frozen=True):
 
     number: int
     contact: bytes
+
+
+class Still(_Message, frozen=True):
+    """The worker's ranks are drained and frozen."""
+
+    number: int
 
 
 class Held(_Message, frozen=True):
@@ -570,6 +582,8 @@ PeerMessage = (
     | Ready
     | Unready
     | PlacementOpen
+    | Still
+    | AllStill
     | Held
     | AtFence
     | FileUses

@@ -162,7 +162,7 @@ class Coordinator:
                 return
             case peer.Unready():
                 self.reconfig.unready(sender, message)
-            case peer.PlacementOpen() | peer.Held():
+            case peer.PlacementOpen() | peer.Still() | peer.Held():
                 if not self._holds.add(now, sender, message):
                     return
             case peer.Crashed():

@@ -7,7 +7,8 @@ the ranks drained and captured. It announces the epoch or the checkpoint only on
                                                              └──a refusal, or time is up──> REFUSED
 
 However a hold ends, the ranks go on in a *placement* with a new number: new segments, links and keys. Its workers open
-it while the hold is only planned, so the ranks stand for one round trip: `Hold`, `Held`, and then `Go` with `Attach`.
+it while the hold is only planned, so the ranks stand for two round trips: `Hold` and `Still`, `AllStill` and `Held`,
+and then `Go` with `Attach`. An image has its open files by name, so no rank is captured while another still runs.
 """
 
 import math
@@ -51,6 +52,7 @@ class Hold:
     stage: Stage = Stage.PLANNED
     number: int = 0  # that of the placement which is to follow it, once that is being opened
     unanswered: set[int] = field(default_factory=set)
+    running: set[int] = field(default_factory=set)  # the members that have not said `Still`
     began: float = 0.0
     answered_at: float = math.inf
     refusal: str = ""
@@ -110,6 +112,7 @@ class Holds:
             return
         if hold.stage is Stage.PLANNED and may_capture:
             hold.stage, hold.began, hold.unanswered = Stage.CAPTURING, now, set(hold.layout.members)
+            hold.running = set(hold.layout.members)
             movers = np.flatnonzero(hold.wave.owners != hold.layout.owners).tolist() if hold.wave else []
             self._out.append(Note("hold", {"iteration": hold.iteration, "purpose": hold.purpose.value}))
             self._out.append(Send(hold.layout.members, peer.Hold(hold.number, movers, hold.images)))
@@ -125,7 +128,7 @@ class Holds:
             self._refuse(now, hold, f"the ranks of tasks {late} did not come to rest in {self._capture_s:g} s")
             self._capture_s *= 2
 
-    def add(self, now: float, task: int, answer: peer.PlacementOpen | peer.Held) -> bool:
+    def add(self, now: float, task: int, answer: peer.PlacementOpen | peer.Still | peer.Held) -> bool:
         """Takes a worker's answer. Returns False if it is stale, or if others are still awaited."""
         hold, placement = self.current, self._placement
         if placement is None or answer.number != self.placement_number:
@@ -136,6 +139,11 @@ class Holds:
             self._attach_if_open()
             return not placement.unopened
         if hold is None or hold.stage is not Stage.CAPTURING:
+            return False
+        if isinstance(answer, peer.Still):
+            hold.running.remove(task)
+            if not hold.running:
+                self._out.append(Send(hold.layout.members, peer.AllStill(hold.number)))
             return False
         hold.unanswered.remove(task)
         hold.shares_files |= answer.shares_files

@@ -125,6 +125,8 @@ class RankWorker:
                 self._order(ranks.Attach(number, contacts))
             case peer.Hold():
                 self._capture(message)
+            case peer.AllStill(number) if self._hold and self._hold.number == number:
+                self._order(ranks.Examine())
             case peer.SaveStates(iteration, save) | peer.SaveFinalStates(iteration, save):
                 self._begin_part(iteration, save)
             case peer.GiveUpSave(iteration):
@@ -161,6 +163,8 @@ class RankWorker:
                 self._votes[rank] = stop
             case ranks.Opened(number, contact):
                 self._opened = peer.PlacementOpen(number, contact)
+            case ranks.Frozen(number) if self._hold and self._hold.number == number:
+                self._tell_coordinator(peer.Still(number))
             case ranks.Captured(number) if self._hold and self._hold.number == number:
                 self._tell_coordinator(peer.Held(number, self._obstacle, event.shares_files))
             case ranks.Refused(number, cause) if self._hold and self._hold.number == number:
