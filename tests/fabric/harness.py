@@ -190,7 +190,11 @@ def disturb(ranks: Ranks, machines: int, pause_s: float, chance: random.Random) 
             action(rank)
             ranks.serve(chance.choice([0, 0, pause_s / 10]))
 
-    act = chance.choice(["move", "move", "call off", "call off and move", "skip a placement"])
+    act = chance.choice(["move", "move", "call off", "call off and move", "skip a placement", "stop a rank"])
+    living = [pid for rank, pid in enumerate(ranks.pids) if rank not in ranks.statuses]
+    stopped = chance.choice(living) if act == "stop a rank" and living else None
+    if stopped:
+        os.kill(stopped, signal.SIGSTOP)
     if act == "move":
         one_by_one(lambda rank: ranks.ports[rank].drain())
         ranks.drain()
@@ -202,6 +206,8 @@ def disturb(ranks: Ranks, machines: int, pause_s: float, chance: random.Random) 
     if act != "call off":
         ranks.place([chance.randrange(machines) for _ in ranks.ports], ranks=[])
     one_by_one(lambda rank: ranks.attach([rank]))
+    if stopped and ranks.pids.index(stopped) not in ranks.statuses:
+        os.kill(stopped, signal.SIGCONT)
     ranks.serve(chance.uniform(0, 2 * pause_s))
     return act
 

@@ -1,4 +1,7 @@
-"""Every byte arrives, in order, whatever the workers do."""
+"""Every byte arrives, in order, whatever the workers do.
+
+For a longer sweep: python -m tests.fabric.test_streams FEWEST_RANKS MOST_RANKS ACTS
+"""
 
 import os
 import random
@@ -6,6 +9,7 @@ import re
 import signal
 import subprocess
 import sys
+import tempfile
 from collections import Counter
 from pathlib import Path
 
@@ -30,7 +34,7 @@ def flood_and_disturb(program: Path, count: int, acts: int, environment: dict[st
             disturb(ranks, 3, 0.005, chance)
         [printed] = set(ranks.finish())
         assert re.fullmatch(r"\d+ rounds were right\n", printed)
-        assert len(+done) == 4
+        assert len(+done) == 5
         totals = [port.counters() for port in ranks.ports]
         assert sum(each.messages_sent for each in totals) == sum(each.messages_taken for each in totals)
         assert sum(each.bytes_sent for each in totals) == sum(each.bytes_taken for each in totals) > 1e6
@@ -57,6 +61,33 @@ def test_every_byte_arrives_in_order_through_drains_call_offs_and_placements(bui
 
 def test_so_it_does_under_open_mpi(build):
     flood_and_disturb(build("flood.c", compiler="mpicc.openmpi"), 4, acts=40)
+
+
+def test_mpi4py_runs_on_open_mpi_which_lacks_calls_that_the_library_wraps():
+    if not (open_mpi := next(Path("/usr/lib").glob("*/libmpi.so.40"), None)):
+        pytest.skip("needs Open MPI")
+    program = (
+        "from mpi4py.MPI import *; COMM_WORLD.Allreduce(IN_PLACE, n := bytearray([2])); print(n[0], get_vendor()[0])"
+    )
+    printed = run_ranks([sys.executable, "-c", program], 3, 2, {"MPI4PY_LIBMPI": str(open_mpi)})
+    assert printed == ["6 Open MPI\n"] * 3
+
+
+@pytest.mark.parametrize("machines", [[0, 0, 0, 0], [0, 0, 1, 1]])
+def test_a_kill_in_a_drain_under_load_hands_no_survivor_a_wrong_byte(build, machines):
+    with Ranks([build("flood.c")], 4) as ranks:
+        ranks.place(machines)
+        ranks.wait_until(lambda: ranks.ports[0].counters().collectives > 1)
+        stop(ranks, 3)
+        for port in ranks.ports:
+            port.drain()
+        ranks.expects_trouble = True
+        os.kill(ranks.pids[3], signal.SIGKILL)
+        far = {rank for rank in range(3) if machines[rank] != machines[3]}
+        ranks.wait_until(lambda: ranks.seen(Broken).keys() == far and 3 in ranks.statuses)
+        ranks.place(machines, ranks=range(3))
+        ranks.serve(0.2)
+        assert ranks.statuses == {3: -signal.SIGKILL} and ranks.output == [""] * 4
 
 
 @pytest.mark.parametrize(("sanitizers", "runtime"), [("address,undefined", "libasan.so"), ("thread", "libtsan.so")])
@@ -192,3 +223,13 @@ def test_a_script_may_run_one_program_after_another():
         ranks.place([0, 0, 1, 1])
         assert ranks.finish() == ["4\n8\n12\n"] * 4
         assert {(port.generation, port.counters().collectives) for port in ranks.ports} == {(3, 9)}
+
+
+if __name__ == "__main__":
+    fewest, most, acts = map(int, sys.argv[1:])
+    with tempfile.TemporaryDirectory() as folder:
+        source, flood = Path(__file__).with_name("programs") / "flood.c", Path(folder) / "flood"
+        subprocess.run([Path(sys.executable).with_name("mpicc"), "-O1", "-w", source, "-o", flood], check=True)
+        for count in range(fewest, most + 1):
+            flood_and_disturb(flood, count, acts)
+            print(f"{count} ranks: right", flush=True)

@@ -1,4 +1,4 @@
-/* Every rank floods every rank with messages of many sizes, until rank 0 has input. Each byte, and the order, is checked. */
+/* Every rank floods every rank with messages of many sizes, until rank 0 has input. Bytes and order are checked. */
 #include <assert.h>
 #include <mpi.h>
 #include <poll.h>
@@ -18,7 +18,9 @@ static unsigned char pattern[LARGEST + SHIFTS], received[LARGEST];
 static unsigned mix(int a, int b, int number) {
     return (a * 7919UL + b * 104729UL + number + 1) * 0x9e3779b97f4a7c15UL >> 32;
 }
-static int size_of(int from, int to, int number) { return mix(from, to, number) % LARGEST >> mix(to, from, number) % 5 * 5; }
+static int size_of(int from, int to, int number) {
+    return mix(from, to, number) % LARGEST >> mix(to, from, number) % 5 * 5;
+}
 static unsigned char* bytes_of(int from, int to, int number) { return pattern + mix(from, to, number) % SHIFTS; }
 
 int main(int count, char** words) {

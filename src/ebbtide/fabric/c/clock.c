@@ -1,7 +1,7 @@
 /* Sorts a rank's time into work, waiting, and this library's own, and keeps the critical-path clock.
  *
  * That clock is logical. It advances only by the program's work and by what an ideal MPI would spend on messages. Each
- * message carries the time at which it would arrive, and its receiver cannot go on before then. Ranks of one worker take
+ * message carries the time at which it would arrive, and its receiver cannot go on before then. A worker's ranks take
  * turns on that worker's clock, as they do on its core. So the largest reading in a job is what the epoch would have
  * taken on the same workers, with none of Ebbtide's overhead. No result depends on it.
  */
@@ -19,7 +19,7 @@ enum {
     LONGEST_INTERRUPT_NS = MILLISECOND, INTERRUPT_CREDIT = 8, MOST_CREDIT = 3 * INTERRUPT_CREDIT,
 };
 
-/* The kernel's other name for CLOCK_THREAD_CPUTIME_ID. Under that one, the tracer stops a restored rank to add its past. */
+/* The kernel's other name for CLOCK_THREAD_CPUTIME_ID. At the usual one, the tracer stops a restored rank. */
 enum { THREAD_CLOCK = -2 };
 
 static PER_THREAD struct {

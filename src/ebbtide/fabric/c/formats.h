@@ -1,4 +1,4 @@
-/* The bytes that this library and its worker exchange. ../formats.py is the worker's copy, and says when VERSION rises. */
+/* What this library and its worker exchange. ../formats.py is the worker's copy, and says when VERSION rises. */
 #pragma once
 #include <stdatomic.h>
 #include <stddef.h>
@@ -46,7 +46,7 @@ struct place {
 
 /* One rank's part of the segment, other than its ring. All zeros is a closed box. */
 struct box {
-    _Alignas(CACHE_LINE) _Atomic uint64_t head; /* where the next record goes; its lowest bit says that the box is open */
+    _Alignas(CACHE_LINE) _Atomic uint64_t head; /* where the next record goes; plus 1 if the box is open */
     _Atomic uint64_t seen_tail;                 /* the writers' copy of tail, which spares them a cache miss */
     _Atomic uint32_t generation;
     _Alignas(CACHE_LINE) _Atomic uint64_t tail;

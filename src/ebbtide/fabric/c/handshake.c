@@ -7,7 +7,7 @@
  * Each carries a keyed hash of all that has been said, under the placement's key. The link's two keys are such hashes
  * too. So strangers and ranks of another placement get nowhere, and no key is ever used for two links.
  *
- * No byte of a stream is sent before CONFIRM, so a handshake can be given up at no loss, and the caller just tries again.
+ * No byte of a stream is sent before CONFIRM, so a handshake can be given up at no loss, and the caller tries again.
  * There is one exception: a callee that has answered must stay, even in a drain, since records may be on their way.
  */
 #include "fabric.h"
@@ -60,6 +60,7 @@ static int listener = -1;
 static unsigned char placement_key[KEY_BYTES];
 static struct handshake* handshakes; /* the newest first */
 static uint32_t calls_made;
+static int64_t opened_ns; /* when the rank entered this placement */
 
 static bool is_caller(struct handshake* shake) { return shake->stage <= AWAITS_ANSWER; }
 
@@ -152,7 +153,8 @@ static int start_connecting(int socket, const struct place* place) {
 void dial(int rank) {
     struct peer* peer = &peers[rank];
     if (peer->handshake) {
-        if (peer->handshake->stage == CONNECTING) report_if_overdue(rank, now_ns() - peer->handshake->began_ns, ETIMEDOUT);
+        if (peer->handshake->stage == CONNECTING)
+            report_if_overdue(rank, now_ns() - peer->handshake->began_ns, ETIMEDOUT);
         return;
     }
     if (now_ns() < peer->retry_at_ns) return;
@@ -197,8 +199,6 @@ static void make_ciphers(struct handshake* shake) {
     shake->opener = cipher_new(key, false);
     explicit_bzero(key, sizeof key);
 }
-
-static int64_t opened_ns; /* when the rank entered this placement */
 
 static void finish(struct handshake* shake) {
     bool is_outdated = listener < 0 || shake->began_ns < opened_ns;
@@ -278,7 +278,8 @@ void handshakes_open(int new_listener, const unsigned char key[KEY_BYTES]) {
     listener = new_listener;
     opened_ns = now_ns();
     watch_socket(handshake_poller, EPOLL_CTL_ADD, listener, EPOLLIN, NULL);
-    for (int i = 0; i < KEY_BYTES; i++) placement_key[i] = ((volatile unsigned char*)key)[i]; /* in no vector register */
+    const volatile unsigned char* bytes = key; /* memcpy would leave the key in a vector register */
+    for (int i = 0; i < KEY_BYTES; i++) placement_key[i] = bytes[i];
     for (int rank = 0; rank < settings.ranks; rank++) forgive(&peers[rank]);
 }
 

@@ -1,4 +1,4 @@
-/* The only MPI names that we define. Each passes the call on to the real MPI, and needs no MPI header: every argument is
+/* The only MPI names that we define. Each passes the call on, and needs no MPI header: every argument is
  * an integer or a pointer, so it can be passed on as one machine word. Fortran's bindings call the PMPI_ names. */
 #include "fabric.h"
 #include <dlfcn.h>
@@ -31,30 +31,29 @@ static void* find_once(void* _Atomic* cache, const char* name) {
     die(name);
 }
 
-#define HOOK(name, before, after)                                                  \
-    EXPORT int name(PARAMETERS) {                                                  \
-        static void* _Atomic real;                                                 \
-        before;                                                                    \
-        int result = ((mpi_call*)find_once(&real, #name))(a, b, c, d, e, f, g, h, i); \
-        after;                                                                     \
-        return result;                                                             \
+#define HOOK(name, real_name, before, after)                                              \
+    EXPORT int name(PARAMETERS) {                                                         \
+        static void* _Atomic real;                                                        \
+        before;                                                                           \
+        int result = ((mpi_call*)find_once(&real, real_name))(a, b, c, d, e, f, g, h, i); \
+        after;                                                                            \
+        return result;                                                                    \
     }
-#define BOTH_HOOKS(name, before, after) HOOK(MPI_##name, before, after) HOOK(PMPI_##name, before, after)
+#define BOTH_HOOKS(name, ...) HOOK(MPI_##name, "MPI_" #name, __VA_ARGS__) HOOK(PMPI_##name, "PMPI_" #name, __VA_ARGS__)
 
 /* A provider cannot tell a test from a wait, and these calls must never sleep. */
 #define TEST(name) BOTH_HOOKS(name, test_depth++, test_depth--)
 TEST(Test) TEST(Testall) TEST(Testany) TEST(Testsome) TEST(Iprobe) TEST(Improbe) TEST(Win_test) TEST(Win_sync)
-TEST(Request_get_status) TEST(Request_get_status_all) TEST(Request_get_status_any) TEST(Request_get_status_some)
-TEST(Parrived)
+TEST(Request_get_status) TEST(Parrived)
 
 static word comm_world(void) {
     if (dlopen("libmpi_abi.so.1", RTLD_LAZY | RTLD_NOLOAD)) return ABI_WORLD;
-    void* open_mpi = dlsym(RTLD_DEFAULT, "ompi_mpi_comm_world"); /* the program itself may hold the copy that is in use */
+    void* open_mpi = dlsym(RTLD_DEFAULT, "ompi_mpi_comm_world"); /* the program may hold the copy that is in use */
     if (!open_mpi) open_mpi = find_in_mpi("ompi_mpi_comm_world");
     return open_mpi ? (word)open_mpi : MPICH_WORLD;
 }
 
-/* To its peers, a held rank is like one that is slow within the collective, provided that its MPI goes on serving them. */
+/* To its peers, a held rank is like one that is slow within the collective, provided that its MPI serves them. */
 static void hold(enum door_kind kind, int64_t number) {
     static void* _Atomic real;
     int rank = settings.rank;
@@ -102,21 +101,34 @@ static bool enter_collective(word communicator) {
     return true;
 }
 
-#define DOOR(name, communicator) \
-    BOTH_HOOKS(name, bool has_entered = enter_collective(communicator), collective_depth -= has_entered)
+#define ENTER(communicator) bool has_entered = enter_collective(communicator)
+#define LEAVE collective_depth -= has_entered
+#define DOOR(name, communicator) BOTH_HOOKS(name, ENTER(communicator), LEAVE)
 DOOR(Barrier, a) DOOR(Bcast, e) DOOR(Reduce, g) DOOR(Allreduce, f) DOOR(Reduce_scatter, f) DOOR(Reduce_scatter_block, f)
 DOOR(Gather, h) DOOR(Gatherv, i) DOOR(Scatter, h) DOOR(Scatterv, i) DOOR(Allgather, g) DOOR(Allgatherv, h)
 DOOR(Alltoall, g) DOOR(Alltoallv, i) DOOR(Alltoallw, i)
-/* MPI 4's forms for large counts, which mpi4py uses. */
-DOOR(Bcast_c, e) DOOR(Reduce_c, g) DOOR(Allreduce_c, f) DOOR(Reduce_scatter_c, f) DOOR(Reduce_scatter_block_c, f)
-DOOR(Gather_c, h) DOOR(Gatherv_c, i) DOOR(Scatter_c, h) DOOR(Scatterv_c, i) DOOR(Allgather_c, g) DOOR(Allgatherv_c, h)
-DOOR(Alltoall_c, g) DOOR(Alltoallv_c, i) DOOR(Alltoallw_c, i)
+
+/* mpi4py uses MPI 4's forms for large counts if it finds their names, and it finds ours even under Open MPI 4.1. So
+ * only those forms are wrapped that can be passed on to the older ones. */
+static bool has_large_forms(word counts) {
+    static _Atomic enum { UNKNOWN, YES, NO } answer;
+    if (answer == UNKNOWN) answer = find_in_mpi("PMPI_Bcast_c") ? YES : NO;
+    if (answer == YES || counts <= INT32_MAX) return answer == YES;
+    errno = EOVERFLOW;
+    die("a count is too large for this MPI");
+}
+
+#define LARGE_DOOR(name, communicator, counts) \
+    HOOK(MPI_##name##_c, has_large_forms(counts) ? "MPI_" #name "_c" : "MPI_" #name, ENTER(communicator), LEAVE)
+LARGE_DOOR(Bcast, e, b) LARGE_DOOR(Reduce, g, c) LARGE_DOOR(Allreduce, f, c) LARGE_DOOR(Reduce_scatter_block, f, c)
+LARGE_DOOR(Gather, h, b | e) LARGE_DOOR(Scatter, h, b | e)
+LARGE_DOOR(Allgather, g, b | e) LARGE_DOOR(Alltoall, g, b | e)
 
 /* The depth keeps a profiler's MPI_Pcontrol, which calls PMPI_Pcontrol, from counting twice. */
 BOTH_HOOKS(Pcontrol, if (!collective_depth++ && is_joined) pass_door(PCONTROL), collective_depth--)
 
-/* MPICH sends a rank's messages to itself through a file in /dev/shm, which it names after the job and the rank. That file
- * would outlive a kill, and the same rank of another job would silently share it. */
+/* MPICH sends a rank's messages to itself through a file in /dev/shm, which it names after the job and the rank.
+ * That file would outlive a kill, and the same rank of another job would silently share it. */
 EXPORT int shm_open(const char* name, int flags, mode_t mode) {
     static void* _Atomic real;
     if (!strncmp(name, "/mpich_", strlen("/mpich_"))) return memfd_create("mpich", MFD_CLOEXEC);

@@ -46,7 +46,8 @@ bool has_ending_links(void) { return ending_count; }
 bool has_unsent_records(void) { return awaiting_room_count; }
 
 void watch_socket(int poller, int operation, int socket, uint32_t events, void* owner) {
-    if (epoll_ctl(poller, operation, socket, &(struct epoll_event){events, {.ptr = owner}})) die("cannot watch a socket");
+    struct epoll_event event = {events, {.ptr = owner}};
+    if (epoll_ctl(poller, operation, socket, &event)) die("cannot watch a socket");
 }
 
 /* A child that is being spawned may hold a copy of the socket, which would keep it in the poller. */

@@ -1,4 +1,4 @@
-/* libpmi for Open MPI 4.1, whose component for Flux loads it. It speaks to the worker as MPICH's built-in client does. */
+/* libpmi for Open MPI 4.1, whose component for Flux loads it. It speaks to the worker as MPICH does. */
 #include "formats.h"
 #include <errno.h>
 #include <stdarg.h>

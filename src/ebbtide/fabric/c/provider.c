@@ -72,7 +72,8 @@ static ssize_t plain_recvmsg(void* ep, const struct fi_msg* message, u64 flags) 
     return start_receive((struct transfer){PLAIN, message->addr, part.iov_base, part.iov_len, flags, message->context});
 }
 
-static ssize_t tagged_senddata(void* ep, void* buffer, size_t size, void* region, u64 data, u64 to, u64 tag, void* context) {
+static ssize_t tagged_senddata(void* ep, void* buffer, size_t size, void* region, u64 data, u64 to, u64 tag,
+                               void* context) {
     return start_send((struct transfer){TAGGED, to, buffer, size, FI_COMPLETION, context, tag, .data = data});
 }
 
@@ -88,7 +89,8 @@ static ssize_t tagged_inject(void* ep, void* buffer, size_t size, u64 to, u64 ta
     return tagged_injectdata(ep, buffer, size, 0, to, tag);
 }
 
-static ssize_t tagged_recv(void* ep, void* buffer, size_t size, void* region, u64 from, u64 tag, u64 ignore, void* context) {
+static ssize_t tagged_recv(void* ep, void* buffer, size_t size, void* region, u64 from, u64 tag, u64 ignore,
+                           void* context) {
     return start_receive((struct transfer){TAGGED, from, buffer, size, 0, context, tag, ignore});
 }
 
@@ -228,7 +230,8 @@ EXPORT struct fi_info* fi_dupinfo(const struct fi_info* original) {
 EXPORT int fi_getinfo(uint32_t version, const char* node, const char* service, u64 flags, const struct fi_info* hints,
                       struct fi_info** found) {
     const char* provider = hints ? hints->fabric_attr->prov_name : NULL;
-    if ((provider && strcmp(provider, NAME)) || (hints && hints->caps & (FI_RMA | FI_ATOMIC | FI_HMEM))) return -ENODATA;
+    if (provider && strcmp(provider, NAME)) return -ENODATA;
+    if (hints && hints->caps & (FI_RMA | FI_ATOMIC | FI_HMEM)) return -ENODATA;
     *found = fi_dupinfo(NULL);
     struct description* ours = (struct description*)*found;
     ours->info.caps = ours->tx.caps = ours->rx.caps =

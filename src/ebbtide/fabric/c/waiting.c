@@ -52,7 +52,7 @@ bool nap(int64_t nanoseconds) {
     return has_moved || progress();
 }
 
-/* MPICH yields after every poll of a wait, even the one that ends it. That is three switches a message in place of one. */
+/* MPICH yields after every poll of a wait, even the one that ends it. That triples the switches between ranks. */
 EXPORT int sched_yield(void) {
     if (!skips_yield) return syscall(SYS_sched_yield);
     skips_yield = false;
