@@ -1,0 +1,22 @@
+# Writes outside a job's directory are undone only where the job alone has written
+
+The prototype refused to save a rank that wrote outside its directory. That would leave every job with a log in `/home` unmovable. Ignoring such writes
+doubles lines after a rollback, and gives a job that reads them a wrong answer. Storing the files would make Ebbtide the owner of a user's data.
+
+So they have a journal of their own, by path, with copies in place of hard links, since they may lie on any file system. A checkpoint has only
+each file's mode, size and time. Whatever differs from that after an undo or a move is *stale*, and the job stops before it reads it. That one
+comparison covers a lost host, a local disk and an edit during a suspension, with no need to know which file systems are shared.
+
+**Telling the job's changes from the user's.** A lock held across each call could deadlock two tracers, and times alone are a guess. Instead each worker
+notes the file's state after each call. A state that no note explains marks the file as foreign. That costs a second stop, and 54-92 µs a write
+against 8-13 inside the directory. One assumption is left: if a rank was killed within a call, a change in the following second is taken for that call's.
+If its worker is only paused, the call may yet run, so the file is left alone.
+
+**A wrong first version** undid each path by itself. If the job had renamed `a` to `b`, and the user then made a new `a`, it would have removed `b` and
+been unable to restore `a`. An interval's renames are now undone together or not at all.
+
+**With no shared folder** the journal dies with its machine, though the file may be on NFS. So a worker names each path in the store before it first
+changes it. An outage of the store just then costs a rollback.
+
+**Caches.** `PYTHONPYCACHEPREFIX` would make Python ignore the bytecode of installed packages, and compile NumPy in every rank. Ranks write no bytecode
+instead. `MPLCONFIGDIR` would hide the user's `matplotlibrc`, and `XDG_CACHE_HOME` is enough for its cache.
