@@ -23,7 +23,7 @@ class Braked(ConjugateGradients):
     def step(self, block, state):
         if block.index == 0 and os.path.exists(self.brake):
             time.sleep(0.2)
-        if os.environ.get("FAULTY_HOST") and block.iteration % 3 == 2:
+        if os.environ.get("EBBTIDE_FAULTY_HOST") and block.iteration % 3 == 2:
             os.kill(os.getpid(), signal.SIGSEGV)
         return super().step(block, state)
 """

@@ -89,6 +89,7 @@ async def test_a_job_is_steered_and_every_view_matches_its_type(rig: Rig) -> Non
         "machines_left": [],
         "suspended": [job],
         "saving": [],
+        "is_open": False,
     }
     assert not rig.provider.cloud.live
 

@@ -9,7 +9,7 @@ from tests.conftest import eventually
 @pytest.mark.parametrize(("policy", "spare_is_up"), [("fixed", True), ("adaptive", True), ("fixed", False)])
 def test_a_job_leaves_a_machine_on_which_it_keeps_crashing(start_cluster, tmp_path, policy, spare_is_up):
     with open_site(start_cluster, tmp_path) as site:
-        site.host("faulty", {"FAULTY_HOST": "1"})
+        site.host("faulty", {"EBBTIDE_FAULTY_HOST": "1"})
         site.client.set_pool(spare_machines=1)
         eventually(lambda: site.client.fleet().spare == 1)
         site.host("sound")

@@ -23,6 +23,7 @@ from ebbtide.arithmetic import probes
 from ebbtide.base.history import History
 from ebbtide.base.linux import file_limit, tree_cpu_s
 from ebbtide.base.task_folders import temporary_folders
+from ebbtide.job import packages
 from ebbtide.job.process import crashes
 from ebbtide.launcher.cores.table import Cores, CoreTable
 from ebbtide.protocol.agent_settings import (
@@ -92,6 +93,7 @@ class Agent:
         self._store_file = self._directory / "jobs" / f"store-{self._incarnation}"
         self._store_written: S3Spec | None = None
         self._arithmetic = probes.LiveFingerprint()
+        self._packages_as_of: list[int] | None = None  # the `folder_times` of those that this link has carried
         self._uplink: Uplink | None = None
         self._serial = self._heartbeats = 0
         self._reported_at = 0.0
@@ -159,6 +161,7 @@ class Agent:
 
     def _on_link(self) -> None:
         self._logs.resend()
+        self._packages_as_of = None
         self._report()
 
     def _on_frame(self, frame: bytes) -> None:
@@ -302,6 +305,7 @@ class Agent:
             return
         self._serial += 1
         self._reported_at = time.monotonic()
+        told, self._packages_as_of = self._packages_as_of, probes.folder_times()
         report = MachineReport(
             machine=self._settings.machine,
             incarnation=self._incarnation,
@@ -314,6 +318,7 @@ class Agent:
             preempted=self._machine.ends_at is not None,
             logs=self._logs.take(heartbeat, self._uplink.heard),
             arithmetic=self._arithmetic.read(),
+            packages=None if told == self._packages_as_of and self._uplink.heard else packages.installed(),
             trouble=self._trouble,
         )
         self._uplink.send(msgspec.msgpack.encode(report))

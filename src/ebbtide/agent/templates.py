@@ -46,6 +46,7 @@ from ebbtide.agent.logs import MACHINE_BYTES
 from ebbtide.base import history, linux
 from ebbtide.cloud.simulated import slowdown
 from ebbtide.job.api import JobError
+from ebbtide.job.environment import rank_environment
 from ebbtide.job.loading import shipping
 from ebbtide.job.printed import Printout
 from ebbtide.job.process import crashes, supervisor
@@ -145,6 +146,11 @@ def _run_task(
     if builds_job:  # before the announcement, so that a full disk counts against the machine and not the job
         shipping.copy_for_one_process(shipped, scratch / CODE_FOLDER)
     launch = settings.launch
+    if builds_job and launch.environment is not None:
+        of_ranks = rank_environment(launch.environment)
+        os.environ.clear()
+        os.environ.update(of_ranks)
+        time.tzset()
     workdir = WorkingDirectory(scratch, launch.spec.entry, Descent.of(launch))
     tell(channel, Announce(os.getpid(), supervisor_pid, [request.folder, environment["TMPDIR"]]))
     began = time.monotonic()

@@ -67,17 +67,17 @@ class LiveFingerprint:
     """A fingerprint that follows the libraries as they are installed, upgraded or removed."""
 
     def __init__(self) -> None:
-        self._folders, self._fingerprint = _folder_times(), measure()
+        self._folders, self._fingerprint = folder_times(), measure()
 
     def read(self) -> Fingerprint:
-        if (folders := _folder_times()) != self._folders:
+        if (folders := folder_times()) != self._folders:
             self._folders, (facts, probes) = folders, split(self._fingerprint)
             kept = {name: value for name, value in facts.items() if name not in (*LIBRARIES, "numpy on disk")}
             self._fingerprint = compose(kept | _installed(), probes)
         return self._fingerprint
 
 
-def _folder_times() -> list[int]:
+def folder_times() -> list[int]:
     return [os.stat(folder).st_mtime_ns for folder in sys.path if folder and os.path.isdir(folder)]
 
 

@@ -1,5 +1,6 @@
 """`ebbtide check`, for Python jobs and for MPI programs."""
 
+import os
 import sys
 from typing import TYPE_CHECKING, Any, Protocol
 
@@ -7,7 +8,7 @@ import click
 from msgspec import structs
 
 from ebbtide.cli import output
-from ebbtide.cli.options import WORKERS, json_option, params_option
+from ebbtide.cli.options import WORKERS, env_option, json_option, params_option
 from ebbtide.cli.output import Bar
 from ebbtide.cli.standard_input import standard_input
 from ebbtide.cli.submit import include_option, running_user_code, runtime_option
@@ -33,6 +34,7 @@ class _Report(Protocol):
 @params_option
 @include_option
 @runtime_option
+@env_option
 @click.option(
     "--iterations", type=click.IntRange(min=0), help="0 checks to the end. [default: 10,000, or as many as take 20 s]"
 )
@@ -42,6 +44,7 @@ def check(
     ranks: int | None,
     params: dict[str, Any],
     include: tuple[str, ...],
+    env: dict[str, str],
     iterations: int | None,
     as_json: bool,
 ) -> None:
@@ -61,6 +64,7 @@ def check(
     )
     if config.command and (params or iterations is not None):
         raise click.UsageError("a program takes neither parameters nor --iterations; give it a short case instead")
+    os.environ.update({name: str(value) for name, value in config.env.items()} | env)
     if is_command:
         with standard_input() as stdin:
             report = _check_program(structs.replace(config, stdin=stdin))

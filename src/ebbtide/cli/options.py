@@ -153,6 +153,24 @@ policy_options_option = click.option(
 )
 
 
+def _parse_variables(ctx: click.Context, param: click.Parameter, words: tuple[str, ...]) -> dict[str, str]:
+    variables = {}
+    for name, equals, value in (word.partition("=") for word in words):
+        if not equals and name not in os.environ:
+            raise click.BadParameter(f"{name} is not set here; write {name}=VALUE", ctx, param)
+        variables[name.strip()] = value if equals else os.environ[name]
+    return variables
+
+
+env_option = click.option(
+    "--env",
+    multiple=True,
+    metavar="NAME[=VALUE]",
+    callback=_parse_variables,
+    help="Set a variable, or pass one of yours that looks like a credential. The others go by themselves. Repeatable.",
+)
+
+
 class Duration(click.ParamType[float]):
     """Seconds, given as a number with an optional unit."""
 

@@ -77,6 +77,7 @@ def _print_jobs(jobs: list[api.JobSummary]) -> None:
             ">SLACK",
             ">MACHINE-MIN",
             ">STORED",
+            "OWNER",
             "REASON",
         ],
         (
@@ -93,6 +94,7 @@ def _print_jobs(jobs: list[api.JobSummary]) -> None:
                 output.duration(job.slack_s),
                 output.number(job.machine_minutes, 1),
                 size_text(job.stored_bytes),
+                job.owner or None,
                 "; ".join(filter(None, [job.late, job.reason, job.how_to_resume])),
             ]
             for job in jobs
@@ -126,6 +128,7 @@ def _print_status(job: api.JobStatus) -> None:
     output.print_fields(
         [
             ("Job", f"{job.id} ({job.name})"),
+            ("Owner", job.owner),
             ("State", job.state),
             ("Reason", job.reason),
             ("To resume", job.how_to_resume),

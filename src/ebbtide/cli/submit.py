@@ -15,6 +15,7 @@ from ebbtide.cli.options import (
     WORKERS,
     Command,
     Number,
+    env_option,
     job_argument,
     json_option,
     max_cost_option,
@@ -59,6 +60,7 @@ _JOB_OPTIONS = [
     click.option("--stall-s", type=POSITIVE, help="An iteration that takes longer counts as hung. [default: 600]"),
     max_time_option,
     max_cost_option,
+    env_option,
     click.option("--submission-id", help="Any name for this submission. Repeating it makes no second job."),
 ]
 
@@ -119,7 +121,7 @@ def submit(
         raise click.UsageError("give --parsable or --json, not both")
     config = load_job_config(target)
     given["include"] = [*config.include, *given["include"]]
-    for table in ("params", "policy_options"):
+    for table in ("params", "policy_options", "env"):
         given[table] = getattr(config, table) | given[table]
     config = structs.replace(config, **{key: value for key, value in given.items() if value is not None})
     with running_user_code():

@@ -20,7 +20,8 @@ from ebbtide.client.access import Access, find_cluster, read_access
 from ebbtide.client.data import DataCalls
 from ebbtide.client.errors import ClientError, RefusedError
 from ebbtide.client.logs import LogReader
-from ebbtide.client.transport import POLL_S, Transport, job_path, parse
+from ebbtide.client.transport import POLL_S, Transport, job_path, parse, plain_value
+from ebbtide.job.packages import Packages, differences
 from ebbtide.job.spec import Variables
 from ebbtide.protocol import api
 
@@ -85,6 +86,7 @@ class Client(DataCalls):
         include: Sequence[str] = (),
         submission_id: str | None = None,
         variables: Variables = "changed",
+        env: Mapping[str, str | int | float] | None = None,
     ) -> api.JobStatus:
         """Ships `target`: a class, "FILE.py:Class" or "package.module:Class". One `submission_id` makes one job."""
         from ebbtide.client.submission import JobConfig, as_target
@@ -106,6 +108,7 @@ class Client(DataCalls):
             keep_iterating=keep_iterating,
             variables=variables,
             include=list(include),
+            env=dict(env or {}),
         )
         return self.submit_config(config, submission_id)
 
@@ -145,14 +148,18 @@ class Client(DataCalls):
         """Submits code that is already bundled, after uploading any large files that go with it."""
         from ebbtide.client.upload import as_packed_by_0_2, uploaded
 
+        remarks = [*submission.environment.remarks, *self._compare_packages(submission.environment.packages)]
         key, wait_s = _checked_key(submission_id), 0.0 if submission.from_job is None else api.COPY_S
         try:
             with exiting_on_termination(), uploaded(self._transport, submission, key) as rest:
-                return self._post("/v1/jobs", api.JobStatus, rest, key, noted=rest.spec, wait_s=wait_s)
+                job = self._post("/v1/jobs", api.JobStatus, rest, key, noted=rest.spec, wait_s=wait_s)
         except RefusedError as error:
             if api.DIFFERENT_JOB not in str(error) or not (older := as_packed_by_0_2(submission)):
                 raise
-        return self._post("/v1/jobs", api.JobStatus, older, key, noted=older.spec)
+            job = self._post("/v1/jobs", api.JobStatus, older, key, noted=older.spec)
+        for remark in remarks:
+            log.warning("%s", remark)
+        return job
 
     def jobs(
         self, states: Collection[str] | None = None, *, last: int | None = None, before: api.JobSummary | None = None
@@ -314,6 +321,12 @@ class Client(DataCalls):
         self.pool()
         return f"{self._transport.leader}/#token={self._transport.access.token}"
 
+    def _compare_packages(self, used: Packages) -> list[str]:
+        """A difference is no error, since the job may not need what it imports, and later machines may differ again."""
+        kinds = self._get("/v1/packages", list[Packages]) if used else []
+        found = dict.fromkeys(differences(used, there) for there in kinds)
+        return [f"Warning: the cluster's machines have other packages than this host: {one}" for one in found if one]
+
     def _fetch(self, path: str, wait_s: float, **query: float | str | None) -> bytes:
         given = {name: value for name, value in {**query, "wait": wait_s or None}.items() if value is not None}
         return self._transport.request("GET", f"{path}?{urlencode(given)}" if given else path, None, None, wait_s)
@@ -339,7 +352,7 @@ class Client(DataCalls):
         noted: object = None,
         wait_s: float = 0.0,
     ) -> T:
-        key = _checked_key(key)
+        key, body = _checked_key(key), msgspec.to_builtins(body, builtin_types=[bytes], enc_hook=plain_value)
         self._history.note("request", key=key, path=path, body=noted or body)
         try:
             reply = self._transport.request(

@@ -8,16 +8,19 @@ from functools import partial
 from pathlib import Path
 from typing import Annotated, Any
 
-from msgspec import Meta, Struct, structs
+from msgspec import Meta, Struct, structs, to_builtins
 
 from ebbtide.autoscale.registry import DEFAULT_POLICY
 from ebbtide.base.tomlfile import ConfigError, check_finite, from_table, read_toml
 from ebbtide.client.program import plan_program
+from ebbtide.client.transport import plain_value
 from ebbtide.client.upload import with_files
-from ebbtide.job import selection
+from ebbtide.job import packages, selection
 from ebbtide.job.api import Job, JobError
+from ebbtide.job.environment import submitted
 from ebbtide.job.loading import first_build
 from ebbtide.job.loading.program import PACKAGE_MARK, split_target
+from ebbtide.job.loading.project import outside_imports
 from ebbtide.job.params import pack, same
 from ebbtide.job.spec import MAX_RANKS, MAX_WORKERS, JobSpec, Limits, Variables
 from ebbtide.protocol import api
@@ -49,6 +52,7 @@ class JobConfig(Struct, frozen=True):
     include: list[str] = []  # further files to ship, within the folder of the target
     params: dict[str, Any] = {}
     policy_options: dict[str, float] = {}
+    env: dict[str, str | int | float] = {}  # variables to set over the submitter's own
 
 
 def load_job_config(target: str) -> JobConfig:
@@ -101,14 +105,21 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
 
     The job keeps those of `saved_params` that its class takes and that `config` does not set.
     """
-    config = _checked(from_table(structs.asdict(config), JobConfig))
+    options = to_builtins(structs.replace(config, params={}), enc_hook=plain_value)
+    config = _checked(from_table(options | {"params": config.params}, JobConfig))
+    given = {name: str(value) for name, value in config.env.items()}
+    try:
+        variables, remarks = submitted(given, is_program=bool(config.command))
+    except ValueError as error:
+        raise ConfigError(str(error)) from None
+    environment = api.Environment(variables, list(given), remarks=remarks)
     if config.command:
-        return _prepare_program(config, config.command)
+        return structs.replace(_prepare_program(config, config.command), environment=environment)
     if config.keep_iterating is not None and config.from_job is None:
         raise ConfigError("--keep-iterating and --result-only (`keep_iterating`) need --from (`from_job`)")
     params = (saved_params or {}) | check_params(config.params)
     chosen, built = first_build.build(
-        as_file(config.target), config.include, params, params.keys() - config.params.keys()
+        as_file(config.target), config.include, params, params.keys() - config.params.keys(), given
     )
     entry, blocks = chosen.entry, built.blocks
     shown, exact = pack({key: params[key] for key in built.params})
@@ -116,7 +127,9 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
     spec = structs.replace(spec, entry=entry, params=shown, exact_params=exact, variables=config.variables)
     if selection.runtime() == "processes":
         spec = _as_processes(spec)
-    return with_files(api.Submission(spec, b"", config.from_job, config.keep_iterating), chosen, built.inputs)
+    environment = structs.replace(environment, packages=packages.providing(outside_imports(chosen, built.seen)))
+    submission = api.Submission(spec, b"", config.from_job, config.keep_iterating, environment=environment)
+    return with_files(submission, chosen, built.inputs)
 
 
 def _as_processes(spec: JobSpec) -> JobSpec:

@@ -5,6 +5,7 @@ import http.client
 import io
 import logging
 import math
+import os
 import socket
 import ssl
 import time
@@ -15,9 +16,11 @@ from urllib.parse import quote, urlsplit
 
 import msgspec
 
+from ebbtide.base.tomlfile import ConfigError
+from ebbtide.base.users import user_name
 from ebbtide.client.access import Access
 from ebbtide.client.errors import ClientError, RefusedError, UnreachableError
-from ebbtide.protocol.api import KEY_HEADER, Health, Problem
+from ebbtide.protocol.api import KEY_HEADER, USER_HEADER, Health, Problem
 from ebbtide.transport.sockets import moved_bytes
 
 # A paused controller accepts connections and never answers, so the first try is short. A controller that is merely
@@ -144,6 +147,7 @@ class Transport:
             else http.client.HTTPConnection(url.netloc, timeout=timeout_s)
         )
         headers = {"Authorization": f"Bearer {self.access.token}", "Content-Type": "application/json"}
+        headers[USER_HEADER] = quote(user_name(), errors="replace")
         if key is not None:
             headers[KEY_HEADER] = key
         try:
@@ -204,3 +208,12 @@ def parse(reply: bytes, kind: type[T]) -> T:
         return msgspec.json.decode(reply, type=kind)
     except msgspec.DecodeError as error:
         raise ClientError(f"the controller's answer is not one that this version understands: {error}") from None
+
+
+def plain_value(value: Any) -> Any:
+    """Lets msgspec take NumPy's numbers, and paths, wherever it takes Python's own numbers and text."""
+    if isinstance(value, os.PathLike):
+        return os.fspath(value)
+    if getattr(value, "shape", None) == ():
+        return value.item()
+    raise ConfigError(f"an option cannot be {value!r:.60}, which is a {type(value).__name__}")

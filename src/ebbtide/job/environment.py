@@ -3,15 +3,12 @@
 Only names may appear in a message, never values.
 """
 
-import logging
 import os
 import re
 from collections.abc import Mapping
 
 from ebbtide.arithmetic.kernels import KERNEL_VARIABLES
 from ebbtide.job.process.environment import ENVIRONMENT
-
-log = logging.getLogger(__name__)
 
 MAX_ENVIRONMENT_BYTES = 256 << 10
 
@@ -40,8 +37,8 @@ _SECRET_VALUE = re.compile(
 _NOT_TEXT = re.compile("[\0\ud800-\udfff]")  # Python reads bytes that are not UTF-8 as surrogates
 
 
-def submitted(chosen: Mapping[str, str], is_program: bool = False) -> dict[str, str]:
-    """This process's variables that go with a job, and over them the `chosen` ones. A warning names those left out.
+def submitted(chosen: Mapping[str, str], is_program: bool = False) -> tuple[dict[str, str], list[str]]:
+    """This process's variables that go with a job, and over them the `chosen` ones; and remarks on those left out.
 
     Raises ValueError if the result cannot be a job's environment.
     """
@@ -58,13 +55,15 @@ def submitted(chosen: Mapping[str, str], is_program: bool = False) -> dict[str, 
         "the cluster sets them itself": [name for name, value in own.items() if fixed.get(name, value) != value],
         "they are not UTF-8": [name for name, value in own.items() if _NOT_TEXT.search(name + value)],
     }
-    for reason, names in left_out.items():
-        if names:
-            log.warning("Variables that the job does not get, as %s: %s", reason, ", ".join(sorted(names)))
+    remarks = [
+        f"Variables that the job does not get, as {reason}: {', '.join(sorted(names))}"
+        for reason, names in left_out.items()
+        if names
+    ]
     dropped = set(fixed).union(*left_out.values())
     environment = {name: value for name, value in {**own, **chosen}.items() if name not in dropped}
     check_environment(environment)
-    return environment
+    return environment, remarks
 
 
 def check_environment(environment: Mapping[str, str]) -> None:
@@ -100,7 +99,7 @@ def rank_environment(job: Mapping[str, str] | None) -> dict[str, str]:
 
 
 def _is_local(name: str) -> bool:
-    return bool(_OF_A_HOST.fullmatch(name) or _OF_A_SESSION.fullmatch(name))
+    return bool(_OF_A_HOST.fullmatch(name) or _OF_A_SESSION.fullmatch(name)) or name in KERNEL_VARIABLES
 
 
 def _looks_secret(name: str, value: str) -> bool:

@@ -2,7 +2,8 @@
 
 Every `/v1` route, and `/metrics`, wants `Authorization: Bearer TOKEN`. A failure answers with a `Problem`. Status 503
 means "not the leader, or not just now": try the next address. Every POST takes an `Idempotency-Key` header, and a
-repeated key takes no further effect. `{job}` is a job's id, or its name (the newest job of that name).
+repeated key takes no further effect. `{job}` is a job's id, or a name: that of the newest job that the
+`Ebbtide-User` owns. Without that header, the user is the one that the controller runs as.
 
     POST /v1/jobs                          Submission    -> JobStatus
     GET  /v1/jobs?state=A,B&limit=N&before=P             -> list[JobSummary]   the newest N before P, oldest first
@@ -27,13 +28,14 @@ repeated key takes no further effect. `{job}` is a job's id, or its name (the ne
     GET  /v1/storage?largest=N                           -> StoreUse
     GET  /v1/machines                                    -> list[MachineView]
     POST /v1/machines/{machine}/drain                    -> MachineView
+    GET  /v1/packages                                    -> list[dict[str, str]]  each set that machines have
     GET  /v1/pool                                        -> PoolLimits
     POST /v1/pool                          PoolChange    -> PoolLimits
     GET  /v1/cost?since=T&until=T&period=S               -> Cost
     GET  /v1/fleet                                       -> Fleet
     GET  /v1/fleet/series                                -> list[FleetSample]  a crash of the leader restarts it
     GET  /v1/handoff?wait=S&resize=1&phase=switching     -> HandoffView | null the next one to begin within S
-    POST /v1/teardown?wait=S&save=0                      -> Teardown           suspends jobs, releases machines
+    POST /v1/teardown?wait=S&save=0&close=1              -> Teardown           suspends jobs, releases machines
     GET  /metrics                                        -> Prometheus text, from standbys too
     GET  /health                                         -> Health             no token; 200 from standbys too
 
@@ -46,13 +48,14 @@ the cluster's `speed`, which is 1 outside replays); other durations are real sec
 import hashlib
 from typing import Literal, Self
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from ebbtide.job.printed import Printout
 from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol.control import Role
 
 KEY_HEADER = "Idempotency-Key"
+USER_HEADER = "Ebbtide-User"  # percent-encoded
 MAX_KEY_CHARS = 128
 MAX_CODE_BYTES = 32 << 20
 MAX_SPEC_BYTES = 64 << 10
@@ -76,6 +79,15 @@ class Problem(Struct, frozen=True):
     error: str
 
 
+class Environment(Struct, frozen=True):
+    """What a job takes from the host of its submitter. No answer of the API shows it."""
+
+    variables: dict[str, str] = {}
+    chosen: list[str] = []  # those that were given by name. A repeated submission must give them the same values
+    packages: dict[str, str] = {}  # the versions of the installed packages that the job imports
+    remarks: list[str] = []  # for the submitter, once the job is accepted: which variables were left out
+
+
 class Submission(Struct, frozen=True):
     """A request to run a job."""
 
@@ -85,6 +97,7 @@ class Submission(Struct, frozen=True):
     keep_iterating: bool | None = None  # with `from_job`; False computes only the result. See `Origin`
     upload: str | None = None  # holds the job's large files; see `ebbtide.protocol.data`
     from_as_given: str | None = None  # what the user wrote, if the client has looked that up to get `from_job`
+    environment: Environment = field(default_factory=Environment)
 
 
 class JobSummary(Struct, frozen=True, kw_only=True):
@@ -120,6 +133,7 @@ class JobSummary(Struct, frozen=True, kw_only=True):
     how_to_resume: str | None = None  # if it has failed, or is cancelled or suspended: what is saved, and the command
     exit_status: int | None = None  # of a program that has ended, as `mpiexec` gives it. Any but 0 fails the job
     unsavable: str | None = None  # while its ranks cannot be saved: why, and what a stop would lose
+    owner: str = ""  # who submitted it; empty if an earlier release took the submission
 
     @property
     def has_stopped(self) -> bool:
@@ -437,6 +451,7 @@ class Teardown(Struct, frozen=True):
     machines_left: list[str]  # empty once the cloud lists none and no launch is in doubt
     suspended: list[str] = []  # the jobs that this request stopped
     saving: list[str] = []  # jobs that have yet to save; no machine is released before they have
+    is_open: bool = False  # with `close`: some job has yet to stop, so the cluster still takes new work
 
 
 class Health(Struct, frozen=True):
@@ -448,6 +463,7 @@ class Health(Struct, frozen=True):
     pid: int
     warnings: list[str] = []  # what the operator must mend, such as a full disk
     came_up: list[str] = []  # if asked for: the `machine_digest` of each machine that has lately come up
+    link_version: int = 0  # of its links to other processes; 0 up to release 0.5.0
 
 
 def unanswered_launch(token: str) -> str:

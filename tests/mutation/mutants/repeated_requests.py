@@ -25,7 +25,7 @@ MUTANTS = [
         SEEDS,
         (
             COMMANDS,
-            "if job := self.vet(key, spec, code_checksum, start):",
+            "if job := self.vet(key, spec, code_checksum, start, environment):",
             "if (job := self.vet(key, spec, code_checksum, start)) and False:",
         ),
     ),

@@ -2,7 +2,7 @@
 
 submitted/<time>-<job>        the job's `Entry`
 id/<job>                      the job's position in the list, which is the `<time>-<job>` above
-name/<name>/<time>-<job>      no value: an index by name
+name/<name>/<time>-<job>      the job's owner: an index by name
 ended/<time>-<job>            the job's `Spending`
 size/<bytes>-<job>            no value: an index by stored size
 """
@@ -39,7 +39,9 @@ class Catalogue:
         view, name = query.view, query.name
         if name not in view.hidden and (entry := self._entry(view.root, name)):
             return entry
-        entry = next(self._entries(view, self._tree.scan(view.root, f"name/{name}/", backwards=True)), None)
+        rows = self._tree.scan(view.root, f"name/{name}/", backwards=True)
+        own = (row for row in rows if query.caller is None or query.caller.owns(row[1].decode()))
+        entry = next(self._entries(view, own), None)
         return entry if entry and entry.summary.submitted_at > query.submitted_after else None
 
     def by_submission(self, view: View, before: str = "~", *, backwards: bool = False) -> Iterator[Entry]:
@@ -166,7 +168,7 @@ def _rows_of(entry: Entry) -> dict[str, bytes]:
     return {
         f"submitted/{position}": encode(entry),
         f"id/{entry.id}": position.encode(),
-        f"name/{entry.summary.name}/{position}": b"",
+        f"name/{entry.summary.name}/{position}": entry.summary.owner.encode(),
         f"ended/{sortable(entry.ended_at)}-{entry.id}": encode(entry.spending),
         f"size/{sortable(entry.summary.stored_bytes or 0)}-{entry.id}": b"",
     }

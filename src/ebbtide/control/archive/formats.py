@@ -21,6 +21,7 @@ from collections.abc import Iterable, Mapping
 
 from msgspec import Struct, field, structs
 
+from ebbtide.control.core.callers import Caller
 from ebbtide.control.core.job_log import LogSnapshot
 from ebbtide.control.core.records import Record
 from ebbtide.protocol.api import JobSummary
@@ -155,3 +156,4 @@ class Query(Struct, frozen=True):
     name: str
     submitted_after: float
     view: View
+    caller: Caller | None = None  # the name means only this caller's jobs

@@ -35,6 +35,7 @@ from ebbtide.control.archive.formats import (
     View,
 )
 from ebbtide.control.core import records as stored
+from ebbtide.control.core.callers import OPERATOR, Caller
 from ebbtide.control.core.garbage import RETRY_S, GarbageCollector
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.outbox import Outbox
@@ -133,14 +134,14 @@ class Archiver:
         """The jobs that are only in the archive."""
         return View(self.record.root, frozenset([*self._jobs, *self._tombstones]))
 
-    def query(self, name: str, in_memory: Job | None) -> Query | None:
+    def query(self, name: str, in_memory: Job | None, caller: Caller = OPERATOR) -> Query | None:
         """The catalogue query for an id or a name. None if `in_memory`, the best match in memory, is the answer."""
         if self.record.root.page is None or name in self._jobs:
             return None
         if in_memory and in_memory.id not in self._shadowed and not _JOB_ID.fullmatch(name):
             return None
         after = in_memory.submitted.submitted_at if in_memory else -math.inf
-        return Query(name, after, View(self.record.root, frozenset(self._tombstones)))
+        return Query(name, after, View(self.record.root, frozenset(self._tombstones)), caller)
 
     def still_holds(self, asked: Query | None, found: Entry | None, now_asked: Query | None) -> bool:
         """Whether the answer to an earlier query is also the answer to the present one."""

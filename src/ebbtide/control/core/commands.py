@@ -16,15 +16,18 @@ from msgspec import structs
 from ebbtide.autoscale.registry import make_policy
 from ebbtide.control.archive.formats import Entry
 from ebbtide.control.core import summaries, views
+from ebbtide.control.core.callers import NO_OWNER, OPERATOR, Caller
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.keys import SUBMIT
 from ebbtide.control.core.records import CLUSTER, KeyRecord, SpecRecord, Start
+from ebbtide.job.environment import check_environment
 from ebbtide.job.params import same_params
 from ebbtide.job.spec import MAX_BLOCKS, MAX_WORKERS, CheckpointRef, JobSpec, Limits
 from ebbtide.protocol.api import (
     DIFFERENT_JOB,
     MAX_SPEC_BYTES,
+    Environment,
     JobStatus,
     LimitsChange,
     MachineView,
@@ -40,6 +43,7 @@ _EXACT_TIMES = 8  # the exact form of a parameter may take so many times the byt
 MAX_NAME_CHARS = 100
 _LIMITS_ON_USE = ("max_time_s", "max_cost")
 _NO_CHANGE = Resume()
+_EMPTY = Environment()
 _DRAINED = "an operator asked for it"
 _RECORDED_CHARS = 500
 _MAX_UNCOMMITTED = 24  # writes for one job, so that they always fit one atomic step
@@ -89,24 +93,28 @@ _RECORDED = {kind.status: kind for kind in (InvalidError, UnknownError, Conflict
 class Commands:
     """Checks each request, and passes it to the job or the machines. A request that is refused raises `Refusal`."""
 
-    def __init__(self, core: Controller) -> None:
-        self._core = core
+    def __init__(self, core: Controller, caller: Caller = OPERATOR) -> None:
+        self._core, self._caller = core, caller
 
     def find(self, name: str) -> Job:
-        """The job with this id, or else the newest with this name."""
+        """The job with this id, or else the caller's newest with this name."""
         jobs = self._core.jobs
         named = (job for job in reversed(jobs.values()) if job.spec.name == name)
-        job = jobs.get(name) or max(named, key=lambda job: job.submitted.submitted_at, default=None)
+        own = (job for job in named if self._caller.owns(job.submitted.owner))
+        job = jobs.get(name) or max(own, key=lambda job: job.submitted.submitted_at, default=None)
         if job is None:
-            raise UnknownError(f"there is no job with the id or name {name!r}")
+            raise UnknownError(f"there is no job with the id or name {name!r}; a name finds only your own jobs")
         return job
 
-    def vet(self, key: str, spec: JobSpec, code_checksum: str, start: Start | None = None) -> Job | None:
+    def vet(
+        self, key: str, spec: JobSpec, code_checksum: str, start: Start | None = None, environment: Environment = _EMPTY
+    ) -> Job | None:
         """Checks a submission before its code is stored. Returns the job, if this key has already made one."""
         core = self._core
         if job := core.jobs.get(job_id(key)):
             known = job.submitted
             same = (known.key, _as_json(known.spec), known.code_checksum) == (key, _as_json(spec), code_checksum)
+            same = same and self._may_repeat(known.owner) and _chooses_alike(known.environment, environment)
             if not (same and same_params(known.spec, spec) and _starts_alike(known, start)):
                 raise ConflictError(f"the key {key!r} {DIFFERENT_JOB}, {job.id}")
             return job
@@ -119,6 +127,7 @@ class Commands:
                 f"the key {key!r} has made a job before, which may be among the {core.archiver.warning}"
             )
         _check_spec(spec)
+        _check_environment(environment)
         self._check_fits(spec.limits.workers)
         self._check_room_for_a_job()
         return None
@@ -143,6 +152,7 @@ class Commands:
         source: Job | None = None,
         origin: CheckpointRef | None = None,
         start: Start | None = None,
+        environment: Environment = _EMPTY,
     ) -> Job:
         """The code must already be stored. The job takes its incarnation from `upload`.
 
@@ -151,8 +161,9 @@ class Commands:
         core = self._core
         from_job = source.id if source else None
         start = start or (Start(source.id, source.id) if source else None)
-        if job := self.vet(key, spec, code_checksum, start):
+        if job := self.vet(key, spec, code_checksum, start, environment):
             return job
+        self._check_open(now)
         if upload is not None and not core.uploads.is_open(upload):
             raise BusyError("the upload of the job's code was given up")
         with core.outbox.all_or_nothing():
@@ -162,6 +173,7 @@ class Commands:
             submitted = SpecRecord(
                 key, spec, code_checksum, now, upload, from_job, origin, incarnation, start, former, same_code
             )
+            submitted.owner, submitted.environment = self._caller.name, environment
             core.machines.reopen()
             job = core.add_job(job_id(key), submitted, source.record.arithmetic if source else "")
             core.keys.reserve(now, key, job)
@@ -237,6 +249,7 @@ class Commands:
             limits = _changed_limits(job, LimitsChange(max_time_s=change.max_time_s, max_cost=change.max_cost))
             if limit := job.limit_reached(now, limits):
                 raise ConflictError(f"job {job.id} has reached {limit}; give a higher limit, or 0 for none")
+            self._check_open(now)
             with self._carrying_out(key, record, job):
                 job.resume(now, limits, change.new_arithmetic)
                 self._core.machines.reopen()
@@ -303,6 +316,7 @@ class Commands:
                 raise InvalidError(f"max_machines must be from 0 to {MAX_MACHINES}, not {cap}")
             if floor < 0 or (change.spare_machines is not None and floor > cap):
                 raise InvalidError(f"spare_machines must be from 0 to max_machines ({cap}), not {floor}")
+            self._check_open(now)
             with core.outbox.all_or_nothing():
                 core.machines.reopen()
                 core.machines.set_limits(change.max_machines, change.spare_machines)
@@ -335,6 +349,21 @@ class Commands:
         answer = self._once(now, key, action, carry_out).answer
         return msgspec.msgpack.decode(answer, type=list[str]) if answer else []
 
+    def close(self, until: float) -> bool:
+        """Refuses new work for a while, if every job has stopped. It would lose its machines with the controllers."""
+        if any(job.record.state != "suspended" for job in self._core.active.values()):
+            return False
+        self._core.machines.closed_until = until
+        return True
+
+    def _check_open(self, now: float) -> None:
+        if now < self._core.machines.closed_until:
+            raise ConflictError("the cluster is being taken down; try again after the next `ebbtide up`")
+
+    def _may_repeat(self, owner: str) -> bool:
+        """Whether a known key can be the caller's own. Two people may choose the same one for different jobs."""
+        return owner in (NO_OWNER, self._caller.name)
+
     def _once(self, now: float, key: str, action: str, carry_out: Callable[[KeyRecord], None]) -> KeyRecord:
         """Gives a request its one outcome. `carry_out` either adds the record with its effect, or raises a refusal.
 
@@ -346,10 +375,12 @@ class Commands:
             raise _reused(key, SUBMIT)
         if record is None:
             try:
-                carry_out(record := KeyRecord(action, now))
+                carry_out(record := KeyRecord(action, now, owner=self._caller.name))
             except (InvalidError, UnknownError, ConflictError) as refusal:
                 core.keys.add(key, KeyRecord(action, now, refusal=_abridged(str(refusal)), status=refusal.status))
                 raise
+        elif not self._may_repeat(record.owner):
+            raise _reused(key, f"one of {record.owner}'s")
         elif record.action != action:
             raise _reused(key, record.action)
         else:
@@ -438,6 +469,21 @@ def _starts_alike(known: SpecRecord, start: Start | None) -> bool:
     first = known.start or Start(known.from_job, known.spec.name)  # a job usually has the name of its source
     same_mode = start.keep_iterating in (first.keep_iterating, not known.origin.stopped)
     return same_mode and (start.job == known.from_job or start.as_given == first.as_given)
+
+
+def _chooses_alike(known: Environment | None, again: Environment) -> bool:
+    """The other variables may differ, since a submission may be repeated from another shell."""
+    first = known or _EMPTY
+    return all(first.variables.get(name) == again.variables.get(name) for name in (*first.chosen, *again.chosen))
+
+
+def _check_environment(environment: Environment) -> None:
+    try:
+        check_environment(environment.variables)
+    except ValueError as error:
+        raise InvalidError(str(error)) from None
+    if len(msgspec.msgpack.encode([environment.chosen, environment.packages, environment.remarks])) > MAX_SPEC_BYTES:
+        raise InvalidError(f"the names of a job's packages and variables may take {MAX_SPEC_BYTES} bytes")
 
 
 def _reused(key: str, action: str) -> ConflictError:

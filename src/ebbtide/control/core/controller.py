@@ -21,6 +21,7 @@ import math
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from functools import partial
 
 from ebbtide.base.job_ids import plain_id
 from ebbtide.base.work import Work, finish
@@ -36,6 +37,7 @@ from ebbtide.control.core.given_up import GivenUpSearch
 from ebbtide.control.core.job import Job, JobContext
 from ebbtide.control.core.job_log import JobLog
 from ebbtide.control.core.keys import Keys
+from ebbtide.control.core.machine_packages import MachinePackages
 from ebbtide.control.core.machines import Machines
 from ebbtide.control.core.outages import PULSE_S, Outages
 from ebbtide.control.core.outbox import PULSE, Adopt, Batch, Discard, Outbox, StoreRequest
@@ -131,6 +133,7 @@ class Controller:
         self.storage = Storage(outbox, self.jobs, self.active)
         self._store_room = StoreRoom(self.active)
         self._given_up = GivenUpSearch(outbox, self.active)
+        self.packages = MachinePackages()
         self.archiver = Archiver(
             outbox, loaded, stem, self.jobs, self.storage, self._describe, self._load, self.jobs.pop
         )
@@ -473,6 +476,9 @@ class Controller:
                     self._lose_task(now, job, status.task, status.ended, status.blame)
         if ran_tasks and not report.tasks:
             self.planner.request_pass()
+        if report.packages is not None:
+            self.packages.reported(machine, report.packages, self.agents.known)
+        self.packages.compare(now, machine, report.launch_specs, partial(_by_full_id, self.jobs))
         for chunk in () if self._logs_saved else report.logs:
             if job := _by_full_id(self.jobs, chunk.job):
                 job.log.printed(now, machine, report.incarnation, chunk)

@@ -124,6 +124,10 @@ class JobLog:
         self.append(now, None, f"{message}\n")
         self._save_notes()
 
+    def event_once(self, now: float, kind: str, message: str) -> None:
+        if not any(decision.message == message[:_MESSAGE_CHARS] for decision in self._notes.decisions):
+            self.event(now, kind, message)
+
     def sample_due(self, now: float, speed: float, work_s: float) -> bool:
         self._work_s.append(work_s)
         return not self._last_sample_has_workers or self._series.series.due(now, speed)

@@ -47,6 +47,7 @@ class Machines:
         own = {key: value for key, value in records.items() if key.startswith(PREFIX)}
         self.ledger = Ledger(self._settings(), now * speed, stem, own)
         self.needs_step = True  # the ledger may have something to write or to call
+        self.closed_until = -math.inf  # `down` is about to stop the controllers, so no new work is taken
         self._listed_at = -math.inf
         self._awaited: dict[str, float] = {}  # since when each of these machines would have been released
         self._busy_at = now

@@ -30,9 +30,20 @@ import msgspec
 from msgspec import Struct
 
 from ebbtide.base.job_ids import full_id
+from ebbtide.control.core.callers import NO_OWNER
 from ebbtide.control.core.time_series import TimeSeries
 from ebbtide.job.spec import CheckpointRef, JobSpec, Limits
-from ebbtide.protocol.api import Decision, FleetSample, JobState, LogLine, Resize, Sample, ScaleStatus, StopCause
+from ebbtide.protocol.api import (
+    Decision,
+    Environment,
+    FleetSample,
+    JobState,
+    LogLine,
+    Resize,
+    Sample,
+    ScaleStatus,
+    StopCause,
+)
 from ebbtide.protocol.control import Assignment, Blame, Role
 
 FORMAT = 3  # earlier formats lack some fields, and are read with their defaults
@@ -73,6 +84,8 @@ class SpecRecord(Record):
     start: Start | None = None  # with `from_job`, except in format 1
     from_spec: JobSpec | None = None  # that of `from_job`, if its parameters differ
     has_same_code: bool = False  # as `from_job`
+    owner: str = NO_OWNER
+    environment: Environment | None = None  # None up to release 0.5.0
 
 
 class UploadRecord(Record):
@@ -233,6 +246,7 @@ class KeyRecord(Record):
     status: int = 409  # of the refusal
     incarnation: str = ""  # of `job`
     answer: bytes = b""  # as MessagePack, for a repeat that comes once its job or machine is gone
+    owner: str = NO_OWNER  # who made the request
 
 
 class BillRecord(Record):

@@ -61,6 +61,7 @@ class BlockRuntime:
             job.submitted.from_spec,
             job.submitted.has_same_code,
             shared=job.context.shared,
+            environment=job.submitted.environment.variables if job.submitted.environment else None,
         )
 
     def directives(self) -> dict[int, Directive]:

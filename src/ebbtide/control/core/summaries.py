@@ -17,6 +17,7 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
     summary = api.JobSummary(
         id=job.id,
         name=job.spec.name,
+        owner=job.submitted.owner,
         state=record.state,
         reason=_reason(job),
         policy=job.spec.policy,

@@ -9,21 +9,32 @@ from concurrent.futures import Executor
 from dataclasses import dataclass
 from functools import partial
 from typing import TypeVar
+from urllib.parse import unquote
 
 import msgspec
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from msgspec import Struct, structs
 
+from ebbtide.base.users import user_name
 from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.archive.formats import Entry, Query, View
 from ebbtide.control.core import views
 from ebbtide.control.core.archiver import Restored
-from ebbtide.control.core.commands import BusyError, ConflictError, InvalidError, Refusal, UnknownError
+from ebbtide.control.core.callers import Caller
+from ebbtide.control.core.commands import (
+    MAX_NAME_CHARS,
+    BusyError,
+    Commands,
+    ConflictError,
+    InvalidError,
+    Refusal,
+    UnknownError,
+)
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
 from ebbtide.control.shell.leader import LeaderTerm
-from ebbtide.protocol.api import KEY_HEADER, MAX_KEY_CHARS, MAX_WAIT_S, JobStatus
+from ebbtide.protocol.api import KEY_HEADER, MAX_KEY_CHARS, MAX_WAIT_S, USER_HEADER, JobStatus
 from ebbtide.store.blobs import BlobsError, MissingBlobError, StoreFullError
 from ebbtide.store.redundancy import DamagedError
 
@@ -69,13 +80,24 @@ class Call:
         return self.leader.now()
 
     @property
+    def caller(self) -> Caller:
+        name = unquote(self.request.headers.get(USER_HEADER, "")) or user_name()
+        if len(name) > MAX_NAME_CHARS or not name.isprintable():
+            raise InvalidError(f"a user's name is 1 to {MAX_NAME_CHARS} printable characters, unlike {name!a:.200}")
+        return Caller(name, is_operator=name == user_name())
+
+    @property
+    def commands(self) -> Commands:
+        return Commands(self.core, self.caller)
+
+    @property
     def name(self) -> str:
         return self.request.match_info["job"]
 
     @property
     def job(self) -> Job:
         """The job in the path. If it is archived this is a temporary copy, which must not be changed."""
-        return self.found or self.leader.commands.find(self.name)
+        return self.found or self.commands.find(self.name)
 
     @property
     def key(self) -> str:
@@ -117,8 +139,8 @@ class Call:
     async def find(self, name: str) -> Job:
         """Finds a job by id or name, for reading only. An archived job stays in the archive."""
         if self._query(name) is None:
-            return self.leader.commands.find(name)
-        return await self.apply([name], lambda _: self.leader.commands.find(name))
+            return self.commands.find(name)
+        return await self.apply([name], lambda _: self.commands.find(name))
 
     async def apply(self, names: Sequence[str], change: Callable[[float], T]) -> T:
         """Like `LeaderTerm.apply`, but any archived job among `names` is loaded into the core for the change."""
@@ -195,10 +217,10 @@ class Call:
 
     def _query(self, name: str) -> Query | None:
         try:
-            in_memory = self.leader.commands.find(name)
+            in_memory = self.commands.find(name)
         except UnknownError:
             in_memory = None
-        return self.core.archiver.query(name, in_memory)
+        return self.core.archiver.query(name, in_memory, self.caller)
 
 
 def decode_body(data: bytes, kind: type[T]) -> T:

@@ -23,6 +23,7 @@ from ebbtide.control.shell.leader import LeaderTerm
 from ebbtide.control.shell.routes import ROUTES, Route
 from ebbtide.control.shell.slicing import in_slices
 from ebbtide.protocol import api
+from ebbtide.transport import handshake
 from ebbtide.web import routes as page
 
 _Handle = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
@@ -56,7 +57,8 @@ def application(
         number = leader.core.outbox.leader if leader else None
         machines = leader.core.machines.lately_up(leader.now()) if leader and "machines" in request.query else []
         came_up = list(map(api.machine_digest, machines))
-        return _json(api.Health(settings.name, leader is not None, number, os.getpid(), health.warnings, came_up))
+        facts = os.getpid(), health.warnings, came_up, handshake.VERSION
+        return _json(api.Health(settings.name, leader is not None, number, *facts))
 
     async def get_metrics(request: web.Request) -> web.Response:
         leader = current_leader()

@@ -20,7 +20,7 @@ from weakref import WeakValueDictionary
 from ebbtide.base.work import Work
 from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.core import views
-from ebbtide.control.core.commands import BusyError, Commands
+from ebbtide.control.core.commands import BusyError
 from ebbtide.control.core.controller import Controller, Setup
 from ebbtide.control.core.failure_detector import TICK_S
 from ebbtide.control.core.outages import PULSE_S
@@ -67,7 +67,6 @@ class LeaderTerm:
             resources.authority.issue, settings.blobs, settings.pool, settings.tuning, settings.speed, shared=shared
         )
         self.core = Controller(setup, leadership.number, secrets.token_hex(6), records, self.now())
-        self.commands = Commands(self.core)
         self.catalogue = Catalogue(resources.blobs)
         self.scans = ThreadPoolExecutor(_SCANS_AT_ONCE, "catalogue")
         self.copies = ThreadPoolExecutor(_COPIES_AT_ONCE, "origin")

@@ -30,7 +30,11 @@ class BuildReport(Struct, frozen=True):
 
 
 def build(
-    target: str, include: Iterable[str], params: Mapping[str, Any], optional: Iterable[str] = ()
+    target: str,
+    include: Iterable[str],
+    params: Mapping[str, Any],
+    optional: Iterable[str] = (),
+    variables: Mapping[str, str] = {},
 ) -> tuple[Plan, BuildReport]:
     """Returns the files to ship, those that only the build revealed included. See `Program.build` for the rest."""
     include = list(include)
@@ -40,6 +44,7 @@ def build(
     built = fresh.call(
         partial(_build_here, first.root, first.entry, dict(params), set(optional), unshipped),
         re.escape(str(first.root)),
+        variables=variables,
     )
     return plan(target, include, built.seen), built
 
@@ -69,5 +74,6 @@ def _build_here(
         for name, module in sys.modules.copy().items()
         if name not in modules_before and any(lies_in(module, home) for home in homes)
     }
-    seen = SeenImports(sorted(modules), [str(folder) for folder in folders])
+    installed = {name.partition(".")[0] for name in sys.modules.copy().keys() - modules_before} - modules
+    seen = SeenImports(sorted(modules), [str(folder) for folder in folders], sorted(installed))
     return BuildReport(job.blocks, list(program.params), seen, list(files.opened), job.state_only is True)

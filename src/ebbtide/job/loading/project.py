@@ -3,6 +3,7 @@
 import ast
 import os
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
@@ -20,6 +21,7 @@ class SeenImports(Struct, frozen=True):
 
     modules: list[str] = []  # top-level names
     folders: list[str] = []  # that the job added to `sys.path`
+    installed: list[str] = []  # the top-level names that it imported from elsewhere
 
 
 @dataclass(frozen=True)
@@ -64,6 +66,16 @@ def plan(target: str, include: Iterable[str | os.PathLike[str]] = (), seen: Seen
     if package_root:
         entry = "/".join([*package_root.relative_to(root).parts, ".", str(main.relative_to(package_root))])
     return Plan(root, main, f"{entry}:{name}", sorted(files), sum(file.stat().st_size for file in files))
+
+
+def outside_imports(chosen: Plan, seen: SeenImports) -> set[str]:
+    """The top-level modules that the job imports, in its build or later, and that are not shipped with it."""
+    named: set[str] = set()
+    for file in chosen.files:
+        with suppress(SyntaxError, ValueError, OSError):
+            named.update(_read_needs(file).modules if file.suffix == ".py" else ())
+    shipped = {part.partition(".")[0] for file in chosen.files for part in file.relative_to(chosen.root).parts}
+    return {*seen.installed, *({module.partition(".")[0] for module in named} - shipped)}
 
 
 def _read_needs(file: Path) -> _Needs:
@@ -140,7 +152,7 @@ def _gather(main: Path, package_root: Path | None, patterns: list[str], seen: Se
         chosen |= files
         for file in files:
             try:
-                needs = _read_needs(file) if file.suffix == ".py" else _Needs()
+                needs = _read_needs(file) if file.suffix == ".py" and file.is_file() else _Needs()
             except (SyntaxError, ValueError):  # if the job imports this file, Python reports the mistake
                 continue
             modules += needs.modules
@@ -170,12 +182,11 @@ def _match(pattern: str, folders: Sequence[Path], home: Path, private: ClusterFi
 
 
 def _files(path: Path, private: ClusterFiles) -> Iterator[Path]:
-    """The file itself, or the files in a folder, less caches and hidden ones. A cluster's files are always left out."""
+    """The file itself, or the files and empty folders in a folder, less caches, hidden ones and a cluster's files."""
     if path in private:
         return
     if path.is_file():
         yield path
     elif path.is_dir():
-        for child in path.iterdir():
-            if not child.name.startswith(".") and child.name != "__pycache__":
-                yield from _files(child, private)
+        shown = (child for child in path.iterdir() if not child.name.startswith(".") and child.name != "__pycache__")
+        yield from [file for child in shown for file in _files(child, private)] or [path]

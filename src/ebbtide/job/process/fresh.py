@@ -12,7 +12,7 @@ import socket
 import subprocess
 import sys
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from os import _exit as exit_at_once  # `crashes.record_in` wraps `os._exit`
 from typing import NoReturn, TypeVar
 
@@ -29,11 +29,16 @@ Progress = Callable[[int], None]
 _NESTED = "EBBTIDE_IN_FRESH_PROCESS"
 
 
-def call(function: Callable[[Progress], T], code_folder: str, progress: Progress | None = None) -> T:
+def call(
+    function: Callable[[Progress], T],
+    code_folder: str,
+    progress: Progress | None = None,
+    variables: Mapping[str, str] = {},
+) -> T:
     """Returns what `function`, which must be picklable, returns. A JobError or a crash there is a JobError here.
 
     `code_folder` is a regular expression for the folder of the job's files. `function` is given a callable, and
-    each number that it passes to that callable reaches `progress`.
+    each number that it passes to that callable reaches `progress`. `variables` are added to its environment.
     """
     if _NESTED in os.environ:
         raise JobError('importing the job\'s file submits a job; put that under `if __name__ == "__main__":`')
@@ -42,7 +47,7 @@ def call(function: Callable[[Progress], T], code_folder: str, progress: Progress
         # The request and the answer follow each other in one file, whose position the two processes share.
         answer_start = exchange.write(pickle.dumps(function))
         exchange.seek(0)
-        status = _run(exchange.fileno(), record.file, progress)
+        status = _run(exchange.fileno(), record.file, progress, variables)
         exchange.seek(answer_start)
         if not (answer := exchange.read()):
             raise JobError(f"the job's process ended, {crashes.describe(status)}{record.describe()}")
@@ -53,7 +58,7 @@ def call(function: Callable[[Progress], T], code_folder: str, progress: Progress
     return result
 
 
-def _run(exchange: int, record: int, progress: Progress | None) -> int:
+def _run(exchange: int, record: int, progress: Progress | None, variables: Mapping[str, str]) -> int:
     """Returns the wait status of the job's process, once all that it started has ended too."""
     ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     files = (theirs.fileno(), exchange, record)
@@ -62,7 +67,7 @@ def _run(exchange: int, record: int, progress: Progress | None) -> int:
             [sys.executable, "-P", "-m", __name__, *map(str, files)],
             stdin=subprocess.DEVNULL,
             stdout=2,  # what the job prints must not mix with what scripts read
-            env=os.environ | ENVIRONMENT | {_NESTED: "1"},
+            env=os.environ | variables | ENVIRONMENT | {_NESTED: "1"},
             pass_fds=files,
         )
     with process, ours:

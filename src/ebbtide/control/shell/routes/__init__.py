@@ -31,6 +31,7 @@ ROUTES: list[tuple[str, str, Route]] = [
     ("POST", f"{_JOB}/delete", jobs.delete),
     ("GET", "/machines", cluster.machines),
     ("POST", "/machines/{machine}/drain", cluster.drain),
+    ("GET", "/packages", cluster.packages),
     ("GET", "/pool", cluster.pool),
     ("POST", "/pool", cluster.change_pool),
     ("GET", "/cost", listings.cost),

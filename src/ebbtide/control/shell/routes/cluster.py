@@ -6,8 +6,10 @@ from ebbtide.control.core import views
 from ebbtide.control.core.commands import InvalidError
 from ebbtide.control.shell.call import Call
 from ebbtide.control.shell.slicing import in_slices
+from ebbtide.job.packages import Packages, installed
 from ebbtide.protocol import api
 
+_CLOSED_S = 30.0  # enough for `down` to stop the controllers. If it is cut short, the cluster then takes work again
 _JOB_LIST_BYTES = 1 << 20
 
 
@@ -17,7 +19,12 @@ async def machines(call: Call) -> list[api.MachineView]:
 
 async def drain(call: Call) -> api.MachineView:
     key, machine = call.key, call.request.match_info["machine"]
-    return await call.leader.apply(lambda now: call.leader.commands.drain(now, key, machine))
+    return await call.leader.apply(lambda now: call.commands.drain(now, key, machine))
+
+
+async def packages(call: Call) -> list[Packages]:
+    """Until this leader has heard of a machine, its own host stands for them."""
+    return call.core.packages.kinds() or [await asyncio.to_thread(installed)]
 
 
 async def pool(call: Call) -> api.PoolLimits:
@@ -26,7 +33,7 @@ async def pool(call: Call) -> api.PoolLimits:
 
 async def change_pool(call: Call) -> api.PoolLimits:
     key, change = call.key, await call.body(api.PoolChange)
-    await call.leader.apply(lambda now: call.leader.commands.change_pool(now, key, change))
+    await call.leader.apply(lambda now: call.commands.change_pool(now, key, change))
     return call.core.machines.limits
 
 
@@ -54,9 +61,10 @@ async def teardown(call: Call) -> api.Teardown:
     deadline = call.now + call.wait_s
     key, save = call.key, bool(call.number("save", 1))
     unsaved = set(await call.body(list[str], _JOB_LIST_BYTES) if call.request.body_exists else ())
-    suspended = await call.leader.apply(lambda now: call.leader.commands.tear_down(now, key, save, unsaved))
+    suspended = await call.leader.apply(lambda now: call.commands.tear_down(now, key, save, unsaved))
+    is_open = bool(call.number("close", 0)) and not call.commands.close(deadline + _CLOSED_S)
     while views.machines_left(call.core) and call.now < deadline:
         await call.leader.committed()
         await asyncio.sleep(0.05)
     saving = [job.id for job in call.core.active.values() if job.has_tasks]
-    return api.Teardown([], views.machines_left(call.core), suspended, saving)
+    return api.Teardown([], views.machines_left(call.core), suspended, saving, is_open)

@@ -61,7 +61,7 @@ async def tasks(call: Call) -> list[api.TaskView]:
 
 async def scale(call: Call) -> api.ScaleStatus:
     key, wait_s, body = call.key, call.wait_s, await call.body(api.Scale)
-    await _apply(call, lambda now: call.leader.commands.scale(now, key, call.name, body.workers))
+    await _apply(call, lambda now: call.commands.scale(now, key, call.name, body.workers))
     return await _scale_status(call, key, wait_s)
 
 
@@ -71,17 +71,17 @@ async def scale_status(call: Call) -> api.ScaleStatus:
 
 async def limits(call: Call) -> api.JobStatus:
     key, change = call.key, await call.body(api.LimitsChange)
-    return await _changed(call, lambda now: call.leader.commands.change_limits(now, key, call.name, change))
+    return await _changed(call, lambda now: call.commands.change_limits(now, key, call.name, change))
 
 
 async def resume(call: Call) -> api.JobStatus:
     key, change = call.key, await call.body(api.Resume) if call.request.body_exists else api.Resume()
-    return await _changed(call, lambda now: call.leader.commands.resume(now, key, call.name, change))
+    return await _changed(call, lambda now: call.commands.resume(now, key, call.name, change))
 
 
 async def cancel(call: Call) -> api.JobStatus:
     try:
-        job = await _apply(call, lambda now: call.leader.commands.cancel(now, call.key, call.name))
+        job = await _apply(call, lambda now: call.commands.cancel(now, call.key, call.name))
     except DeletedError as deleted:
         return deleted.answer
     await call.leader.until(job.id, lambda: job.record.stop_cause != "cancel", api.CANCEL_S + _CANCEL_MARGIN_S)
@@ -89,16 +89,16 @@ async def cancel(call: Call) -> api.JobStatus:
 
 
 async def unpin(call: Call) -> api.JobStatus:
-    return await _changed(call, lambda now: call.leader.commands.unpin(now, call.key, call.name))
+    return await _changed(call, lambda now: call.commands.unpin(now, call.key, call.name))
 
 
 async def suspend(call: Call) -> api.JobStatus:
-    return await _changed(call, lambda now: call.leader.commands.suspend(now, call.key, call.name))
+    return await _changed(call, lambda now: call.commands.suspend(now, call.key, call.name))
 
 
 async def delete(call: Call) -> api.Deletion:
     """Reads only the job's catalogue entry, so that a job whose own objects are damaged can still be deleted."""
-    key, wait_s, commands, retention = call.key, call.wait_s, call.leader.commands, call.core.retention
+    key, wait_s, commands, retention = call.key, call.wait_s, call.commands, call.core.retention
     job = await call.resolve([call.name], lambda now, found: commands.delete(now, key, call.name, *found.values()))
     await call.leader.until(
         job, lambda: not retention.has_objects(job) or bool(retention.erasures.denial), wait_s, every_s=1.0

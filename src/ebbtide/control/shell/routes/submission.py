@@ -44,7 +44,7 @@ async def submit(call: Call) -> api.JobStatus:
 
 
 async def _submit(call: Call, id: str, submission: api.Submission) -> api.JobStatus:
-    key, commands, spec = call.key, call.leader.commands, submission.spec
+    key, commands, spec = call.key, call.commands, submission.spec
     checksum, start = values.checksum([submission.code]), None
     if (named := submission.from_job) is not None:
         start = records.Start(named, submission.from_as_given or named, submission.keep_iterating)
@@ -52,7 +52,7 @@ async def _submit(call: Call, id: str, submission: api.Submission) -> api.JobSta
             raise UnknownError(f"there is no job with the id or name {start.as_given!r:.200}")
 
     def vet(now: float) -> api.JobStatus | None:
-        job = commands.vet(key, spec, checksum, start)
+        job = commands.vet(key, spec, checksum, start, submission.environment)
         if job and submission.upload:
             call.core.uploads.abandon(submission.upload)  # which does nothing if it is the job's own
         return call.status(job) if job else None
@@ -70,12 +70,18 @@ async def _submit(call: Call, id: str, submission: api.Submission) -> api.JobSta
     origin, damage = await _copy_origin(call, submission, source, owner, upload) if source else (None, None)
 
     def add(now: float) -> api.JobStatus:
-        job = commands.submit(now, key, spec, checksum, upload, source, origin, start)
+        job = commands.submit(now, key, spec, checksum, upload, source, origin, start, submission.environment)
+        if source and (names := _changed_variables(source.submitted.environment, submission.environment)):
+            job.log.event(now, "start", f"these variables differ from those of {source.id}: {', '.join(names):.2000}")
         if damage:
             job.log.event(now, "start", f"it starts from an older checkpoint, since the newest is damaged: {damage}")
         return call.status(job)
 
     return await call.apply([id], add)
+
+
+def _changed_variables(old: api.Environment | None, new: api.Environment) -> list[str]:
+    return sorted({name for name, _ in old.variables.items() ^ new.variables.items()}) if old else []
 
 
 async def begin_upload(call: Call) -> Upload:
@@ -87,7 +93,7 @@ async def begin_upload(call: Call) -> Upload:
     job, request = job_id(call.key), await call.body(UploadRequest, 16 * api.MAX_SPEC_BYTES)
 
     def is_new(_: float) -> bool:
-        return job not in call.core.jobs and not call.leader.commands.vet(call.key, request.spec, "")
+        return job not in call.core.jobs and not call.commands.vet(call.key, request.spec, "")
 
     def must_wait(now: float) -> bool:
         return job in call.core.jobs or (now < waits_until and call.core.uploads.is_under_way(now, job))

@@ -1,0 +1,48 @@
+"""Compares the installed packages that a job uses with those of the machines that will run it."""
+
+import importlib.metadata
+import os
+import re
+import sys
+from collections.abc import Collection, Mapping
+from contextlib import suppress
+from pathlib import Path
+
+Packages = dict[str, str]  # versions, by name
+
+# Reading the folders' names takes a millisecond, and their contents a hundred times as long.
+_METADATA_FOLDER = re.compile(r"([^-]+)-([^-]+?)(-py.*)?\.(dist|egg)-info")
+
+
+def installed() -> Packages:
+    return {name: version for name, (version, _) in _metadata_folders().items()}
+
+
+def providing(modules: Collection[str]) -> Packages:
+    """The installed packages that hold any of these top-level modules."""
+    wanted = set(modules) - {"ebbtide"}
+    return {name: version for name, (version, folder) in _metadata_folders().items() if wanted & _modules(name, folder)}
+
+
+def differences(used: Mapping[str, str], there: Mapping[str, str]) -> str:
+    return "; ".join(
+        f"{name} is {there[name]}, not {version}" if name in there else f"{name} is missing"
+        for name, version in sorted(used.items())
+        if there.get(name) != version
+    )
+
+
+def _metadata_folders() -> dict[str, tuple[str, Path]]:
+    found: dict[str, tuple[str, Path]] = {}
+    for folder in filter(None, sys.path):
+        with suppress(OSError):
+            for match in filter(None, map(_METADATA_FOLDER.fullmatch, os.listdir(folder))):
+                found.setdefault(re.sub(r"[_.]+", "-", match[1]).lower(), (match[2], Path(folder, match[0])))
+    return found
+
+
+def _modules(name: str, metadata: Path) -> set[str]:
+    """An editable package, or one of Debian's, may not list its files. Its own name is then the best that is known."""
+    package = importlib.metadata.PathDistribution(metadata)
+    listed = re.findall(r"^(\w+)[/.][^,]*(?:py|so),", package.read_text("RECORD") or "", re.MULTILINE)
+    return {name.replace("-", "_"), *listed, *(package.read_text("top_level.txt") or "").split()}
