@@ -156,7 +156,7 @@ def list_position(job: JobSummary) -> str:
     return f"{sortable(job.submitted_at)}-{job.id}"
 
 
-class Deletion(Struct, frozen=True):
+class Deletion(Struct, frozen=True, omit_defaults=True):
     """The answer to a request to delete a job."""
 
     job: str  # the id

@@ -27,7 +27,7 @@ MUTANTS = [
         "parity-unchecked",
         "A page of a large value is never used unchecked",
         "tests/data/test_chunks.py::test_damage_to_any_one_object_is_repaired",
-        ("store/chunks.py", "if _checksums(data) == pages.checksums:", "if True:"),
+        ("store/chunks.py", "if page_checksums(data) == pages.checksums:", "if True:"),
     ),
     mutant(
         "large-unchecked",
@@ -67,7 +67,7 @@ MUTANTS = [
         "no-bucket-is-damage",
         "A missing bucket is not taken for a missing object",
         "tests/store/test_s3.py::test_a_missing_bucket_is_named_as_that",
-        ("store/s3.py", 'if "<Code>NoSuchKey<" in str(error):', "if isinstance(error, FileNotFoundError):"),
+        ("store/s3.py", "if refusal_in(error) is Refusal.NO_KEY:", "if isinstance(error, FileNotFoundError):"),
     ),
     mutant(
         "environment-redirects",

@@ -51,7 +51,7 @@ async def watch_checkpoint_store(blobs: Blobs, health: Health) -> None:
         except UnmarkedError:  # which has a warning of its own
             failures, warning = 1, None
         except DeniedError as error:
-            warning = f"the checkpoint store denies a permission, so old checkpoints pile up: {error}"
+            warning = f"the checkpoint store denies a request, so nothing old can be deleted: {error}"
         except BlobsError as error:
             failures += 1
             warning = f"the checkpoint store fails: {error}" if failures >= FAILED_CHECKS else None
