@@ -10,3 +10,10 @@ def seams(tmp_path_factory):
     build(SEAMS, folder / "seams")
     (folder / "deck").write_text("".join(f"{number}\n" for number in range(250_000)))
     return folder
+
+
+@pytest.fixture
+def stop(tmp_path, monkeypatch):
+    """`seams` runs until this file exists."""
+    monkeypatch.setenv("SEAMS_STOP", str(tmp_path / "stop"))
+    return tmp_path / "stop"

@@ -1,6 +1,7 @@
 """Runs jobs with the local launcher, for any test that needs real ranks and no cluster."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -85,3 +86,8 @@ def under_mpiexec(command: list[str], ranks: int, folder: Path) -> Outcome:
         printed = {tuple(map(int, path.name.split("."))): path.read_bytes() for path in Path(top).glob("*.[12]")}
         files = {path.name: path.read_bytes() for path in copy.iterdir() if not (folder / path.name).exists()}
         return Outcome(status, None, printed, files)
+
+
+def steps_of(outcome: Outcome) -> str:
+    """How many steps `seams` has taken."""
+    return re.findall(r"after (\d+) steps, 0 disturbed", outcome.printed[0, 1].decode())[-1]

@@ -144,6 +144,14 @@ static void renamed(int step) {
     close(file);
 }
 
+/* Enough memory that a copy or a restore takes tens of milliseconds. */
+static void large(int step) {
+    enum { WORDS = 8 << 20, STRIDE = 512 };
+    static long *words;
+    if (!step) words = calloc(WORDS, sizeof *words);
+    for (long at = 0; at < WORDS; at += STRIDE) hash = (hash + (words[at] += at == step * STRIDE ? hash : !step)) % 1000003;
+}
+
 static void unsavable(int step) {
     if (!step) inotify_init();
     usleep(10000);
@@ -156,6 +164,7 @@ static const struct {
     {"sleeps", sleeps},         {"waits", waits},   {"threads", threads},   {"forks", forks},
     {"long_write", long_write}, {"input", input},   {"async_io", async_io}, {"both_streams", both_streams},
     {"file_lock", file_lock},   {"plain", plain},   {"renamed", renamed},   {"unsavable", unsavable},
+    {"large", large},
 };
 
 /* Without a number of steps, it goes on until the file that SEAMS_STOP names exists. */

@@ -1,28 +1,17 @@
 """MPI programs under the local launcher: what passes between a rank and its worker, and how programs end."""
 
-import re
 import signal
 
 import pytest
 
 from ebbtide.job.api import JobError
-from tests.launcher.rig import OFTEN, SEAMS, build, program_spec, run, touching, under_mpiexec
+from tests.launcher.rig import OFTEN, SEAMS, build, program_spec, run, steps_of, touching, under_mpiexec
 
 RANKS = 3
 
 
-@pytest.fixture
-def stop(tmp_path, monkeypatch):
-    monkeypatch.setenv("SEAMS_STOP", str(tmp_path / "stop"))
-    return tmp_path / "stop"
-
-
 def script(text):
     return ["sh", "-c", text]
-
-
-def steps_of(outcome):
-    return re.findall(r"after (\d+) steps, 0 disturbed", outcome.printed[0, 1].decode())[-1]
 
 
 @pytest.mark.parametrize(

@@ -29,7 +29,7 @@ class Host(NamedTuple):
 
     def run(self, function, *arguments):
         """Runs a coroutine function of a test file, and returns its result."""
-        module = "tests.snapshot." + Path(function.__code__.co_filename).stem
+        module = ".".join(Path(function.__code__.co_filename).with_suffix("").parts[-3:])
         done = subprocess.run(
             [*self.wrapper, sys.executable, "-m", "tests.snapshot.hosts"],
             input=pickle.dumps((self.as_root, self.denied, module, function.__name__, arguments)),

@@ -39,7 +39,7 @@ class ProcessRanks:
         self._placements = Placements(settings)
         self._meter = Meter(self._residents, len(settings.cores.holder))
         self._core = WorkerCore(settings.cores, settings.job, settings.speed, self)
-        self._household = Household(settings, self._background, self._placements, self._core, self._follow_ranks)
+        self._household = Household(settings, self._background, self._core, self._follow_ranks)
         self._departures, self._arrivals = Departures(self._household), Arrivals(self._household)
         self._hold: Hold | None = None
         self._template: Template | None = None  # it ends with the worker
@@ -87,6 +87,7 @@ class ProcessRanks:
                 shipment = Shipment.decode(body)
                 newcomer = self._admit(rank, Record.decode(shipment.record))
                 newcomer.then(partial(self._arrivals.restore, newcomer, shipment))
+                self._seat(newcomer)
             case interface.Drop(ranks):
                 for rank in ranks:
                     run(self._drop(self._packed.pop(rank)))
@@ -167,6 +168,7 @@ class ProcessRanks:
         self._template = python_template(settings) if forks else None
         for resident in founders:
             resident.then(partial(resident.start, self._template))
+            self._seat(resident)
 
     def _restore(self, order: interface.Restore) -> None:
         records = {copy.rank: Record.decode(copy.saved.record) if copy.saved else Record() for copy in order.copies}
@@ -175,6 +177,7 @@ class ProcessRanks:
         for resident, copy in zip(founders, order.copies, strict=True):
             if copy.saved:
                 resident.then(partial(self._arrivals.restore, resident, Shipment(copy.saved.image, {}), copy.copy_file))
+                self._seat(resident)
             else:
                 assert resident.hooks
                 resident.then(partial(resident.hooks.adopt, copy, order.is_inherited))
@@ -189,9 +192,14 @@ class ProcessRanks:
             self._hold.end()
         self._hold, close_earlier = None, self._placements.enter(order)
         self._set_waiting()
-        attached = [resident.then(resident.attach) for resident in self._residents.values()]
+        attached = [self._seat(resident) for resident in self._residents.values()]
         asyncio.gather(*attached, return_exceptions=True).add_done_callback(lambda _: close_earlier())
         self._follow_ranks()
+
+    def _seat(self, resident: Resident) -> asyncio.Task[None]:
+        """Has the rank join the placement that is in force now, if any, even if a capture is ordered before it can."""
+        seat = self._placements.seat(resident.rank)
+        return resident.then(partial(resident.attach, *seat)) if seat else resident.then()
 
     async def _reserve(self) -> None:
         for resident in list(self._residents.values()):

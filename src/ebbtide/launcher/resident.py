@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import socket
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -15,12 +16,12 @@ from ebbtide.base import linux
 from ebbtide.directory.rank_files import RankFiles
 from ebbtide.directory.shipped import SHIPPED_AT
 from ebbtide.fabric import events
+from ebbtide.fabric.placement import Segment
 from ebbtide.launcher import endings, interface
 from ebbtide.launcher.background import Background
 from ebbtide.launcher.commands import command_for
 from ebbtide.launcher.cores.worker_core import WorkerCore
 from ebbtide.launcher.hooks import Hooks
-from ebbtide.launcher.placements import Placements
 from ebbtide.launcher.ports import Ports, SavedPorts
 from ebbtide.launcher.settings import Settings
 from ebbtide.rank import messages
@@ -56,7 +57,6 @@ class Household:
 
     settings: Settings
     background: Background
-    placements: Placements
     core: WorkerCore
     on_change: Callable[[], None]  # some rank may have begun or ceased to be active
 
@@ -176,7 +176,6 @@ class Resident:
             raise asyncio.CancelledError from error
         if self.hooks:
             self.hooks.load(setup.inside(os.path.join(setup.job_folder, SHIPPED_AT)))
-        self.attach()
 
     async def restore(self, image: Image, parcel: memoryview | None, stored: Callable[[MappedFile], str]) -> None:
         """The rank stays frozen until it has a placement. Raises `Unfit`."""
@@ -191,14 +190,12 @@ class Resident:
         if fence := self.ports.fabric.fence:
             self._on_fabric(fence)
         self._emit(interface.Restored(self.rank))
-        self.attach()
 
-    def attach(self) -> None:
-        """Joins the placement that is in force, if there is one, and runs on."""
-        if seat := self._household.placements.seat(self.rank):
-            self.ports.fabric.attach(*seat)
-            self.is_held, self._is_attached = False, True
-            self._thaw_if_free()
+    def attach(self, segment: Segment, listener: socket.socket) -> None:
+        """Joins a placement, and runs on."""
+        self.ports.fabric.attach(segment, listener)
+        self.is_held, self._is_attached = False, True
+        self._thaw_if_free()
         self.notify()
 
     def step(self, iteration: int) -> None:
