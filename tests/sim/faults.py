@@ -256,10 +256,11 @@ class Faults:
     # Only aims strike these two, since only some runs have ranks that are processes.
 
     def kill_rank(self, task):
-        if not task.ranks.here:
+        owners = task.core.epoch.owners if task.core.epoch else []
+        if (rank := self._pick([rank for rank, owner in enumerate(owners) if owner == task.order.task])) is None:
             return False
         self._excuse_task(task, math.inf)
-        task.ranks.kill_rank(self.draw.choice(sorted(task.ranks.here)))
+        task.ranks.kill_rank(rank)
 
     def break_rank_link(self, task):
         if not task.ranks.here:

@@ -92,7 +92,8 @@ class ModelRanks:
         return self.habits.file_uses(self.here)
 
     def kill_rank(self, rank):
-        self.here[rank].is_stuck = True
+        if rank in self.here:  # or else it is being restored
+            self.here[rank].is_stuck = True
         self._tell(ranks.Crashed(f"rank {rank} was killed by signal 9", "kill"))
 
     def break_link(self):

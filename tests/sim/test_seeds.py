@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.sim.aims import AIMS, SETTLING, SETTLING_PARTIES, STEPS, mark
+from tests.sim.aims import AIMS, RANK_AIMS, SETTLING, SETTLING_PARTIES, STEPS, mark
 from tests.sim.faults import KINDS
 from tests.sim.owners import STORIES
 from tests.sim.storm import play
@@ -36,6 +36,13 @@ def test_every_party_crashes_at(step):
     for party in STEPS[step]:
         seeds = range(AIMS.index((step, party)), MOST_TRIES * len(AIMS), len(AIMS))
         assert any(marks_of(seed)[mark(step, party)] for seed in seeds), f"no seed reached {mark(step, party)}"
+
+
+def test_faults_strike_at_every_step_of_holding_and_restoring_ranks():
+    """`python -m tests.sim 0 --count 1500 --ranks` goes on to crash every party at every step."""
+    aims = [(step, party) for step, party in RANK_AIMS if step not in STEPS]
+    marks = sum((marks_of(seed, ranks=True) for seed in range(len(aims))), Counter())
+    assert {step for step, party in aims if marks[mark(step, party)]} == {step for step, _ in aims}
 
 
 def test_every_kind_of_fault_strikes():
