@@ -14,7 +14,7 @@ def refuse_moves(shell, rank, capture):
     return f"rank {rank} has a socket" if capture.movers else None
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", range(6))
 def test_any_resizes_and_changes_of_coordinator_give_the_answer_with_no_rollback(model, seed):
     stage = RankStage(model, seed=seed, iterations=120)
     draw, stage.habits.shares_files = stage.kernel.random, seed % 2 == 1

@@ -71,9 +71,19 @@ def test_ranks_whose_link_has_broken_are_not_saved():
 
 
 @pytest.mark.parametrize(("status", "expected"), [(3, 3), (0, 1)])
-def test_a_rank_that_ends_while_others_wait_for_it_ends_the_job(status, expected):
-    ending = ending_of(doomed(ranks.Ended(2, status)))
+def test_a_rank_that_ends_without_mpi_while_others_wait_for_it_ends_the_job(status, expected):
+    ending = ending_of(doomed(ranks.Ended(2, status, used_mpi=False), step=0))
     assert ending.status == expected and f"rank 2 exited with status {status}, while" in ending.cause
+
+
+def test_a_cut_that_holds_the_last_message_of_a_rank_that_has_ended_does_not_end_the_job():
+    stage = RankStage("program", workers=6, iterations=20)
+    stage.habits.fate = lambda shell, *where: stage.kernel.cuts.add(("host2", "host1")) if where == (5, 19) else None
+    assert stage.run(until=lambda: stage.term == 2)
+    assert "exited with status 0" in stage.notes("broken")[0]["cause"]
+    stage.habits.fate = lambda *_: None
+    stage.kernel.cuts.clear()
+    stage.finish_right()
 
 
 def test_ranks_that_have_ended_are_moved_saved_and_restored_with_their_status():

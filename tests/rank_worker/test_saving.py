@@ -104,6 +104,15 @@ def test_a_job_that_cannot_be_saved_runs_on_while_a_suspension_waits(model):
     assert stage.term == 1 and stage.notes("hold_refused")
 
 
+@kinds
+def test_a_suspension_tries_at_once_however_long_the_job_has_been_refused(model):
+    stage = RankStage(model, iterations=1000)
+    stage.kernel.jitter_s, stage.habits.refusal = 0.1, has_socket
+    assert stage.run(until=lambda: len(stage.notes("hold_refused")) == 5)
+    stage.save_now, stage.habits.refusal = True, lambda *_: None
+    assert stage.run(20, until=lambda: stage.saved)
+
+
 MOMENTS = [
     *(peer.OpenPlacement, peer.PlacementOpen, peer.Hold, ranks.Capture, peer.Held, peer.SaveStates, ranks.Copy),
     *(StorePart, ranks.Pack, ranks.Unpack, peer.Acknowledge, ranks.Drop, peer.Attach, ranks.Attach),

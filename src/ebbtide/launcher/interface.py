@@ -342,6 +342,7 @@ class Ended:
 
     rank: int
     status: int
+    used_mpi: bool = True
 
 
 @dataclass(frozen=True)

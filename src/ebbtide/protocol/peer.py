@@ -315,6 +315,7 @@ class Done(_Message, frozen=True):
     memory_bytes: int = 0  # the worker's own memory; in some iterations only
     progressed: bool = True  # one of a program's ranks has computed, sent, received or printed in this round
     statuses: dict[int, int] = {}  # of a program's ranks that have ended, in this round or before
+    outsiders: list[int] = []  # those of them that never used MPI
     ending: Ending | None = None  # why the program is cut short, in every round from then on
     stale_files: list[str] = []  # a few that lie outside the job's directory, and have not followed it
 

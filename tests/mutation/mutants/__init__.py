@@ -6,6 +6,7 @@ from tests.mutation.mutants import (
     claims,
     cores,
     handoffs,
+    holds,
     leaks,
     messages,
     races,
@@ -14,5 +15,18 @@ from tests.mutation.mutants import (
     stores,
 )
 
-AREAS = races, leaks, handoffs, repeated_requests, saved_work, stores, messages, cores, claims, baseline, answers
+AREAS = (
+    races,
+    leaks,
+    handoffs,
+    repeated_requests,
+    saved_work,
+    stores,
+    messages,
+    cores,
+    claims,
+    baseline,
+    answers,
+    holds,
+)
 MUTANTS = [mutant for area in AREAS for mutant in area.MUTANTS]

@@ -119,6 +119,8 @@ class Coordinator:
         if older or directive.term != self._attempt:
             return
         self._directive = directive
+        if directive.save_now and not (known and known.save_now):
+            self._holds.forget_refusals(Purpose.SAVE)
         self.reconfig.follow(directive)
         self._claim.follow(directive)
         if self.phase == "waiting" and directive.founder == self._task:
@@ -165,8 +167,6 @@ class Coordinator:
             case peer.PlacementOpen() | peer.Still() | peer.Held():
                 if not self._holds.add(now, sender, message):
                     return
-            case peer.Crashed():
-                self._on_crashed(now, sender, message)
             case peer.Cleared():
                 self._out.append(Note("cleared", {"iteration": message.iteration, "seat": sender}))
                 self.reconfig.cleared(sender, message, self._meter)
@@ -184,9 +184,13 @@ class Coordinator:
                 self._lose(message.task, f"task {sender} lost its link to task {message.task}: {message.cause}", sender)
             case peer.Damaged():
                 self.on_damaged(now, message.cause)
-            case peer.Failed() if sender not in self._needed() and not self._is_finishing_member(sender):
+            case peer.Failed() | peer.Crashed() if sender not in self._needed() and not self._is_finishing_member(
+                sender
+            ):
                 # A new worker's failure may be its machine's fault, and the job can do without that worker.
                 self.reconfig.exclude(sender, f"failed while joining: {message.cause}")
+            case peer.Crashed():
+                self._on_crashed(now, sender, message)
             case peer.Failed():
                 self.failed, self.loss = message.cause, message.loss
         self._review(now)
@@ -372,12 +376,8 @@ class Coordinator:
 
         `wave` is the moves for which ranks have been captured.
         """
-        reconfig, checkpointer, old, was_held = (
-            self.reconfig,
-            self.checkpointer,
-            self.reconfig.layout,
-            self._holds.current,
-        )
+        reconfig, checkpointer, old = self.reconfig, self.checkpointer, self.reconfig.layout
+        was_held = self._holds.current is not None
         epoch = save = None
         if iteration > 0:
             wave = wave if self._has_processes else reconfig.next_wave(self._meter)
@@ -523,10 +523,9 @@ class Coordinator:
             return False
         saves = is_suspending or self._is_checkpoint_due(now, iteration, reconfig.layout.members)
         saves &= holds.may_try(now, Purpose.SAVE)
-        may_move = holds.may_try(now, Purpose.MOVE) and not is_suspending
-        wave = (
-            reconfig.next_wave(self._meter) if may_move and (holds.last_purpose is Purpose.SAVE or not saves) else None
-        )
+        is_moves_turn = holds.last_purpose is Purpose.SAVE or not saves
+        may_move = is_moves_turn and holds.may_try(now, Purpose.MOVE) and not is_suspending
+        wave = reconfig.next_wave(self._meter) if may_move else None
         if wave or saves:
             holds.plan(iteration, reconfig.layout, wave)
         return holds.current is not None
@@ -613,7 +612,7 @@ class Coordinator:
         self._watchdog.answered(sender, answer)
         if isinstance(answer, peer.Listening):
             self._program.is_quiet &= not answer.working
-        elif answer.waits and self._program.is_quiet:
+        elif answer.waits and self._program.is_quiet and self._program.has_outsider:
             self._halt(self._program.early_end())
 
     # Failures, and what the controller is told.
@@ -665,13 +664,15 @@ class Coordinator:
         if isinstance(finding, Deadlock):
             waits = "\n  ".join(finding.waits)
             if self._is_program:
-                self._halt(
-                    Ending(DEADLOCK_STATUS, f"deadlock: every rank waits, and no message is on its way\n  {waits}")
-                )
+                cause = f"deadlock: every rank waits, and no message is on its way\n  {waits}"
+                self._halt(self._program.early_end() or Ending(DEADLOCK_STATUS, cause))
             else:
                 self.failed = f"deadlock in {when(iteration)}: the blocks' calls do not match\n  {waits}"
         elif isinstance(finding, Stall) and is_held:
             self.broken = Broken(f"its blocks were not copied in {self._stall_s:g} s (the job's stall_s)", blame="job")
+        elif isinstance(finding, Stall) and (ending := self._program.early_end()):
+            # A message may have been sent to that rank, or its own last one may be lost. Only a repeat can tell.
+            self.broken = Broken(f"{finding.cause}: {ending.cause}", blame="job")
         elif isinstance(finding, Stall):
             self.broken = Broken(finding.cause, blame=finding.blame)
             if self.phase == "starting" and (assignment := self.reconfig.assignment):

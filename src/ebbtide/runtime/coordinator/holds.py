@@ -95,6 +95,9 @@ class Holds:
     def may_try(self, now: float, purpose: Purpose) -> bool:
         return now >= self._retry_at[purpose]
 
+    def forget_refusals(self, purpose: Purpose) -> None:
+        self._retry_at[purpose], self._refusals[purpose] = -math.inf, 0
+
     def place(self, layout: EpochLayout) -> None:
         """Has the ranks attach to a new placement, as soon as it is open."""
         self._open(layout.epoch.owners).is_chosen = True
@@ -119,7 +122,8 @@ class Holds:
         elif hold.stage is not Stage.CAPTURING:
             return
         elif not hold.unanswered and not placement.unopened:
-            hold.stage, self._refusals[hold.purpose] = Stage.CAPTURED, 0
+            hold.stage = Stage.CAPTURED
+            self.forget_refusals(hold.purpose)
             self.unsavable = None if hold.images else self.unsavable
         elif now > hold.answered_at + OPEN_S:
             self._refuse(now, hold, f"tasks {sorted(placement.unopened)} were not ready for their ranks in time")

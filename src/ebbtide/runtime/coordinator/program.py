@@ -21,23 +21,25 @@ class ProgramRun:
     def __init__(self) -> None:
         self.abort: Ending | None = None  # why the program is cut short
         self.is_quiet = False  # no rank has got further since the last round began, so the present one does not end
-        self._statuses: dict[int, int] = {}
+        self.statuses: dict[int, int] = {}  # of the ranks that have ended
+        self.has_outsider = False  # one of them never used MPI, so nothing of its own can still be on its way
 
     @property
     def ending(self) -> Ending:
         """MPICH's `mpiexec` ors the statuses of ranks that have ended in good order."""
-        status = functools.reduce(operator.or_, self._statuses.values(), 0)
-        first = min((rank for rank, status in self._statuses.items() if status), default=None)
-        cause = "" if first is None else f"rank {first} exited with status {self._statuses[first]}"
+        status = functools.reduce(operator.or_, self.statuses.values(), 0)
+        first = min((rank for rank, status in self.statuses.items() if status), default=None)
+        cause = "" if first is None else f"rank {first} exited with status {self.statuses[first]}"
         return self.abort or Ending(status, cause)
 
     def add(self, done: Done) -> None:
-        self._statuses |= done.statuses
+        self.statuses |= done.statuses
+        self.has_outsider |= bool(done.outsiders)
 
     def early_end(self) -> Ending | None:
-        """Call it when ranks wait for others. They would wait for ever for one that has ended."""
-        if not self._statuses:
+        """Blames a rank that has ended, if any has. Call it only when others are known to wait in vain."""
+        if not self.statuses:
             return None
-        rank = max(sorted(self._statuses), key=lambda rank: bool(self._statuses[rank]))
-        status = self._statuses[rank]
+        rank = max(sorted(self.statuses), key=lambda rank: bool(self.statuses[rank]))
+        status = self.statuses[rank]
         return Ending(status or 1, f"rank {rank} exited with status {status}, while other ranks wait for it in MPI")

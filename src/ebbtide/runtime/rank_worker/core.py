@@ -78,7 +78,7 @@ class RankWorker:
         self._has_progressed = False  # in this round
         self._fenced: dict[int, peer.AtFence] = {}  # by rank
         self._passed: ranks.PassFence | None = None  # the last fence, for a rank that was on its way here just then
-        self._statuses: dict[int, int] = {}  # of its ranks that have ended
+        self._ended: dict[int, ranks.Ended] = {}  # by rank
         self._ending: Ending | None = None  # why the program is cut short
         self._is_halted = self._is_concluding = False
         self._crash: peer.Crashed | None = None
@@ -181,8 +181,8 @@ class RankWorker:
                 self._out.append(Show(self._unsaved.add_printed(event, self._clock())))
             case ranks.Published(record):
                 self._unsaved.add_emitted(record)
-            case ranks.Ended(rank, status):
-                self._statuses[rank], self._has_progressed = status, True
+            case ranks.Ended(rank):
+                self._ended[rank], self._has_progressed = event, True
             case ranks.Aborted(status, cause):
                 self._ending = self._ending or Ending(status, cause)
             case ranks.Unfit(rank, cause) if rank in self._mine:
@@ -288,7 +288,7 @@ class RankWorker:
             self._moves.give(epoch.first, leaving)
         for rank in leaving:
             self._fenced.pop(rank, None)
-            self._statuses.pop(rank, None)
+            self._ended.pop(rank, None)
         if has_new_coordinator:  # which knows nothing of what its predecessor was told
             for message in self._fenced.values():
                 self._tell_coordinator(message)
@@ -302,7 +302,7 @@ class RankWorker:
     @property
     def _has_ended(self) -> bool:
         """Whether none of a program's ranks here will run again."""
-        return self._is_halted or len(self._statuses) == len(self._mine)
+        return self._is_halted or len(self._ended) == len(self._mine)
 
     @property
     def _is_round_over(self) -> bool:
@@ -334,7 +334,8 @@ class RankWorker:
             sent_bytes=usage.sent_bytes,
             memory_bytes=usage.memory_bytes,
             progressed=self._has_progressed or not self._is_program,
-            statuses=dict(self._statuses),
+            statuses={rank: ended.status for rank, ended in self._ended.items()},
+            outsiders=[rank for rank, ended in self._ended.items() if not ended.used_mpi],
             ending=self._ending,
             stale_files=list(usage.stale_files[:MOST_STALE_FILES]),
         )

@@ -1,0 +1,109 @@
+"""How jobs whose ranks are processes end, fail, and refuse to be saved, on a real cluster."""
+
+import os
+import signal
+import sys
+
+import numpy as np
+import pytest
+
+import ebbtide
+from ebbtide.client import RefusedError
+from ebbtide.cluster import shutdown
+from ebbtide.job.selection import using
+from tests.conftest import eventually
+from tests.live import swell
+
+PROGRAM = """
+import os, sys, time
+from mpi4py import MPI
+world = MPI.COMM_WORLD
+print("hello from", world.rank, flush=True)
+open(f"part-{world.rank}", "w").write("written")
+world.Barrier()
+if world.rank == 1:
+    exec(sys.argv[1])
+world.Barrier()
+"""
+
+
+@pytest.fixture(scope="module")
+def client(shared_cluster):
+    with shared_cluster.client() as connected:
+        yield connected
+
+
+def run(client, folder, on_rank_1):
+    return client.run([sys.executable, "-c", PROGRAM, on_rank_1], 3, directory=folder, policy="fixed").id
+
+
+def submit(client, name, workers=2, **params):
+    with using("processes"):
+        return client.submit(f"{swell.__file__}:{name}", params, workers=workers, policy="fixed").id
+
+
+def printed(client, job):
+    return b"".join(line.data for line in client.logs(job, saved=True) if line.rank is not None).decode().splitlines()
+
+
+@pytest.mark.parametrize(
+    ("on_rank_1", "status", "cause"),
+    [
+        ("world.Abort(7)", 7, "MPI_Abort"),
+        ("os._exit(3)", 3, "rank 1 exited with status 3, without calling MPI_Finalize"),
+        ("os.abort()", 6, "SIGABRT"),
+        ("world.Barrier(); sys.exit(5)", 5, "rank 1 exited with status 5"),
+        ("world.recv(source=2)", 124, "rank 1 waits in MPI"),
+    ],
+)
+def test_a_program_that_fails_gives_its_status_and_keeps_its_output_and_files(
+    client, tmp_path, on_rank_1, status, cause
+):
+    job = client.wait(run(client, tmp_path, on_rank_1), 120)
+    assert (job.state, job.exit_status, job.rollbacks, job.how_to_resume) == ("failed", status, 0, None)
+    assert cause in job.error
+    assert client.files(job.id) == {f"part-{rank}": 7 for rank in range(3)}
+    assert set(printed(client, job.id)) >= {f"hello from {rank}" for rank in range(3)}
+    with pytest.raises(RefusedError, match=f"status {status}"):
+        client.resume(job.id)
+
+
+def test_a_rank_that_is_always_killed_fails_its_job_in_the_end(start_cluster, tmp_path):
+    with start_cluster(speed=100, tuning={"max_rollbacks": 1}).client() as client:
+        job = client.wait(run(client, tmp_path, f"os.kill(os.getpid(), {signal.SIGKILL:d})"), 120)
+    assert (job.state, job.exit_status) == ("failed", None)
+    assert job.term > 1 and "rank 1 was killed" in job.error
+
+
+def test_a_python_job_that_raises_keeps_all_that_its_blocks_printed(client):
+    job = client.wait(submit(client, "Doomed", steps=100), 120)
+    assert job.state == "failed" and "the mesh is inside out" in job.error
+    lines = [line.rstrip(". ") for line in printed(client, job.id) if " is at " in line]
+    assert sorted(lines) == sorted(f"block {block} is at {step}" for block in range(4) for step in range(101))
+
+
+def test_large_output_and_a_large_result_are_kept(client):
+    job = client.wait(submit(client, "Prolific", workers=1, steps=3), 120)
+    found = [(iteration, block, *np.unique(value)) for iteration, block, value in client.outputs(job.id)]
+    assert found == [(iteration, block, block + iteration / 8) for iteration in range(3) for block in range(4)]
+    assert np.array_equal(client.result(job.id), np.arange(5 << 20))
+
+
+def test_a_job_that_cannot_be_saved_is_not_stopped_unasked(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(shutdown, "UNSAVABLE_S", 1.0)
+    (pace := tmp_path / "pace").symlink_to("skewed")
+    with cluster.client() as client:
+        job = submit(client, "Tethered", steps=2000, pace=str(pace))
+        eventually(lambda: client.job(job).iteration > 1)
+        client.suspend(job)
+        eventually(lambda: client.job(job).state == "running")
+        status = client.job(job)
+        assert status.saved is None and status.reason == status.unsavable
+        assert all(words in status.reason for words in ("rank 2", "socket", "would lose all its work"))
+        with pytest.raises(shutdown.UnsavableError, match=f"{job}: it cannot be saved"):
+            cluster.down()
+        os.unlink(pace)
+        assert eventually(lambda: client.job(job).state == "suspended") and client.job(job).saved > status.iteration
+        client.resume(job)
+        assert client.wait(job, 120).rollbacks == 0
+        assert client.digest(job) == ebbtide.run(swell.Swell(2000)).digest

@@ -1,0 +1,122 @@
+"""Holding, moving and saving ranks that are processes, and the end of a program."""
+
+from tests.mutation.mutant import COORDINATOR, JOB, RANK_SEEDS, RECONFIGURATION, mutant
+
+HOLDS, WORKER, MOVES = "runtime/coordinator/holds.py", "runtime/rank_worker/core.py", "runtime/rank_worker/moves.py"
+MOVING, SAVING = "tests/rank_worker/test_moves.py::test_", "tests/rank_worker/test_saving.py::test_"
+PROGRAMS = "tests/rank_worker/test_programs.py::test_"
+
+MUTANTS = [
+    mutant(
+        "refusal-ignored",
+        "Nothing is announced unless every worker has captured its ranks",
+        MOVING + "a_refused_move_is_never_announced_and_a_later_boundary_makes_it",
+        (HOLDS, "            self._refuse(now, hold, answer.refusal)\n", "            pass\n"),
+    ),
+    mutant(
+        "placement-reused",
+        "A successor uses no placement's number, and so no key, again",
+        RANK_SEEDS,
+        (COORDINATOR, "self._fences.number = state.placement, state.fence", "self._fences.number = 0, state.fence"),
+    ),
+    mutant(
+        "fence-mid-capture",
+        "No fence is passed while ranks are being captured",
+        RANK_SEEDS,
+        (COORDINATOR, "if self._holds.are_detached or not self._fences.waiting:", "if not self._fences.waiting:"),
+    ),
+    mutant(
+        "fence-missed",
+        "A rank that was moving when a fence was passed passes it too",
+        RANK_SEEDS,
+        (WORKER, "if self._passed and self._passed.fence == fence:", "if False:"),
+    ),
+    mutant(
+        "drain-unbounded",
+        "A drain that cannot end is called off",
+        SAVING + "a_drain_that_cannot_end_is_called_off",
+        (HOLDS, "elif hold.unanswered and now > hold.began + self._capture_s:", "elif False:"),
+    ),
+    mutant(
+        "held-for-newcomer",
+        "Captured ranks do not wait for a newcomer that has stalled",
+        MOVING + "a_newcomer_that_fails_while_ranks_are_held_for_it_costs_no_rollback",
+        (HOLDS, "elif now > hold.answered_at + OPEN_S:", "elif False:"),
+    ),
+    mutant(
+        "refused-for-good",
+        "A move that is always refused frees its new workers",
+        MOVING + "a_job_that_can_never_move_declines_with_the_cause_and_still_saves",
+        (RECONFIGURATION, "and now - handoff.refused_at >= REFUSED_S:", "and False:"),
+    ),
+    mutant(
+        "saves-starve-moves",
+        "Checkpoints and moves take turns",
+        MOVING + "a_rank_that_cannot_be_saved_does_not_keep_others_from_moving",
+        (COORDINATOR, "holds.last_purpose is Purpose.SAVE or not saves", "not saves"),
+    ),
+    mutant(
+        "hold-uncleared",
+        "No rank is held until the last moves are cleared",
+        MOVING + "no_rank_is_held_until_the_last_moves_are_cleared",
+        (COORDINATOR, "stands and may_begin and not reconfig.unacknowledged", "stands and may_begin"),
+    ),
+    mutant(
+        "run-before-restored",
+        "No rank that shares files runs until all are restored",
+        MOVING + "ranks_that_share_files_stand_still_until_every_mover_is_restored",
+        (WORKER, "if self._opened and (self._starts_from_states or not self._absent):", "if self._opened:"),
+    ),
+    mutant(
+        "output-left-behind",
+        "A rank's unsaved output moves with it",
+        RANK_SEEDS,
+        (MOVES, "            self._unsaved.unpack(head.block, body[end:])\n", ""),
+    ),
+    mutant(
+        "position-forgotten",
+        "A restored rank prints on from its saved position",
+        RANK_SEEDS,
+        (WORKER, "self._unsaved.unpack(rank, position)", "pass"),
+    ),
+    mutant(
+        "broken-link-saved",
+        "Ranks whose link has broken are not saved",
+        PROGRAMS + "ranks_whose_link_has_broken_are_not_saved",
+        (
+            WORKER,
+            "peer.Held(number, self._obstacle, event.shares_files)",
+            "peer.Held(number, None, event.shares_files)",
+        ),
+    ),
+    mutant(
+        "abort-rolled-back",
+        "The links that an abort breaks cause no rollback",
+        PROGRAMS + "the_links_that_an_aborting_rank_breaks_cause_no_rollback",
+        (COORDINATOR, 'if crash.is_unfit or crash.blame != "machine":', "if True:"),
+    ),
+    mutant(
+        "cut-ends-program",
+        "A cut that holds a rank's last message is not taken for an early end",
+        PROGRAMS + "a_cut_that_holds_the_last_message_of_a_rank_that_has_ended_does_not_end_the_job",
+        (COORDINATOR, " and self._program.has_outsider:", ":"),
+    ),
+    mutant(
+        "hang-is-progress",
+        "A program's round counts as progress only if some rank got further",
+        PROGRAMS + "a_program_that_gets_nowhere_renews_no_lease_and_stalls",
+        (WORKER, "progressed=self._has_progressed or not self._is_program", "progressed=True"),
+    ),
+    mutant(
+        "rounds-undivided",
+        "The model sees a program's work in equal units, and not by the second",
+        PROGRAMS + "a_shrink_shows_as_slower_iterations_and_not_as_less_work",
+        ("runtime/coordinator/meter.py", "WorkUnits(speed) if spec.program else None", "None"),
+    ),
+    mutant(
+        "unsavable-stopped",
+        "A shutdown does not stop a job that cannot be saved",
+        "tests/control/test_unsavable.py::test_a_shutdown_waits_for_it_until_told_not_to_save",
+        (JOB, "elif self.unsavable and record.stop_by is None and", "elif False and"),
+    ),
+]
