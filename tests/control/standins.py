@@ -74,7 +74,7 @@ class StandInAgent:
 
 
 class StandInCoordinator:
-    is_storing, unreachable = False, ()
+    is_storing, unreachable, unsavable = False, (), None
 
     """Runs one iteration a second. `peers` is how it finds a successor."""
 
@@ -164,7 +164,8 @@ class StandInCoordinator:
             running_s=now - self._began if self.members else None,
             load=self._load if self._load.iterations else None,
             changes=self._changes[-4:],
-            offer=self.offer,
+            offer=None if self.unsavable else self.offer,
+            unsavable=self.unsavable,
             save_trouble=self.trouble,
             is_storing=self.is_storing,
             unreachable=self.unreachable,

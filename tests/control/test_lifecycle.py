@@ -19,7 +19,7 @@ from ebbtide.control.core.lifecycle import TRANSITIONS, TransitionError
 from ebbtide.control.core.outbox import AbandonedError, Adopt, Outbox
 from ebbtide.control.core.tasks import Membership
 from ebbtide.job.loading.parsing import parse
-from ebbtide.job.spec import CheckpointRef
+from ebbtide.job.spec import CheckpointRef, Ending
 from ebbtide.protocol.api import JobState
 from ebbtide.protocol.control import Broken, Directive, JobReport, LaunchSpec
 from tests.control.world import World
@@ -56,17 +56,20 @@ def disturb(world: World, job: Job, draw: random.Random) -> None:
     [action] = draw.choices(
         ["suspend", "cancel", "resume", "take over", "break", "freeze", "fail", "finish"], [3, 1, 8, 3, 4, 3, 1, 0.5]
     )
+    ending = Ending(3, "rank 0 exited with status 3") if int(world.now) % 2 else None
     if action in ("suspend", "cancel", "resume"):
         with contextlib.suppress(ConflictError):
             getattr(world.commands, action)(world.now, world.key(), job.id)
     elif action == "take over":
         world.take_over()
     elif action == "finish" and job.has_tasks:
-        final = CheckpointRef(job.record.iteration + 100, job.record.term, f"jobs/{job.id}/end", "sum", final=True)
+        final = CheckpointRef(
+            job.record.iteration + 100, job.record.term, f"jobs/{job.id}/end", "sum", final=True, ending=ending
+        )
         world.core.store_request_done(world.now, Adopt(job.id, job.record.term, None), final)
     elif action == "finish" and job.record.state == "queued":
         job.record.unsearched = term = job.record.term - 1
-        final = CheckpointRef(job.record.iteration + 100, term, f"jobs/{job.id}/end", "sum", final=True)
+        final = CheckpointRef(job.record.iteration + 100, term, f"jobs/{job.id}/end", "sum", final=True, ending=ending)
         world.core.store_request_done(world.now, Adopt(job.id, term, None), final)
     elif coordinator and action == "break":
         coordinator.broken = Broken("a link was reset")

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -99,3 +100,9 @@ def test_an_unchanged_mpi_program(cluster, client, pace, tmp_path):
     shorter = client.wait(client.run(["./swell", "4990", "none"], 4, directory=project).id, PATIENCE_S)
     assert client.digest(job) == client.digest(undisturbed.id) != client.digest(shorter.id)
     assert_audited(cluster, job, client.digest(undisturbed.id))
+
+    for file in cluster.history.iterdir():  # as if a rank had still run at the end, and the answer had been another
+        forged = re.sub(r'"ended":\[0,?', '"ended":[', file.read_text())
+        file.write_text(forged.replace('"final":true,"digest":"', '"final":true,"digest":"x'))
+    broken = {check.name for check in audit(cluster.history).checks if check.broken}
+    assert broken == {"saved-whole", "same-bits", "right-answer"}

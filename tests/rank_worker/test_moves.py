@@ -7,7 +7,7 @@ from ebbtide.protocol import peer
 from ebbtide.runtime.coordinator import waves
 from tests.rank_worker.stage import KINDS, RankStage
 
-pytestmark = pytest.mark.parametrize("model", KINDS)
+kinds = pytest.mark.parametrize("model", KINDS)
 
 
 def refuse_moves(shell, rank, capture):
@@ -15,6 +15,7 @@ def refuse_moves(shell, rank, capture):
 
 
 @pytest.mark.parametrize("seed", range(6))
+@kinds
 def test_any_resizes_and_changes_of_coordinator_give_the_answer_with_no_rollback(model, seed):
     stage = RankStage(model, seed=seed, iterations=120)
     draw, stage.habits.shares_files = stage.kernel.random, seed % 2 == 1
@@ -27,6 +28,7 @@ def test_any_resizes_and_changes_of_coordinator_give_the_answer_with_no_rollback
     assert stage.term == 1 and stage.notes("gave")
 
 
+@kinds
 def test_a_refused_move_is_never_announced_and_a_later_boundary_makes_it(model):
     stage = RankStage(model)
     stage.run_to(1)
@@ -40,6 +42,7 @@ def test_a_refused_move_is_never_announced_and_a_later_boundary_makes_it(model):
     assert stage.term == 1
 
 
+@kinds
 def test_a_job_that_can_never_move_declines_with_the_cause_and_still_saves(model):
     stage = RankStage(model)
     stage.run_to(1)
@@ -52,9 +55,9 @@ def test_a_job_that_can_never_move_declines_with_the_cause_and_still_saves(model
     assert stage.term == 1
 
 
-def test_a_job_whose_later_wave_is_refused_keeps_the_map_that_it_has_reached(model, monkeypatch):
+def test_a_job_whose_later_wave_is_refused_keeps_the_map_that_it_has_reached(monkeypatch):
     monkeypatch.setattr(waves, "REMOTE_BYTES_PER_S", 100)
-    stage = RankStage(model, workers=2)
+    stage = RankStage("python", workers=2)
     stage.run_to(1)
     stage.habits.refusal = lambda *args: stage.notes("gave") and refuse_moves(*args)
     stage.resize(2, keep=0)
@@ -65,6 +68,7 @@ def test_a_job_whose_later_wave_is_refused_keeps_the_map_that_it_has_reached(mod
     assert stage.term == 1
 
 
+@kinds
 def test_a_rank_that_cannot_be_saved_does_not_keep_others_from_moving(model):
     stage = RankStage(model, iterations=12)
     stage.habits.cost_s = lambda *_: 6.0  # so that a checkpoint is due at every boundary of a Python job
@@ -75,6 +79,7 @@ def test_a_rank_that_cannot_be_saved_does_not_keep_others_from_moving(model):
     assert len(stage.members) == 6 and not stage.saved
 
 
+@kinds
 def test_only_movers_are_captured_and_each_stays_until_it_is_acknowledged(model):
     stage = RankStage(model)
     stage.run_to(1)
@@ -97,6 +102,7 @@ def test_only_movers_are_captured_and_each_stays_until_it_is_acknowledged(model)
 
 @pytest.mark.parametrize("blow", ["kill", "pause"])
 @pytest.mark.parametrize("moment", [peer.OpenPlacement, peer.PlacementOpen])
+@kinds
 def test_a_newcomer_that_fails_while_ranks_are_held_for_it_costs_no_rollback(model, moment, blow):
     stage = RankStage(model)
     stage.run_to(1)
@@ -109,6 +115,7 @@ def test_a_newcomer_that_fails_while_ranks_are_held_for_it_costs_no_rollback(mod
     assert stage.term == 1
 
 
+@kinds
 def test_a_machine_that_cannot_run_a_rank_is_found_before_any_rank_is_held(model):
     stage = RankStage(model)
     stage.run_to(1)
@@ -121,6 +128,7 @@ def test_a_machine_that_cannot_run_a_rank_is_found_before_any_rank_is_held(model
     assert stage.term == 1
 
 
+@kinds
 def test_no_rank_is_held_until_the_last_moves_are_cleared(model):
     """Or a rank could come back to a worker that still has its old process."""
     stage = RankStage(model)
@@ -138,6 +146,7 @@ def test_no_rank_is_held_until_the_last_moves_are_cleared(model):
     assert (len(stage.members), stage.term) == (2, 1)
 
 
+@kinds
 def test_ranks_that_share_files_stand_still_until_every_mover_is_restored(model):
     stage = RankStage(model)
     stage.habits.shares_files = True

@@ -21,6 +21,7 @@ from ebbtide.launcher.interface import Activity, Usage
 from ebbtide.launcher.resident import Resident
 
 READ_MEMORY_EVERY_S = 1.0
+POLLING_SHARE = 0.9  # a rank that spends this much of its processor time in fruitless polls is not computing
 BLOCKED_S = 0.5  # a rank counts as blocked once it has waited in vain for this long
 
 
@@ -35,6 +36,7 @@ class _Account:
     cpu_at_activity_s: float = 0.0
     unhindered_s: float = 0.0  # up to the last round: free to run, and not queued for a processor
     own_s: float = 0.0  # in this epoch: its work, and its own sleeps and waits for files
+    polled_at_activity_s: float = 0.0
     memory_bytes: int = 0
     partners: list[int] = field(default_factory=list)
 
@@ -108,8 +110,10 @@ class Meter:
         counters = {rank: resident.ports.fabric.counters() for rank, resident in self._residents.items()}
         for rank, resident in self._residents.items():
             account = self._accounts[rank]
-            self._busy_s += (account.cpu_s - account.cpu_at_activity_s) * resident.is_computing
-            account.cpu_at_activity_s = account.cpu_s
+            used_s, polled_s = account.cpu_s - account.cpu_at_activity_s, counters[rank].wait_cpu_s
+            if resident.is_computing and polled_s - account.polled_at_activity_s < POLLING_SHARE * used_s:
+                self._busy_s += used_s
+            account.cpu_at_activity_s, account.polled_at_activity_s = account.cpu_s, polled_s
         active = [resident for resident in self._residents.values() if resident.is_active]
         are_blocked = all(counters[resident.rank].idle_s >= BLOCKED_S for resident in active)
         waits = sorted(_wait_of(resident, counters[resident.rank]) for resident in active) if are_blocked else []

@@ -571,7 +571,7 @@ class Job:
             if record.term_began_at is not None and running_s is not None:
                 record.finished_at = min(now, record.term_began_at + running_s)
             if ref.ending and ref.ending.status:
-                self.fail(now, f"exit status {ref.ending.status}: {ref.ending.cause}")
+                self._end(now, Event.EXIT, f"exit status {ref.ending.status}: {ref.ending.cause}")
             else:
                 self._end(now, Event.COMPLETE)
         elif record.state == "suspending" and ref.iteration >= record.suspend_from and self.search.is_current(now):

@@ -28,7 +28,7 @@ The usual paths are these:
                             SUSPEND
 
 A failed or cancelled job keeps its checkpoints, and can be resumed like a suspended one. A completed job never runs
-again, since a second run could fail or give another result.
+again, since a second run could fail or give another result. Nor does a program that has exited, whatever its status.
 
 This file says only which transitions exist. `job.Job` decides when an event has happened, and makes the changes that
 go with it. Its method `_move` is the only code that changes a job's state, and it looks every change up here.
@@ -57,6 +57,7 @@ class Event(Enum):
 
     # These take all tasks away and end the job, in one atomic write.
     COMPLETE = auto()  # the final checkpoint is recorded
+    EXIT = auto()  # the same, for a program whose exit status is not 0
     FAIL = auto()  # the runtime reports an error in the job's code, or the back-off rules give up on the job
     CANCEL = auto()  # as SUSPEND, for a stop whose cause is a cancellation
 
@@ -65,6 +66,7 @@ TRANSITIONS: dict[JobState, dict[Event, JobState]] = {
     "queued": {
         Event.GRANT: "starting",
         Event.COMPLETE: "completed",  # its last attempt had finished, and was stopped while the store was down
+        Event.EXIT: "failed",
         Event.SUSPEND: "suspended",
         Event.CANCEL: "cancelled",
     },
@@ -73,12 +75,14 @@ TRANSITIONS: dict[JobState, dict[Event, JobState]] = {
         Event.STOP: "suspending",
         Event.ROLL_BACK: "recovering",
         Event.COMPLETE: "completed",  # the whole attempt ran while no controller was listening
+        Event.EXIT: "failed",
         Event.FAIL: "failed",
     },
     "running": {
         Event.STOP: "suspending",
         Event.ROLL_BACK: "recovering",
         Event.COMPLETE: "completed",
+        Event.EXIT: "failed",
         Event.FAIL: "failed",
     },
     "recovering": {
@@ -88,6 +92,7 @@ TRANSITIONS: dict[JobState, dict[Event, JobState]] = {
         Event.ROLL_BACK: "recovering",
         Event.SUSPEND: "suspended",
         Event.COMPLETE: "completed",
+        Event.EXIT: "failed",
         Event.FAIL: "failed",
         Event.CANCEL: "cancelled",
     },
@@ -97,6 +102,7 @@ TRANSITIONS: dict[JobState, dict[Event, JobState]] = {
         Event.CONTINUE_STARTING: "starting",
         Event.SUSPEND: "suspended",  # also when its attempt breaks: no new one is started only to be stopped
         Event.COMPLETE: "completed",
+        Event.EXIT: "failed",
         Event.FAIL: "failed",
         Event.CANCEL: "cancelled",
     },

@@ -157,10 +157,14 @@ def _checkpoints(checks: Checks, attempt: Attempt, refs: list[Event], restore: E
     expect = checks["saved-whole"].expect
     offered = {(event["key"], event["iteration"], event["final"]) for event in attempt.lines_of["offer"]}
     copies: defaultdict[int, dict[int, list[int] | None]] = defaultdict(dict)
+    ends: defaultdict[int, dict[int, list[int] | None]] = defaultdict(dict)
     for task, worker in attempt.workers.items():
         for event in worker.lines_of["copied"]:
             on_boundary = event["after"] == event["iteration"] - 1
             copies[event["iteration"]][task] = event["blocks"] if on_boundary else None
+        # A program's final checkpoint has no copies. Each of its ranks must have ended instead.
+        for event in worker.lines_of["finishing"]:
+            ends[event["iteration"]][task] = event.get("ended") if event["after"] == event["iteration"] - 1 else None
     for ref in refs:
         iteration = ref["iteration"]
         expect((ref["key"], iteration, ref["final"]) in offered, "%s never stored %s", attempt, ref["key"])
@@ -170,7 +174,7 @@ def _checkpoints(checks: Checks, attempt: Attempt, refs: list[Event], restore: E
             continue
         epoch = attempt.epoch_of(iteration - 1)
         expect(
-            epoch and copies[iteration] == epoch.blocks,
+            epoch and (copies[iteration] == epoch.blocks or (ref["final"] and ends[iteration] == epoch.blocks)),
             "%s: iteration %d was saved, though its blocks were not each copied by their owner at that boundary",
             *(attempt, iteration),
         )

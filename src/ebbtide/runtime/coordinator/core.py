@@ -43,6 +43,7 @@ from ebbtide.runtime.coordinator.reporting import Reporter
 from ebbtide.runtime.coordinator.rounds import EpochLayout, Round, Rounds
 from ebbtide.runtime.coordinator.succession import Succession
 from ebbtide.runtime.coordinator.watchdog import Deadlock, Stall, Watchdog
+from ebbtide.runtime.coordinator.waves import shortest_wave_s
 from ebbtide.store.checkpoint import Draft, Manifest, Piece
 from ebbtide.transport.link import UNANSWERED
 
@@ -73,7 +74,7 @@ class Coordinator:
         self._out: list[CoordinatorAction] = []
 
         self.rounds = Rounds(now)
-        self.reconfig = Reconfiguration(order.task, self._out)
+        self.reconfig = Reconfiguration(order.task, self._out, shortest_wave_s(spec))
         self.checkpointer = Checkpointer(order.term, speed)
         self._holds, self._fences, self._program = Holds(self._out), Fences(spec.blocks), ProgramRun()
         self._file_checks = FileChecks(self._out)

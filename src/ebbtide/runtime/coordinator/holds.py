@@ -82,6 +82,7 @@ class Holds:
         self.unsavable: str | None = None  # why the last hold for a checkpoint was refused, if it was
         self._out = out
         self._placement: _Placement | None = None  # the newest, until the ranks are told to attach to it
+        self._released: Hold | None = None  # the last that detached the ranks
         self._retry_at = dict.fromkeys(Purpose, -math.inf)
         self._refusals = dict.fromkeys(Purpose, 0)  # in a row
         self._capture_s = CAPTURE_S
@@ -140,7 +141,7 @@ class Holds:
         if isinstance(answer, peer.PlacementOpen):
             placement.unopened.remove(task)
             placement.contacts[task] = answer.contact
-            self._attach_if_open()
+            self._attach_if_open(now)
             return not placement.unopened
         if hold is None or hold.stage is not Stage.CAPTURING:
             return False
@@ -161,11 +162,11 @@ class Holds:
         hold, placement, self.current = self.current, self._placement, None
         if hold is None or placement is None or hold.stage is Stage.PLANNED:
             return
-        self._out.append(Note("resumed", {"iteration": hold.iteration, "held_s": round(now - hold.began, 6)}))
+        self._released = hold
         # A placement that is opened after the `Go` is open only once all the movers are restored.
         if placement.owners == layout.epoch.owners and not (hold.wave and hold.shares_files):
             placement.is_chosen = True
-            self._attach_if_open()
+            self._attach_if_open(now)
         else:
             self.place(layout)
 
@@ -195,8 +196,10 @@ class Holds:
         self._out.append(Send(sorted(set(owners)), peer.OpenPlacement(self.placement_number, owners)))
         return self._placement
 
-    def _attach_if_open(self) -> None:
+    def _attach_if_open(self, now: float) -> None:
         placement = self._placement
         if placement and placement.is_chosen and not placement.unopened:
             self._placement = None
             self._out.append(Send(sorted(placement.contacts), peer.Attach(self.placement_number, placement.contacts)))
+            if hold := self._released:
+                self._out.append(Note("resumed", {"iteration": hold.iteration, "held_s": round(now - hold.began, 6)}))

@@ -29,7 +29,7 @@ class Reconfiguration:
 
     layout: EpochLayout
 
-    def __init__(self, task: int, out: list[CoordinatorAction]) -> None:
+    def __init__(self, task: int, out: list[CoordinatorAction], shortest_wave_s: float) -> None:
         self.places: dict[int, peer.Place] = {}
         self.handoff: Handoff | None = None
         self.assignment: Assignment | None = None  # the newest seen
@@ -42,7 +42,7 @@ class Reconfiguration:
         self.changes: deque[Change] = deque(maxlen=CHANGES_KEPT)
         # By iteration, the workers whose sent blocks are not all acknowledged.
         self.unacknowledged: dict[int, set[int]] = {}
-        self._task = task
+        self._task, self._shortest_wave_s = task, shortest_wave_s
         self._out = out
         self.bandwidth = BandwidthModel()
         self._waves: dict[int, tuple[float, float]] = {}  # by iteration: expected seconds, and the longest so far
@@ -201,8 +201,8 @@ class Reconfiguration:
         if handoff is None or self.awaits_succession:
             return None
         assert handoff.target is not None
-        costs = meter.sizes, meter.costs, self._hosts(handoff)
-        return Wave(handoff, *self.bandwidth.wave(self.layout.owners, handoff.target, *costs, handoff.order))
+        costs = meter.sizes, meter.costs, self._hosts(handoff), handoff.order, self._shortest_wave_s
+        return Wave(handoff, *self.bandwidth.wave(self.layout.owners, handoff.target, *costs))
 
     def next_epoch(self, iteration: int, wave: Wave | None, meter: Meter, may_succeed: bool) -> peer.Epoch | None:
         """Returns the epoch that begins at `iteration`, if one does. It cannot be taken back.

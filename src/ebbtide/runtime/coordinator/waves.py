@@ -7,6 +7,7 @@ a block is among the busiest. Small state goes in one wave.
 A link here is anything that limits bandwidth: a worker's or a host's way in or out, or a host's memory bus.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Hashable, Mapping, Sequence
 from dataclasses import dataclass
@@ -14,6 +15,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from ebbtide.job.spec import JobSpec
 from ebbtide.model.layout import ranks
 from ebbtide.partition.regions import regroup
 from ebbtide.runtime.coordinator.meter import Meter
@@ -22,9 +24,15 @@ WAVE_SHARE = 0.5  # a link within a host may be busy for this share of the busie
 LINK_SHARE = 0.9  # a link between hosts may be busy for this share of the time until its blocks are needed
 TRIAL_SHARE = 0.45  # the same, until a wave has been timed
 SHORTEST_WAVE_S = 0.005
+SHORTEST_HELD_WAVE_S = 0.1  # for ranks that are processes, since holding them for a wave costs about 20 ms
 LOCAL_BYTES_PER_S = 1e9  # into or out of one worker, within a host
 HOST_BYTES_PER_S = 4e9  # among all the workers of one host, which share its memory's bandwidth
 REMOTE_BYTES_PER_S = 1e8  # into or out of one host
+
+
+def shortest_wave_s(spec: JobSpec) -> float:
+    """A program's ranks soon all wait for one that moves, so nothing can be hidden and one wave is quickest."""
+    return math.inf if spec.program else SHORTEST_HELD_WAVE_S if spec.runtime == "processes" else SHORTEST_WAVE_S
 
 
 @dataclass
@@ -62,6 +70,7 @@ class BandwidthModel:
         costs: NDArray[np.float32],
         hosts: Mapping[int, str],
         order: Sequence[int] = (),
+        shortest_s: float = SHORTEST_WAVE_S,
     ) -> tuple[NDArray[np.int32], float]:
         """Returns the next map on the way to `target`, and the seconds for which its busiest link will be busy."""
         moving = np.flatnonzero(owners != target).tolist()
@@ -69,14 +78,14 @@ class BandwidthModel:
             block: self._transfer(int(owners[block]), int(target[block]), sizes[block], hosts) for block in moving
         }
         load = np.bincount(owners, costs, max(owners.max(), target.max()) + 1).astype(np.float64)
-        budget_s = max(WAVE_SHARE * load.max(), SHORTEST_WAVE_S)
+        budget_s = max(WAVE_SHARE * load.max(), shortest_s)
         busy: defaultdict[Hashable, float] = defaultdict(float)
         for transfer in transfers.values():
             for link, seconds in transfer.items():
                 busy[link] += seconds
         longest_s = max(busy.values(), default=0.0)
         kept = np.bincount(owners, costs * (owners == target), len(load))
-        if longest_s <= min(budget_s, max(kept[target[moving]].min(), SHORTEST_WAVE_S)):
+        if longest_s <= min(budget_s, max(kept[target[moving]].min(), shortest_s)):
             return target, longest_s
 
         # No worker may be busier between waves than the busiest is before or after them all, or the waves would slow
@@ -102,9 +111,7 @@ class BandwidthModel:
                     continue
                 # A receiver that runs out of blocks before the new ones arrive starts on those late.
                 idle_s = (
-                    max(busy[link] + seconds for link, seconds in transfer.items())
-                    - in_hand[receiver]
-                    - SHORTEST_WAVE_S
+                    max(busy[link] + seconds for link, seconds in transfer.items()) - in_hand[receiver] - shortest_s
                 )
                 if careful and load[receiver] + costs[block] > (done_by_s - idle_s if idle_s > 0 else most):
                     continue

@@ -134,7 +134,9 @@ class RankWorker:
                 if self._part and not self._awaited_copies:
                     self._store_part(self._part)
             case peer.Finish(iteration, save):
-                self._out.append(Note("finishing", {"iteration": iteration}))
+                self._out.append(
+                    Note("finishing", {"iteration": iteration, "ended": self._mine if self._has_ended else []})
+                )
                 self.state, self.iteration = State.FINISHING, iteration
                 self._begin_part(iteration, save)
                 self._awaited_copies += 2

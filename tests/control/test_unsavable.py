@@ -1,0 +1,34 @@
+"""A job whose ranks cannot be saved is never stopped unasked."""
+
+import pytest
+
+from tests.control.world import World
+
+
+@pytest.fixture
+def job(world: World) -> str:
+    job = world.start(2)
+    world.until(lambda: world.status(job).saved)
+    world.coordinator(job).unsavable = "rank 1 has a socket"
+    world.run(3)
+    return job
+
+
+def test_its_status_says_why_and_what_a_stop_would_lose(world: World, job: str) -> None:
+    status = world.status(job)
+    lost = f"a stop would lose all its work since iteration {status.saved}"
+    assert status.reason == status.unsavable == f"it cannot be saved (rank 1 has a socket), so {lost}"
+
+
+def test_a_suspension_is_soon_called_off(world: World, job: str) -> None:
+    world.commands.suspend(world.now, world.key(), job)
+    world.until(lambda: world.status(job).state == "running", 15)
+    assert world.status(job).term == 1
+
+
+def test_a_shutdown_waits_for_it_until_told_not_to_save(world: World, job: str) -> None:
+    world.commands.tear_down(world.now, world.key())
+    world.run(600)
+    assert (world.status(job).state, world.status(job).workers) == ("suspending", 2)
+    world.commands.tear_down(world.now, world.key(), save=False)
+    world.until(lambda: world.status(job).state == "suspended")
