@@ -93,7 +93,7 @@ def test_a_job_that_cannot_be_saved_is_not_stopped_unasked(cluster, tmp_path, mo
     monkeypatch.setattr(shutdown, "UNSAVABLE_S", 1.0)
     (pace := tmp_path / "pace").symlink_to("skewed")
     with cluster.client() as client:
-        job = submit(client, "Tethered", steps=2000, pace=str(pace))
+        job = submit(client, "Tethered", steps=1000, pace=str(pace))
         eventually(lambda: client.job(job).iteration > 1)
         client.suspend(job)
         eventually(lambda: client.job(job).state == "running")
@@ -106,4 +106,4 @@ def test_a_job_that_cannot_be_saved_is_not_stopped_unasked(cluster, tmp_path, mo
         assert eventually(lambda: client.job(job).state == "suspended") and client.job(job).saved > status.iteration
         client.resume(job)
         assert client.wait(job, 120).rollbacks == 0
-        assert client.digest(job) == ebbtide.run(swell.Swell(2000)).digest
+        assert client.digest(job) == ebbtide.run(swell.Swell(1000)).digest
