@@ -27,6 +27,7 @@ _GIVES_ID = "getpid", "gettid", "getppid", "getpgrp", "getpgid", "getsid"
 
 _FUTEX_COMMAND, _FUTEX_REALTIME, _FUTEX_WAIT_BITSET = 0x7F, 0x100, 9
 _FUTEX_INHERITING = 6, 7, 8, 11, 12, 13  # their words hold the host's thread ids
+_OWN_CPU_CLOCKS = 0xFFFFFFFE, 0xFFFFFFFA  # those of the thread and the process with the id 0
 _ABSOLUTE = 1
 SIGNAL_EVENT = struct.Struct("Qiii44x")  # a value, a signal, how it is sent, and to which thread
 _SENDER_AT = 16  # in a siginfo
@@ -38,7 +39,7 @@ ONCE_RESTORED: dict[str, When] = {
     "futex": [[Test(1, [_FUTEX_WAIT_BITSET], _FUTEX_COMMAND | _FUTEX_REALTIME), has_any(3, 0xFFFFFFFF)]],
     "clock_gettime": [
         [Test(0, clocks.SHIFTED), Test(2, [x86_64.SHIFTED_CLOCK_MARK], negated=True)],
-        [has_any(0, 1 << 31)],  # the CPU clock of a given process or thread
+        [has_any(0, 1 << 31), Test(0, _OWN_CPU_CLOCKS, negated=True)],  # the CPU clock of a given process or thread
     ],
     **{name: [[has_any(1, _ABSOLUTE)]] for name in ("clock_nanosleep", "timer_settime", "timerfd_settime")},
     **dict.fromkeys([*_TAKES_IDS, *_GIVES_ID, "futex_waitv", "timer_create", "exit"], ALWAYS),
