@@ -19,7 +19,7 @@ from contextlib import suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import partial, reduce
-from types import CodeType, FunctionType, ModuleType
+from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any
 
 import cloudpickle  # type: ignore[import-untyped]
@@ -34,6 +34,7 @@ from ebbtide.job.process.position import tracker
 
 Name = tuple[str, ...]  # a module's name or `_JOB`, and then one or two attributes
 _JOB = "self"
+_FUNCTION_MEMBERS = "__name__", "__qualname__", "__module__", "__defaults__", "__kwdefaults__"
 _records: dict[int, "_Record"] = {}
 _is_constructing = ContextVar("is_constructing", default=False)
 
@@ -41,25 +42,23 @@ _is_constructing = ContextVar("is_constructing", default=False)
 def _globals_of(roots: list[Any]) -> dict[Name, Any]:
     """The globals and class attributes of the user's modules that these objects lead to."""
     found: dict[Name, Any] = {}
-    seen = set()
-    while roots:
-        root = roots.pop()
-        defined = root if issubclass(type(root), type | FunctionType) else type(root)
-        module = root if issubclass(type(root), ModuleType) else sys.modules.get(defined.__module__)
-        if module and is_own(module) and "__file__" in vars(module) and module.__name__ not in seen:
-            seen.add(module.__name__)
-            for name, value in public_globals(module).items():
-                roots.append(value)
-                if issubclass(type(value), type) and (value.__module__, value.__qualname__) == (module.__name__, name):
-                    members = {key: one for key, one in vars(value).items() if not key.startswith(("__", "_abc_"))}
-                    found |= {(module.__name__, name, key): one for key, one in members.items()}
-                else:
-                    found[module.__name__, name] = value
+    seen: set[str] = set()
+    while new := sorted(fingerprint(roots, most_objects=None).modules & sys.modules.keys() - seen):
+        seen.update(new)
+        own = [name for name in new if is_own(sys.modules[name]) and "__file__" in vars(sys.modules[name])]
+        added = {(home, name): value for home in own for name, value in public_globals(sys.modules[home]).items()}
+        for place, value in added.items():
+            found[place] = value
+            if issubclass(type(value), type) and (value.__module__, value.__qualname__) == place:
+                found |= {(*place, key): one for key, one in vars(value).items() if not key.startswith(("__", "_abc_"))}
+        roots = list(added.values())
     return found
 
 
 def _digests(variables: Mapping[Name, Any]) -> dict[Name, bytes]:
-    return {name: fingerprint(value, most_objects=None).digest for name, value in variables.items()}
+    """A class counts only by its name, since its attributes are variables of their own."""
+    shown = {name: value.__qualname__ if issubclass(type(value), type) else value for name, value in variables.items()}
+    return {name: fingerprint(value, most_objects=None).digest for name, value in shown.items()}
 
 
 def _seeded_generators() -> dict[str, Any]:
@@ -120,7 +119,7 @@ class _Record:
 
     def variables(self, job: Job) -> dict[Name, Any]:
         """The job's attributes, and the globals that some code names. The others belong to the script's main block."""
-        found = _globals_of(self._roots[:])
+        found = _globals_of(self._roots)
         used = fingerprint([job, self._roots, *found.values()], most_objects=None).names
         return {name: found[name] for name in found if name[-1] in used or len(name) > 2} | {
             (_JOB, name): value for name, value in vars(job).items()
@@ -177,6 +176,38 @@ class _Import:
             tracker.leave()
 
 
+class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """Sends by value the classes and functions that a fresh import of `modules` does not define."""
+
+    def __init__(self, file: io.BytesIO, modules: list[str], in_script: set[str]) -> None:
+        super().__init__(file)
+        self._homes, self._in_script = {id(vars(sys.modules[name])): name for name in modules}, in_script
+
+    def reducer_override(self, obj: Any) -> Any:
+        if type(obj) is CodeType:  # cloudpickle would drop its file's name, which tracebacks need
+            return marshal.loads, (marshal.dumps(obj),)
+        if type(obj) is CellType:  # it is filled afterwards, since it may hold its own function
+            with suppress(ValueError):
+                return _empty_cell, (), (None, {"cell_contents": obj.cell_contents})
+        if issubclass(type(obj), type | FunctionType):
+            is_global = getattr(sys.modules.get(obj.__module__), obj.__qualname__, None) is obj
+            if is_global and (obj.__module__ != "__main__" or obj.__qualname__ in self._in_script):
+                return NotImplemented
+        # Such a function must use its module's globals, where cloudpickle would give it a copy of them.
+        if type(obj) is FunctionType and (home := self._homes.get(id(obj.__globals__))):
+            members = {name: getattr(obj, name) for name in _FUNCTION_MEMBERS}
+            return _function, (obj.__code__, home, obj.__closure__), (vars(obj), members)
+        return super().reducer_override(obj)
+
+
+def _empty_cell() -> CellType:
+    return CellType()
+
+
+def _function(code: CodeType, module: str, closure: tuple[CellType, ...] | None) -> FunctionType:
+    return FunctionType(code, vars(sys.modules[module]), closure=closure)
+
+
 def _probe(importing: _Import, _: fresh.Progress) -> tuple[dict[Name, bytes], set[str]]:
     return _digests(importing.repeat()), set(vars(sys.modules["__main__"])) if importing.script else set()
 
@@ -210,25 +241,13 @@ def pack(job: Job) -> bytes:
     if isinstance(after := record.dump(changed, named), str):
         raise _refusal(next(name for name in changed if isinstance(record.dump(now[name], named), str)), after)
 
-    modules = sorted({name[0] for name in _globals_of(record.code[:])})
+    modules = sorted({name[0] for name in _globals_of(record.code)})
     main = vars(sys.modules["__main__"]) if "__main__" in modules else {}
     path = list(map(os.path.abspath, sys.path))
     importing = _Import(path, sys.argv, main.get("__file__"), main.get("__package__"), modules)
     imported, in_script = fresh.call(partial(_probe, importing), "") if modules else ({}, set())
-
-    class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
-        """It sends by value what a fresh import does not define, such as a notebook's classes."""
-
-        def reducer_override(self, obj: Any) -> Any:
-            if type(obj) is CodeType:  # cloudpickle would drop its file's name, which tracebacks need
-                return marshal.loads, (marshal.dumps(obj),)
-            name = obj.__qualname__ if issubclass(type(obj), type | FunctionType) else None
-            if name in in_script and main.get(name) is obj:
-                return NotImplemented
-            return super().reducer_override(obj)
-
     try:
-        CodePickler(code := io.BytesIO()).dump(record.code)
+        _CodePickler(code := io.BytesIO(), modules, in_script).dump(record.code)
     except Exception as error:
         raise _refusal(("what the job's class uses",), repr(error)) from None
     differing = [name for name, digest in record.digests_before.items() if imported.get(name) != digest]

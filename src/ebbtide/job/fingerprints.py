@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from xxhash import xxh3_128
 
-from ebbtide.job.api import Group
+from ebbtide.job.api import Group, Job
 from ebbtide.job.grid import Grid
 from ebbtide.job.inputs import Input
 from ebbtide.job.loading.user_code import is_users_file
@@ -52,13 +52,14 @@ class Fingerprint(NamedTuple):
     digest: bytes
     is_whole: bool  # false if a part could not be read, such as an open file, or if there were too many
     names: set[str]  # the globals and attributes that the user's functions within the object use
+    modules: set[str]  # those within the object, and those of the classes and functions within it
 
 
 def fingerprint(root: object, with_globals: bool = False, most_objects: int | None = MOST_OBJECTS) -> Fingerprint:
     """`with_globals` adds the globals that the user's functions name."""
-    hasher, is_whole, names = xxh3_128(), True, set[str]()
+    hasher, is_whole = xxh3_128(), True
     stack: list[Any] = [root]
-    seen: dict[int, tuple[int, object]] = {}  # holds each object, so that its id is not used again
+    seen: dict[int, tuple[int, Any]] = {}  # holds each object, so that its id is not used again
     with warnings.catch_warnings(action="ignore"):
         while stack and len(seen) != most_objects:
             kind = type(one := stack.pop())
@@ -69,7 +70,6 @@ def fingerprint(root: object, with_globals: bool = False, most_objects: int | No
             else:
                 seen[id(one)] = len(seen), one
                 hasher.update(kind.__name__.encode())
-                names.update(one.co_names if kind is types.CodeType else ())
                 if kind is np.ndarray and not one.dtype.hasobject:
                     hasher.update(f"{one.shape} {one.dtype}".encode())
                     hasher.update(one.ravel("A").view(np.uint8).data if one.nbytes else b"")
@@ -78,7 +78,11 @@ def fingerprint(root: object, with_globals: bool = False, most_objects: int | No
                     stack += len(parts := _parts(one, with_globals)), *parts
                 except Exception:  # a library may refuse `pickle` with any error
                     is_whole = False
-    return Fingerprint(hasher.digest(), is_whole and not stack, names)
+    met = [one for _, one in seen.values()]
+    names = {name for one in met if type(one) is types.CodeType for name in one.co_names}
+    modules = {one.__module__ for one in met if issubclass(type(one), type | types.FunctionType)}
+    modules |= {vars(one).get("__name__", "") for one in met if issubclass(type(one), types.ModuleType)}
+    return Fingerprint(hasher.digest(), is_whole and not stack, names, modules)
 
 
 def _parts(one: Any, with_globals: bool) -> list[Any]:
@@ -97,7 +101,8 @@ def _parts(one: Any, with_globals: bool) -> list[Any]:
         return [public_globals(one)] if with_globals and is_own(one) else [vars(one).get("__name__")]
     if issubclass(kind, type):
         members = {name: member for name, member in vars(one).items() if name not in _CLASS_CACHES}
-        return [one.__qualname__, *((members, one.__bases__) if has_own_code(one) else ())]
+        is_users = has_own_code(one) or Job in one.__mro__[1:]  # a job that `type()` has made seems to come from `abc`
+        return [one.__qualname__, *((members, one.__bases__) if is_users else ())]
     if kind is types.CodeType:
         return [one.co_code, one.co_consts, one.co_names]
     if kind is types.FunctionType:

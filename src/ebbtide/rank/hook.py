@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from functools import wraps
 from threading import get_ident
-from time import process_time, thread_time_ns
+from time import clock_gettime, clock_gettime_ns
 from typing import Any, Concatenate, NoReturn, ParamSpec, Protocol, TypeVar
 
 import numpy as np
@@ -13,6 +13,10 @@ from ebbtide.rank.messages import MAX_PHASES, Finished, Waiting
 
 P = ParamSpec("P")
 T = TypeVar("T")
+
+# Linux's other names for the caller's processor clocks. In a restored rank the tracer stops each read by the usual
+# names, to add the time that was used before. These need no such correction, since no hook spans a restore.
+_THREAD_CPU, _PROCESS_CPU = -2, -6
 
 
 def vote(stop: object) -> bool:
@@ -85,7 +89,7 @@ class Hook:
 
     def _own_s(self) -> float:
         """Processor time, since the wall clock also runs while the worker's other ranks have the core."""
-        return process_time() + self._spent_s - (self.spun_ns() + self.in_calls_ns) / 1e9
+        return clock_gettime(_PROCESS_CPU) + self._spent_s - (self.spun_ns() + self.in_calls_ns) / 1e9
 
     def _close_phase(self) -> None:
         began_s, self._phase_began_s = self._phase_began_s, self._own_s()
@@ -112,11 +116,11 @@ def call(method: Callable[Concatenate[Caller, P], T]) -> Callable[Concatenate[Ca
         hook = self._hook
         if get_ident() != hook.thread:
             raise hook.refusal()
-        began_ns = thread_time_ns() - hook.spun_ns()
+        began_ns = clock_gettime_ns(_THREAD_CPU) - hook.spun_ns()
         try:
             return method(self, *args, **kwargs)
         finally:
-            hook.in_calls_ns += thread_time_ns() - hook.spun_ns() - began_ns
+            hook.in_calls_ns += clock_gettime_ns(_THREAD_CPU) - hook.spun_ns() - began_ns
             if hook.awaited:
                 hook.awaited, hook.waits = None, hook.waits + 1
             if hook.phase_is_over:

@@ -51,7 +51,7 @@ class LocalRanks:
         self.ends = [WorkerEnd(block) for block in range(blocks)]
         self.emitted: list[Emitted] = []
         self._output, self._iteration = output, -1
-        self._votes: list[bool] = []
+        self.finished: dict[int, messages.Finished] = {}  # by block, for the last hook
         self._payloads: dict[int, bytes] = {}
         self._is_exiting, self._running = False, blocks
 
@@ -123,7 +123,6 @@ class LocalRanks:
 
     def _order(self, order: messages.Order, payload: Sequence[Buffer] = ()) -> list[bytes]:
         """Gives every rank the same order, and returns their payloads."""
-        self._votes, self._payloads = [], {}
         for end in self.ends:
             end.order(order, payload)
         self.wait()
@@ -139,7 +138,7 @@ class LocalRanks:
         """Returns whether every block has voted to stop."""
         self._iteration = iteration
         self._order(messages.Step(iteration, describe=iteration == 0))  # which reports a faulty state early
-        return all(self._votes)
+        return all(finished.stop for finished in self.finished.values())
 
     def states(self) -> list[bytes]:
         return self._order(messages.LocateState(send=True))
@@ -170,7 +169,7 @@ class LocalRanks:
                 case ResultValue(encoded):
                     self._payloads[end.block] = encoded
                 case messages.Finished():
-                    self._votes.append(event.stop)
+                    self.finished[end.block] = event
                 case messages.Spend(seconds):
                     time.sleep(seconds)
                     end.answer(messages.Spent(seconds))

@@ -138,6 +138,8 @@ class WorkerEnd:
                 self.waiting = report
                 return []
             case messages.Started() | Finished() | messages.StateLocated():
+                if not self._orders:
+                    return [self._unreadable("it answers no order")]
                 self.waiting = None
                 self._orders.popleft()
                 if self._orders:

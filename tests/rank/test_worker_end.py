@@ -1,0 +1,66 @@
+"""The worker's end of a rank's channel, and what a real rank reports through it."""
+
+import time
+
+import numpy as np
+import pytest
+
+from ebbtide.job import copying
+from ebbtide.job.output import Emitted
+from ebbtide.rank import messages
+from ebbtide.rank.local import LocalRanks
+from ebbtide.rank.messages import Finished, frame
+from ebbtide.rank.worker_end import ResultValue, WorkerEnd, measure
+from tests.job.rig import job_of
+
+
+def test_the_frames_of_version_1_never_change():
+    """A saved rank of that version sends and expects these very bytes."""
+    step = b"\x01\x16\0\0\0\0\0\0\0\0\0\0\0\x82\xa4type\xa4Step\xa9iteration\x07"
+    finished = b"\x01\x1e\0\0\0\0\0\0\0\0\0\0\0\x83\xa4type\xa8Finished\xa7seconds\x90\xa4stop\xc3"
+    (end := WorkerEnd(0)).order(messages.Step(7))
+    assert end.take_outgoing() == [step] and end.receive(finished) == [Finished([], stop=True)]
+
+
+def test_each_order_leaves_when_the_last_has_its_reply_however_the_bytes_are_cut():
+    end = WorkerEnd(3)
+    end.order(messages.Step(7))
+    end.order(messages.Result(8))
+    assert end.take_outgoing() == frame(messages.Step(7)) and str(end.position) == "block 3, iteration 7"
+    sent = b"".join([*frame(messages.Output(7), [b"ab", b"c"]), *frame(Finished([1.0]))])
+    assert [event for byte in sent for event in end.receive(bytes([byte]))] == [Emitted(7, 3, b"abc"), Finished([1.0])]
+    assert end.take_outgoing() == frame(messages.Result(8)) and not end.at_boundary
+    assert end.receive(b"".join(frame(Finished([]), [b"r"]))) == [ResultValue(b"r"), Finished([])] and end.at_boundary
+
+
+@pytest.mark.parametrize("sent", [b"text from the job", b"\1\2" + bytes(11) + b"\xc1\xc1", *frame(Finished([]))])
+def test_bytes_that_are_no_due_report_fail_the_job_by_name(sent):
+    (failure,) = WorkerEnd(2).receive(sent)
+    assert "block 2 sent its worker a message that cannot be read" in failure.cause
+
+
+def test_a_rank_reports_its_own_processor_time_by_phase_without_waits_or_other_ranks():
+    def compute(seconds):
+        until = time.process_time() + seconds
+        while time.process_time() < until:
+            pass
+
+    def step(block, state):
+        from mpi4py import MPI
+
+        for _ in range(10):  # each wait is short enough to be spent spinning
+            compute(0.015 * (block.index == 0))
+            MPI.COMM_WORLD.Barrier()
+        block.Barrier()
+        for _ in range(10):
+            compute(0.015 * (block.index == 1))
+            block.exchange({1 - block.index: bytes(1000)})
+
+    with LocalRanks(2) as ranks:
+        ranks.start_copy(copying.pack(job_of(2, step, lambda block: np.zeros(1000))))
+        ranks.setup()
+        ranks.step(0)
+        both, first = measure(ranks.finished), measure({0: ranks.finished[0]})
+    assert np.frombuffer(both.timings, np.float32).tolist() == pytest.approx([0.15, 0, 0, 0.15], abs=0.06)
+    assert both.partners == {0: [1], 1: [0]} and both.sizes == {0: 8064, 1: 8064} and not both.stop
+    assert both.sent_bytes == 0 and 10_000 < first.sent_bytes < 11_000
