@@ -3,6 +3,7 @@
 fleet             the bill and the lateness of twelve real solvers on real machines
 solvers           real solvers beside `mpiexec`, at fixed size
 resize            what resizes, iterations and checkpoints cost, on one host or across slow links
+messages          the ranks' message library beside `mpiexec`
 once              the memory and time that the values of `ebbtide.once` take
 policies          the policies' bills and lateness, simulated
 recovery          how long recovery takes after each kind of fault

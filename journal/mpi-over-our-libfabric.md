@@ -1,0 +1,57 @@
+# A stock MPI over our own libfabric
+
+All figures are from four cores of a busy 32-core AMD EPYC virtual machine. Between machines means TCP on loopback.
+
+## The problem
+
+A rank can be saved and moved only while it holds no socket and no shared memory, and while nothing in it says where the other ranks
+are. A stock MPI breaks all three conditions. It also never gives up its core: with two ranks a core, MPICH took 8 ms for an allreduce
+that takes 1 µs with one. So some layer has to be ours. We prototyped two.
+
+| | our own libmpi | stock MPI, our libfabric | plain MPICH |
+| --- | --- | --- | --- |
+| what we must write | every MPI call, in each ABI | ordered tagged messages | |
+| 8 bytes on one machine, µs | 0.78 | 0.47 | 1.30 |
+| between machines, µs | 62 | 8.2 | 6.7 |
+| 4 MiB between machines, GB/s | 0.8 | 7.1 | 4.9 |
+| allreduce at 8 ranks a core, µs | 85 | 128 | 67,000 |
+| private memory a rank, MB | 0.13 | 2.6 | 3.6 |
+
+The first prototype's slow network came from its relays, and could have been mended. What decided was coverage. With 800 lines of C, the
+second had one-sided calls, MPI-IO, datatypes, Fortran and Open MPI, all written and tested by others. We pay 2.5 MB a rank, and depend
+on how MPICH uses libfabric, so its version is pinned.
+
+mpi4py 4.1.2's suite checks that dependence. With spawning off, on three ranks that were drained, stopped and placed anew about every 0.1 s, it
+ran 2,127 tests and skipped 116. Only `testGetFortranInfo` failed. Plain `mpiexec` gave the same counts.
+
+## Against the hardware
+
+| | floor | ours | `mpiexec` |
+| --- | --- | --- | --- |
+| 8 bytes on one machine, µs | a cache line: 0.08 to 0.22 | 0.36 to 0.57 | 1.0 to 1.6 |
+| between machines, µs | bare encrypted TCP: 4.5 to 7.1 | 6.4 to 10 | 6.7 to 9.5 |
+| allreduce of 4 ranks, µs | two rounds: about 0.5 | 1.8 to 3.4 | 0.4 to 1.2 |
+| of 32 ranks on 4 cores, µs | 5 rounds of 8 switches: 60 to 100 | 146 to 161 | |
+
+Plain MPICH wins the small allreduce, since it knows that its ranks share a node. The same knowledge makes its sums depend on the
+placement, which we cannot allow.
+
+## Start-up
+
+We planned to carry MPICH's exchange of addresses through the coordinator. A trace showed that there is none once the provider offers a named
+address table: MPICH asks seven questions, and a worker can answer all of them alone. Only Open MPI needs a fence. We then guessed that `MPI_Init`
+was wholly local, which was wrong. It sends a few messages, so it returns only when the ranks are attached.
+
+## What we found in the MPIs
+
+- **MPICH names a file in `/dev/shm` after the job's name and the rank,** and sends a rank's messages to itself through it. If the file exists, it
+  uses it. So two jobs without a private `/dev/shm` silently shared one, which a trace showed by chance. The library now hands it a memfd.
+  With 8 cells in place of 64 that memory would be far smaller than its 1 MiB, but large messages to oneself were 27% slower, so it stays.
+- **Each rank grows by 4 KiB for every other rank:** 2.3 MiB at 8 ranks, 6.3 at 1,024 and 10.4 at 2,048. The prototypes had not found where, and we suspected
+  ourselves. Our own tables take about 130 bytes a rank. Sampling page faults led to MPICH's address table. Each entry is a union with UCX's 64 by 64
+  pointers, 32 KiB in all, and MPICH writes a few bytes of each. No setting changes that. We could find the table in memory and map one shared copy over it, but
+  that would bind us to a private layout. The cure is an MPICH built without UCX. **This is not fixed.**
+- **A wrapper announces its call.** mpi4py uses `MPI_Allreduce_c` if the name exists, and found ours under Open MPI 4.1. Now only those large-count
+  forms are wrapped that can fall back on the older ones. So mpi4py's `Alltoallv` and its like are not counted as collectives.
+- A probe of `MPI_COMM_SELF` makes no progress in MPICH. A rank that was held at a collective's door in that way hung a peer's `MPI_Get`.
+- Open MPI 4.1 hangs if `MPI_Mrecv` takes a synchronous send. It does so on the real libfabric too, so we leave it.
