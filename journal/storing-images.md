@@ -1,0 +1,64 @@
+# Storing ranks' images
+
+## The problem
+
+A rank that is saved whole is large even if its state is tiny. A review measured an empty Python rank at 12.4 MiB with NumPy, 32.8 with
+SciPy and 98.9 with Numba, of which 1.0, 2.7 and 70 differed from a process that had done only the imports. `workloads/fleet.json` has
+299,388 blocks with 1.1 GiB of state in all. As whole NumPy images that is 3.5 TiB a checkpoint. An image also needs the exact bytes of
+each library that it maps: 97.5 MiB for a rank with NumPy and MPICH.
+
+A prototype had measured one checkpoint of eight blocks, in MiB:
+
+| job | state alone | whole | without zeros | on a base | and `malloc_trim` | the next, by hash | that with lz4 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| light | 0.04 | 131 | 128 | 22 | 22 | 3.6 | 1.3 |
+| stencil | 65 | 330 | 327 | 234 | 106 | 68 | 66 |
+| sparse | 1 | 432 | 405 | 164 | 132 | 4.1 | 2.1 |
+| Numba | 16 | 570 | 567 | 393 | 388 | 20 | 18 |
+
+So a base and hashes are needed. Compression gains little on floats, and cost 170 ms for the stencil, so it was left out.
+
+## One rule: a page is known by its contents
+
+The prototype compared each page with the one at the same address in the base, and separately with the rank's previous image. We keep one
+table of 128-bit hashes instead. That covers the base, unchanged memory, an array that has moved, tables that a worker's ranks have in
+common, and zeros. The store needs to know nothing of address spaces. The index costs 22 bytes a page, or 0.54% of the image, in every
+checkpoint.
+
+| choice | taken | rejected, by reasoning and not built |
+| --- | --- | --- |
+| What a new image may refer to | Only the streams of the coordinator's last manifest, whose extents come with the order to save. | What the worker remembers, carried along at a move. A rank that moves during its upload would remember the checkpoint before last, whose streams may be deleted before the next is recorded. |
+| The base | The first image of block 0, which the other workers wait for whenever their ranks have mapped something new. | An image of the template. Programs have no template, and a library that is imported late would be uploaded by every worker. |
+| `state` | A piece of its own, as before, with the image leaving those pages out. Clients, digests and `--from` did not change. | Scattered ranges of the image. Unchanged state would be stored once, but every reader would change, and a manifest would grow with the fragments. |
+| Mapped files | Once for each job, so that deleting a job's folder deletes all. | Once for the cluster. It would save 39 GB at 400 Python jobs, and needs garbage collection across jobs. It is worth building. |
+| Garbage | A worker keeps at most 16 earlier streams, of at most twice its live pages, and stores the rest again. | An object for each page: 65,536 requests for 256 MiB. |
+
+## A wrong guess: that the base would just work
+
+With the heat example (1024 by 1024, 8 blocks on 4 workers), the first checkpoint stored 32 MiB for the first worker, and still 31 for each
+of the others. Each worker has a template of its own, the kernel randomises each one's addresses, and nearly every page of a Python heap
+holds a pointer. With the cluster started under `setarch -R`, the other workers stored 8.7 MiB each. Later checkpoints were 6.1-6.9 MiB a
+worker either way. One run of each.
+
+## Costs
+
+CPU milliseconds on one core of a busy host, the range of three runs, with random pages and a store in tmpfs. All of it is in the
+background, after the ranks have gone on.
+
+| | 12 MiB | 256 MiB |
+| --- | --- | --- |
+| a plain piece of that size, for comparison | 22-28 | 390-433 |
+| the first image | 29-53 | 483-595 |
+| nothing changed | 7-30 | 216-245 |
+| 1% of the pages changed | 10-12 | 217-308 |
+| all changed | 33-36 | 507-632 |
+| all of it is `state` | 32-42 | 381-535 |
+| reading it back | 10-61 | 870-943 |
+
+An unchanged page costs 3.5 us. The hash alone should take about a tenth of that, so the rest is probably Python's loops and dictionaries.
+That is the next thing to cut, with sorted arrays. Reading was not profiled.
+
+## What it gives up
+
+The two kept checkpoints now share streams. Parity rebuilds one lost object in each stripe of nine, but two lost objects of an old stream
+spoil both checkpoints, where they used to spoil one.
