@@ -15,6 +15,7 @@ HABITS = "late,plain sleeps waits blocked,threads forks long_write both_streams 
 RANKS = 4
 
 parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("--habits", nargs="*", default=HABITS.split())
 parser.add_argument("--moves", type=int, default=15, help="of each program")
 parser.add_argument("--kills", type=int, default=2, help="of each victim, at each moment")
 parser.add_argument("--seed", type=int, default=0)
@@ -23,7 +24,7 @@ with tempfile.TemporaryDirectory() as top:
     (seams := Path(top, "seams")).mkdir()
     build(SEAMS, seams / "seams")
     os.environ["SEAMS_STOP"] = str(stop := Path(top, "stop"))
-    for habits in HABITS.split() if arguments.moves else ():
+    for habits in arguments.habits:
         spec, often = program_spec(["./seams", habits], RANKS), Disturbance(0.1, seed=arguments.seed)
         outcome, acts = run(spec, seams, often, touching(stop, arguments.moves, 3))
         stop.unlink()

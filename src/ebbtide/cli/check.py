@@ -64,12 +64,12 @@ def check(
     )
     if config.command and (params or iterations is not None):
         raise click.UsageError("a program takes neither parameters nor --iterations; give it a short case instead")
-    os.environ.update({name: str(value) for name, value in config.env.items()} | env)
+    os.environ.update(chosen := {name: str(value) for name, value in config.env.items()} | env)
     if is_command:
         with standard_input() as stdin:
-            report = _check_program(structs.replace(config, stdin=stdin))
+            report = _check_program(structs.replace(config, stdin=stdin), chosen)
     else:
-        report = _check_program(config) if config.command else _check_job(config, iterations)
+        report = _check_program(config, chosen) if config.command else _check_job(config, iterations)
     if as_json:
         output.print_json(report)
     else:
@@ -77,15 +77,20 @@ def check(
     sys.exit(0 if report.ok else 1)
 
 
-def _check_program(config: "JobConfig") -> _Report:
+def _check_program(config: "JobConfig", chosen: dict[str, str]) -> _Report:
     from ebbtide.client.program import plan_program
+    from ebbtide.job.environment import submitted
     from ebbtide.local.check import check_program
 
     if not (config.command and config.workers):
         raise click.UsageError("a program needs `workers` (-n), its number of ranks")
+    try:
+        environment, _ = submitted(chosen, is_program=True)
+    except ValueError as error:
+        raise click.UsageError(str(error)) from None
     with running_user_code(), Bar("Checking") as bar:
         program, files = plan_program(config.command, config.directory or ".", config.include, config.stdin)
-        return check_program(program, files, config.workers, lambda doing: bar.show(doing, None))
+        return check_program(program, files, config.workers, environment, lambda doing: bar.show(doing, None))
 
 
 def _check_job(config: "JobConfig", iterations: int | None) -> _Report:

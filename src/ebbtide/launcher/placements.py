@@ -55,6 +55,11 @@ class Placements:
                 spent.enter_context(self._listeners.pop(rank))
         return spent.close
 
+    def is_repeated(self, order: Open) -> bool:
+        """Whether the order has every rank where the placement in force has it."""
+        places = self._segment.placement.places if self._segment and self._is_in_force else []
+        return [place.worker for place in places] == list(order.owners)
+
     def leave(self) -> None:
         """The ranks are being drained, so one that arrives now must wait for the next placement."""
         self._is_in_force = False

@@ -60,6 +60,8 @@ class ProcessRanks:
                 run(self._conclude(iteration, ends))
             case interface.Open():
                 self._background.emit(interface.Opened(order.placement, self._placements.open(order)))
+                if self._placements.is_repeated(order):  # a checkpoint is planned, as for a suspension
+                    self.order(interface.Reserve())
             case interface.Attach():
                 self._attach(order)
             case interface.Reserve():
@@ -193,7 +195,12 @@ class ProcessRanks:
         self._hold, close_earlier = None, self._placements.enter(order)
         self._set_waiting()
         attached = [self._seat(resident) for resident in self._residents.values()]
-        asyncio.gather(*attached, return_exceptions=True).add_done_callback(lambda _: close_earlier())
+
+        async def finish() -> None:
+            await asyncio.gather(*attached)
+            close_earlier()
+
+        self._background.run(finish())
         self._follow_ranks()
 
     def _seat(self, resident: Resident) -> asyncio.Task[None]:

@@ -194,6 +194,8 @@ class Resident:
     def attach(self, segment: Segment, listener: socket.socket) -> None:
         """Joins a placement, and runs on."""
         self.ports.fabric.attach(segment, listener)
+        if self.is_held:
+            self._household.settings.history.note("thawed", block=self.rank)
         self.is_held, self._is_attached = False, True
         self._thaw_if_free()
         self.notify()

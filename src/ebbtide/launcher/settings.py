@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol, TypeVar
 
+from ebbtide.base.history import History
 from ebbtide.directory.job_directory import JobDirectory
 from ebbtide.job.inputs import Opened
 from ebbtide.job.spec import JobSpec
@@ -36,6 +37,7 @@ class Settings:
     shared_arrays: Path  # for `ebbtide.shared`. All of the attempt's ranks on this machine use it, and none is saved.
     directory: JobDirectory
     cores: CoreTable
+    history: History
     speed: float
     slowdown: Callable[[], float]  # of a simulated machine
     retry: Retry

@@ -63,6 +63,7 @@ class Site:
             directory.create(folder / STORE_FOLDER),
             code_key="",  # each host has the code already
             code_checksum="",
+            environment=request.environment,
             shared=SharedFolder(str(shared)),
         )
         self._address = sockets.address_of(listener)

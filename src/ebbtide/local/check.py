@@ -36,22 +36,26 @@ class Report(Struct, frozen=True):
     varying: list[str]  # what differs even between two undisturbed runs, and so was not compared
 
 
-def check_program(program: Program, files: Plan, ranks: int, on_progress: Callable[[str], None]) -> Report:
+def check_program(
+    program: Program, files: Plan, ranks: int, environment: dict[str, str], on_progress: Callable[[str], None]
+) -> Report:
     """Each run has its own copy of the files. Raises `JobError` if the program cannot run even undisturbed."""
     with tempfile.TemporaryFile() as bundle, tempfile.TemporaryDirectory(prefix="ebbtide-check-") as code:
         shipping.write(files, bundle)
         shipping.unpack(bundle, code)
-        return _compare_runs(program, code, ranks, on_progress)
+        return _compare_runs(program, code, ranks, environment, on_progress)
 
 
-def _compare_runs(program: Program, code: str, ranks: int, on_progress: Callable[[str], None]) -> Report:
+def _compare_runs(
+    program: Program, code: str, ranks: int, environment: dict[str, str], on_progress: Callable[[str], None]
+) -> Report:
     workers = min(ranks, max(len(os.sched_getaffinity(0)), HOSTS))
     spec = JobSpec("check", "", {}, ranks, Limits(workers, 1, workers), "fixed", program=program, runtime="processes")
 
     def run(doing: str, disturbance: Disturbance | None = None) -> tuple[Summary, _Facts]:
         on_progress(doing)
         with open(os.devnull, "wb") as nowhere:
-            request = Request(spec, code, HOSTS, disturbance)
+            request = Request(spec, code, HOSTS, disturbance, environment)
             with run_locally(request, lambda now: on_progress(f"{doing}: {_acts(now)}"), nowhere.fileno()) as ended:
                 return ended.summary, {} if disturbance and ended.summary.error else _facts(ended)
 

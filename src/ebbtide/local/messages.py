@@ -23,6 +23,7 @@ class Request(Struct, frozen=True):
     code: str  # the folder of the job's files, as they would be shipped; it is only read
     hosts: int = 1
     disturbance: Disturbance | None = None
+    environment: dict[str, str] | None = None  # as in `LaunchSpec`; by default the caller's, less its credentials
 
 
 class Summary(Struct, tag=True):

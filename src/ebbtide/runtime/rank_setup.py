@@ -48,6 +48,7 @@ def make_ranks(context: TaskContext, history: History, on_event: Callable[[Event
         shared_arrays=context.scratch.parent / f"arrays-{order.term}",
         directory=JobDirectory(_site(context, is_traced), open_store(launch.blobs)),
         cores=CoreTable(context.cores, history),
+        history=history,
         speed=launch.speed,
         slowdown=context.slowdown,
         retry=store.retry,
