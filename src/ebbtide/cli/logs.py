@@ -10,7 +10,6 @@ from ebbtide.cli import output
 from ebbtide.cli.options import job_argument, with_client
 from ebbtide.cli.outages import following
 from ebbtide.client import Client
-from ebbtide.job.printed import STDOUT
 from ebbtide.protocol import api
 
 OWN_PREFIX = "ebbtide: "
@@ -37,12 +36,6 @@ def logs(client: Client, job: str, follow: bool, saved: bool, timestamps: bool, 
         return print_all(client.logs(job, saved=saved))
     with following(client, job) as (patient, status):
         print_all(patient.logs(status.id, follow=True, saved=saved))
-
-
-def copy_by_stream(entries: Iterable[api.LogLine]) -> None:
-    """Writes ranks' output to this process's standard output and error, as it is, and all else to standard error."""
-    for entry in entries:
-        _write(_as_lines(entry) if entry.rank is None else entry.data, to_stderr=entry.stream != STDOUT)
 
 
 def _as_lines(entry: api.LogLine, timestamps: bool = False) -> bytes:

@@ -1,13 +1,36 @@
 """`ebbtide run`, which takes the place of `mpiexec`."""
 
-from typing import Any
+import os
+import secrets
+import signal
+import sys
+from contextlib import suppress
+from functools import partial
+from http import HTTPStatus
+from typing import TYPE_CHECKING, Any, NoReturn
 
 import click
 
+from ebbtide.cli import output
 from ebbtide.cli.options import WORKERS, json_option, with_client
+from ebbtide.cli.outages import UNKNOWN_END, following
+from ebbtide.cli.relay import Relay, say
 from ebbtide.cli.standard_input import standard_input
-from ebbtide.cli.submit import finish, job_options, running_user_code
-from ebbtide.client import Client
+from ebbtide.cli.submit import job_options, running_user_code
+from ebbtide.client import Client, ClientError, RefusedError
+from ebbtide.protocol import api
+
+if TYPE_CHECKING:
+    from ebbtide.client.bring_back import ShippedFolder
+
+INCOMPLETE = os.EX_IOERR  # the program succeeded, but some of its output or files did not arrive
+LOOK_EVERY_S = 0.5  # at whether the output can still be written
+_STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT)
+
+
+class _Signalled(BaseException):
+    def __init__(self, number: int) -> None:
+        self.number = number
 
 
 @click.command(context_settings={"allow_interspersed_args": False})
@@ -21,14 +44,103 @@ from ebbtide.client import Client
 def run(client: Client, submission_id: str | None, parsable: bool, as_json: bool, **given: Any) -> None:
     """Run an MPI program unchanged, in place of mpiexec.
 
-    The current directory goes with it, less what .ebbtideignore lists. Standard input goes to rank 0.
+    The current directory goes with it, less what .ebbtideignore lists, and the files that it writes come back.
+    Standard input goes to rank 0. The exit status is the program's. Ctrl-C cancels the job.
     """
+    from ebbtide.client.bring_back import ShippedFolder
     from ebbtide.client.submission import JobConfig
 
-    with standard_input() as stdin, running_user_code():
-        config = JobConfig(stdin=stdin, **{key: value for key, value in given.items() if value is not None})
-        job = client.submit_config(config, submission_id)
-    if parsable:
-        click.echo(job.id)
-    else:
-        finish(client, job, as_json=as_json, show_result=False)
+    if parsable and as_json:
+        raise click.UsageError("give --parsable or --json, not both")
+    key = submission_id or secrets.token_hex(12)  # so that the job has an id even if the reply never comes
+    for number in _STOP_SIGNALS:
+        if signal.getsignal(number) != signal.SIG_IGN:  # as under `nohup`
+            previous = signal.signal(number, _raise_signalled)
+            click.get_current_context().call_on_close(partial(signal.signal, number, previous))
+    try:
+        with standard_input() as stdin, running_user_code():
+            config = JobConfig(stdin=stdin, **{name: value for name, value in given.items() if value is not None})
+            folder = None if parsable else ShippedFolder(include=config.include)
+            job = client.submit_config(config, key)
+        if folder is None:
+            return click.echo(job.id)
+        sys.exit(_see_through(client, job, folder, as_json))
+    except _Signalled as stop:
+        with suppress(_Signalled):
+            _cancel(client, api.job_id(key))
+        _die_of(stop.number)
+
+
+def _see_through(client: Client, job: api.JobStatus, folder: "ShippedFolder", as_json: bool) -> int:
+    """Follows the job until it stops, brings its files back, and returns the exit status."""
+    say(f"submitted {job.id}")
+    signalled = None
+    with following(client, job) as (patient, _):
+        relay = Relay(patient, job.id, all_to_stderr=as_json)
+        try:
+            while not (job.has_stopped or relay.write_error):
+                job = patient.job(job.id, wait_s=LOOK_EVERY_S)
+        except _Signalled as stop:
+            signalled = stop.number
+        if not job.has_stopped:
+            job = _cancel(client, job.id) or job
+        if not job.has_stopped:
+            _die_of(signalled or signal.SIGPIPE)
+        failures = relay.finish(job.state in api.ENDED) + _bring_back(patient, job.id, folder)
+    for remark in *failures, *_remarks_on_end(job):
+        say(remark)
+    if signalled or isinstance(relay.write_error, BrokenPipeError):
+        _die_of(signalled or signal.SIGPIPE)
+    if as_json:
+        output.print_json(job)
+    if job.state == "completed":
+        return INCOMPLETE if failures else 0
+    return job.exit_status or (1 if job.state in api.ENDED else UNKNOWN_END)
+
+
+def _cancel(client: Client, job: str) -> api.JobStatus | None:
+    """None if the job was never made, or may still run. In the second case it says so."""
+    try:
+        if (status := client.job(job)).state in api.ENDED:
+            return status
+        say(f"cancelling {job}, which saves its work first")
+        return client.cancel(job)
+    except (ClientError, _Signalled) as error:
+        if not (isinstance(error, RefusedError) and error.status == HTTPStatus.NOT_FOUND):
+            say(f"{job} may still be running, and billed. End it with `ebbtide cancel {job}`")
+        return None
+
+
+def _bring_back(client: Client, job: str, folder: "ShippedFolder") -> list[str]:
+    """Returns what went wrong."""
+    advice = f"`ebbtide result {job} --files FOLDER` fetches the job's files"
+    try:
+        outcome = client.bring_back(job, folder)
+    except ClientError as error:
+        return [f"its files could not be brought back: {error}", advice]
+    except _Signalled:
+        say(f"not all files have been brought back; {advice}")
+        raise
+    for remark in outcome.remarks:
+        say(remark)
+    return [*outcome.failures, advice] if outcome.failures else []
+
+
+def _remarks_on_end(job: api.JobStatus) -> list[str]:
+    remarks = [f"{job.id} was {job.late}"] if job.late else []
+    if job.state != "completed" and job.exit_status is None:  # the log has said how a program exited
+        cause = (job.error or job.reason).rstrip()
+        remarks.append(f"{job.id} {job.state}" + (f": {cause}" if cause else ""))
+    return [*remarks, job.how_to_resume] if job.how_to_resume else remarks
+
+
+def _raise_signalled(number: int, _: object) -> NoReturn:
+    raise _Signalled(number)
+
+
+def _die_of(number: int) -> NoReturn:
+    """A shell goes on with its script after Ctrl-C unless the command has really died of the signal."""
+    if number != signal.SIGQUIT:  # which would dump core
+        signal.signal(number, signal.SIG_DFL)
+        signal.raise_signal(number)
+    sys.exit(128 + number)

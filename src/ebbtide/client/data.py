@@ -12,6 +12,7 @@ from ebbtide.protocol import api
 if TYPE_CHECKING:
     from numpy.typing import NDArray
 
+    from ebbtide.client.bring_back import Outcome, ShippedFolder
     from ebbtide.client.saved import SavedData
 
 Iterations = range | slice | int | None
@@ -96,6 +97,10 @@ class DataCalls:
     def save_files(self, job: str, folder: Path | str) -> list[Path]:
         """Streams those files into a folder, where each replaces any file of its name. Returns their paths."""
         return self._saved(job).save_files(Path(folder))
+
+    def bring_back(self, job: str, folder: "ShippedFolder") -> "Outcome":
+        """Changes the folder as a program that has stopped changed its copy. Newer and unshipped files are kept."""
+        return self._saved(job).bring_back(folder)
 
     def _answer(self, job: str) -> tuple[bytes | bytearray | memoryview, str, int]:
         value, digest, iterations = self._saved(job).answer()

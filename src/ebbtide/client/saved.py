@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from ebbtide.base import userfiles
 from ebbtide.client import files
+from ebbtide.client.bring_back import Outcome, ShippedFolder
 from ebbtide.client.data import ArrayInfo, Iterations
 from ebbtide.client.errors import ClientError, DamagedDataError, RefusedError
 from ebbtide.client.objects import STORE_S, objects_to_read
@@ -134,6 +135,14 @@ class SavedData:
                     raise
         raise self._outrun()
 
+    def bring_back(self, folder: ShippedFolder) -> Outcome:
+        saved = self._checkpoint(with_trees=True)
+        reader = ChunkReader(objects_to_read(self._transport, saved))
+        try:
+            return folder.update(reader, self._open(saved).manifest.trees if saved.ref else [], self._job)
+        except DamagedError as error:
+            raise DamagedDataError([f"the list of files: {error}"]) from None
+
     def _save_files(self, stored: StoredFiles, folder: Path, unreadable: list[StoredFile]) -> list[Path]:
         reader = ChunkReader(objects_to_read(self._transport, self._newest))
         saved, losses = [], list(stored.losses)
@@ -232,8 +241,9 @@ class SavedData:
         """For when each checkpoint has been replaced, and deleted, before it could be read."""
         return RefusedError(409, f"job {self._job} saves faster than it can be read; suspend it first")
 
-    def _checkpoint(self, back: int = 0) -> SavedCheckpoint:
-        reply = self._transport.request("GET", job_path(self._job, f"checkpoint?back={back}"), None, None, STORE_S)
+    def _checkpoint(self, back: int = 0, with_trees: bool = False) -> SavedCheckpoint:
+        path = job_path(self._job, f"checkpoint?back={back}" + "&trees=1" * with_trees)
+        reply = self._transport.request("GET", path, None, None, STORE_S)
         return msgspec.json.decode(reply, type=SavedCheckpoint)
 
     def _open(self, saved: SavedCheckpoint) -> Published:

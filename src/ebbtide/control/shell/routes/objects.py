@@ -32,7 +32,7 @@ _READABLE = re.compile(r"jobs/[^/]+/(state|constant|output|origin|files|written)
 async def checkpoint(call: Call) -> web.Response:
     job, back = call.job, int(call.number("back", 0))
     state, refs, kept = job.record.state, job.restorable, dict(job.record.kept_output)
-    ref = refs[back] if back < len(refs) else None
+    ref, with_trees = refs[back] if back < len(refs) else None, call.number("trees", 0)
 
     def describe() -> bytes:
         try:
@@ -40,7 +40,8 @@ async def checkpoint(call: Call) -> web.Response:
         except DamagedError as error:
             manifest, damage = None, str(error)
         # The files have a route of their own.
-        manifest = manifest and msgspec.structs.replace(manifest, files=[], trees=[], trees_before_result=None)
+        trees = manifest.trees if manifest and with_trees else []
+        manifest = manifest and msgspec.structs.replace(manifest, files=[], trees=trees, trees_before_result=None)
         return msgspec.json.encode(SavedCheckpoint(job.id, state, ref, manifest, damage, store_folder(call), kept))
 
     return web.Response(body=await call.stored(describe), content_type="application/json")
