@@ -32,4 +32,5 @@ $(BIN)/python:
 
 .tools/installed: scripts/install-servers | .venv/installed-dev
 	$(BIN)/python scripts/install-servers
+	mkdir -p .tools
 	touch $@
