@@ -51,9 +51,9 @@ MUTANTS = [
     ),
     mutant(
         "saves-starve-moves",
-        "Checkpoints and moves take turns",
+        "A checkpoint that is always refused leaves boundaries for moves",
         MOVING + "a_rank_that_cannot_be_saved_does_not_keep_others_from_moving",
-        (COORDINATOR, "holds.last_purpose is Purpose.SAVE or not saves", "not saves"),
+        (HOLDS, "return now >= self._retry_at[purpose]", "return True"),
     ),
     mutant(
         "hold-uncleared",

@@ -517,15 +517,14 @@ class Coordinator:
     # Holding ranks that are processes.
 
     def _plan_hold(self, now: float, iteration: int) -> bool:
-        """Returns whether the ranks are to be held before `iteration`. Moves and checkpoints take turns."""
+        """Returns whether the ranks are to be held before `iteration`. A checkpoint goes before a move."""
         holds, reconfig, is_suspending = self._holds, self.reconfig, self._is_suspending(now)
         names_successor = reconfig.awaits_succession and self.checkpointer.all_recorded and not is_suspending
         if self._program.abort or names_successor:
             return False
         saves = is_suspending or self._is_checkpoint_due(now, iteration, reconfig.layout.members)
         saves &= holds.may_try(now, Purpose.SAVE)
-        is_moves_turn = holds.last_purpose is Purpose.SAVE or not saves
-        may_move = is_moves_turn and holds.may_try(now, Purpose.MOVE) and not is_suspending
+        may_move = not saves and holds.may_try(now, Purpose.MOVE) and not is_suspending
         wave = reconfig.next_wave(self._meter) if may_move else None
         if wave or saves:
             holds.plan(iteration, reconfig.layout, wave)

@@ -78,7 +78,6 @@ class Holds:
     def __init__(self, out: list[CoordinatorAction]) -> None:
         self.current: Hold | None = None
         self.placement_number = 0  # the highest that this attempt has used
-        self.last_purpose = Purpose.MOVE
         self.unsavable: str | None = None  # why the last hold for a checkpoint was refused, if it was
         self._out = out
         self._placement: _Placement | None = None  # the newest, until the ranks are told to attach to it
@@ -105,7 +104,6 @@ class Holds:
 
     def plan(self, iteration: int, layout: EpochLayout, wave: Wave | None = None, images: bool = True) -> Hold:
         self.current = hold = Hold(iteration, layout, wave, images and wave is None)
-        self.last_purpose = hold.purpose
         self._open_for(hold)
         return hold
 
@@ -173,7 +171,7 @@ class Holds:
     def _refuse(self, now: float, hold: Hold, cause: str) -> None:
         hold.stage, hold.refusal = Stage.REFUSED, cause
         self.unsavable = self.unsavable if hold.wave else cause
-        # Most causes soon pass, so the next boundary tries again. Only later tries are spaced out.
+        # Most causes soon pass, so the next boundary tries again. Later tries are spaced out, which lets moves in.
         gap = min(self._refusals[hold.purpose] ** 3, 1 / REFUSED_SHARE)
         self._retry_at[hold.purpose] = now + min((now - hold.began) * gap, LONGEST_RETRY_S)
         self._refusals[hold.purpose] += 1
