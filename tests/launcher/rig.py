@@ -84,7 +84,8 @@ def under_mpiexec(command: list[str], ranks: int, folder: Path) -> Outcome:
         environment = os.environ | {"MPIR_CVAR_NOLOCAL": "1", "UCX_TLS": "self,sm"}
         status = subprocess.run([*words, *command], cwd=copy, env=environment, stdin=subprocess.DEVNULL).returncode
         printed = {tuple(map(int, path.name.split("."))): path.read_bytes() for path in Path(top).glob("*.[12]")}
-        files = {path.name: path.read_bytes() for path in copy.iterdir() if not (folder / path.name).exists()}
+        names = (path.relative_to(copy) for path in copy.rglob("*") if not path.is_symlink() and path.is_file())
+        files = {str(name): (copy / name).read_bytes() for name in names if not (folder / name).exists()}
         return Outcome(status, None, printed, files)
 
 
