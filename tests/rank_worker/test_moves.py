@@ -159,4 +159,4 @@ def test_ranks_that_share_files_stand_still_until_every_mover_is_restored(model)
     assert not attached
     newcomer.resume()
     stage.finish_right()
-    assert stage.term == 1
+    assert stage.term == 1 and stage.report.changes[0].pause_s >= 5

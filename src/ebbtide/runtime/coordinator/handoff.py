@@ -43,6 +43,7 @@ class Handoff:
     moved_blocks: int = 0
     lengthy: bool = False  # its waves will take longer than `LENGTHY_S`
     pause_s: float = 0.0
+    held_s: float = 0.0  # for which all ranks were held for it, which is the least that its pause can be
     refused_at: float | None = None  # when its next wave was first refused
 
     @property

@@ -201,3 +201,5 @@ class Holds:
             self._out.append(Send(sorted(placement.contacts), peer.Attach(self.placement_number, placement.contacts)))
             if hold := self._released:
                 self._out.append(Note("resumed", {"iteration": hold.iteration, "held_s": round(now - hold.began, 6)}))
+                if hold.wave:
+                    hold.wave.handoff.held_s += now - hold.began

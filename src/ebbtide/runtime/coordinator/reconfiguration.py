@@ -263,7 +263,7 @@ class Reconfiguration:
     def _record_change(self, handoff: Handoff, workers: int, iteration: int, meter: Meter) -> None:
         number = handoff.assignment.number if handoff.assignment else None
         sizes = handoff.from_workers, workers
-        pause_s = max(handoff.pause_s, 0.0)
+        pause_s = max(handoff.pause_s, handoff.held_s)
         epoch = self.layout.epoch.number
         self.changes.append(Change(epoch, number, handoff.first, *sizes, handoff.moved_blocks, pause_s))
         facts = {"assignment": number, "began": handoff.began, "iteration": handoff.first, "last": iteration}

@@ -1,0 +1,44 @@
+# Rounds of a program that has no steps
+
+**Problem.** The coordinator, the leases, the limit on rollbacks and the performance model all count iterations. An unchanged MPI program shows none.
+
+**What ends a round.**
+
+| option | judgment |
+| --- | --- |
+| A world collective | Many programs have none, or thousands a second. A drain is consistent anywhere, so nothing needs it. Not built. |
+| Each worker's own clock | The workers' rounds drift apart by up to a whole round, and a state machine would read a clock. Not built. |
+| The coordinator's tick (chosen) | One more message a second to each worker. All readings cover the same second. A resize takes about 3 s, nearly all of it while the ranks run. |
+
+## What the model sees
+
+A round lasts a second at any size. Six model ranks ran for 30 s on 6 workers, 30 s on 2, and 30 s on 6 again. The true fixed-size time was 70.1 s, and the true time 91 s.
+
+| | work an iteration, on 6 and on 2 workers | time an iteration | estimate of the fixed-size time | of the time |
+| --- | --- | --- | --- | --- |
+| rounds as they are | 6.0, 2.0 | 1.0, 1.0 | 71.3 | 90.0 |
+| each round divided by its busiest rank | 3.0, 2.5 | 0.5, 1.25 | 45.0 | 67.9 |
+| rounds cut into units of equal work (chosen) | 3.0, 2.7 | 0.5, 1.34 | 70.0 | 89.6 |
+
+In the first, a shrink looks like a third of the work. The second was our plan. It mends the rates, but spoils the sums on which slack
+and lateness rest. The third keeps both, since a round is shared out among units without remainder. The model itself did not change.
+A program has one phase, so ranks that are busy in turn look busy at once. That errs towards too many cores.
+
+## A hang must not look like progress
+
+Rounds that end by the clock would renew leases for ever, and each checkpoint of a hung program would reset the count of rollbacks. A flag
+in `Done` alone would have needed a second watchdog. Instead, after a round in which no rank got further, the coordinator leaves the next
+one open. The probes, the deadlock check, `stall_s` and the leases then work as they do for a hung step. A real deadlock of three ranks
+was named 11 s after submission. It waits 10 s, since a timer could still send.
+
+The first live test of that failed. mpi4py's `recv` waits in a probe, and each probe that found nothing counted as work.
+
+## Endings
+
+- Each `Done` restates its ranks' statuses and any abort. Sent once, a status could still be on its way through the old coordinator when its successor ended the job.
+- A rank that aborts also breaks its links, and its peers may report that first. So a broken link waits 2 s for a better cause.
+- **A wrong guess:** that if one rank has ended and the others wait, the job must be over. A cut can hold a rank's last message after it has
+  exited in good order, and the job would have failed for good. Now only a rank that never used MPI, or counts that show nothing in
+  flight, end the job. Otherwise it rolls back.
+- A round ends at another place in each attempt, so the audit cannot compare a program's checkpoints. Their digests would all have been that of no
+  state, and equal. They now have none, and the final one has the digest of the files and the standard output.
