@@ -2,8 +2,11 @@
 #include "fabric.h"
 #include <dlfcn.h>
 #include <errno.h>
+#include <link.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 enum { GET_TAG = 0x10, SET_TAG = 0x11, SAME_DIRECTION = -1, SCRUBBED_STACK_BYTES = 24 << 10 };
 
@@ -19,9 +22,21 @@ static void* (*HMAC)(const void* kind, const void* key, int key_size, const void
 static int (*CRYPTO_memcmp)(const void*, const void*, size_t);
 static bool is_loaded;
 
+/* The loader would hand this library to whatever later asks for its SONAME, though a program from conda, say, needs its
+ * own newer one. With that name cut short, the loader searches as usual, and reuses this one only if it finds its file. */
+static void hide_name(void* library) {
+    struct link_map* map;
+    if (dlinfo(library, RTLD_DI_LINKMAP, &map)) return;
+    for (ElfW(Dyn)* entry = map->l_ld; entry->d_tag != DT_NULL; entry++) {
+        void* page = (void*)((uintptr_t)&entry->d_un & -(uintptr_t)getpagesize());
+        if (entry->d_tag == DT_SONAME && !mprotect(page, 1, PROT_READ | PROT_WRITE)) entry->d_un.d_val++;
+    }
+}
+
 /* A job that stays on one machine needs no libcrypto, so its absence is no error yet. */
 void cipher_load(void) {
     void* library = dlopen(getenv("EBBTIDE_LIBCRYPTO"), RTLD_NOW | RTLD_LOCAL);
+    if (library) hide_name(library);
 #define FIND(name) (name = dlsym(library, #name))
     is_loaded = library && FIND(EVP_CIPHER_CTX_new) && FIND(EVP_CIPHER_CTX_free) && FIND(EVP_CIPHER_CTX_ctrl) &&
                 FIND(EVP_CipherInit_ex) && FIND(EVP_CipherUpdate) && FIND(EVP_CipherFinal_ex) &&
