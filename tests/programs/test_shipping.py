@@ -93,7 +93,7 @@ def test_the_program_is_found_as_mpiexec_finds_it(case, monkeypatch):
         (["./solvr"], {}, "no program ./solvr"),
         (["./input.dat"], {}, "not executable"),
         (["./solver", "../mesh.dat"], {}, "lies outside"),
-        (["./solver", "--out=CASE/out.h5"], {}, "as a path relative"),
+        (["./solver", "--in=CASE/.git/HEAD"], {}, "not shipped"),
         (["./solver", ".git/HEAD"], {}, "not shipped"),
         (["./solver"], {"workers": 2049}, "from 1 to 2048"),
         (["./solver"], {"max_workers": 5}, "has 4 ranks"),

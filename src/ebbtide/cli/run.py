@@ -4,7 +4,7 @@ import os
 import secrets
 import signal
 import sys
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from http import HTTPStatus
 from typing import TYPE_CHECKING, Any, NoReturn
@@ -15,7 +15,7 @@ from ebbtide.cli import output
 from ebbtide.cli.options import WORKERS, json_option, with_client
 from ebbtide.cli.outages import UNKNOWN_END, following
 from ebbtide.cli.relay import Relay, say
-from ebbtide.cli.standard_input import standard_input
+from ebbtide.cli.standard_input import Forwarder, may_never_end, standard_input
 from ebbtide.cli.submit import job_options, running_user_code
 from ebbtide.client import Client, ClientError, RefusedError
 from ebbtide.protocol import api
@@ -48,7 +48,7 @@ def run(client: Client, submission_id: str | None, parsable: bool, as_json: bool
     Standard input goes to rank 0. The exit status is the program's. Ctrl-C cancels the job.
     """
     from ebbtide.client.bring_back import ShippedFolder
-    from ebbtide.client.submission import JobConfig
+    from ebbtide.client.submission import JobConfig, prepare, with_streamed_input
 
     if parsable and as_json:
         raise click.UsageError("give --parsable or --json, not both")
@@ -58,10 +58,12 @@ def run(client: Client, submission_id: str | None, parsable: bool, as_json: bool
             previous = signal.signal(number, _raise_signalled)
             click.get_current_context().call_on_close(partial(signal.signal, number, previous))
     try:
-        with standard_input() as stdin, running_user_code():
+        streams_input = not parsable and may_never_end()
+        with nullcontext() if streams_input else standard_input() as stdin, running_user_code():
             config = JobConfig(stdin=stdin, **{name: value for name, value in given.items() if value is not None})
             folder = None if parsable else ShippedFolder(include=config.include)
-            job = client.submit_config(config, key)
+            submission = prepare(config)
+            job = client.send(with_streamed_input(submission) if streams_input else submission, key)
         if folder is None:
             return click.echo(job.id)
         sys.exit(_see_through(client, job, folder, as_json))
@@ -77,15 +79,20 @@ def _see_through(client: Client, job: api.JobStatus, folder: "ShippedFolder", as
     signalled = None
     with following(client, job) as (patient, _):
         relay = Relay(patient, job.id, all_to_stderr=as_json)
+        forwarder = Forwarder(patient, job.id)
         try:
-            while not (job.has_stopped or relay.write_error):
+            if job.spec.program and job.spec.program.stdin_stream:
+                forwarder.start()
+            while not (job.has_stopped or relay.write_error or forwarder.error):
                 job = patient.job(job.id, wait_s=LOOK_EVERY_S)
         except _Signalled as stop:
             signalled = stop.number
         if not job.has_stopped:
             job = _cancel(client, job.id) or job
+        if forwarder.error and job.exit_status is None:
+            say(f"its standard input could not be passed on: {forwarder.error}")
         if not job.has_stopped:
-            _die_of(signalled or signal.SIGPIPE)
+            return _die_of(signalled) if signalled else UNKNOWN_END
         failures = relay.finish(job.state in api.ENDED) + _bring_back(patient, job.id, folder)
     for remark in *failures, *_remarks_on_end(job):
         say(remark)
@@ -127,11 +134,11 @@ def _bring_back(client: Client, job: str, folder: "ShippedFolder") -> list[str]:
 
 
 def _remarks_on_end(job: api.JobStatus) -> list[str]:
-    remarks = [f"{job.id} was {job.late}"] if job.late else []
-    if job.state != "completed" and job.exit_status is None:  # the log has said how a program exited
-        cause = (job.error or job.reason).rstrip()
-        remarks.append(f"{job.id} {job.state}" + (f": {cause}" if cause else ""))
-    return [*remarks, job.how_to_resume] if job.how_to_resume else remarks
+    """For a job that has stopped before its program ended."""
+    if not job.how_to_resume:
+        return []
+    cause = (job.error or job.reason).rstrip()
+    return [f"{job.id} {job.state}" + (f": {cause}" if cause else ""), job.how_to_resume]
 
 
 def _raise_signalled(number: int, _: object) -> NoReturn:

@@ -123,6 +123,13 @@ class Client(DataCalls):
         options = {key: str(value) if isinstance(value, Path) else value for key, value in options.items()}
         return self.submit_config(JobConfig(command=list(map(str, command)), workers=ranks, **options), submission_id)
 
+    def send_input(self, job: str, offset: int, data: bytes) -> None:
+        """Adds to the standard input of a program that has a `stdin_stream`. No data ends it."""
+        from ebbtide.protocol.data import InputPiece  # brings in NumPy, which most commands do without
+
+        body = msgspec.json.encode(InputPiece(offset, data))
+        self._transport.request("POST", job_path(job, "stdin"), body, _checked_key(None), POLL_S)
+
     def submit_config(self, config: "JobConfig", submission_id: str | None = None) -> api.JobStatus:
         """With `from_job`, the job keeps the parameters that `config` leaves out, and a warning lists any changes."""
         from ebbtide.client.submission import compare_params, prepare

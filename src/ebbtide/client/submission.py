@@ -3,6 +3,7 @@
 import importlib.util
 import inspect
 import os
+import secrets
 import sys
 from functools import partial
 from pathlib import Path
@@ -114,7 +115,7 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
         raise ConfigError(str(error)) from None
     environment = api.Environment(variables, list(given), remarks=remarks)
     if config.command:
-        return structs.replace(_prepare_program(config, config.command), environment=environment)
+        return structs.replace(_prepare_program(config, config.command, variables), environment=environment)
     if config.keep_iterating is not None and config.from_job is None:
         raise ConfigError("--keep-iterating and --result-only (`keep_iterating`) need --from (`from_job`)")
     params = (saved_params or {}) | check_params(config.params)
@@ -140,12 +141,19 @@ def _as_processes(spec: JobSpec) -> JobSpec:
     return structs.replace(spec, runtime="processes")
 
 
-def _prepare_program(config: JobConfig, command: list[str]) -> api.Submission:
+def _prepare_program(config: JobConfig, command: list[str], variables: dict[str, str]) -> api.Submission:
     if not config.workers or config.workers > MAX_RANKS:
         raise ConfigError(f"a program needs `workers` (-n), its number of ranks, from 1 to {MAX_RANKS}")
-    program, files = plan_program(command, config.directory or ".", config.include, config.stdin)
+    program, files = plan_program(command, config.directory or ".", config.include, config.stdin, variables)
     spec = structs.replace(_spec(config, Path(command[0]).name, config.workers), program=program, runtime="processes")
     return with_files(api.Submission(spec, b""), files, ())
+
+
+def with_streamed_input(submission: api.Submission) -> api.Submission:
+    """The submitter of this program will send its standard input with `Client.send_input`."""
+    assert submission.spec.program
+    program = structs.replace(submission.spec.program, stdin_stream=secrets.token_hex(8))
+    return structs.replace(submission, spec=structs.replace(submission.spec, program=program))
 
 
 def _spec(config: JobConfig, default_name: str, blocks: int) -> JobSpec:

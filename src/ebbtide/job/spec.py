@@ -33,6 +33,9 @@ class Program(Struct, frozen=True):
 
     command: list[str]  # a relative path is within the job's directory, which begins as its code bundle
     stdin: str | None = None  # the file in the bundle that rank 0 reads as its standard input
+    # Set if standard input is sent while the job runs. It is random, since no repeat can be known to be the same job.
+    stdin_stream: str = ""
+    directory: list[str] = []  # the absolute paths of the folder that was shipped; for the ranks, they mean its copy
 
 
 class JobSpec(Struct, frozen=True):

@@ -1,17 +1,25 @@
 """The descriptors that join a rank to its worker. A restored rank gets new ones, under the same numbers."""
 
 import asyncio
+import io
+import os
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 from msgspec import Struct
 
 from ebbtide.fabric import events
 from ebbtide.fabric.port import Port
+from ebbtide.launcher.background import Background
 from ebbtide.launcher.hooks import HOOKS_FD, Hooks
-from ebbtide.launcher.interface import Event, Printed
+from ebbtide.launcher.interface import Printed
 from ebbtide.launcher.settings import Settings
 from ebbtide.launcher.streams import Input, Output
+from ebbtide.store.blobs import BlobsError
+
+INPUT_POLL_S = 1.0
+_PIPE_BYTES = 1 << 16
 
 
 class SavedPorts(Struct, frozen=True):
@@ -30,17 +38,16 @@ class Ports:
         settings: Settings,
         saved: SavedPorts,
         hooks: Hooks | None,
-        emit: Callable[[Event], None],
+        background: Background,
         on_fabric: Callable[[events.Event], None],
     ) -> None:
         def printed(stream: int, lines: bytes) -> None:
-            emit(Printed(rank, stream, lines))
+            background.emit(Printed(rank, stream, lines))
 
-        program, self._loop = settings.spec.program, asyncio.get_running_loop()
+        self._loop = asyncio.get_running_loop()
         self.hooks, self._on_fabric = hooks, on_fabric
         self.fabric = Port(rank, settings.spec.blocks, saved.fabric)
-        source = settings.code / program.stdin if program and program.stdin and rank == 0 else None
-        self._input = Input(source, saved.input_offset)
+        self._input = Input(partial(_read_input, settings, rank), saved.input_offset, background)
         self._outputs = {stream: Output(partial(printed, stream)) for stream in (1, 2)}
         self.given = {0: self._input.theirs, **self.fabric.given}
         self.given |= {stream: output.theirs for stream, output in self._outputs.items()}
@@ -81,3 +88,17 @@ class Ports:
     def _read_fabric(self) -> None:
         for event in self.fabric.read():
             self._on_fabric(event)
+
+
+async def _read_input(settings: Settings, rank: int, offset: int) -> bytes:
+    """Only rank 0 of a program has any standard input."""
+    program = settings.spec.program if rank == 0 else None
+    if program and program.stdin:
+        with io.FileIO(settings.code / program.stdin) as file:
+            return os.pread(file.fileno(), _PIPE_BYTES, offset)
+    while program and program.stdin_stream:
+        with suppress(BlobsError):
+            if (data := await asyncio.to_thread(settings.read_streamed_input, offset)) is not None:
+                return data
+        await asyncio.sleep(INPUT_POLL_S)
+    return b""

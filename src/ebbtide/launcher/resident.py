@@ -31,6 +31,7 @@ from ebbtide.snapshot.file_events import FileEvent, FileWatcher, Rename
 from ebbtide.snapshot.image import Image, MappedFile
 from ebbtide.snapshot.rank import Rank
 from ebbtide.snapshot.setup import Ending, Setup, is_within
+from ebbtide.snapshot.stand_in import StandIn
 from ebbtide.snapshot.template import Template
 
 # A script whose MPI program has died may run on for this long, to end with a status of its own.
@@ -102,7 +103,7 @@ class Resident:
         if settings.spec.program is None:
             self.hooks = Hooks(rank, settings, household.background, self.notify, household.core.spend)
             self.hooks.is_state_only = record.is_state_only
-        self.ports = Ports(rank, settings, record.ports, self.hooks, self._emit, self._on_fabric)
+        self.ports = Ports(rank, settings, record.ports, self.hooks, household.background, self._on_fabric)
         self._record = record
 
     @property
@@ -271,6 +272,7 @@ class Resident:
         self._files = files = await asyncio.to_thread(
             settings.retry, partial(settings.directory.add_rank, self.rank, parcel)
         )
+        names = settings.spec.program.directory if settings.spec.program else []
         setup = Setup(
             number=self.rank,
             mode=settings.host.mode,
@@ -278,6 +280,7 @@ class Resident:
             job_folder=str(files.job_folder),
             given=self.ports.given,
             watcher=_Except(str(settings.shared_arrays), files),
+            stand_in=StandIn(names, str(files.cwd), str(settings.code)) if names else None,
             cores=None if cpu is None else frozenset([cpu]),
             on_process_end=self._on_process_end,
             before_process_end=self._before_process_end,

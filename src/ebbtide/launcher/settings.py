@@ -41,4 +41,5 @@ class Settings:
     speed: float
     slowdown: Callable[[], float]  # of a simulated machine
     retry: Retry
+    read_streamed_input: Callable[[int], bytes | None]  # see `store/streamed_input.py`; called on a thread
     open_input: Callable[[ReadInput], Opened]  # called on a thread

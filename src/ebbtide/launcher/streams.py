@@ -2,26 +2,26 @@
 
 import asyncio
 import fcntl
+import io
 import os
 import struct
 import termios
-from collections.abc import Callable
-from contextlib import suppress
-from pathlib import Path
+from collections.abc import Awaitable, Callable
 
-_PIPE_BYTES = 1 << 16
+from ebbtide.launcher.background import Background
+
 LONGEST_LINE_BYTES = 1 << 16  # a longer one is passed on in parts
 
 
 class Input:
-    """Feeds a file to a rank, from an offset on. With no file, the rank finds its input at an end."""
+    """Feeds a rank its standard input, from an offset on. `read` gives the bytes at an offset, and none at the end."""
 
-    def __init__(self, path: Path | None, offset: int) -> None:
+    def __init__(self, read: Callable[[int], Awaitable[bytes]], offset: int, background: Background) -> None:
         self._loop, self._fed = asyncio.get_running_loop(), offset
-        self.theirs, self._ours = os.pipe()
-        self._source: int | None = os.open(path or os.devnull, os.O_RDONLY)
-        os.set_blocking(self._ours, False)
-        self._loop.add_writer(self._ours, self._feed, self._source)
+        self.theirs, ours = os.pipe()
+        os.set_blocking(ours, False)
+        self._ours = io.FileIO(ours, "w")
+        self._feeding = background.run(self._feed(read))
 
     @property
     def offset(self) -> int:
@@ -30,22 +30,27 @@ class Input:
         return self._fed - unread
 
     def close(self) -> None:
-        self._stop_feeding()
+        self._loop.call_soon(self._feeding.cancel)  # by when it has begun, or its coroutine would never be awaited
+        self._end()
         os.close(self.theirs)
 
-    def _feed(self, source: int) -> None:
-        with suppress(BlockingIOError):
-            if data := os.pread(source, _PIPE_BYTES, self._fed):
-                self._fed += os.write(self._ours, data)
-            else:
-                self._stop_feeding()
+    async def _feed(self, read: Callable[[int], Awaitable[bytes]]) -> None:
+        data = memoryview(b"")
+        while (data := data or memoryview(await read(self._fed))) and not self._ours.closed:
+            written = self._ours.write(data) or 0
+            self._fed, data = self._fed + written, data[written:]
+            self._loop.add_writer(self._ours.fileno(), (has_room := asyncio.Event()).set)
+            await has_room.wait()
+            self._stop_watching()
+        self._end()
 
-    def _stop_feeding(self) -> None:
-        if self._source is not None:
-            self._loop.remove_writer(self._ours)
-            os.close(self._ours)
-            os.close(self._source)
-            self._source = None
+    def _end(self) -> None:
+        self._stop_watching()
+        self._ours.close()
+
+    def _stop_watching(self) -> None:
+        if not self._ours.closed:
+            self._loop.remove_writer(self._ours.fileno())
 
 
 class Output:

@@ -19,6 +19,7 @@ from ebbtide.job.spec import CheckpointRef, JobSpec
 from ebbtide.protocol.api import JobState
 from ebbtide.store.checkpoint import Extent, Manifest, Shelf
 
+INPUT_PIECE_BYTES = 1 << 20  # of a standard input that is sent while its program runs
 MISSING_STATUS = 410  # the store has no such object, or a shorter one
 UNREADABLE_STATUS = 424  # the store answers, but cannot read this object; its copy or parity may do
 # What a submission names as its upload if it stored nothing because its job existed. No upload has this name, so the
@@ -61,3 +62,10 @@ class Upload(Struct, frozen=True):
     name: str | None  # None if the key has made a job already, so that nothing needs to be stored
     folder: str | None = None  # as in `SavedCheckpoint`
     marker: str = ""  # the key of an object beside the upload's, by which a client can recognise that folder
+
+
+class InputPiece(Struct, frozen=True):
+    """The next bytes of a running program's standard input."""
+
+    offset: int
+    data: bytes  # empty at the end of the input

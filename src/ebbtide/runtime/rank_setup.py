@@ -21,6 +21,7 @@ from ebbtide.runtime.store_settings import open_store
 from ebbtide.runtime.stored_inputs import StoredInputs
 from ebbtide.snapshot.host import this_host
 from ebbtide.snapshot.setup import Mode
+from ebbtide.store.streamed_input import read_from
 
 SHOW_EVERY_S = HEARTBEAT_S / 2
 
@@ -33,6 +34,7 @@ def make_ranks(context: TaskContext, history: History, on_event: Callable[[Event
     if not is_traced:
         print(f"ebbtide: this worker's ranks can be neither moved nor saved: {host.why}", file=sys.stderr)
     context.scratch.mkdir(exist_ok=True)
+    blobs = open_store(launch.blobs)
     settings = Settings(
         job=order.job,
         spec=launch.spec,
@@ -46,12 +48,13 @@ def make_ranks(context: TaskContext, history: History, on_event: Callable[[Event
         scratch=context.scratch,
         mapped_files=context.scratch.parent / "mapped",
         shared_arrays=context.scratch.parent / f"arrays-{order.term}",
-        directory=JobDirectory(_site(context, is_traced), open_store(launch.blobs)),
+        directory=JobDirectory(_site(context, is_traced), blobs),
         cores=CoreTable(context.cores, history),
         history=history,
         speed=launch.speed,
         slowdown=context.slowdown,
         retry=store.retry,
+        read_streamed_input=lambda offset: read_from(blobs, order.job, offset),
         open_input=lambda request: inputs.find(request.path, request.names, request.dataset),
     )
     ranks = ProcessRanks(settings, on_event)

@@ -7,7 +7,7 @@ import struct
 import time
 
 from ebbtide.snapshot import file_calls, plain, printing, seccomp, table, x86_64
-from ebbtide.snapshot.path_calls import named_paths
+from ebbtide.snapshot.path_calls import PATH_CALLS, named_paths
 from ebbtide.snapshot.ptrace import Task, as_int, failed
 from ebbtide.snapshot.seccomp import ALWAYS, Test, When, has_any
 from ebbtide.snapshot.table import Refusal, Treatment
@@ -37,6 +37,8 @@ def filter_for(tree: Tree) -> bytes:
     stops: list[dict[str, When]] = [file_calls.CHANGES, _RARE_FLAGS]
     if tree.prints_freely:
         stops.append(printing.STOPS)
+    if tree.rewrites_paths:
+        stops.append(dict.fromkeys(PATH_CALLS, ALWAYS))
     if tree.watches_reads:
         stops.append(file_calls.READS)
     if tree.restored:
@@ -87,6 +89,8 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
         task.at_return.append(lambda after: _add_earlier_cpu_time(tree, task, name, arguments, after.result))
     if tree.plain:
         plain.on_call(tree, task, name, registers, paths)
+    elif redirected := {path.argument: tree.view.inside(path.host) for path in paths if path.is_redirected}:
+        plain.rewrite_paths(tree, task, name, registers, paths, redirected)
 
 
 def _note_effect(tree: Tree, task: Task, name: str, option: int, value: int) -> None:

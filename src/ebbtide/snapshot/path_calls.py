@@ -50,6 +50,7 @@ class NamedPath(Struct):
     text: str  # as the program gave it; empty if the call is about a descriptor
     host: str
     needs_namespaces: bool  # without them, the kernel would not arrive at `host`
+    is_redirected: bool  # to the job's copy of a folder, so the kernel would not arrive there even with them
 
 
 def open_flags(name: str, arguments: tuple[int, ...]) -> int | None:
@@ -74,7 +75,11 @@ def named_paths(view: View, task: Task, name: str, arguments: tuple[int, ...]) -
         if (open_flags(name, arguments) or 0) & (os.O_NOFOLLOW | os.O_EXCL):
             follows = False
         folder = as_int(arguments[place.argument - 1]) if place.after_folder else AT_CWD
-        found.append(NamedPath(place.argument, text, *view.resolve(task, folder, text, follows)))
+        in_copy = view.redirected(text)
+        host, differs = view.resolve(task, folder, in_copy or text, follows)
+        if by_link := text and view.redirected(host):
+            host, differs = view.resolve(task, folder, by_link, follows)
+        found.append(NamedPath(place.argument, text, host, differs, bool(in_copy or by_link)))
     return found
 
 

@@ -79,7 +79,7 @@ def on_exec(tree: Tree, task: Task) -> None:
     """A new program needs room for rewritten arguments, and the rank's clocks. The task has returned from `exec`."""
     with task.borrowed():
         stub.plant(task)
-    if tree.restored:
+    if tree.plain and tree.restored:
         vdso.shift_clocks(task, tree.offsets)
 
 
@@ -125,11 +125,19 @@ def _translate_paths(tree: Tree, task: Task, name: str, registers: Registers, pa
         names = {"/proc/self": own, "/proc/thread-self": f"{own}/task/{tree.old_ids.get(task.tid, task.tid)}"}
         target = os.fsencode(names.get(first.host) or view.read_proc_link(first.host))
         _answer(task, arguments[first.argument + 1], target[: as_int(arguments[first.argument + 2])])
-    changes = {}
+    on_host = {path.argument: path.host for path in paths if path.needs_namespaces}
+    rewrite_paths(tree, task, name, registers, paths, on_host)
+
+
+def rewrite_paths(
+    tree: Tree, task: Task, name: str, registers: Registers, paths: list[NamedPath], names: dict[int, str]
+) -> None:
+    """Makes the call use other names, which are given by argument."""
+    view, first, changes = tree.view, paths[0], {}
     for path in paths:
-        if path.needs_namespaces:
+        if path.argument in names:
             ending = "/." if path.text.endswith("/.") else "/" if path.text.endswith("/") else ""
-            changes[path.argument] = os.fsencode(path.host + ending)[:PAGE_BYTES] + b"\0"
+            changes[path.argument] = os.fsencode(names[path.argument] + ending)[:PAGE_BYTES] + b"\0"
     if not changes:
         return
     if name in ("bind", "connect"):

@@ -6,6 +6,7 @@ from collections.abc import Callable, Mapping, Sequence
 from msgspec import Struct
 
 from ebbtide.snapshot.file_events import FileWatcher
+from ebbtide.snapshot.stand_in import StandIn
 
 # A traced rank finds its folders at these paths on every host, since its memory holds their names.
 HOME = "/ebbtide-rank"
@@ -28,6 +29,7 @@ class Setup(Struct, frozen=True, kw_only=True):
     job_folder: str  # not inside `home`; no file in it is in the image, so all must be in place before a restore
     given: Mapping[int, int]  # the rank's number for each of the worker's descriptors; the worker still owns these
     watcher: FileWatcher | None = None
+    stand_in: StandIn | None = None  # it costs a stop at every call that names a path, and needs a tracer
     cores: frozenset[int] | None = None  # by default, the worker's
     on_process_end: Callable[[int, int], None] | None = None  # in the event loop, with the host's id and the status
     before_process_end: Callable[[int], None] | None = None  # in the tracer's thread, when a process calls `exit`

@@ -280,7 +280,7 @@ class Tracer:
             self._forget(former)
         self._vdso_at.pop(task.pid, None)
         task.vforked, task.has_executed, task.held, task.at_return, task.unfinished = False, True, False, [], None
-        if tree.plain:
+        if tree.rewrites_paths:
             task.run_to_syscall()
             plain.on_exec(tree, task)
 

@@ -35,6 +35,7 @@ class Tree:
     def __init__(self, setup: Setup) -> None:
         self.setup = setup
         self.plain = setup.mode is Mode.PLAIN
+        self.rewrites_paths = self.plain or setup.stand_in is not None
         self.watches_reads = bool(setup.watcher and setup.watcher.watches_reads)
         self.view = View(setup, self.host_id)
         self.stops = Stops()

@@ -22,7 +22,8 @@ class View:
         self.aliases: dict[str, str] = {}
         self.program = ""  # what a restored process runs, where the kernel has only the empty program for it
         self._mounted = setup.mode is Mode.NAMESPACES
-        self._host_id = host_id
+        self._host_id, self._stand_in = host_id, setup.stand_in
+        self._rank_name = setup.inside
         # A rank asks about the same few paths at each write and each capture.
         self.is_watched = functools.lru_cache(1024)(self._is_watched)
         self.mount_of = functools.lru_cache(1024)(self._mount_of)
@@ -40,6 +41,11 @@ class View:
             if is_within(path, outside):
                 return inside + path[len(outside) :]
         return path
+
+    def redirected(self, path: str) -> str | None:
+        """If the path leads into the folder where the job was submitted: the rank's name for the copy."""
+        copy = self._stand_in and self._stand_in.in_copy(path)
+        return self._rank_name(copy) if copy and not self.mount_of(path) else None
 
     def from_kernel(self, path: str) -> str:
         """This host's name for a path that /proc shows for the rank."""

@@ -11,11 +11,18 @@ from contextlib import suppress
 import msgspec
 from aiohttp import web
 
-from ebbtide.control.core.commands import BusyError, InvalidError, UnknownError
+from ebbtide.control.core.commands import BusyError, ConflictError, InvalidError, UnknownError
 from ebbtide.control.shell.call import Call
 from ebbtide.control.shell.routes.transfers import SMALL_BYTES, slot, while_moving
 from ebbtide.protocol import api
-from ebbtide.protocol.data import MISSING_STATUS, UNREADABLE_STATUS, SavedCheckpoint, SavedPrintouts
+from ebbtide.protocol.data import (
+    INPUT_PIECE_BYTES,
+    MISSING_STATUS,
+    UNREADABLE_STATUS,
+    InputPiece,
+    SavedCheckpoint,
+    SavedPrintouts,
+)
 from ebbtide.store.blobs import BlobsError, Buffer, DirectorySpec, MissingBlobError, check_key
 from ebbtide.store.checkpoint import CheckpointReader
 from ebbtide.store.chunks import CHUNK_BYTES
@@ -23,6 +30,7 @@ from ebbtide.store.files import StoredFiles, list_files
 from ebbtide.store.marks import check_mark
 from ebbtide.store.printed import find_unsaved
 from ebbtide.store.redundancy import DamagedError
+from ebbtide.store.streamed_input import store_piece
 from ebbtide.store.trees import files_to_fetch
 
 _MOST_OFFSET = 1 << 50
@@ -64,6 +72,16 @@ async def files(call: Call) -> web.Response:
 
     body = await call.stored(lambda: msgspec.json.encode(newest()))
     return web.Response(body=body, content_type="application/json")
+
+
+async def add_input(call: Call) -> None:
+    piece = await call.body(InputPiece, 2 * INPUT_PIECE_BYTES)
+    job = await call.find(call.name)
+    if piece.offset < 0:
+        raise InvalidError("an offset is 0 or more")
+    if job.ended or not (job.spec.program and job.spec.program.stdin_stream):
+        raise ConflictError(f"job {job.id} takes no more input")
+    await call.stored(lambda: store_piece(call.leader.resources.blobs, job.full_id, piece.offset, piece.data))
 
 
 async def printed(call: Call) -> SavedPrintouts:
