@@ -1,11 +1,14 @@
 """Files that a job writes outside its directory."""
 
+import mmap
 import os
+import time
 
 import pytest
 
 from ebbtide.base.folders import remove_tree
 from ebbtide.directory.errors import CannotKeepFiles, Fenced
+from ebbtide.snapshot.file_events import END, Write
 from tests.directory.rig import APPEND, Job, contents
 
 
@@ -130,3 +133,33 @@ def test_a_zombie_cannot_write_on(tmp_path, home):
     with pytest.raises(Fenced):
         zombie.change(descriptor, 1 << 30, 1 << 31, lambda: os.write(descriptor, b"late"))
     assert contents(home) == saved
+
+
+def test_a_worker_that_joins_after_a_rollback_undoes_nothing_of_the_new_attempt(tmp_path, home):
+    job = Job(tmp_path)
+    job.save()
+    job.ranks[0].symlink("log", home / "latest")
+    job.ranks[1].remove(home / "latest")
+    job.restart()
+    job.ranks[0].symlink("log", home / "latest")
+    job.move(1)
+    assert (home / "latest").is_symlink() and not job.owners[1].stale_files()
+
+
+def test_a_rollback_undoes_late_stores_into_a_map(tmp_path, home):
+    job, saved, path = Job(tmp_path), contents(home), str(home / "table")
+    if after := job.ranks[0].files.before(Write(path, path, 0, END, mapped=True)):
+        after(0)
+    with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+        time.sleep(1.2)  # longer than any call is taken to last
+        memory[0] = 0
+    job.restart()
+    assert contents(home) == saved and not job.workers[0].stale_files()
+
+
+def test_a_rollback_does_not_turn_a_hard_link_into_a_copy_unsaid(tmp_path, home):
+    os.link(home / "log", home / "alias")
+    job = Job(tmp_path)
+    job.ranks[0].remove(home / "alias")
+    job.restart()
+    assert job.workers[0].stale_files() == [str(home / "alias")]

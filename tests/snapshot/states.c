@@ -666,6 +666,45 @@ CASE(ended_children, RESTORED, PLAIN_CHILDREN) {
   gate();
   CHECK(!signals_caught && status_of(exited) == 7 << 8 && status_of(killed) == SIGPIPE && wait(0) < 0);
 }
+CASE(ended_leader, RESTORED, PLAIN_CHILDREN) {
+  int child = fork();
+  if (!child) _exit(setsid() < 0);
+  waitid(P_PID, child, 0, WEXITED | WNOWAIT), gate();
+  CHECK(getsid(child) == child && !kill(-child, SIGTERM) && !status_of(child));
+}
+CASE(ids_of_children_that_are_gone, RESTORED, RESTORED) {
+  int earlier, later;
+  if (!(earlier = fork())) _exit(0);
+  status_of(earlier), gate();
+  if (!(later = fork())) _exit(0);
+  CHECK(!status_of(later) && later != earlier);
+}
+CASE(attributes_of_a_deleted_file, RESTORED, RESTORED) {
+  struct stat status;
+  int file = make_file("gone", "text");
+  unlink("gone"), fchmod(file, 0551), futimens(file, (struct timespec[]){{1, 0}, {2, 0}}), gate();
+  CHECK(!fstat(file, &status) && status.st_mode == (S_IFREG | 0551) && status.st_mtime == 2 && write(file, "x", 1) == 1);
+}
+CASE(maps_of_deleted_files, RESTORED, RESTORED) {
+  int kept = make_file("kept", "text"), made = make_file("short", "text"), reader = open("short", O_RDONLY);
+  char *own = mmap(0, PAGE, READ_WRITE, MAP_PRIVATE, kept, 0), *shared = mmap(0, 2 * PAGE, PROT_READ, MAP_SHARED, reader, 0);
+  *own = 'n', close(made), close(reader), unlink("kept"), unlink("short"), gate();
+  CHECK(*own == 'n' && !madvise(own, PAGE, MADV_DONTNEED) && *own == 't');
+  CHECK(*shared == 't' && mprotect(shared, PAGE, READ_WRITE) && write(kept, shared + PAGE, 1) < 0);
+}
+CASE(open_file_with_a_second_name, RESTORED, RESTORED) {
+  int file = make_file("first", "early");
+  CHECK(!link("first", "second") && !rename("second", "third"));
+  UNTIL_THE_GATE_OPENS unlink("first"), usleep(9000), link("third", "first"), unlink("third"), usleep(9000), link("first", "third");
+  CHECK(write(file, "late", 4) == 4 && file_has("third", "earlylate"));
+}
+CASE(reset_socket, RESTORED, RESTORED) {
+  int size = 50000;
+  socketpair(AF_UNIX, SOCK_STREAM, 0, ends), setsockopt(ends[0], SOL_SOCKET, SO_RCVBUF, &size, sizeof size);
+  write(ends[0], "unread", 6), close(ends[1]), gate();
+  CHECK(read(ends[0], text, 1) < 0 && errno == ECONNRESET);
+  CHECK(!getsockopt(ends[0], SOL_SOCKET, SO_RCVBUF, &size, &(socklen_t){sizeof size}) && size == 100000);
+}
 CASE(stopped_child, STOPPED, PLAIN_CHILDREN) {
   int child = idle_child();
   kill(child, SIGSTOP), waitpid(child, 0, WUNTRACED);

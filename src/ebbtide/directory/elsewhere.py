@@ -10,13 +10,14 @@ Each interval of the journal has a folder for each path:
     piece.<n>       old bytes, as in a tree's journal; all of them, if the name is removed
     by.<worker>     the state after that worker's last call, and whether a call is under way
     renamed         the file has come from another name, or gone to one
-    foreign         something other than the job has changed the file, or it cannot be read, so it must be left alone
+    foreign         it must be left alone: something else has changed it, or it cannot be read, or has several names
 """
 
 import fcntl
 import os
 import secrets
 import stat
+import threading
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from contextlib import suppress
@@ -43,7 +44,8 @@ from ebbtide.snapshot.file_events import END
 from ebbtide.store.trees import PIECE_BYTES, Entry
 
 _BUSY, _IDLE = b"+", b"-"
-_CALL_NS = 10**9  # a change this soon after a killed rank began a call is taken to be that call's
+_CALL_NS = 10**9  # a change this soon after a killed rank was last known to be in a call is taken to be that call's
+_RENEW_EVERY_S = 0.2
 
 Point = tuple[int, int]  # an attempt, and an interval of its journal
 
@@ -100,15 +102,17 @@ class _Record:
             return False
         if _digest(state) in (_digest(self.was()), *(text[1:] for text in notes.values())):
             return True
-        began = [note.stat().st_mtime_ns for note in busy]
-        return any(not state.mode or 0 <= os.lstat(self.path).st_ctime_ns - at < _CALL_NS for at in began)
+        first, lasts = (self.folder / "was").stat().st_mtime_ns, [note.stat().st_mtime_ns for note in busy]
+        return any(not state.mode or first <= os.lstat(self.path).st_ctime_ns < at + _CALL_NS for at in lasts)
 
-    def undo(self) -> None:
+    def undo(self) -> bool:
+        """False if there is nothing to undo here. The record then stays, since it may be of another machine's file."""
         was, state = self.was(), state_of(self.path)
-        if was != state or any(self.folder.glob("piece.*")):  # or else the record may be of another machine's file
-            (self.folder / "by.undo").write_bytes(_BUSY)
-            self._put_back(was, state)
-            remove_tree(self.folder)
+        if was == state and not any(self.folder.glob("piece.*")):
+            return False
+        (self.folder / "by.undo").write_bytes(_BUSY)
+        self._put_back(was, state)
+        return True
 
     def _put_back(self, was: Entry, state: Entry) -> None:
         path = Path(os.fsdecode(self.path))
@@ -151,6 +155,8 @@ class Elsewhere:
         self._unflushed: set[bytes] = set()
         self._listed: set[bytes] = set()
         self._under_way = Counter[bytes]()
+        self._mapped: set[bytes] = set()  # in this interval; such a map counts as a call that is under way
+        self._spent = defaultdict[bytes, list[_Record]](list)  # older attempts' records that leave nothing to undo here
         with taking_over(parent, attempt) as older:
             for number in reversed(older):
                 self._undo(parent / str(number) / FENCED, number)
@@ -160,6 +166,8 @@ class Elsewhere:
         fcntl.flock(self._list, fcntl.LOCK_EX)
         self._interval = self._journal
         self.turn(0)
+        self._closed = threading.Event()
+        self._renewer = threading.Thread(target=self._renew_notes, name="elsewhere", daemon=True)
 
     def _undo(self, journal: Path, attempt: int) -> None:
         for interval in (one for one in reversed(intervals_in(journal)) if (attempt, one) >= self._began_from):
@@ -173,11 +181,18 @@ class Elsewhere:
             for record in dict.fromkeys(returning + records):
                 with suppress(OSError):
                     if record not in blocked and record.may_undo():
-                        record.undo()
+                        self._spent[record.path].append(record)
+                        if record.undo():
+                            self._remove_spent(record.path)
                         continue
                 blocked = renamed if record in returning else blocked
                 if not os.path.isdir(record.path):
                     self.stale.add(record.path)
+
+    def _remove_spent(self, path: bytes) -> None:
+        """Once the file changes, the next worker would take such a record for one that has yet to be undone."""
+        for record in self._spent.pop(path):
+            remove_tree(record.folder)
 
     def expect(self, states: Iterable[Entry], excuses: Callable[[Entry], bool] = lambda state: False) -> None:
         """The job relies on these states."""
@@ -210,6 +225,11 @@ class Elsewhere:
     def before_change(self, rank: int, path: bytes, start: int = 0, end: int = END) -> Callable[[], None]:
         """By default the whole file is about to go. Returns what to call when the rank's call has run."""
         record, state = _Record(self._interval, path), state_of(path)
+        if path in self._spent:
+            with taking_over(self._journal.parents[1], int(self._journal.parent.name)):
+                self._remove_spent(path)
+        if not self._renewer.ident:
+            self._renewer.start()
         if path not in self._was_there:
             self._on_first_change(state)
             self._add_to_list(path)
@@ -220,6 +240,8 @@ class Elsewhere:
             if path not in self._left:
                 record.folder.mkdir(exist_ok=True)
                 publish(record.folder / "was", msgspec.msgpack.encode(state), durably=True)
+                if _has_several_names(path):  # records are kept by name, so an undo could part the names or mix states
+                    (record.folder / "foreign").touch()
             was = record.was()
             if state != self._left.get(path, was) and not record.explains_the_file():
                 (record.folder / "foreign").touch()
@@ -231,17 +253,34 @@ class Elsewhere:
         self._write_note(record, +1)
         return lambda: self._write_note(record, -1)
 
-    def note_rename(self, path: bytes) -> None:
-        (_Record(self._interval, path).folder / "renamed").touch()
+    def before_stores(self, rank: int, path: bytes) -> None:
+        """The file is mapped, so it may change at any moment for the rest of the interval."""
+        self._mapped.add(path)
+        self.before_change(rank, path)()
+
+    def note_rename(self, *paths: bytes) -> None:
+        """One file is about to pass from one of these names to the other, or to have both."""
+        for path in paths:
+            (_Record(self._interval, path).folder / "renamed").touch()
+        if self._mapped.intersection(paths):
+            self._mapped.update(paths)
+
+    def _renew_notes(self) -> None:
+        """A note's time tells until when the job may have changed the file."""
+        while not self._closed.wait(_RENEW_EVERY_S):
+            for path in self._mapped.union(self._under_way):
+                with suppress(OSError):  # the interval is new, or has been fenced
+                    os.utime(_Record(self._interval, path).folder / self._note)
 
     def _write_note(self, record: _Record, calls: int) -> None:
-        self._under_way[record.path] += calls
+        self._under_way += Counter({record.path: calls})  # which drops a count of 0
+        is_busy = record.path in self._under_way or record.path in self._mapped
         self._left[record.path] = state = state_of(record.path)
         with (
             fenced_if_missing(),
             open(os.open(record.folder / self._note, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as note,
         ):
-            note.write((_BUSY if self._under_way[record.path] else _IDLE) + _digest(state))
+            note.write((_BUSY if is_busy else _IDLE) + _digest(state))
 
     def before_read(self, path: bytes) -> None:
         if path in self.stale:
@@ -258,7 +297,7 @@ class Elsewhere:
         if self._interval != (folder := self._journal / str(interval)):
             with fenced_if_missing():
                 folder.mkdir(exist_ok=True)
-            self._interval, self._left = folder, {}
+            self._interval, self._left, self._mapped = folder, {}, set()
 
     def states(self) -> list[Entry]:
         """As they were when the present interval began. Other workers' ranks may have run on since then."""
@@ -288,7 +327,14 @@ class Elsewhere:
             remove_tree(self._journal / str(number))
 
     def close(self) -> None:
+        self._closed.set()
         self._list.close()
+
+
+def _has_several_names(path: bytes) -> bool:
+    with suppress(OSError):
+        return not stat.S_ISDIR((found := os.lstat(path)).st_mode) and found.st_nlink > 1
+    return False
 
 
 def _is_locked(path: Path) -> bool:

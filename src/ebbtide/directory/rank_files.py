@@ -80,6 +80,13 @@ class RankFiles:
             case Create(path, _, link_to) if not os.path.lexists(path):
                 if link_to and is_within(link_to, self.job_folder):  # so that a shipped file gets an entry too
                     self.journal.keep_name(link_to)
+                elif link_to and not link_to.startswith("/proc/"):  # so that a change through the new name is noticed
+                    afters = [
+                        self.elsewhere.before_change(self.rank, os.fsencode(link_to), 0, 0),
+                        *self._keep_name(path),
+                    ]
+                    self.elsewhere.note_rename(os.fsencode(link_to), os.fsencode(path))
+                    return afters
                 return self._keep_name(path)
             case Remove(path) if os.path.lexists(path):
                 return self._keep_name(path)
@@ -88,15 +95,17 @@ class RankFiles:
                 for below in sorted({"", *names_below(old), *names_below(new)}):
                     self.elsewhere.before_read(os.fsencode(old + below))
                     afters += self._keep_name(old + below) + self._keep_name(new + below)
-                    for name in () if is_within(new, self.job_folder) else (old, new):
-                        self.elsewhere.note_rename(os.fsencode(name + below))
+                    if not is_within(new, self.job_folder):
+                        self.elsewhere.note_rename(os.fsencode(old + below), os.fsencode(new + below))
                 self.elsewhere.stale.discard(os.fsencode(new))
                 return afters
             case Write(path, handle, start, end, _, unlinked) if start < end:
                 if is_within(path, self.job_folder):
                     self.journal.keep_bytes(path, handle, start, end)
                     return []
-                if not unlinked:
+                if event.mapped and not unlinked:
+                    self.elsewhere.before_stores(self.rank, os.fsencode(path))
+                elif not unlinked:
                     return [self.elsewhere.before_change(self.rank, os.fsencode(path), start, end)]
             case SetAttributes(path) if os.path.lexists(path):
                 if not is_within(path, self.job_folder):

@@ -12,7 +12,18 @@ import msgspec
 from ebbtide.snapshot import clocks, home, interrupted, limits, pages, plain, procfs, stub, table, vdso
 from ebbtide.snapshot.buffer import Buffer
 from ebbtide.snapshot.errors import Unsavable
-from ebbtide.snapshot.head import Head, Mapping, Named, PosixTimer, Process, RegularFile, Stored, Thread, encode
+from ebbtide.snapshot.head import (
+    EndedChild,
+    Head,
+    Mapping,
+    Named,
+    PosixTimer,
+    Process,
+    RegularFile,
+    Stored,
+    Thread,
+    encode,
+)
 from ebbtide.snapshot.image import Image
 from ebbtide.snapshot.ptrace import Task, syscall
 from ebbtide.snapshot.save_descriptors import DescriptorReader
@@ -70,6 +81,8 @@ class Capture:
         self._refuse_the_plainly_unsavable()
         self._statuses = {tid: task.status() for tid, task in tree.tasks.items()}
         head.main = self._inner_id(tree.main)
+        head.last_id = tree.last_id or head.main
+        head.hard_links = [os.fsencode(tree.view.inside(name)) for one in tree.linked for name in tree.links_to(one)]
         head.home, home_paths = home.save(tree.view.home, self._plan)
         self._home_paths.update(home_paths)
         order = [tree.init.tid]
@@ -156,8 +169,8 @@ class Capture:
             raise Unsavable(cause=Refusal.PROCESS_GROUP)
         return own == pid
 
-    def _ended_children(self, tasks: list[Task]) -> dict[int, int]:
-        found = {}
+    def _ended_children(self, tasks: list[Task]) -> list[EndedChild]:
+        found = []
         for task in tasks:
             for child in map(int, procfs.read(f"/proc/{task.pid}/task/{task.tid}/children").split()):
                 if child not in self._tree.tasks:
@@ -166,7 +179,8 @@ class Capture:
                     self._statuses[child] = procfs.fields(f"/proc/{child}/status")
                     if not self._statuses[child]["State"].startswith("Z"):
                         raise Unsavable("it is not traced", Refusal.CLONE_FLAGS)
-                    found[self._inner_id(child)] = int(procfs.stat(child)[_EXIT_STATUS_FIELD])
+                    leads = (self._leads(child, task.pid, field) for field in ("NSsid", "NSpgid"))
+                    found.append(EndedChild(self._inner_id(child), int(procfs.stat(child)[_EXIT_STATUS_FIELD]), *leads))
         return found
 
     def _thread(self, task: Task) -> Thread:

@@ -10,6 +10,7 @@ from ebbtide.snapshot.file_events import END, Create, FileEvent, List, Open, Rea
 from ebbtide.snapshot.path_calls import PATH_CALLS, NamedPath, open_flags
 from ebbtide.snapshot.ptrace import Task, as_int
 from ebbtide.snapshot.seccomp import ALWAYS, Test, When, has_any
+from ebbtide.snapshot.setup import is_within
 from ebbtide.snapshot.tree import Tree
 
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
@@ -53,13 +54,12 @@ def tell_maps(tree: Tree) -> None:
             if area.permissions[3] == "s" and "mw" in area.flags:
                 path = present_name(tree, tree.view.from_kernel(area.name), area.inode)
                 if tree.view.is_watched(path) and os.path.isfile(path):
-                    tree.tell(Write(path, path, 0, END))
+                    tree.tell(Write(path, path, 0, END, mapped=True))
 
 
 def present_name(tree: Tree, path: str, inode: procfs.Inode) -> str:
     """The kernel shows a file as deleted once the name by which it was opened is gone, though it may have another."""
-    other = tree.linked.get(inode) if path.endswith(procfs.DELETED) else None
-    return other if other and os.path.lexists(other) and procfs.inode(os.lstat(other)) == inode else path
+    return next(iter(tree.links_to(inode)), path) if path.endswith(procfs.DELETED) else path
 
 
 def _on_paths(tree: Tree, name: str, arguments: tuple[int, ...], first: str, path: str) -> Iterator[FileEvent]:
@@ -79,11 +79,13 @@ def _on_paths(tree: Tree, name: str, arguments: tuple[int, ...], first: str, pat
         case "mknod" | "mknodat" | "symlink" | "symlinkat" | "bind":
             yield Create(path)
         case "link" | "linkat":
-            tree.linked[procfs.inode(os.stat(first, follow_symlinks=first.startswith("/proc/")))] = path
+            tree.note_link(first, first, path)
             yield Create(path, link_to=first)
         case "unlink" | "unlinkat" | "rmdir":
             yield Remove(path)
         case "rename" | "renameat" | "renameat2":
+            for names in tree.linked.values():
+                names.update([path + name[len(first) :] for name in names if is_within(name, first)])
             yield Rename(first, path)
         case _ if tree.watches_reads:
             yield Read(path, opened=name.startswith("execve"))
@@ -94,6 +96,7 @@ def _on_open(tree: Tree, path: str, flags: int) -> Iterator[FileEvent]:
         return
     writes = flags & _WRITING and not flags & os.O_PATH
     if writes:
+        tree.deleted_and_own.pop(path + procfs.DELETED, None)  # a new file may get the name and number of an old one
         yield Open(path, flags)
     if tree.watches_reads and not flags & (os.O_WRONLY | os.O_TRUNC):
         yield Read(path, opened=not flags & (os.O_PATH | os.O_DIRECTORY))
@@ -128,7 +131,7 @@ def _on_descriptor(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]
     append = "write" in name and bool(flags & os.O_APPEND or (name == "pwritev2" and arguments[5] & _RWF_APPEND))
     start = status.st_size if append else max(start, 0)
     path = path.removesuffix(procfs.DELETED) if unlinked else path
-    return Write(path, handle, start, min(start + size, END) if size >= 0 else END, append, unlinked)
+    return Write(path, handle, start, min(start + size, END) if size >= 0 else END, append, unlinked, name == "mmap")
 
 
 def _extent(task: Task, name: str, arguments: tuple[int, ...], position: int, file_size: int) -> tuple[int, int]:

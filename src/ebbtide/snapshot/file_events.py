@@ -58,6 +58,7 @@ class Write(Struct, frozen=True):
     end: int
     append: bool = False  # by O_APPEND, so that `start` is the file's size
     unlinked: bool = False  # `path` was the file's name, and has been removed
+    mapped: bool = False  # by stores into a shared map, from now on
 
 
 class SetAttributes(Struct, frozen=True):

@@ -63,6 +63,7 @@ class NamelessFile(Struct):
     on_disk: bool = False
     parts: dict[int, Span] = {}  # by their offsets in the file
     inode: tuple[int, int] | None = None  # as the rank knows it, if the file is open
+    attributes: tuple[int, int] | None = None  # its mode and its time in nanoseconds, if it is open
 
 
 class HomeEntry(Struct, array_like=True):
@@ -99,6 +100,7 @@ class SocketEnd(Struct, tag="socket"):
     options: dict[int, bytes]
     shut: int
     unread: bytes
+    is_reset: bool = False  # the peer was closed with bytes unread, and the rank has yet to hear of it
 
 
 class Listener(Struct, tag="listener"):
@@ -204,12 +206,21 @@ class PosixTimer(Struct):
     left: bytes  # an itimerspec
 
 
+class EndedChild(Struct):
+    """One that its parent has not waited for."""
+
+    id: int
+    status: int
+    leads_session: bool
+    leads_group: bool
+
+
 class Process(Struct, kw_only=True):
     id: int
     parent: int  # 0 for the rank's process 1
     leads_session: bool
     leads_group: bool
-    ended_children: dict[int, int]  # the wait status of each that it has not waited for
+    ended_children: list[EndedChild]
     cwd: bytes
     program: bytes
     umask: int
@@ -241,6 +252,7 @@ class Head(Struct, kw_only=True):
     inherited_limits: list[int]
     vdso: bytes
     main: int  # the id of the first process
+    last_id: int = 0  # of the newest process or thread, which may have ended; scripts take `$$` to be unique
     processes: list[Process] = []  # parents first
     has_rare_flags: bool = False
     repeated_calls: list[tuple[str, int, int]]
@@ -251,6 +263,7 @@ class Head(Struct, kw_only=True):
     stored: list[KnownFile] = []  # a copy stands in where the host's differs
     inputs: list[KnownFile] = []  # a host on which one differs is unfit
     inodes: dict[bytes, tuple[int, int]] = {}  # by which the rank knows its open files
+    hard_links: list[bytes] = []  # see `Tree.linked`
     aliases: dict[bytes, bytes]  # see `View.aliases`
 
 

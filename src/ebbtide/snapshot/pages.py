@@ -1,6 +1,7 @@
 """Lays out an image's pages, and copies them out of processes and into them."""
 
 import array
+import bisect
 import errno
 import itertools
 import os
@@ -75,6 +76,21 @@ class Pagemap:
 
 def whole_runs(start: int, end: int) -> list[Run]:
     return [(at, min(end - at, _MOST_BYTES)) for at in range(start, end, _MOST_BYTES)]
+
+
+def backed_bytes(pid: int, start: int, end: int) -> int:
+    """How much of a mapping lies within its file, in whole pages."""
+
+    def is_beyond(address: int) -> bool:
+        try:
+            return not os.pread(memory.fileno(), 1, address)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            return True
+
+    with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
+        return PAGE_BYTES * bisect.bisect_left(range(start, end, PAGE_BYTES), True, key=is_beyond)
 
 
 def write_memory(pid: int, runs: Sequence[Run], pages: memoryview) -> None:

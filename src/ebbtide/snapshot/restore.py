@@ -15,7 +15,7 @@ from ebbtide.base.folders import remove_tree
 from ebbtide.snapshot import clocks, enclosure, home, known_files, limits, plain, printing, procfs, stub, x86_64
 from ebbtide.snapshot.errors import Unfit
 from ebbtide.snapshot.file_events import Open
-from ebbtide.snapshot.head import GivenFile, Head, Named, Process, RegularFile, Stored, Thread
+from ebbtide.snapshot.head import EndedChild, GivenFile, Head, Named, Process, RegularFile, Stored, Thread
 from ebbtide.snapshot.image import PAGE_BYTES
 from ebbtide.snapshot.ptrace import ALL_SIGNALS, Task
 from ebbtide.snapshot.restore_descriptors import OpenFiles
@@ -50,12 +50,11 @@ def restore(tree: Tree, head: Head, contents: memoryview, stand_ins: Mapping[Sto
     leaders = {0: init}
     for process in head.processes:
         leaders[process.id] = leader = tree.add(stub.spawn(leaders[process.parent], 0, 0 if tree.plain else process.id))
-        if process.leads_session or process.leads_group:
-            leader.call("setsid" if process.leads_session else "setpgid")
-        for child, status in process.ended_children.items():
-            _make_ended_child(leader, child, status)
+        _lead(leader, process)
+        for child in process.ended_children:
+            _make_ended_child(leader, child)
     tree.main = leaders[head.main].tid
-    enclosure.set_last_id(tree, max(thread.id for process in head.processes for thread in process.threads))
+    enclosure.set_last_id(tree, head.last_id)
     enclosure.settle(tree)
     for process in head.processes:
         restore_memory(tree, leaders[process.id], head, process, files.numbers, contents)
@@ -74,7 +73,7 @@ def _recall(tree: Tree, head: Head, stand_ins: Mapping[Stored, str]) -> None:
     tree.offsets = clocks.Offsets.continuing(head.clocks_ns)
     tree.inherited_limits = [soft for soft, _ in limits.allowed([(soft, soft) for soft in head.inherited_limits])]
     tree.stand_ins = {os.path.realpath(path): head.stored[source.index].path for source, path in stand_ins.items()}
-    tree.may_have_rare_flags = head.has_rare_flags
+    tree.may_have_rare_flags, tree.last_id = head.has_rare_flags, head.last_id
     tree.prints_freely = all(_prints_to_its_worker(head, process) for process in head.processes)
     tree.view.aliases = {os.fsdecode(alias): os.fsdecode(inside) for alias, inside in head.aliases.items()}
     tree.view.program = next(os.fsdecode(process.program) for process in head.processes if process.id == head.main)
@@ -93,18 +92,26 @@ def _find_named_files(tree: Tree, head: Head) -> None:
         if isinstance(source, Named) and tree.view.is_watched(path := tree.view.outside(os.fsdecode(source.path))):
             tree.maps_files_to_write |= (source, os.O_RDWR) in mapped
             tree.tell(Open(path, flags, restored=True))
+    for link in (tree.view.outside(os.fsdecode(name)) for name in head.hard_links):
+        tree.note_link(link, link)
     for name, old in head.inodes.items():
         if (now := procfs.inode(os.stat(tree.view.outside(os.fsdecode(name))))) != old:
             tree.old_inodes[now] = old
 
 
-def _make_ended_child(parent: Task, child_id: int, status: int) -> None:
-    child = stub.spawn(parent, 0, child_id)
+def _lead(task: Task, saved: Process | EndedChild) -> None:
+    if saved.leads_session or saved.leads_group:
+        task.call("setsid" if saved.leads_session else "setpgid")
+
+
+def _make_ended_child(parent: Task, saved: EndedChild) -> None:
+    child, status = stub.spawn(parent, 0, saved.id), saved.status
+    _lead(child, saved)
     resource.prlimit(child.tid, resource.RLIMIT_CORE, (0, 0))
     child.set_mask(bytes(8))
     with suppress(ProcessLookupError):
         if os.WIFSIGNALED(status):
-            child.call("kill", child_id, os.WTERMSIG(status))
+            child.call("kill", saved.id, os.WTERMSIG(status))
         child.call("exit", os.WEXITSTATUS(status))
     stub.call(parent, *enclosure.set_handler(signal.SIGCHLD, signal.SIG_DFL))  # which discards the signal just sent
 

@@ -38,6 +38,7 @@ from ebbtide.snapshot.head import (
 )
 from ebbtide.snapshot.path_calls import UNIX_FAMILY
 from ebbtide.snapshot.ptrace import syscall
+from ebbtide.snapshot.restore_memory import open_flags
 from ebbtide.snapshot.save_descriptors import F_SETPIPE_SZ
 from ebbtide.snapshot.stub import Call
 from ebbtide.snapshot.tree import Tree
@@ -57,7 +58,7 @@ class OpenFiles:
         self._tree, self._head, self._stack = tree, head, stack
         used = {descriptor.number for process in head.processes for descriptor in process.descriptors}
         self._free = (number for number in itertools.count(1) if number not in used)
-        self.numbers: dict[Hashable, int] = {}  # by an open file's index, or by a mapping's source
+        self.numbers: dict[Hashable, int] = {}  # by an open file's index, or by a mapping's source (and flags)
         self.to_hand: dict[int, int] = {}  # the tracer's descriptor for each number that the rank cannot open itself
         self._filled_epolls: set[int] = set()
 
@@ -67,6 +68,10 @@ class OpenFiles:
             self._hand(source, self._keep(os.open(path, os.O_RDONLY)))
         for index, nameless in enumerate(head.nameless):
             self._hand(Nameless(index), self._make_nameless(nameless, contents))
+        for mapping in (mapping for process in head.processes for mapping in process.mappings):
+            key = mapping.source, open_flags(mapping)
+            if isinstance(mapping.source, Nameless) and key[1] == os.O_RDONLY and key not in self.numbers:
+                self._hand(key, self._open_again(self.to_hand[self.numbers[mapping.source]], os.O_RDONLY))
         self._pipes = {key: self._make_pipe(pipe.capacity, pipe.unread) for key, pipe in head.pipes.items()}
         self._sockets: dict[int, socket.socket] = {}
         stack.callback(lambda: list(map(socket.socket.close, self._sockets.values())))
@@ -123,6 +128,10 @@ class OpenFiles:
         file.flush()
         if nameless.inode:
             self._tree.old_inodes[procfs.inode(os.fstat(file.fileno()))] = nameless.inode
+        if nameless.attributes:  # last of all, since the mode may forbid opening the file again
+            mode, modified_ns = nameless.attributes
+            self._stack.callback(os.fchmod, file.fileno(), mode)
+            self._stack.callback(os.utime, file.fileno(), ns=(modified_ns, modified_ns))
         return file.fileno()
 
     def _make_pipe(self, capacity: int, unread: bytes) -> int:

@@ -26,7 +26,8 @@ def restore_memory(
     calls: list[Call] = [("prctl", table.Prctl.SET_THP_DISABLE, 1)] * bool(process.no_huge_pages)
     for (source, flags), mappings in itertools.groupby(process.mappings, lambda each: (each.source, open_flags(each))):
         if source is None or source in numbers:
-            calls += [call for mapping in mappings for call in _mapping_calls(mapping, numbers.get(source, -1))]
+            number = numbers.get((source, flags)) or numbers.get(source, -1)
+            calls += [call for mapping in mappings for call in _mapping_calls(mapping, number)]
         elif isinstance(source, Named | Stored):
             path = source.path if isinstance(source, Named) else head.stored[source.index].path
             calls.append(("open", tree.path_for_stub(path), flags))

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import select
 import socket
 import struct
 from collections.abc import Iterable
@@ -13,7 +14,8 @@ from ebbtide.snapshot.ptrace import Task
 from ebbtide.snapshot.table import Refusal
 from ebbtide.snapshot.view import View
 
-_OPTIONS = socket.SO_SNDBUF, socket.SO_PASSCRED, socket.SO_RCVLOWAT, socket.SO_RCVTIMEO, socket.SO_SNDTIMEO
+_SIZES, _TIMEOUTS = (socket.SO_SNDBUF, socket.SO_RCVBUF), (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO)
+_OPTIONS = *_SIZES, *_TIMEOUTS, socket.SO_PASSCRED, socket.SO_RCVLOWAT, socket.SO_KEEPALIVE
 _NETLINK_SOCK_DIAG, _BY_FAMILY = 4, 20
 _NAME, _PEER, _QUEUES, _SHUTDOWN = 0, 2, 4, 6  # attributes of the kernel's description
 _SHOW_NAME_PEER_AND_QUEUES = 0x15
@@ -23,7 +25,7 @@ _SHUT_BOTH_WAYS = 3
 
 def save(view: View, task: Task, number: int, inode: int, descriptors_in_flight: int) -> SocketEnd | Listener:
     def option(which: int) -> bytes:
-        size = 16 if which in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO) else 4
+        size = 16 if which in _TIMEOUTS else 4
         return stub.ask(
             task, size, "getsockopt", number, socket.SOL_SOCKET, which, stub.DATA_AT, struct.pack("i", size)
         )
@@ -42,6 +44,10 @@ def save(view: View, task: Task, number: int, inode: int, descriptors_in_flight:
         return Listener(path, socket_type, backlog)
     if not peer and shut != _SHUT_BOTH_WAYS:
         raise Unsavable(f"descriptor {number}", Refusal.FOREIGN_SOCKET)
+    options = {which: option(which) for which in _OPTIONS}
+    is_reset = not peer and _has_error(task, number)
+    if is_reset and not waiting:  # a look would take the error from the rank
+        return SocketEnd(inode, peer, socket_type, options, shut, b"", is_reset)
     try:
         flags = socket.MSG_PEEK | socket.MSG_DONTWAIT
         unread = task.read(stub.DATA_AT, task.call("recvfrom", number, stub.DATA_AT, waiting, flags))
@@ -52,7 +58,12 @@ def save(view: View, task: Task, number: int, inode: int, descriptors_in_flight:
     else:  # a look stops at credentials, and an empty datagram is not counted as waiting
         if len(unread) != waiting or (socket_type != socket.SOCK_STREAM and not shut):
             raise Unsavable(f"descriptor {number}", Refusal.IN_FLIGHT)
-    return SocketEnd(inode, peer, socket_type, {which: option(which) for which in _OPTIONS}, shut, unread)
+    return SocketEnd(inode, peer, socket_type, options, shut, unread, is_reset)
+
+
+def _has_error(task: Task, number: int) -> bool:
+    task.write(stub.DATA_AT, struct.pack("ihh", number, 0, 0))
+    return bool(struct.unpack("ihh", stub.ask(task, 8, "poll", stub.DATA_AT, 1, 0))[2] & select.POLLERR)
 
 
 def restore(ends: Iterable[SocketEnd], made: dict[int, socket.socket]) -> None:
@@ -62,13 +73,15 @@ def restore(ends: Iterable[SocketEnd], made: dict[int, socket.socket]) -> None:
         peer = end.peer or -end.id
         if end.id not in made:
             made[end.id], made[peer] = socket.socketpair(type=end.socket_type)
+        if end.is_reset:
+            made[end.id].send(b"\0")
         if end.unread:
             made[peer].setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 24)
             if made[peer].send(end.unread, socket.MSG_DONTWAIT) != len(end.unread):
                 raise Unfit("a socket held more than this host allows; see net.core.wmem_max")
     for end in ends:
         for which, value in end.options.items():
-            if which == socket.SO_SNDBUF:  # the kernel doubles what it is given
+            if which in _SIZES:  # the kernel doubles what it is given
                 value = struct.pack("i", struct.unpack("i", value)[0] // 2)
             made[end.id].setsockopt(socket.SOL_SOCKET, which, value)
         if end.shut:

@@ -45,10 +45,11 @@ class Sources:
             return named
         if stat.S_ISDIR(status.st_mode):
             raise Unsavable(name, Refusal.DELETED_FOLDER)
-        source = self._without_name(name, inode)
+        source = self._without_name(name, inode, writes)
         if not (file := self._head.nameless[source.index]).inode:
             file.size, file.parts = status.st_size, {0: self._plan.add_file(link, status.st_size)}
             file.inode, file.on_disk = self._tree.old_inode(inode), not name.startswith("/memfd:")
+            file.attributes = stat.S_IMODE(status.st_mode), status.st_mtime_ns
         return source
 
     def of_area(self, pid: int, area: Area) -> Source | None:
@@ -57,12 +58,16 @@ class Sources:
             return Given(self._tree.given[area.inode][0])
         if area.name.startswith(("anon_inode:", "socket:", "/SYSV")):
             raise Unsavable(area.name, Refusal.MAPPING)
-        if (source := self.of_mapped_name(area)) or area.permissions[3] == "p":
+        if source := self.of_mapped_name(area):
             return source
-        nameless = self._without_name(area.name, area.inode)
-        file, size = self._head.nameless[nameless.index], area.end - area.start
-        if not file.inode and (area.offset not in file.parts or file.parts[area.offset].size < size):
-            file.parts[area.offset] = self._plan.add_memory(pid, pages.whole_runs(area.start, area.end))
+        if area.permissions[3] == "p":
+            known = self._nameless.get(area.inode)
+            return known if known and self._head.nameless[known.index].inode else None
+        nameless = self._without_name(area.name, area.inode, "mw" in area.flags)
+        file = self._head.nameless[nameless.index]
+        size = 0 if file.inode else pages.backed_bytes(pid, area.start, area.end)  # an open file is saved whole
+        if size and (area.offset not in file.parts or file.parts[area.offset].size < size):
+            file.parts[area.offset] = self._plan.add_memory(pid, pages.whole_runs(area.start, area.start + size))
             file.size = max(file.size, area.offset + size)
         return nameless
 
@@ -84,7 +89,7 @@ class Sources:
         if name not in self._tree.stand_ins:
             if version.size > (LARGEST_HASHED_INPUT_BYTES if shared else LARGEST_LIBRARY_BYTES):
                 return self._named(path, writes)
-            if shared and version.modified_ns >= self._tree.started_ns:
+            if version.modified_ns >= self._tree.started_ns and (shared or not _is_code(path)):
                 return self._named(path, writes)
         self.files.append(file := known_files.keep(path, version))
         self._head.stored.append(KnownFile(self._tree.stand_ins.get(name, os.fsencode(path)), version, file.sha256))
@@ -108,17 +113,25 @@ class Sources:
                 self._head.inputs.append(KnownFile(os.fsencode(path), version, sha256))
         return Named(os.fsencode(self._tree.view.inside(path)))
 
-    def _without_name(self, name: str, inode: Inode) -> Nameless:
+    def _without_name(self, name: str, inode: Inode, writes: bool) -> Nameless:
         if inode not in self._nameless:
-            tree = self._tree
-            was_public = name[0] == "/" and tree.view.is_watched(tree.view.from_kernel(name))
-            if was_public and not _NEVER_NAMED.search(name) and (name, inode) not in tree.deleted_and_own:
+            tree, path = self._tree, self._tree.view.from_kernel(name)
+            was_public = name[0] == "/" and tree.view.is_watched(path)
+            is_own = _NEVER_NAMED.search(name) or (writes and tree.deleted_and_own.get(path) == inode)
+            if was_public and not is_own:
                 if _held_by_another_rank(inode):
-                    raise Unsavable(tree.view.inside(tree.view.from_kernel(name)), Refusal.SHARED_DELETED_FILE)
-                tree.deleted_and_own.add((name, inode))  # for good, since nobody can open it now
+                    raise Unsavable(tree.view.inside(path), Refusal.SHARED_DELETED_FILE)
+                if writes:  # nobody can open it now, and the rank cannot open a namesake to write it unseen
+                    tree.deleted_and_own[path] = inode
             self._nameless[inode] = Nameless(len(self._head.nameless))
             self._head.nameless.append(NamelessFile())
         return self._nameless[inode]
+
+
+def _is_code(path: str) -> bool:
+    """A library that the job has built is finished once it is mapped. Other files that it wrote may yet change."""
+    with open(path, "rb") as file:
+        return file.read(4) == b"\x7fELF"
 
 
 def _held_by_another_rank(inode: Inode) -> bool:
@@ -130,7 +143,7 @@ def _held_by_another_rank(inode: Inode) -> bool:
                 continue
             pid = int(os.path.basename(process))
             areas = (area for area in procfs.areas(pid) if area.inode == inode and area.permissions[3] == "s")
-            writes = ["w" in area.permissions for area in areas]
+            writes = ["mw" in area.flags for area in areas]
             for number in os.listdir(f"{process}/fd"):
                 with suppress(FileNotFoundError):
                     if procfs.inode(os.stat(f"{process}/fd/{number}")) == inode:

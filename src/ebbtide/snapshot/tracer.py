@@ -15,7 +15,7 @@ from contextlib import suppress
 from typing import Any, TypeVar
 
 from ebbtide.base.folders import remove_tree
-from ebbtide.snapshot import calls, file_calls, interrupted, plain, vdso, x86_64
+from ebbtide.snapshot import calls, file_calls, interrupted, plain, procfs, vdso, x86_64
 from ebbtide.snapshot.errors import RankGone, Unsavable
 from ebbtide.snapshot.ptrace import AT_SYSCALL, BIRTHS, Event, Task
 from ebbtide.snapshot.setup import Ending
@@ -260,6 +260,9 @@ class Tracer:
         self._unannounced.discard(tid)
         if tid in tree.old_ids.values():
             return plain.undo_birth(parent, Task(tid, tree.stops), seen, bool(flags & Clone.THREAD))
+        if not tree.plain:
+            with suppress(FileNotFoundError, ProcessLookupError):  # a thread that has ended already
+                tree.last_id = int(procfs.fields(f"/proc/{tid}/status")["NSpid"].split()[-1]) or tree.last_id
         if not seen:
             child = Task(tid, tree.stops)
             child.pid = parent.pid if flags & Clone.THREAD else tid

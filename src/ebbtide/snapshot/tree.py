@@ -51,8 +51,9 @@ class Tree:
         self.inherited_limits = [soft for soft, _ in limits.of(0)]
         self.refusal: tuple[str, Refusal] | None = None  # for good
         self.repeated_calls: set[tuple[str, int, int]] = set()
-        self.linked: dict[Inode, str] = {}  # the last hard link that it made to each file
-        self.deleted_and_own: set[tuple[str, Inode]] = set()  # files that no other rank was found to hold
+        self.linked: dict[Inode, set[str]] = {}  # the names that each file may have to which it made a hard link
+        self.last_id = 0  # of the newest process or thread, as the rank knows it
+        self.deleted_and_own: dict[str, Inode] = {}  # files that it writes, and no other rank was found to hold
         self.maps_files_to_write = False
         self.prints_freely = False  # see `printing`
         self.redirected: set[int] = set()  # the processes that no longer do
@@ -84,6 +85,16 @@ class Tree:
     def old_inode(self, now: Inode) -> Inode:
         """The inode by which the rank knows a file. Another file that has got an old number must not pass for it."""
         return self.old_inodes.get(now) or ((now[0], now[1] | 1 << 62) if now in self.old_inodes.values() else now)
+
+    def note_link(self, existing: str, *names: str) -> None:
+        """The file at `existing` has these names, or is about to get them."""
+        with suppress(FileNotFoundError, NotADirectoryError):
+            status = os.stat(existing, follow_symlinks=existing.startswith("/proc/"))
+            self.linked.setdefault(procfs.inode(status), set()).update(names)
+
+    def links_to(self, inode: Inode) -> list[str]:
+        names = sorted(self.linked.get(inode, ()))
+        return [name for name in names if os.path.lexists(name) and procfs.inode(os.lstat(name)) == inode]
 
     def add(self, task: Task) -> Task:
         self.tasks[task.tid] = task

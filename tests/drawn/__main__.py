@@ -1,0 +1,34 @@
+"""Runs drawn programs under checkpoints, moves and rollbacks, and compares each with a run under `mpiexec`."""
+
+import argparse
+import itertools
+import sys
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.drawn.rig import EVERYTHING, HOSTS, judge
+
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("first_seed", type=int)
+parser.add_argument("end_seed", type=int)
+parser.add_argument("--steps", type=int, default=400)
+parser.add_argument("--modes", nargs="+", choices=HOSTS, default=list(HOSTS))
+parser.add_argument("--without", nargs="+", choices=EVERYTHING, default=[], help="families of acts, or places")
+parser.add_argument("--known", action="store_true", help="also walk into the known issues")
+parser.add_argument("--jobs", type=int, default=4)
+arguments = parser.parse_args()
+cases, totals = list(itertools.product(range(arguments.first_seed, arguments.end_seed), arguments.modes)), Counter()
+
+
+def report(case):
+    differences, summary = judge(*case, arguments.steps, arguments.without, arguments.known)
+    counts = {name: getattr(summary, name) for name in ("checkpoints", "moves", "rollbacks")}
+    lines = [f"{case}: {'WRONG' if differences else 'right'} after {counts}", *differences, *summary.refusals]
+    print("\n  ".join(lines), flush=True)
+    return Counter(counts, runs=1, wrong=int(bool(differences)))
+
+
+with ThreadPoolExecutor(arguments.jobs) as pool:
+    totals = sum(pool.map(report, cases), totals)
+print(dict(totals))
+sys.exit(bool(totals["wrong"]))
