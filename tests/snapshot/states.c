@@ -695,7 +695,7 @@ CASE(maps_of_deleted_files, RESTORED, RESTORED) {
 CASE(open_file_with_a_second_name, RESTORED, RESTORED) {
   int file = make_file("first", "early");
   CHECK(!link("first", "second") && !rename("second", "third"));
-  UNTIL_THE_GATE_OPENS unlink("first"), usleep(9000), link("third", "first"), unlink("third"), usleep(9000), link("first", "third");
+  unlink("first"), gate();
   CHECK(write(file, "late", 4) == 4 && file_has("third", "earlylate"));
 }
 CASE(reset_socket, RESTORED, RESTORED) {
