@@ -64,7 +64,7 @@ CALLS = {
     '"fallocate", f, 0, 5, 60': "Write f 30 END",
     '"fallocate", f, 3, 5, 6': "Write f 5 END",
     '"ioctl", f, 0x40049409, -1': "Write f 0 END",
-    '"mmap", 0, 4096, 1, mmap.MAP_SHARED, f': "Write f 0 END",
+    '"mmap", 0, 4096, 1, mmap.MAP_SHARED, f': "Write f 0 END mapped",
     '"mmap", 0, 4096, 3, mmap.MAP_PRIVATE, f': "",
     '"open", b"f", 0': "",
     '"open", b"l", O_RDWR': "Open f, Write f 0 0",
@@ -151,7 +151,7 @@ async def test_a_shared_map_is_told_at_each_thaw_and_open_files_at_a_restore(mod
         await run.move()
         await run.finish()
     assert [line for line in recorder.lines if "restored" not in line] == [
-        *["Write f 0 END"] * 2,
+        *["Write f 0 END mapped"] * 2,
         "Remove f",
         "Write f 50 51 unlinked",
     ]

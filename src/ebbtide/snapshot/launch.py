@@ -33,7 +33,8 @@ def launch(tree: Tree, command: Command, template: Template | None) -> None:
         before = first.registers()
         init = enclosure.build(tree, first, ours, {spare[number]: given[number] for number in given})
     # Programs name files and seed generators by their process ids, so those of ranks must differ.
-    enclosure.set_last_id(tree, _FIRST_ID + _IDS_APART * tree.setup.number - 1)
+    # Reversing the number's bits keeps the children's ids as far from other ranks' as the job's size allows.
+    enclosure.set_last_id(tree, _FIRST_ID + _IDS_APART * int(f"{tree.setup.number:011b}"[::-1], 2) - 1)
     if template:  # the template's own code forks, so that its libraries hear of it
         tree.may_have_rare_flags = True
         init.put_back(before, ALL_SIGNALS)
