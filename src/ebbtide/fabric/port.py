@@ -219,7 +219,10 @@ class Port:
         if self._state.is_joined:
             return Unsupported(f"rank {self.rank} starts a second MPI program before its first has called MPI_Finalize")
         if not self._state.pmi.is_greeted:  # each rank would take itself for a whole job
-            return Unsupported(f"the program's MPI does not speak PMI-1, as is so with Open MPI 5. {_SUPPORTED}")
+            return Unsupported(
+                "the program was started by a script's own mpiexec, which the script must leave out; or "
+                f"the program's MPI does not speak PMI-1, as is so with Open MPI 5. {_SUPPORTED}"
+            )
         self._state.is_joined = True
         self._state.generation += 1
         self._order(OrderKind.WELCOME)

@@ -46,5 +46,18 @@ def ran_alone(pid: int) -> Failed | None:
     return None
 
 
+def launched_again(pid: int) -> Failed | None:
+    """A script's own `mpiexec` makes a world of its own in each rank, though its processes may join the messages."""
+    with suppress(OSError):
+        process = Path(f"/proc/{pid}")
+        given = re.search(rb"(?:^|\0)PMI_FD=(\d+)", (process / "environ").read_bytes())
+        if given and int(given[1]) != PMI_FD:
+            return Failed(
+                f"{(process / 'exe').readlink().name} was started by a script's own mpiexec or mpirun, so each rank "
+                "would run a separate copy of it. The script must start it directly"
+            )
+    return None
+
+
 def _describe(status: int) -> str:
     return crashes.describe(-status if status < 0 else status << 8)

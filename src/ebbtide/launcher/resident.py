@@ -307,6 +307,8 @@ class Resident:
         match event:
             case events.Joined(pid):
                 self._mpi_pid = pid
+                if failure := endings.launched_again(pid):
+                    self._emit(failure)
             case events.Left():
                 self._mpi_pid = None
             case events.Fence(number, values):

@@ -1,0 +1,78 @@
+"""Compiled programs: their libraries, their paths into the directory, and the ways in which they cannot run."""
+
+import shutil
+import subprocess
+
+import pytest
+from msgspec import structs
+
+from ebbtide import JobError
+from ebbtide.base.tomlfile import ConfigError
+from ebbtide.client.program import plan_program
+from tests.launcher.rig import BIN, build, program_spec, run
+from tests.launcher.test_hosts import AS_A_USER, DOCKER, Host
+
+HELLO = "#include <mpi.h>\nint main() { MPI_Init(0, 0); MPI_Finalize(); }"
+
+
+def compile_in(folder, source, *words, compiler="gcc"):
+    subprocess.run([compiler, "-xc", "-", "-xnone", *words], input=source, text=True, cwd=folder, check=True)
+
+
+def test_a_static_mpi_is_refused_and_a_shared_one_draws_no_remark(tmp_path, caplog):
+    compile_in(tmp_path, HELLO, "-o", "shared", compiler=BIN / "mpicc")
+    plan_program(["./shared"], str(tmp_path))
+    assert not caplog.messages
+    linking = ["-l:libmpich.a", "-s", "-Wl,--as-needed,--unresolved-symbols=ignore-all"]
+    compile_in(tmp_path, "int MPI_Init(); int main() { MPI_Init(0, 0); }", "-o", "static", *linking)
+    with pytest.raises(ConfigError, match="linked in statically"):
+        plan_program(["./static"], str(tmp_path))
+
+
+def test_libraries_that_machines_may_lack_are_named(tmp_path, caplog):
+    (case := tmp_path / "case").mkdir()
+    for name in "case/libnear.so", "libfar.so", "libgone.so":
+        compile_in(tmp_path, "", "-shared", "-o", name)
+    compile_in(case, "int main() {}", "-L.", "-L..", "-Wl,--no-as-needed", "-lnear", "-lfar", "-lgone")
+    (tmp_path / "libgone.so").unlink()
+    plan_program(["./a.out"], str(case), environment={"LD_LIBRARY_PATH": f"{case}:{tmp_path}"})
+    assert [text.rpartition(": ")[2] for text in caplog.messages] == ["libgone.so", f"{tmp_path}/libfar.so"]
+
+
+@pytest.mark.parametrize("compiler", [BIN / "mpicc", "mpicc.openmpi"], ids=["mpich", "open_mpi"])
+def test_a_script_that_calls_mpiexec_fails_by_name(tmp_path, compiler):
+    (tmp_path / "hello.c").write_text(HELLO)
+    build(tmp_path / "hello.c", tmp_path / "hello", compiler)
+    with pytest.raises(JobError, match="was started by a script's own mpiexec"):
+        run(program_spec(["sh", "-c", f"{BIN}/mpiexec -n 1 ./hello"], 2), tmp_path)
+
+
+def test_a_program_gets_its_own_libcrypto(tmp_path):
+    compile_in(tmp_path, "int newer;", "-shared", "-Wl,-soname,libcrypto.so.3", "-o", "libcrypto.so.3")
+    loading = HELLO.replace("}", 'return !dlsym(dlopen("libcrypto.so.3", RTLD_NOW), "newer"); }')
+    compile_in(tmp_path, f"#include <dlfcn.h>\n{loading}", compiler=BIN / "mpicc")
+    script = "LD_LIBRARY_PATH=$PWD:$LD_LIBRARY_PATH ./a.out"
+    assert run(program_spec(["sh", "-c", script], 2), tmp_path)[0].status == 0
+
+
+async def run_there(spec, folder):
+    return run(spec, folder)
+
+
+@pytest.mark.parametrize("denied", [{}, DOCKER], ids=["namespaces", "plain"])
+def test_absolute_paths_into_the_directory_mean_the_copy(tmp_path, denied):
+    case, shipped, unmounted = tmp_path / "case", tmp_path / "shipped", "/no/such/mount/case"
+    (shipped / "lib").mkdir(parents=True)
+    (shipped / "deck").write_text("old\n")
+    shutil.copytree(shipped, case)
+    (case / "ignored").write_text("left behind\n")
+    (tmp_path / "link").symlink_to(case)
+    compile_in(shipped, "int answer() { return 42; }", "-shared", "-o", "lib/libown.so")
+    compile_in(shipped, "int answer(); int main() { return answer(); }", "-Llib", "-lown")
+    script = f"""echo new > deck; cat {case}/deck {tmp_path}/link/deck {case}/ignored; cd {case}/lib
+        mv {case}/deck {unmounted}/moved; [ ! -e {case}/deck ]; LD_LIBRARY_PATH={unmounted}/lib {case}/a.out"""
+    spec = program_spec(["sh", "-ec", script], 1)
+    spec = structs.replace(spec, program=structs.replace(spec.program, directory=[str(case), unmounted]))
+    outcome, _ = Host(True, denied, AS_A_USER).run(run_there, spec, shipped)
+    assert outcome == (42, None, {(0, 1): b"new\nnew\nleft behind\n"}, {"moved": b"new\n"})
+    assert (case / "deck").read_text() == "old\n"
