@@ -118,6 +118,31 @@ async def test_a_rank_that_is_stopped_while_frozen_stays_stopped_until_it_is_con
         assert await run.finish() == "right"
 
 
+async def test_a_rank_runs_on_if_there_is_no_memory_for_its_copy(states):
+    async with Run(states, "threads") as run:
+        await run.until_printed()
+        await run.rank.freeze()
+        await run.rank.capture()
+        with pytest.raises(Unsavable) as refusal:
+            await run.rank.copy(SlowBuffer(lambda: Buffer().reserve(1 << 50)))
+        run.rank.thaw()
+        assert refusal.value.cause is Refusal.UNREADABLE and await run.finish() == "right"
+
+
+async def test_a_thread_that_does_not_stop_is_refused(monkeypatch):
+    """`posix_spawn` cannot be interrupted until its child has opened a named pipe."""
+    monkeypatch.setattr("ebbtide.snapshot.tracer.FREEZE_WITHIN_S", 0.1)
+    opens = "[(os.POSIX_SPAWN_OPEN, 0, 'begun', os.O_CREAT, 0o600), (os.POSIX_SPAWN_OPEN, 0, 'pipe', 0, 0)]"
+    script = f"import os; os.mkfifo('pipe'); os.posix_spawn('/bin/true', ['true'], {{}}, file_actions={opens})"
+    async with Run(sys.executable, "-c", script) as run:
+        while not os.path.exists(f"{run.setup.job_folder}/begun"):
+            await asyncio.sleep(0.01)
+        with pytest.raises(Unsavable) as refusal:
+            await run.rank.freeze()
+        os.close(os.open(f"{run.setup.job_folder}/pipe", os.O_WRONLY))
+        assert refusal.value.cause is Refusal.BUSY and await run.finish() == ""
+
+
 class Obstacle:
     """A watcher that holds up a restore."""
 
