@@ -23,4 +23,7 @@ and is executed with its own environment, so nothing of the worker is in it.
 | with namespaces | 272-351 | 17-26 |
 | plain | 678-706 | 17-20 |
 
+Templates run without address randomisation, where the host allows that. Only then are different workers' pages equal, and each worker's first
+checkpoint stores 8.7 MiB in place of 31.
+
 A restored rank shares no pages with the template or its neighbours, so a job's memory grows when it moves. Sharing them again was not tried.

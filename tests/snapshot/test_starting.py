@@ -160,3 +160,12 @@ async def test_a_template_that_fails_says_why(tmp_path):
             async with Run("job", template=template, folder=tmp_path):
                 pass
     template.close()
+
+
+async def test_templates_are_laid_out_alike_so_that_their_pages_are_stored_once():
+    code, addresses = "from ebbtide.snapshot.forking import serve_forks; serve_forks(); print(id(None))", set()
+    for _ in range(2):
+        async with Run("job", template=(template := Template([sys.executable, "-c", code], {}))) as run:
+            addresses.add(await run.finish())
+        template.close()
+    assert len(addresses) == 1

@@ -23,7 +23,7 @@ from ebbtide.snapshot.view import EMPTY_PROGRAM, SHARED_MEMORY
 _MS_READ_ONLY, _MS_HARDENED, _MS_REMOUNT, _MS_BIND, _MS_MOVE = 1, 14, 0x20, 0x1000, 0x2000
 _MS_RECURSIVE, _MS_UNBINDABLE, _MS_SLAVE = 0x4000, 0x20000, 0x80000
 _LAST_DESCRIPTOR = 0xFFFFFFFF
-_CAPABILITIES_VERSION = 0x20080522
+_CAPABILITIES_LAYOUT = 0x20080522
 
 
 def spawn_empty(tree: Tree, channel: socket.socket) -> Task:
@@ -105,7 +105,7 @@ def default_handlers() -> list[Call]:
 
 def drop_capabilities() -> list[Call]:
     """Those that an ordinary user gets with a user namespace. Otherwise only `exec` takes them away."""
-    return [("capset", struct.pack("Ii", _CAPABILITIES_VERSION, 0), bytes(24))] if os.geteuid() else []
+    return [("capset", struct.pack("Ii", _CAPABILITIES_LAYOUT, 0), bytes(24))] if os.geteuid() else []
 
 
 def _hand_over(task: Task, channel: socket.socket, descriptors: Mapping[int, int]) -> None:

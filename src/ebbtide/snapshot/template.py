@@ -1,18 +1,20 @@
 """A process that has loaded common libraries, and forks ranks. They start sooner, and share its memory."""
 
+import ctypes
 import json
 import os
 import select
 import socket
 import subprocess
-from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 
 from ebbtide.base import linux
 from ebbtide.snapshot.errors import RankGone
 from ebbtide.snapshot.setup import Command
 
 _LOOK_EVERY_MS = 50
+_ADDR_NO_RANDOMIZE = 0x40000
 
 
 class Template:
@@ -26,7 +28,7 @@ class Template:
         self._output, printing = os.pipe()
         os.set_blocking(self._output, False)
         self._printed = b""
-        with theirs, os.fdopen(printing, "wb") as output:
+        with theirs, os.fdopen(printing, "wb") as output, _same_addresses():
             self._process = subprocess.Popen(
                 argv, env=env, cwd="/", stdin=theirs.fileno(), stdout=output, stderr=output
             )
@@ -62,3 +64,18 @@ class Template:
             with suppress(BlockingIOError):
                 self._printed = (self._printed + os.read(self._output, 1 << 16))[-2000:]
         return self._printed.decode(errors="replace").strip()
+
+
+@contextmanager
+def _same_addresses() -> Iterator[None]:
+    """What this thread starts is laid out alike on every worker, so that equal pages are stored once.
+
+    Docker refuses this, which costs only room in the store.
+    """
+    personality = ctypes.CDLL(None).personality
+    before = personality(ctypes.c_ulong(0xFFFFFFFF))
+    personality(before | _ADDR_NO_RANDOMIZE)
+    try:
+        yield
+    finally:
+        personality(before)
