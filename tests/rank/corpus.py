@@ -91,15 +91,18 @@ def pytest_pyfunc_call(pyfuncitem):
     return True
 
 
-def pytest_terminal_summary(terminalreporter):
-    reports = [report for outcome in ("passed", "failed") for report in terminalreporter.stats.get(outcome, [])]
-    counts = collections.Counter()
-    for report in reports:
+_counts = collections.Counter()
+
+
+def pytest_runtest_logreport(report):
+    if report.when == "call" and not report.skipped and "PYTEST_XDIST_WORKER" not in os.environ:
         word, details = dict(report.user_properties).get("verdict", ["not reached", report.longreprtext])
-        counts[word] += 1
-        if word != "right":
-            terminalreporter.line(f"{word}: {report.nodeid[:150]}: {' '.join(details.split())[-350:]}")
-    terminalreporter.line(", ".join(f"{count} {word}" for word, count in counts.most_common()))
+        _counts[word] += 1
+        print(f" {word}, {report.duration:.0f} s: {report.nodeid[:150]} {' '.join(details.split())[-350:]}", flush=True)
+
+
+def pytest_terminal_summary(terminalreporter):
+    terminalreporter.line(", ".join(f"{count} {word}" for word, count in _counts.most_common()))
 
 
 if __name__ == "__main__":

@@ -3,6 +3,7 @@
 import multiprocessing
 import os
 import time
+from pathlib import Path
 
 import numpy as np
 
@@ -14,7 +15,8 @@ class Counts(ebbtide.Job):
 
     blocks = 3
 
-    def __init__(self, iterations=6, on_self=False, state_only=False, brake="", unseeded=False):
+    def __init__(self, iterations=6, on_self=False, state_only=False, brake="", unseeded=False, log=False):
+        self.log = log
         self.iterations, self.on_self, self.state_only, self.brake = iterations, on_self, state_only, brake
         self.unseeded, self.count, self.grid = unseeded, 0, ebbtide.Grid((6,), 3)
 
@@ -32,6 +34,8 @@ class Counts(ebbtide.Job):
         self.grid.exchange(block, state["u"])
         state["u"][1:-1] += block.cache["twice"] + self.count + (np.random.rand() if self.unseeded else 0)
         block.emit(state["u"][1])
+        if self.log:
+            Path("log").write_text(str(block.iteration))
         time.sleep(0.05 * os.path.exists(self.brake))
         return block.iteration + 1 >= self.iterations
 

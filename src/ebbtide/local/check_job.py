@@ -50,7 +50,7 @@ from ebbtide.store.published import Published, StoredValue
 MOVED_S = 3.0  # the moved run's steps are slowed to take at least this long in all
 LONGEST_PAUSE_S = 0.5
 SLOWNESS = 1, 4  # factors of those two, for each try until the job has been both moved and rolled back
-_OFTEN = Disturbance(gap_s=0.2)
+_OFTEN = Disturbance(gap_s=0.35)
 _Place = tuple[int, float, str]  # iteration; block, or infinity for an array; and name, which is empty for a state
 _NOT_STATE_ONLY = (
     "The job declares `state_only`, but it comes out differently when new processes begin from its states. "

@@ -11,7 +11,7 @@ from ebbtide.rank import variables
 from ebbtide.rank.messages import Adopt, Failed
 from ebbtide.rank.older_variables import OlderVariables
 
-_COMPLETE_FORMAT = 3  # the formats of 0.4.0 leave out some kinds of variable without a trace
+_FIRST_COMPLETE = 3  # the formats of 0.4.0 leave out some kinds of variable without a trace
 _WITH_VARIABLES = "<ebbtide: the variables before the cache hook>"  # marks a dict that holds a stored constant
 _NAMES_SHOWN = 8
 
@@ -50,7 +50,7 @@ class Saved:
 
     def _resume(self, older: OlderVariables | None, block: Block) -> str | None:
         """Restores what the block had besides its state, or says what stands in the way."""
-        if not older or older.version < _COMPLETE_FORMAT:
+        if not older or older.version < _FIRST_COMPLETE:
             return "its checkpoint does not show whether the states are all that the job has"
         if older.is_build_random:
             return "its constructor draws random numbers without a seed"

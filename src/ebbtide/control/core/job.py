@@ -607,11 +607,13 @@ class Job:
         if loss is None or was_undisturbed or record.replays >= self.context.tuning.max_rollbacks:
             self.fail(now, error)
             return
-        record.lost_variable, record.replays = loss.what[:_REF_CHARS], record.replays + 1
+        what, record.replays = loss.what[:_REF_CHARS], record.replays + 1
+        # Processes lose nothing in a move. They start again only over a checkpoint of an earlier release.
+        record.lost_variable = what if self.submitted.spec.runtime == "greenlets" else None
         record.rollbacks += 1
         self._keep_output(loss.iteration, loss.output)
         self._set_checkpoints_aside()
-        cause = f"it starts again and will keep one size, because {record.lost_variable}"
+        cause = f"it starts again{' and will keep one size' if record.lost_variable else ''}, because {what}"
         self.log.event(now, "rollback", f"attempt {record.term} broke near iteration {record.iteration}: {cause}")
         if record.state == "suspending":
             self._finish_stop(now, cause)

@@ -24,7 +24,7 @@ from msgspec import structs
 
 from ebbtide.directory.sharing import find_clash
 from ebbtide.job.engine.collectives import when
-from ebbtide.job.spec import CheckpointRef, Ending, JobSpec
+from ebbtide.job.spec import ORIGIN_TERM, CheckpointRef, Ending, JobSpec
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import Broken, Directive, Phase, TaskOrder
 from ebbtide.runtime.actions import Commit, Connect, CoordinatorAction, Note, Send
@@ -68,6 +68,7 @@ class Coordinator:
         self._created_at = self._directive_heard_at = now
         self._limit = Limit()
         self._held_at: int | None = None  # the iteration whose `Go` is held back
+        self._takes_only_states = spec.variables == "new"  # of the job that it starts from
         self._has_processes, self._is_program = spec.runtime == "processes", spec.program is not None
         self._final_refusals = 0
         self._broken_link: tuple[str, float] | None = None  # between two ranks: the cause, and when it was heard of
@@ -210,8 +211,22 @@ class Coordinator:
     def on_manifest(self, now: float, manifest: Manifest, pieces: list[Piece]) -> None:
         self.checkpointer.fetched(manifest, pieces)
         self._meter.restore(manifest.gauge or None)  # states from another job come with no performance model
-        self._apply_directive(now)
+        if self._has_processes:
+            self._refuse_older_files(manifest)
+        if not self.failed:
+            self._apply_directive(now)
         self._review(now)
+
+    def _refuse_older_files(self, manifest: Manifest) -> None:
+        """Up to 0.5.0 a checkpoint held each worker's files. They can be fetched, but cannot be given to ranks."""
+        written = [file for file in manifest.files if not file.by_build]
+        if manifest.term == ORIGIN_TERM and written and not self._takes_only_states:
+            self.failed = (
+                f"the saved job has files that cannot be given to processes, such as {written[0].name}. "
+                "If its states are enough, submit this job with --variables new"
+            )
+        elif own := [file for file in written if manifest.term != ORIGIN_TERM and file.term != ORIGIN_TERM]:
+            self.failed = self.loss = f"an earlier release saved the job, with files such as {own[0].name}"
 
     def on_damaged(self, now: float, cause: str) -> None:
         base = self.checkpointer.base

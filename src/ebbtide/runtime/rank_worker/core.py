@@ -197,7 +197,7 @@ class RankWorker:
                 self.on_damaged(cause)
             case ranks.Failed():
                 self.state = State.ENDED
-                self._tell_coordinator(peer.Failed(event.cause))
+                self._tell_coordinator(peer.Failed(event.cause, event.cause if event.needs_setup else None))
         self._advance()
 
     def on_connected(self, task: int) -> None:
