@@ -25,13 +25,14 @@ _OF_A_SESSION = re.compile(
 )
 _SEARCH_PATHS = ("PATH", "LD_LIBRARY_PATH", "PYTHONPATH")
 _SECRET_NAME = re.compile(
-    r"SECRET(?!ION)|PASS(WORD|WD|PHRASE)|CREDENTIAL|(API|ACCESS|PRIVATE)_?KEY|TOKEN(_|$)|CONNECTION_STRING|WEBHOOK"
-    r"|(^|_)(AUTH|AUTHORIZATION|COOKIE|JWT|CREDS)(_|$)|_(KEY|PASS|PWD|PAT)$|^SSHPASS$",
+    r"SECRET(?!ION)|PASS(WORD|WD|PHRASE)|CREDENTIAL|(API|ACCESS|PRIVATE)_?KEY|TOKEN\d*(_|$)|CONNECTION_STRING|WEBHOOK"
+    r"|(^|_)(AUTH|AUTHORIZATION|COOKIE|JWT|CREDS)(_|$)|_(KEY|PASS|PWD|PAT)$|(SSH|DB|PG|SQL|FTP|LDAP)_?(PASS|PWD?)$",
     re.IGNORECASE,
 )
-# A password in a URL or a connection string, a private key, or the mark with which a well-known service's tokens begin.
+# A secret in a URL, a connection string, JSON or a header; a private key; or how a well-known service's tokens begin.
 _SECRET_VALUE = re.compile(
-    r"://[^/@:\s]*:[^/@\s]+@|(?i:\bpassword=)|PRIVATE KEY-----"
+    r"://([^/@:\s]*:[^/@\s]+|[\w-]{20,})@|[?&]sig=|PRIVATE KEY-----|\bBearer \S"
+    r'|(?i:(password|;\s*pwd|secret|token|(api|account|access)[_-]?key)(=|"\s*:))'
     r"|^(gh[pousr]_|github_pat_|glpat-|hf_|sk-|xox.-|eyJ)[\w-]{20}|^A[KS]IA[A-Z0-9]{16}$"
 )
 _NOT_TEXT = re.compile("[\0\ud800-\udfff]")  # Python reads bytes that are not UTF-8 as surrogates
