@@ -144,6 +144,7 @@ def test_a_broken_job_is_not_shown_as_running_while_the_store_is_away(world):
     world.run(20)
     status = world.status(job)
     assert (status.state, status.workers) == ("recovering", 0) and "waits for the checkpoint store" in status.reason
+    assert status.reason.endswith("the store is down")
 
 
 def test_what_was_shown_between_two_pulses_is_not_taken_back(world):

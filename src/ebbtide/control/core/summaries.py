@@ -49,6 +49,7 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
     )
     if job.broken and job.awaits_store(now) and record.state != "suspending":  # the rollback is not recorded yet
         reason = f"attempt {record.term} has broken ({job.broken.cause:.300}), and waits for the checkpoint store"
+        reason += _store_trouble(job)
         return structs.replace(summary, state="recovering", workers=0, reason=reason)
     return summary
 
@@ -103,7 +104,7 @@ def obstacle(job: Job) -> str | None:
     if job.awaits_code:
         return f"it waits for its code to be back in the checkpoint store: {record.last_failure}"
     if job.owes_search:
-        return "it waits for the checkpoint store, which may hold later work of its last attempt"
+        return f"it waits for the checkpoint store, which may hold later work of its last attempt{_store_trouble(job)}"
     if job.save_trouble:
         return f"{'it waits to save its end' if job.phase == 'finishing' else 'saving is delayed'}: {job.save_trouble}"
     if unsavable := _unsavable(job):
@@ -127,6 +128,10 @@ def obstacle(job: Job) -> str | None:
     if sizing.declined is not None and job.wanted != job.size:
         return f"its last change was declined, and will be asked again: {sizing.declined}"
     return None
+
+
+def _store_trouble(job: Job) -> str:
+    return f": {job.search.failed.error:.500}" if job.search.failed else ""
 
 
 def _stop_reason(job: Job) -> str | None:
