@@ -111,11 +111,14 @@ def test_the_leader_replaces_an_ended_jobs_lost_copies_and_names_what_is_lost_fo
         assert_ends_right(cluster, client, job, tmp_path)
         (stored,) = cluster.directory.glob("checkpoints/jobs/*")
         eventually(lambda: len(globbed(stored, "ended-*")) == 2 and '"archived"' in history_of(cluster), 90)
+        beside_the_data = {path: path.read_bytes() for path in stored.glob("*.copy")}
+        assert {path.name.partition("-")[0] for path in beside_the_data} == {"code", "ended"}
         for path in [*stored.rglob("*.copy"), *stored.rglob("*.p0")]:
             path.unlink()
         with scrubbing_at_once(cluster, tmp_path / "log"):
             eventually(lambda: "objects again" in (tmp_path / "log").read_text(), 90)
             assert client.warnings() == []
+        assert {path: path.read_bytes() for path in stored.glob("*.copy")} == beside_the_data
         cluster.start()
         for path in stored.rglob("*"):
             if path.is_file() and path.suffix in ("", ".zip", ".0"):  # the job now has only what the scrub wrote
