@@ -30,4 +30,6 @@ its restart. And `down` listed before it terminated, so it too ended nothing dur
   a wait, and ends no machine.
 - **A cleaner of scratch space** failed a job with `FileNotFoundError` for a shipped file, under both runtimes. Making the folders again would have hidden the loss of what the job had written.
   Looking from the agent, once a second, would lose the race with the job's own error. So a worker looks just before it reports a checkpoint, a finished move or a failure.
+  The mark was at first only the folder's first file. But shipped files keep their times, so `find -mtime +30 -delete` took an old input and left the mark, and a program that
+  falls back on a default completed with 832 for 1440. Each mark now has the times of its folder's oldest file, and each tree in which ranks work has one too.
   A cleaner that takes single files, and not the oldest first, is not noticed.

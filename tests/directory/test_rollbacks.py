@@ -2,11 +2,13 @@
 
 import os
 import random
+import subprocess
 from collections import Counter
 from pathlib import Path
 
 import pytest
 
+from ebbtide.agent.job_folder import JobFolder
 from ebbtide.base.folders import remove_tree
 from ebbtide.directory.errors import CannotKeepFiles, DirectoryError, Fenced
 from ebbtide.directory.journal import Journal
@@ -159,3 +161,33 @@ def test_a_full_disk_is_named_and_costs_no_saved_file(tmp_path):
     disk.clear()
     job.restart()
     assert job.ranks[1].read("field") == LARGE
+
+
+def clean_by_age(folder):
+    subprocess.run(["find", folder, "-type", "f", "-mtime", "+30", "-delete"], check=True)
+
+
+@pytest.mark.parametrize(("mode", "moves"), [("shared", False), ("private", False), ("private", True)])
+def test_a_tree_from_which_a_cleaner_has_taken_an_old_file_is_neither_saved_nor_moved(tmp_path, mode, moves):
+    job = Job(tmp_path, mode)
+    job.ranks[0].write("table", b"old")
+    os.utime(Path(job.ranks[0].cwd, "table"), (1e9, 1e9))
+    job.save()
+    job.restart()
+    clean_by_age(tmp_path)
+    with pytest.raises(DirectoryError, match="cleaner"):
+        job.move(0) if moves else job.save()
+    job.restart()
+    assert job.ranks[0].read("table") == b"old"
+
+
+def test_a_cleaner_that_takes_only_an_old_shipped_file_is_noticed(tmp_path):
+    folder = JobFolder(code := tmp_path / "code")
+    code.mkdir()
+    (code / "mesh").touch()
+    os.utime(code / "mesh", (1e9, 1e9))
+    folder.fetched()
+    folder.check()
+    clean_by_age(tmp_path)
+    with pytest.raises(FileNotFoundError, match="cleaner"):
+        folder.check()

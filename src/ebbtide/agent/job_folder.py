@@ -2,7 +2,7 @@
 
 Files that vanish would pass for the job's own doing: a checkpoint would lack them, or the job would fail over them. So
 a worker checks its folders before it reports either, and ends if they are not whole. The job then goes back to its last
-checkpoint. The folder's first file is a mark, which a cleaner that goes by age removes no later than any other.
+checkpoint. The folder's oldest file is a mark, which a cleaner that goes by age removes no later than any other.
 """
 
 import fcntl
@@ -11,6 +11,7 @@ import secrets
 from contextlib import suppress
 from pathlib import Path
 
+from ebbtide.base.cleaners import check_present, make_mark
 from ebbtide.base.folders import remove_tree
 
 _MARK = "whole-"
@@ -33,8 +34,9 @@ class JobFolder:
             code.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             self._mark.touch()
 
+    def fetched(self) -> None:
+        make_mark(self._mark, self._code)
+
     def check(self, *task_folders: Path) -> None:
         """Raises `FileNotFoundError`, which ends a task through no fault of its job."""
-        for path in self._mark, self._code, *task_folders:
-            if not path.exists():
-                raise FileNotFoundError(f"{path} was removed while the job ran, as by a cleaner of scratch space")
+        check_present(self._mark, self._code, *task_folders)

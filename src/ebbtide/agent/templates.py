@@ -94,7 +94,10 @@ def _run_template(channel: socket.socket, settings_file: int, entry: Entry) -> N
         _preload(settings)
         network = pkgutil.resolve_name(settings.network)()
         folder = JobFolder(Path(settings.folder))
-        failure = "" if Path(settings.folder).is_dir() else _fetch_in_child(channel, settings, network)
+        failure = ""
+        if not Path(settings.folder).is_dir():
+            failure = _fetch_in_child(channel, settings, network)
+            folder.fetched()
         request, channel, record = _fork_on_request(channel)
         with _process(channel, supervisor.NAME):
             supervisor_pid = supervisor.fork_supervised(channel, request.folder)

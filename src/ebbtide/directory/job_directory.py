@@ -21,6 +21,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct, structs
 
+from ebbtide.base.cleaners import check_present, make_mark
 from ebbtide.base.folders import remove_tree
 from ebbtide.directory.attempts import FENCED, JOURNAL, remove_attempts, taking_over
 from ebbtide.directory.building import Fill, Restorer, build_tree, write_file
@@ -44,6 +45,7 @@ from ebbtide.store.trees import ELSEWHERE, SHARED, Entry, SavedTree
 
 Mode = Literal["shared", "private"]
 _TREE = "tree"
+_MARK = "whole"
 _LENGTH_BYTES = 8
 
 
@@ -209,6 +211,7 @@ class JobDirectory:
                         if stat.S_ISREG(entry.mode) and entry.inode not in offsets:
                             offsets[entry.inode] = out.tell()
                             out.writelines(map(read, pieces_between(0, entry.size)))
+                _check_whole(files.journal)
             elif rank in self._parts:
                 entries = self._parts[rank].entries
             with self._lock:
@@ -290,6 +293,7 @@ class JobDirectory:
         inodes = {entry.path: entry.inode for entry in build_tree(folder / _TREE, self._shipped, entries, fill, borrow)}
         known = [structs.replace(entry, inode=inodes[entry.path]) for entry in base.entries]
         write_base(first, Base(known, base.unstored))
+        make_mark(folder / _MARK, folder / _TREE)
         os.rename(folder / "draft", folder / JOURNAL)
 
     def _unpack(self, rank: int, data: memoryview) -> RankFiles:
@@ -335,6 +339,7 @@ class JobDirectory:
         past = journal.past(empty.interval)
         survey = Survey(past, [] if self._site.watched else self._shipped.differences(past.tree))
         saved = store_tree(survey, self._shipped, empty, blobs, new_key, written)
+        _check_whole(journal)
         with self._lock:
             if empty.interval == self._interval:
                 self._unstored.discard(journal.tree)
@@ -347,6 +352,11 @@ class JobDirectory:
                 unneeded, self._left = self._left - self._unstored, self._left & self._unstored
             for tree in unneeded:
                 remove_tree(os.path.dirname(tree))
+
+
+def _check_whole(journal: Journal) -> None:
+    """What a cleaner has taken would pass for the job's own doing, so such a tree is neither saved nor moved."""
+    check_present(journal.folder.parent / _MARK, Path(journal.tree))
 
 
 def _only_listed(tree: SavedTree, entries: list[Entry], blobs: Blobs, new_key: Callable[[], str]) -> SavedTree:
