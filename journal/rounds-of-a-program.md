@@ -42,3 +42,11 @@ The first live test of that failed. mpi4py's `recv` waits in a probe, and each p
   flight, end the job. Otherwise it rolls back.
 - A round ends at another place in each attempt, so the audit cannot compare a program's checkpoints. Their digests would all have been that of no
   state, and equal. They now have none, and the final one has the digest of the files and the standard output.
+
+## A moved program that the policy would not shrink
+
+In one run of the cluster test the policy never shrank an idle job, and it was right: the job was late. An early rebalance had moved its
+ranks, and the busy one polled `clock()`. After a restore the tracer adds the earlier processor time to each reading, so that rank ran
+7.5 times slower, and a Python one 18 times. Having every restored process add its own past would turn all its clocks into system calls, which the
+message library reads at each poll. So that is done only for a process that has stopped over 2,000 times a second, and at its next
+freeze, when no thread is in the code that changes. Until then it is still slow, and so is one that polls `getrusage` or a thread's CPU clock.

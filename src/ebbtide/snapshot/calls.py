@@ -21,6 +21,13 @@ _CPU_TIMES = {
     "clock_gettime": (time.CLOCK_PROCESS_CPUTIME_ID, time.CLOCK_THREAD_CPUTIME_ID),
     "getrusage": (resource.RUSAGE_SELF, resource.RUSAGE_THREAD),
 }
+_CPU_TIME_STOPS: dict[str, When] = {
+    "clock_gettime": [
+        [Test(0, [time.CLOCK_PROCESS_CPUTIME_ID]), Test(2, [x86_64.CPU_CLOCK_MARK], negated=True)],
+        [Test(0, [time.CLOCK_THREAD_CPUTIME_ID])],
+    ],
+    "getrusage": [[Test(0, _CPU_TIMES["getrusage"])]],
+}
 _STATS = {"stat": 1, "lstat": 1, "fstat": 1, "newfstatat": 2, "statx": 4}  # where the result goes
 _RARE_FLAGS: dict[str, When] = {
     "mmap": [[has_any(3, table.RARE_MMAP_FLAGS)]],
@@ -42,7 +49,7 @@ def filter_for(tree: Tree) -> bytes:
     if tree.watches_reads:
         stops.append(file_calls.READS)
     if tree.restored:
-        stops.append({name: [[Test(0, kinds)]] for name, kinds in _CPU_TIMES.items()})
+        stops.append(_CPU_TIME_STOPS)
     if tree.setup.before_process_end:
         stops.append({"exit_group": ALWAYS})
     if tree.old_inodes:
@@ -131,6 +138,7 @@ def _add_earlier_cpu_time(tree: Tree, task: Task, name: str, arguments: tuple[in
         return
     of_thread = as_int(arguments[0]) == _CPU_TIMES[name][1]
     earlier_ns = task.earlier_cpu_ns if of_thread else tree.earlier_cpu_ns.get(task.pid, 0)
+    tree.cpu_clock_stops[task.pid] += name == "clock_gettime" and not of_thread
     per_second = 10**9 if name == "clock_gettime" else 10**6
     seconds, part = task.read_words(arguments[1], 2)
     total = seconds * per_second + part + earlier_ns * per_second // 10**9

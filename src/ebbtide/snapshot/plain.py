@@ -38,7 +38,7 @@ FROM_THE_START["futex"] = [[Test(1, _FUTEX_INHERITING, _FUTEX_COMMAND)]]
 ONCE_RESTORED: dict[str, When] = {
     "futex": [[Test(1, [_FUTEX_WAIT_BITSET], _FUTEX_COMMAND | _FUTEX_REALTIME), has_any(3, 0xFFFFFFFF)]],
     "clock_gettime": [
-        [Test(0, clocks.SHIFTED), Test(2, [x86_64.SHIFTED_CLOCK_MARK], negated=True)],
+        [Test(0, clocks.SHIFTED), Test(2, [x86_64.SHIFTED_CLOCK_MARK, x86_64.CPU_CLOCK_MARK], negated=True)],
         [has_any(0, 1 << 31), Test(0, _OWN_CPU_CLOCKS, negated=True)],  # the CPU clock of a given process or thread
     ],
     **{name: [[has_any(1, _ABSOLUTE)]] for name in ("clock_nanosleep", "timer_settime", "timerfd_settime")},

@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 
 from ebbtide.base.folders import remove_tree
 from ebbtide.snapshot import calls, file_calls, interrupted, plain, procfs, vdso, x86_64
+from ebbtide.snapshot.clocks import Offsets
 from ebbtide.snapshot.errors import RankGone, Unsavable
 from ebbtide.snapshot.ptrace import AT_SYSCALL, BIRTHS, Event, Task
 from ebbtide.snapshot.setup import Ending
@@ -23,6 +24,7 @@ from ebbtide.snapshot.table import Clone, Refusal, is_usual_clone
 from ebbtide.snapshot.tree import Tree
 
 _T = TypeVar("_T")
+MOST_CPU_CLOCK_STOPS_PER_S = 2000  # each costs about 25 us
 FREEZE_WITHIN_S = 10.0
 
 
@@ -38,6 +40,8 @@ class Tracer:
         self._freezing = False
         self._unannounced: set[int] = set()  # new tasks that were seen before their parents told of them
         self._vdso_at: dict[int, int] = {}
+        self._frozen_at = time.monotonic()
+        self._has_untraced_cpu_clock = False
         threading.Thread(target=self._run, args=[begin], name=f"tracer-{tree.setup.number}", daemon=True).start()
 
     def pids(self) -> list[int]:
@@ -70,6 +74,24 @@ class Tracer:
             if tid == tree.init.tid and (refusal := self._why_late(late, time.monotonic() > deadline)):
                 self.thaw()
                 raise refusal
+        self._untrace_polled_cpu_clocks()
+
+    def _untrace_polled_cpu_clocks(self) -> None:
+        """A restored process that polls `clock()` would run several times slower, so it is made to add its own past.
+
+        That turns its other clocks into system calls, so it is not done for all. No thread may be within the vdso.
+        """
+        tree, since, self._frozen_at = self.tree, self._frozen_at, time.monotonic()
+        most = MOST_CPU_CLOCK_STOPS_PER_S * (self._frozen_at - since)
+        for task in () if any(task.suspended for task in tree.tasks.values()) else tree.tasks.values():
+            tree.earlier_cpu_ns.setdefault(task.pid, 0)
+            if tree.cpu_clock_stops[task.tid] > most:
+                self._untrace_cpu_clock(task)
+        tree.cpu_clock_stops.clear()
+
+    def _untrace_cpu_clock(self, task: Task) -> None:
+        tree, self._has_untraced_cpu_clock = self.tree, True
+        vdso.shift_clocks(task, tree.offsets if tree.plain else Offsets(), tree.earlier_cpu_ns[task.pid])
 
     def thaw(self) -> None:
         self._freezing = False
@@ -214,6 +236,10 @@ class Tracer:
     def _on_stop(self, task: Task, event: int, number: int) -> None:
         tree, deliver = self.tree, 0
         task.suspended = event == Event.STOP and number != signal.SIGTRAP
+        if self._has_untraced_cpu_clock and task.pid not in tree.earlier_cpu_ns:  # so this is a child's first stop
+            tree.earlier_cpu_ns[task.pid] = 0
+            if not _shares_memory(task):  # it has a copy of its parent's vdso, with its parent's past
+                self._untrace_cpu_clock(task)
         if event == Event.SECCOMP:
             calls.on_call(tree, task)
         elif number == AT_SYSCALL and task.at_return:
@@ -250,12 +276,8 @@ class Tracer:
             task.leave(code)
 
     def _on_birth(self, parent: Task, event: int) -> None:
-        tree, tid, registers = self.tree, parent.event_message(), parent.registers()
-        name, first = x86_64.CALL_NAMES[registers.number], registers.arguments[0]
-        if name == "clone3":
-            flags, _, _, _, exit_signal = parent.read_words(first, 5)
-        else:
-            flags, exit_signal = (first & ~255, first & 255) if name == "clone" else (0, signal.SIGCHLD)
+        tree, tid = self.tree, parent.event_message()
+        flags, exit_signal = _clone_options(parent)
         seen = tid in self._unannounced
         self._unannounced.discard(tid)
         if tid in tree.old_ids.values():
@@ -286,6 +308,20 @@ class Tracer:
         if tree.rewrites_paths:
             task.run_to_syscall()
             plain.on_exec(tree, task)
+
+
+def _clone_options(task: Task) -> tuple[int, int]:
+    """The flags and the exit signal of the call that the task is in, as a parent or as a newborn child."""
+    registers = task.registers()
+    name, first = x86_64.CALL_NAMES[registers.number], registers.arguments[0]
+    if name == "clone3":
+        flags, _, _, _, exit_signal = task.read_words(first, 5)
+        return flags, exit_signal
+    return (first & ~255, first & 255) if name == "clone" else (0, signal.SIGCHLD)
+
+
+def _shares_memory(child: Task) -> bool:
+    return x86_64.CALL_NAMES[child.registers().number] == "vfork" or bool(_clone_options(child)[0] & Clone.VM)
 
 
 def _kill(tid: int) -> bool:

@@ -4,6 +4,7 @@ import os
 import signal
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from typing import TypeVar
@@ -65,6 +66,7 @@ class Tree:
         self.old_ids: dict[int, int] = {}  # by the host's id; only without namespaces
         self.old_inodes: dict[Inode, Inode] = {}
         self.earlier_cpu_ns: dict[int, int] = {}  # by process
+        self.cpu_clock_stops = Counter[int]()  # by process, since the last freeze
         self.stand_ins: dict[str, bytes] = {}  # the first path of each file that is mapped from a stored copy
 
         self.error: Exception | None = None  # why the tracer killed the rank

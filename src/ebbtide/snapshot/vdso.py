@@ -4,6 +4,7 @@ import ctypes
 import functools
 import os
 import struct
+import time
 from collections.abc import Iterator, Mapping
 
 from ebbtide.snapshot import procfs, x86_64
@@ -35,10 +36,16 @@ def call_offset() -> int:
     return code().index(x86_64.SYSCALL, min(_functions(code()).values()))
 
 
-def shift_clocks(task: Task, offsets: Offsets) -> None:
-    """Without a time namespace, the process's own copy of `clock_gettime` is made to add the offsets."""
+def shift_clocks(task: Task, offsets: Offsets, earlier_cpu_ns: int | None = None) -> None:
+    """Without a time namespace, the process's own copy of `clock_gettime` is made to add the offsets.
+
+    With `earlier_cpu_ns` it adds that to the process's CPU clock, in place of the tracer.
+    """
+    shifts, mark = [offsets.of(clock) for clock in range(8)], x86_64.SHIFTED_CLOCK_MARK
+    if earlier_cpu_ns is not None:
+        shifts[time.CLOCK_PROCESS_CPUTIME_ID], mark = earlier_cpu_ns, x86_64.CPU_CLOCK_MARK
     at, spare, entry = address(task.tid), _spare(code()), _functions(code())["clock_gettime"]
-    task.write_anywhere(at + spare, x86_64.shifted_clock([offsets.of(clock) for clock in range(8)]))
+    task.write_anywhere(at + spare, x86_64.shifted_clock(shifts, mark))
     task.write_anywhere(at + entry, x86_64.near_jump(entry, spare))
 
 

@@ -143,8 +143,8 @@ def empty_program() -> bytes:
 
 
 SHIFTED_CLOCK_MARK = 0x65626274  # as a third argument of clock_gettime, it tells the filter to let the call pass
+CPU_CLOCK_MARK = 0x65626275  # likewise, and also for the process's CPU clock
 _SHIFTED_CLOCK = bytes.fromhex(
-    "ba74626265"  # mov edx, SHIFTED_CLOCK_MARK
     "b8e4000000"  # mov eax, clock_gettime
     "0f05"  # syscall
     "85c0"  # test eax, eax
@@ -167,9 +167,10 @@ _SHIFTED_CLOCK = bytes.fromhex(
 )
 
 
-def shifted_clock(offsets_ns: Sequence[int]) -> bytes:
+def shifted_clock(offsets_ns: Sequence[int], mark: int) -> bytes:
     """A `clock_gettime` that adds an offset to each of the clocks 0 to 7."""
-    return _SHIFTED_CLOCK + b"".join(struct.pack("2q", *divmod(offset, 10**9)) for offset in offsets_ns)
+    table = b"".join(struct.pack("2q", *divmod(offset, 10**9)) for offset in offsets_ns)
+    return b"\xba" + struct.pack("I", mark) + _SHIFTED_CLOCK + table  # mov edx, mark
 
 
 def near_jump(at: int, goal: int) -> bytes:
