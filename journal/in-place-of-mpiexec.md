@@ -53,7 +53,7 @@ would not do, since serial stubs define it. Spawning cannot be told for sure, si
 
 Each ran through `ebbtide run` on a cluster of simulated two-core machines on one host, with three busy CPUs and no added delay. Each was shrunk to one worker, grown to three,
 shrunk again, drained, suspended and resumed, and then lost a worker to SIGKILL. The reference was `mpiexec` with `MPIR_CVAR_NOLOCAL=1` and the same MPICH, or Debian's
-Open MPI. The times of these runs say nothing, so none is given.
+Open MPI.
 
 | program | MPI, ranks | against `mpiexec` |
 | --- | --- | --- |
@@ -65,6 +65,10 @@ Open MPI. The times of these runs say nothing, so none is given.
 | mpi4py-fft, writing HDF5 | the same, 4 | Identical, after the first fix below. |
 | Parallel HDF5 with compression, through h5py | the same, 4 | Identical. |
 | Debian's MrBayes | Open MPI 4.1, 4 | Files differ only in a stamp that it draws from the clock. All ranks print, and timings and the order of lines differ, so its output was not compared in full. |
+| Debian's Quantum ESPRESSO (Fortran) | the same, 4 | Wave functions and densities are identical. Output and XML differ in dates and timings. |
+| Debian's HPC Challenge | the same, 4 | The norms, residuals and errors of HPL, PTRANS and the FFT are equal, and it reports success. Nothing else was compared. |
+
+Quantum ESPRESSO needs timing on a quiet host. In single runs it took 11 s under `mpiexec`, 23 s as an undisturbed job, and 84 s as a disturbed one beside other tests.
 
 They showed two faults.
 

@@ -990,9 +990,13 @@ class Job:
         record, patience_s = self.record, self.context.tuning.suspend_s
         on_request = record.stop_cause in (None, "request")
         # The step under way is unsaved too, and reports trail the job. But only a short step is worth a wait.
-        may_end_a_step = record.iteration > 0 and now - (record.suspending_at or now) < _SHORT_STEP_S
+        # A program may have written files before its first report, and Ctrl-C in `ebbtide run` should keep them.
+        may_have_files = self.spec.program is not None and record.stop_cause == "cancel"
+        is_soon = now - (record.suspending_at or now) < _SHORT_STEP_S
+        may_end_a_step = (record.iteration > 0 or may_have_files) and is_soon
+        has_begun = record.term_began_at is not None or (may_have_files and is_soon)
         has_unsaved = record.iteration > self.saved_iteration or (may_end_a_step and self.phase != "finishing")
-        is_saved = record.term_began_at is None or not (on_request or has_unsaved)
+        is_saved = not has_begun or not (on_request or has_unsaved)
         is_storing = self._is_storing and not self.save_trouble
         is_overdue = now - (record.suspending_at or now) > patience_s * (_STORING_FACTOR if is_storing else 1)
         must_stop = is_overdue or (record.stop_by is not None and now >= record.stop_by)

@@ -1,0 +1,184 @@
+"""`ebbtide run` in the place of `mpiexec`, on a real cluster."""
+
+import os
+import pty
+import re
+import shutil
+import signal
+import stat
+import subprocess
+from contextlib import suppress
+from subprocess import DEVNULL, PIPE
+
+import pytest
+
+from ebbtide.client import RefusedError
+from ebbtide.protocol import api
+from tests.conftest import eventually, quick_cluster
+from tests.launcher.rig import BIN
+
+PATIENCE_S = 120
+WAIT = 'until [ -e "$GO" ]; do sleep 0.1; done'
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with quick_cluster(tmp_path_factory.mktemp("cluster"), speed=30, tuning={"save_every_s": 3600}) as started:
+        yield started
+
+
+@pytest.fixture
+def case(tmp_path):
+    (tmp_path / "top/case").mkdir(parents=True)
+    return tmp_path / "top/case"
+
+
+@pytest.fixture
+def go(tmp_path):
+    return tmp_path / "go"
+
+
+@pytest.fixture
+def job(tmp_path):
+    return api.job_id(tmp_path.name)
+
+
+@pytest.fixture
+def start(cluster, case, go, tmp_path):
+    started = []
+
+    def start(script, *options, ranks=1, **streams):
+        words = [BIN / "ebbtide", "run", "-n", str(ranks), "--submission-id", tmp_path.name, *options]
+        variables = os.environ | {"EBBTIDE_CLUSTER": str(cluster.directory), "GO": str(go), "CASE": str(case)}
+        streams = {"stdin": DEVNULL, "stdout": PIPE, "stderr": PIPE} | streams
+        started.append(subprocess.Popen([*words, "sh", "-ec", script], cwd=case, env=variables, **streams))
+        return started[-1]
+
+    yield start
+    for process in started:
+        with process:
+            process.kill()
+
+
+def until_printed(client, job, text):
+    eventually(lambda: any(one.id == job for one in client.jobs()), PATIENCE_S)
+    eventually(lambda: any(text in line.text for line in client.logs(job) if line.rank is not None), PATIENCE_S)
+
+
+def kill_a_worker(client, job):
+    os.kill(next(task.pid for task in client.seats(job) if task.role == "worker"), signal.SIGKILL)
+    eventually(lambda: client.job(job).rollbacks, PATIENCE_S)
+
+
+def contents(folder):
+    def describe(path):
+        found = path.lstat()
+        if stat.S_ISREG(found.st_mode):
+            return found.st_mode, found.st_nlink, path.read_bytes()
+        return found.st_mode, path.is_symlink() and os.readlink(path)
+
+    return {path.relative_to(folder): describe(path) for path in folder.rglob("*")}
+
+
+def test_streams_status_and_directory_are_as_after_mpiexec(start, case):
+    before = """mkdir -p old/deep was_folder ../meshes; ln -s ../meshes meshes; ln -s deck latest
+        for name in deck gone was_file tool old/deep/a was_folder/b ../meshes/wing; do echo $name > $name; done"""
+    script = r"""[ $PMI_RANK = 0 ] || exit 0
+        cat > input; printf 'out\377\r\nhalf'; echo err >&2
+        echo more >> deck; cat $CASE/deck > $CASE/absolute; cp absolute relative
+        rm -r gone was_file was_folder meshes; mv old new; mkdir was_file empty; echo > was_file/c; echo > was_folder
+        chmod 750 tool empty; ln tool twin; ln -sf new/deep latest; ln -s $PWD/deck whole; mkfifo steering
+        echo > "$(printf 'odd\377 name')"; echo above > ../above; exit 7"""
+    subprocess.run(["sh", "-ec", before], cwd=case, check=True)
+    words, variables = [BIN / "mpiexec", "-n", "2", "sh", "-ec", script], os.environ | {"CASE": str(case)}
+    plain = subprocess.run(words, cwd=case, env=variables, input=b"1 2 3\n", capture_output=True)
+    expected = contents(case.parent)
+    shutil.rmtree(case.parent)
+    case.mkdir(parents=True)
+    subprocess.run(["sh", "-ec", before], cwd=case, check=True)
+
+    process = start(script, ranks=2, stdin=PIPE, bufsize=0)
+    assert b"submitted" in process.stderr.readline()
+    out, err = process.communicate(b"1 2 3\n", PATIENCE_S)
+    assert (process.returncode, out, re.sub(rb"(?m)^ebbtide: .*\n", b"", err)) == (7, plain.stdout, b"err\n")
+    assert contents(case.parent) == expected
+
+
+def test_newer_and_unshipped_files_are_kept_and_named(start, client, job, case, go):
+    before = """mkdir old; echo '*.h5' > .ebbtideignore; ln -s ../far linked
+        for name in edited removed ignored.h5 same.h5 old/a old/b.h5 ../far; do echo mine > $name; done"""
+    subprocess.run(["sh", "-ec", before], cwd=case, check=True)
+    script = "for name in edited ignored.h5 new linked; do echo job > $name; done; echo mine > same.h5"
+    process = start(f"{script}; mkdir out; echo job > out/a; rm -r removed old; echo ready; {WAIT}")
+    until_printed(client, job, "ready")
+    for name in "edited", "removed", "new", "out":
+        (case / name).write_text("mine\n")
+    go.touch()
+    err = process.communicate(timeout=PATIENCE_S)[1].decode()
+    clashing = ["edited", "ignored.h5", "new", "linked", "out"]
+    mine = dict.fromkeys([*clashing, "removed", "same.h5", "old/b.h5"], "mine\n")
+    theirs = dict.fromkeys([*(f"{name}.{job}" for name in clashing[:-1]), f"out.{job}/a"], "job\n")
+    found = {str(path.relative_to(case)): path.read_text() for path in case.rglob("[!.]*") if path.is_file()}
+    assert (process.returncode, found) == (0, mine | theirs)
+    assert set(re.findall(r"kept (\S+),", err)) == {*clashing, "removed", "old"}
+    assert set(re.findall(r"version is (\S+)", err)) == {f"{name}.{job}" for name in clashing}
+
+
+def test_a_terminal_sees_a_rollback_and_a_pipe_does_not(start, client, job, go):
+    ours, theirs = pty.openpty()
+    process, seen = start(f"echo out; echo live >&2; {WAIT}", stderr=theirs), b""
+    os.close(theirs)
+    while b"live" not in seen:
+        seen += os.read(ours, 4096)
+    kill_a_worker(client, job)
+    go.touch()
+    with suppress(OSError), open(ours, "rb", buffering=0) as terminal:
+        while data := terminal.read(4096):
+            seen += data
+    assert re.search(rb"live\r\n.*ebbtide: rollback: .*live\r\n", seen, re.DOTALL), seen
+    assert (process.communicate(timeout=PATIENCE_S)[0], process.returncode) == (b"out\n", 0)
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+def test_a_signal_cancels_the_job_and_brings_back_its_work(start, client, job, case, number):
+    inherited = signal.signal(signal.SIGINT, signal.default_int_handler)  # a suite in the background ignores it
+    process = start(f"echo 1 > so_far; echo ready; {WAIT}")
+    signal.signal(signal.SIGINT, inherited)
+    until_printed(client, job, "ready")
+    process.send_signal(number)
+    assert (process.communicate(timeout=PATIENCE_S)[0], process.returncode) == (b"ready\n", -number)
+    assert (client.job(job).state, (case / "so_far").read_text()) == ("cancelled", "1\n")
+
+
+def test_input_is_passed_on_as_it_comes_and_need_never_end(start, client, job, case):
+    first, second = os.urandom(1_500_000), os.urandom(100_000)
+    process = start(f"head -c {len(first)} > got; echo ready; head -c {len(second)} >> got", stdin=PIPE)
+    process.stdin.write(first)
+    process.stdin.flush()
+    until_printed(client, job, "ready")
+    client.suspend(job)
+    eventually(lambda: client.job(job).state == "suspended", PATIENCE_S)
+    client.resume(job)
+    process.stdin.write(second)
+    process.stdin.flush()
+    assert (process.wait(PATIENCE_S), (case / "got").read_bytes()) == (0, first + second)
+
+
+def test_a_closed_pipe_cancels_the_job(start, client, job):
+    (process := start(f"echo ready; {WAIT}")).stdout.close()
+    until_printed(client, job, "ready")
+    with suppress(RefusedError):  # it may have saved, and been cancelled, already
+        client.suspend(job)
+    assert (process.wait(PATIENCE_S), client.job(job).state) == (-signal.SIGPIPE, "cancelled")
+
+
+def test_output_that_cannot_be_written_is_no_success(start):
+    with open("/dev/full", "wb") as full:
+        err = (process := start("echo lost", stdout=full)).communicate(timeout=PATIENCE_S)[1]
+    assert process.returncode == os.EX_IOERR and b"No space left" in err
+
+
+def test_a_limit_ends_the_command_with_what_is_saved(start, job, case):
+    out, err = (process := start(f"echo ready | tee so_far; {WAIT}", "--max-time", "3s")).communicate(None, PATIENCE_S)
+    assert (process.returncode, out, (case / "so_far").read_text()) == (os.EX_TEMPFAIL, b"ready\n", "ready\n")
+    assert f"ebbtide resume {job}".encode() in err
