@@ -212,3 +212,18 @@ def test_a_cancel_that_is_repeated_after_a_deletion_gets_its_first_answer():
     with pytest.raises(DeletedError) as repeat:
         world.commands.cancel(world.now, "cancel", job)
     assert repeat.value.answer.state == first
+
+
+def test_a_cancel_that_a_resume_has_overtaken_keeps_that_answer_after_a_deletion():
+    job = (world := World()).start()
+    world.until(lambda: world.status(job).saved)
+    world.commands.cancel(world.now, "cancel", job)
+    world.commands.resume(world.now, "resume", job)
+    first = world.status(job).state
+    world.commands.cancel(world.now, "cancel again", job)
+    world.until(lambda: world.status(job).state == "cancelled")
+    world.commands.delete(world.now, "delete", job)
+    world.run(1)
+    with pytest.raises(DeletedError) as repeat:
+        world.commands.cancel(world.now, "cancel", job)
+    assert repeat.value.answer.state == first == "running"

@@ -278,12 +278,13 @@ class Controller:
         if job.ended and job.id in self.active:
             del self.active[job.id], self._runtimes[job.id]
             self._launch_specs.pop(job.full_id, None)
-            self.keys.answer_cancellations(job, lambda: self._describe(now, job)[0])
             self.archiver.keep(job, now)
             self.storage.measure_soon(job)
         elif not job.ended and job.id not in self.active:
             self._activate(job)
             self.archiver.release(job.id)
+        if job.ended or job.record.stop_cause != "cancel":
+            self.keys.answer_cancellations(job, lambda: self._describe(now, job)[0])
 
     def tick(self, now: float, unread_since: float = math.inf) -> None:
         """Checks every deadline. A driver that queues events passes the arrival time of the oldest that still waits."""

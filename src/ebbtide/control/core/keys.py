@@ -87,7 +87,7 @@ class Keys:
         job.log.decision(now, "request", f"the request for {request.workers} workers was {state}: {reason}")
 
     def answer_cancellations(self, job: Job, summarise: Callable[[], JobSummary]) -> None:
-        """A cancellation is answered once its job has ended, so that is the answer to keep for a repeat."""
+        """A cancellation is answered once its job has ended or was resumed, so that is the answer for a repeat."""
         for key in self._cancelling.pop(job.id, ()):
             if (record := self.known.get(key)) and record.job == job.id and _is_cancelling(record):
                 answer = msgspec.msgpack.decode(record.answer, type=JobStatus)
