@@ -54,6 +54,16 @@ def test_the_links_that_an_aborting_rank_breaks_cause_no_rollback():
     assert ending_of(stage) == Ending(139, "SIGSEGV")
 
 
+def test_an_aborted_program_whose_files_cannot_be_stored_is_rolled_back():
+    stage, lost = RankStage("program"), ranks.Crashed("its folder is gone", "machine", is_of_files=True)
+    stage.run_to(2)
+    member = stage.members[0]
+    member._store = lambda part: member.core.on_event(lost)
+    member.after(0, member.core.on_event, ranks.Aborted(139, "SIGSEGV"))
+    stage.finish_right()
+    assert [note["cause"] for note in stage.notes("broken")] == [lost.cause]
+
+
 def test_a_broken_link_with_no_better_cause_rolls_the_job_back():
     stage = RankStage("program")
     stage.run_to(2)

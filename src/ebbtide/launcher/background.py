@@ -34,7 +34,7 @@ class Background:
             case CannotKeepFiles() | CannotGoOn():
                 self.emit(Failed(str(error)))
             case DirectoryError() | BlobsError():
-                self.emit(Crashed(str(error), "machine"))
+                self.emit(Crashed(str(error), "machine", is_of_files=True))
             case RankGone():
                 self.emit(Crashed(f"a rank was killed while it was being started, saved or restored: {error}", "kill"))
             case DamagedError():

@@ -374,6 +374,7 @@ class Crashed:
 
     cause: str
     blame: Blame
+    is_of_files: bool = False  # neither: this machine cannot keep the job's files
 
 
 Event = (

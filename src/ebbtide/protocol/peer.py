@@ -283,6 +283,7 @@ class Crashed(_Message, frozen=True):
     cause: str
     blame: Blame
     is_unfit: bool = False  # the next attempt should avoid the worker's machine
+    is_of_files: bool = False  # the job's files cannot be kept. Unlike a broken link, no abort explains that
 
 
 class Delayed(_Message, frozen=True):

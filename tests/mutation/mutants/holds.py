@@ -93,7 +93,7 @@ MUTANTS = [
         "abort-rolled-back",
         "The links that an abort breaks cause no rollback",
         PROGRAMS + "the_links_that_an_aborting_rank_breaks_cause_no_rollback",
-        (COORDINATOR, 'if crash.is_unfit or crash.blame != "machine":', "if True:"),
+        (COORDINATOR, 'if crash.is_unfit or crash.is_of_files or crash.blame != "machine":', "if True:"),
     ),
     mutant(
         "cut-ends-program",

@@ -645,7 +645,7 @@ class Coordinator:
     def _on_crashed(self, now: float, sender: int, crash: peer.Crashed) -> None:
         if crash.is_unfit:
             self.reconfig.unreachable = [sender]
-        if crash.is_unfit or crash.blame != "machine":
+        if crash.is_unfit or crash.is_of_files or crash.blame != "machine":
             self.broken = Broken(crash.cause, blame=crash.blame)
         else:
             self._broken_link = self._broken_link or (crash.cause, now)

@@ -192,7 +192,7 @@ class RankWorker:
             case ranks.Unfit():
                 self._moves.found_unfit(event)
             case ranks.Crashed(cause, blame):
-                self._report_crash(peer.Crashed(cause, blame))
+                self._report_crash(peer.Crashed(cause, blame, is_of_files=event.is_of_files))
             case ranks.Damaged(cause):
                 self.on_damaged(cause)
             case ranks.Failed():

@@ -106,7 +106,7 @@ class RankWorkerShell(Shell):
         except CannotKeepFiles as error:
             io.answer(core.on_event, ranks.Failed(str(error)))
         except (ChangedFileError, DirectoryError) as error:
-            io.answer(core.on_event, ranks.Crashed(str(error), "machine"))
+            io.answer(core.on_event, ranks.Crashed(str(error), "machine", is_of_files=True))
 
     def _store_unsaved(self, checkpoints: CheckpointStore, unsaved: StoreUnsaved) -> None:
         """Runs in a thread."""
