@@ -1,0 +1,32 @@
+# Starting new processes from something other than an image
+
+An image needs no knowledge of the job. But `--from`, `ebbtide.run`, `state_only` and the checkpoints of earlier releases all start new processes. Release 0.5.0 rebuilt and merged
+variables for them, and that caused many of its silent wrong answers. Now each takes a short, stated list of things, and refuses what it sees beyond that.
+
+## `--from`
+
+No check is both cheap and sound. A prototype hashed `self`, the globals, the cache and the global generators after the build and at the end, in a median of 7 ms a block.
+Of 120 jobs, 68 went wrong from `state` alone, and it named all 68. It also named 42 of the 52 harmless ones, mostly for counters, and it missed C's `rand`, `decimal`'s context and a pandas option.
+So `rank/variables.py` refuses by name, `--variables new` overrides it, and the command always says that only states and files are taken. The check must not grow, since that was the road to 0.5.0's guessing.
+
+The names are worked out at each checkpoint, so a fingerprint never calls the user's own `__getstate__` or `__reduce__`: the answer would depend on when checkpoints fell. Once anything has changed, no more are taken.
+
+## `ebbtide.run`
+
+| option | outcome |
+| --- | --- |
+| Fork the caller | In a prototype 225 of 233 jobs were right. Eight hung on OpenMP or a pool, and unseeded generators were equal in all blocks. |
+| Pickle the job | Not tried. It would refuse a job with a file or a lock, and drop what its constructor did to the process. |
+| Repeat the import and the constructor, and carry later changes | Chosen. The job sees what it would see on a cluster. |
+
+A script's main block may also set globals. Nothing records them as they were at import, so a fresh process imports the modules, and the caller's are compared with its. A global that differs between that
+process and a rank, such as an unseeded generator, stays the rank's own. We first left functions of the main block to cloudpickle. It gives each a copy of its globals, so all blocks drew the same numbers.
+
+The ranks are untraced, with no worker or store, because the manual promises that they write in the caller's own directory. That also makes them an independent reference for `check`.
+Ten iterations of an example take 0.5-0.7 s with 3 blocks. With 23 they take 0.9-2.0 s when the ranks are forked, against 3.0-4.5 s when each is executed (one run of each of four examples).
+
+## Checkpoints of earlier releases
+
+Restoring 0.5.0's variables in full needs most of its 22,000 lines. But its pickles mark what had changed. A prototype of 99 lines restored plain attributes, globals, arrays and NumPy's generator: of 120 jobs
+it resumed 38, refused 82, and got none wrong. `rank/older_variables.py` does the same, and imports nothing that the pickles name. Anything else repeats from `setup`, and so does any job of 0.4.0 or before,
+whose formats leave variables out without a trace.
