@@ -163,3 +163,12 @@ def test_a_rollback_does_not_turn_a_hard_link_into_a_copy_unsaid(tmp_path, home)
     job.ranks[0].remove(home / "alias")
     job.restart()
     assert job.workers[0].stale_files() == [str(home / "alias")]
+
+
+def test_a_file_that_could_not_be_made_does_not_stop_a_checkpoint(tmp_path, home):
+    job = Job(tmp_path)
+    (home / "loop").symlink_to("loop")
+    with pytest.raises(OSError, match="symbolic links"):
+        job.ranks[0].write(home / "loop/cache", b"")
+    job.save()
+    assert job.kept

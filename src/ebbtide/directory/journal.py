@@ -82,6 +82,8 @@ def read_piece(path: str | Path, number: int) -> bytes:
 
 def flush_file(path: str) -> None:
     """Lets other hosts see what this one has written."""
+    if not os.path.lexists(path):  # the rank's call may have failed too, over a loop of links or a closed folder
+        return
     with suppress(FileNotFoundError, NotADirectoryError):
         if stat.S_ISREG((status := os.lstat(path)).st_mode) and _may_have_other_hosts(status):
             with open(path, "rb") as file:
