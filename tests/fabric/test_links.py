@@ -37,8 +37,11 @@ class Relay:
                     self._pass_on(caller, callee, *self.calls[-1])
 
     def _pass_on(self, caller: socket.socket, callee: socket.socket, sent: list[bytes], answers: list[bytes]) -> None:
+        ends = select.poll()  # `select.select` refuses a descriptor above 1023
+        for end in caller, callee:
+            ends.register(end, select.POLLIN)
         while True:
-            if callee in select.select([caller, callee], [], [])[0]:
+            if callee.fileno() in dict(ends.poll()):
                 answers.append(data := callee.recv(1 << 16))
                 caller.sendall(data)
             else:
