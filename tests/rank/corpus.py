@@ -73,11 +73,16 @@ def pytest_collection_modifyitems(items):
     items[:] = filter(is_wanted, items)
 
 
+class _NoCluster:
+    def client(self):
+        pytest.skip("it drives a cluster itself")
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_fixture_setup(fixturedef, request):
     if fixturedef.argname == "shared_cluster":
-        fixturedef.cached_result = "no cluster", fixturedef.cache_key(request), None
-        return "no cluster"
+        fixturedef.cached_result = _NoCluster(), fixturedef.cache_key(request), None
+        return fixturedef.cached_result[0]
 
 
 @pytest.hookimpl(wrapper=True)

@@ -121,9 +121,10 @@ class Runs:
 
     @contextmanager
     def _ranks(self, folder: str, output: int = DEVNULL) -> Iterator[LocalRanks]:
-        with LocalRanks(self._spec.blocks, output) as ranks:
+        spec = self._spec_with(self._watch)
+        with LocalRanks(spec.blocks, output) as ranks:
             for end in ranks.ends:
-                end.start(self._spec_with(self._watch), folder, ranks.shared_folder)
+                end.start(spec, folder, ranks.shared_folder)
             ranks.wait()
             yield ranks
 
