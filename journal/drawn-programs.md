@@ -1,0 +1,56 @@
+# Drawn programs test the closed table
+
+**Problem.** The table's tests set up one kind of state each, and were written by the table's author. They could not show a kind that the author had
+not thought of, or two kinds that spoil each other. A tester (a model) who wrote none of the code was to look for those.
+
+## The method
+
+A seed draws an MPI program of two ranks from about 45 acts on files, names, pipes, sockets, mappings, signals, threads and children. Threads and
+children do drawn acts too. Each rank prints every answer of the kernel's. The program runs once under `mpiexec`, and once under the local launcher
+with a checkpoint, move or rollback about every 0.1 s. Status, output and files must be equal.
+
+- **The kernel is the oracle.** A model of it would share its author's blind spots.
+- **The whole launcher runs, and not the snapshot tests' rig.** That rig copies the job's folder, so it parts hard links and has no journal. Four of
+  the finds below lie outside it. A run of 300 steps takes about a minute on a crowded host, with some 30 checkpoints, 30 moves and 20 rollbacks.
+- **A seed uses only some acts and places,** so that rare states last long enough to be saved.
+- **The seed fixes the program, and not the moments of the disturbances.** A difference may need several runs to come back.
+
+## Counts
+
+| stage | runs | wrong | checkpoints | moves | rollbacks |
+| --- | --- | --- | --- | --- | --- |
+| Before any fix, with no files elsewhere | 8 | 8 | 176 | 194 | 104 |
+| After the fixes to snapshots, everything | 14 | 6 | 378 | 337 | 237 |
+| The same, only files elsewhere, with no maps or links | 10 | 5 | 193 | 170 | 122 |
+| After the fixes to the undo, only files elsewhere | 14 | 2 | 442 | 395 | 265 |
+| The same, new seeds, with no files elsewhere | 20 | 5 | 600 | 544 | 357 |
+| Steering round two known issues, everything; cut short for time | 15 | 2 | 530 | 436 | 328 |
+| After the last fix, with both of those wrong runs again | 8 | 0 | 276 | 240 | 165 |
+
+Finds were still coming in the last stage but one, and only seeds under 20 were run. More are likely.
+
+## What was fixed
+
+| find | effect | by |
+| --- | --- | --- |
+| A restore went on from the highest living process id. | Ids came again, and scripts' files named by `$$` overwrote each other silently. | reading, then seeds |
+| Ranks' ids began 15 apart. | The same between ranks. They are now 15,360 apart for 2 ranks, and 240 for 128. | reading |
+| Every worker that joined an attempt went through the old undo records that had needed no undoing. | It could undo the new attempt's change to a file elsewhere silently, or stop the job over a sound file. | seeds |
+| Stores into a map of a file elsewhere looked like somebody else's changes. | A job with a `numpy.memmap` there stopped after a rollback. A map now counts as a call under way, and its note is renewed five times a second. | reading |
+| A privately mapped file that the job wrote elsewhere was stored like a library. | The job failed if it wrote the file during the storing. | seeds |
+| A checkpoint asked about a path elsewhere at which the rank's own call had failed. | A loop of links failed the job. | seeds |
+| An undo turned a hard link elsewhere into a copy. | Silent. Such a file is now left alone and named. | reading |
+| A rank forgot an open file's other name at a rename or a move. | Later writes went silently into a copy. | reading |
+| A deleted file that was once found to be unshared stayed so, by name and inode number. | A namesake with the same number could be split between ranks. This has no test, since the number cannot be chosen. | reading |
+| A deleted file lost its mode, its time, its end and its private maps, and a read-only map of it became writable. | Wrong answers from `fstat`, `madvise` and `mprotect` | both |
+| An ended child lost its session and group. | `killpg` failed. | seeds |
+| A Unix socket lost `SO_RCVBUF`, and a capture took its pending `ECONNRESET`. | The rank saw a clean end of the stream. | both |
+
+[Five finds are open.](bugs/ranks-can-tell-a-snapshot.md) The program steers round two of them unless it is given `--known`.
+
+## What was not found, or not tried
+
+No damaged page was seen in some 2,300 moves and 1,500 rollbacks, and reading the capture and the move showed no second race over a buffer. The ranks
+were small, though. The first guess about files elsewhere, that maps and links explained every failure, was wrong: half the runs failed without them.
+
+The programs use shared mode on one kernel. They do not try private mode, NFS, files that two ranks use, or a deleted file held on two hosts.
