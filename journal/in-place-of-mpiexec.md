@@ -76,4 +76,5 @@ They showed two faults.
   bring a second libc into every image, and a renamed copy needs a place on every machine. The library now shortens the loaded copy's SONAME in memory, so the loader searches as usual.
 - **A script that calls `mpirun` ran as separate copies, and completed.** Debian's `mb-mpi` is such a script. An Open MPI program under MPICH's launcher printed a size of 1 in
   each rank. It had joined the messages through inherited descriptors, and only ranks that never joined were checked. A process that joins with another launcher's `PMI_FD` now fails the job by name.
-  A first fix looked for `PMIX_RANK`, on the wrong guess that the launcher had been Open MPI's. That one crashes in a rank, with status 139 and no hint of the cause.
+  A first fix looked for `PMIX_RANK`, on the wrong guess that the launcher had been Open MPI's. That one crashes in a rank, which gave status 139 and no hint of the cause.
+  It is now noted at its `exec`, and its crash fails the job by name. Failing at the `exec` would refuse a script that only logs `mpirun --version`.

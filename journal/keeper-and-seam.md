@@ -42,7 +42,7 @@ We had taken the cure of the first row to cover the second. It closed only the w
 An MPI that finds no launcher makes a world of one rank, and says nothing. Failing every job that never joins would refuse
 `hostname`, and farms of tasks that read `PMI_RANK`. Polling would miss a short program. So the tracer calls back as each process
 exits. If the rank has never joined, and that process has an MPI library mapped and lacks our `PMI_FD`, the job fails by name.
-A statically linked MPI in a scrubbed environment escapes this.
+A statically linked MPI escaped this at first. So the file of a process that lacks the variable is searched too, as at submission.
 
 ## Measured
 

@@ -47,6 +47,24 @@ def test_a_script_that_calls_mpiexec_fails_by_name(tmp_path, compiler):
         run(program_spec(["sh", "-c", f"{BIN}/mpiexec -n 1 ./hello"], 2), tmp_path)
 
 
+@pytest.mark.parametrize("wrapper", [[], ["sh", "-c", '"$@"; true', "sh"]], ids=["directly", "in a script"])
+def test_open_mpis_own_mpirun_fails_by_name(tmp_path, wrapper):
+    with pytest.raises(JobError, match="called Open MPI's own mpirun"):
+        run(program_spec([*wrapper, "mpirun.openmpi", "--allow-run-as-root", "-n", "1", "true"], 2), tmp_path)
+
+
+def test_a_script_may_ask_for_mpiruns_version_and_clear_other_programs_variables(tmp_path):
+    assert run(program_spec(["sh", "-ec", "mpirun.openmpi --version; env -i /bin/true"], 2), tmp_path)[0].status == 0
+
+
+def test_a_static_mpi_that_a_script_starts_without_its_variables_fails_by_name(tmp_path):
+    linking = ["-l:libmpich.a", "-l:libhwloc.so.15", "-l:libucp.so.0", "-l:libucs.so.0", "-lm", "-s"]
+    source = "int MPI_Init(), MPI_Finalize(); int main() { MPI_Init(0L, 0L); MPI_Finalize(); }"
+    compile_in(tmp_path, source, "-o", "static", *linking)
+    with pytest.raises(JobError, match="separate one-rank program"):
+        run(program_spec(["sh", "-c", "env -i UCX_TLS=self ./static; true"], 2), tmp_path)
+
+
 def test_a_program_gets_its_own_libcrypto(tmp_path):
     compile_in(tmp_path, "int newer;", "-shared", "-Wl,-soname,libcrypto.so.3", "-o", "libcrypto.so.3")
     loading = HELLO.replace("}", 'return !dlsym(dlopen("libcrypto.so.3", RTLD_NOW), "newer"); }')

@@ -1,6 +1,5 @@
 """What can be told of a compiled program before a machine is paid for."""
 
-import mmap
 import os
 import re
 import subprocess
@@ -8,14 +7,13 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from ebbtide.base.tomlfile import ConfigError
+from ebbtide.fabric.environment import contains_mpi
 
 _LDD_S = 30.0
 _LISTED = re.compile(r"^\t(\S+) => (?:(.*) \(0x[0-9a-f]+\)|not found)$", re.MULTILINE)
 _MPI = re.compile(r"libmpi(ch|_\w+)?\.so")
 _SUPPLIED = ("libmpi.so.12", "libmpich.so.12")  # every rank gets these, and what they need, from the `mpich` package
 _SYSTEM_FOLDERS = ("/lib", "/lib64", "/usr/lib", "/usr/lib64")
-# MPICH and Open MPI name their own start-up functions in error messages, so even a stripped copy has these.
-_INSIDE_AN_MPI = (b"MPIR_Init_thread\0", b"MPII_Init_thread\0", b"ompi_mpi_init: ")
 
 
 def check_binary(
@@ -25,14 +23,12 @@ def check_binary(
     with open(program, "rb") as file:
         if file.read(4) != b"\x7fELF":
             return []
-        libraries = _libraries(program, root, environment)
-        if not any(map(_MPI.match, libraries)):
-            with mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as contents:
-                if any(contents.find(name) >= 0 for name in _INSIDE_AN_MPI):
-                    raise ConfigError(
-                        f"{program.name} has its MPI linked in statically, so its ranks cannot use Ebbtide's "
-                        "messages. Link it with a shared MPICH or Open MPI"
-                    )
+    libraries = _libraries(program, root, environment)
+    if not any(map(_MPI.match, libraries)) and contains_mpi(program):
+        raise ConfigError(
+            f"{program.name} has its MPI linked in statically, so its ranks cannot use Ebbtide's "
+            "messages. Link it with a shared MPICH or Open MPI"
+        )
     for mpi in filter(None, [libraries.pop(name, None) for name in _SUPPLIED]):
         for name in _libraries(mpi, root, environment):
             libraries.pop(name, None)

@@ -3,6 +3,7 @@
 import functools
 import importlib
 import importlib.metadata
+import mmap
 import re
 from collections.abc import Mapping
 from contextlib import suppress
@@ -37,6 +38,8 @@ _OPEN_MPI = {
     "OMPI_MCA_opal_event_include": "poll",
     "OMPI_MCA_sharedfp": "lockedfile",
 }
+# MPICH and Open MPI name their own start-up functions in error messages, so even a stripped copy has these.
+_INSIDE_AN_MPI = (b"MPIR_Init_thread\0", b"MPII_Init_thread\0", b"ompi_mpi_init: ")
 
 
 def job_environment(ranks: int, inherited: Mapping[str, str], mpi_folder: str | None = None) -> dict[str, str]:
@@ -85,6 +88,12 @@ def link_mpi(folder: Path) -> None:
     for name, target in {"libmpi.so.12": mpi, "libmpich.so.12": mpi, "mpich": mpi.with_name("mpich")}.items():
         with suppress(FileExistsError):
             (folder / name).symlink_to(target)
+
+
+def contains_mpi(program: Path) -> bool:
+    """Whether a compiled program has an MPI linked in statically."""
+    with open(program, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as contents:
+        return any(contents.find(name) >= 0 for name in _INSIDE_AN_MPI)
 
 
 @functools.cache

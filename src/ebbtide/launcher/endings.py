@@ -5,6 +5,7 @@ import signal
 from contextlib import suppress
 from pathlib import Path
 
+from ebbtide.fabric.environment import contains_mpi
 from ebbtide.fabric.formats import PMI_FD
 from ebbtide.job.process import crashes
 from ebbtide.job.process.position import Position
@@ -37,8 +38,9 @@ def ran_alone(pid: int) -> Failed | None:
     """An MPI that finds no launcher in its environment makes a world of one rank, and says nothing."""
     with suppress(OSError):
         process = Path(f"/proc/{pid}")
-        has_launcher = f"PMI_FD={PMI_FD}".encode() in (process / "environ").read_bytes().split(b"\0")
-        if not has_launcher and _MPI_LIBRARY.search((process / "maps").read_bytes()):
+        if f"PMI_FD={PMI_FD}".encode() in (process / "environ").read_bytes().split(b"\0"):
+            return None
+        if _MPI_LIBRARY.search((process / "maps").read_bytes()) or contains_mpi(process / "exe"):
             return Failed(
                 f"{(process / 'exe').readlink().name} was started without the job's variable PMI_FD, so each rank "
                 "would run it as a separate one-rank program. A script must pass its environment on, without mpiexec"
@@ -57,6 +59,19 @@ def launched_again(pid: int) -> Failed | None:
                 "would run a separate copy of it. The script must start it directly"
             )
     return None
+
+
+def is_open_mpis_launcher(pid: int) -> bool:
+    with suppress(OSError):
+        return Path(f"/proc/{pid}/exe").readlink().name == "orterun"  # `mpirun` and `mpiexec` are links to it
+    return False
+
+
+def launcher_crashed(rank: int, status: int) -> Failed | None:
+    """Open MPI's launcher crashes in a rank before it starts anything, though `mpirun --version` works."""
+    if status != -signal.SIGSEGV:
+        return None
+    return Failed(f"rank {rank} called Open MPI's own mpirun, which cannot run in a rank. Start the program directly")
 
 
 def _describe(status: int) -> str:

@@ -95,6 +95,7 @@ class Resident:
         self._mpi_pid: int | None = None
         self._mpi_status: int | None = None  # of an MPI process that has ended without `MPI_Finalize`
         self._ran_alone: interface.Failed | None = None
+        self._launchers: set[int] = set()  # the processes that run Open MPI's `mpirun`
         self._memory_kills = linux.out_of_memory_kills()
         self._changed, self._has_ended = asyncio.Event(), asyncio.Event()
         self._last: asyncio.Task[None] | None = None
@@ -284,6 +285,7 @@ class Resident:
             cores=None if cpu is None else frozenset([cpu]),
             on_process_end=self._on_process_end,
             before_process_end=self._before_process_end,
+            after_exec=self._after_exec,
         )
         return setup, str(files.cwd)
 
@@ -321,6 +323,11 @@ class Resident:
                 self._emit(interface.Crashed(event.cause, "machine"))
         self.notify()
 
+    def _after_exec(self, pid: int) -> None:
+        """Called on the tracer's thread."""
+        if endings.is_open_mpis_launcher(pid):
+            self._launchers.add(pid)
+
     def _before_process_end(self, pid: int) -> None:
         """Called on the tracer's thread."""
         if not self.ports.fabric.generation:
@@ -330,6 +337,9 @@ class Resident:
         if self._is_dismissed:
             return
         self.ports.read()
+        if pid in self._launchers and (failure := endings.launcher_crashed(self.rank, status)):
+            self._emit(failure)
+        self._launchers.discard(pid)
         if pid == self._mpi_pid:
             self._mpi_status = status
             self.notify()

@@ -86,5 +86,7 @@ def _execute(tree: Tree, task: Task, command: Command) -> None:
         stub.call(task, "execve", program, *tables)
     except OSError as error:
         raise OSError(error.errno, os.strerror(error.errno or 0), command.argv[0]) from None
+    if tree.setup.after_exec:
+        tree.setup.after_exec(task.pid)
     if tree.rewrites_paths:
         plain.on_exec(tree, task)

@@ -305,6 +305,8 @@ class Tracer:
             self._forget(former)
         self._vdso_at.pop(task.pid, None)
         task.vforked, task.has_executed, task.held, task.at_return, task.unfinished = False, True, False, [], None
+        if tree.setup.after_exec:
+            tree.setup.after_exec(task.pid)
         if tree.rewrites_paths:
             task.run_to_syscall()
             plain.on_exec(tree, task)
