@@ -38,12 +38,12 @@ def pytest_runtest_makereport() -> Generator[None, pytest.TestReport, pytest.Tes
 @pytest.fixture(scope="session", autouse=True)
 def _own_ports() -> None:
     """A service that a test has killed needs its port back, so parallel tests draw from separate ranges."""
-    from ebbtide.cluster import deployment
+    from ebbtide.cluster import ports
     from ebbtide.store.servers import plan
 
     index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
     count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
-    for module in deployment, plan:
+    for module in ports, plan:
         share = len(module.FREE_PORTS) // count
         module.FREE_PORTS = module.FREE_PORTS[index % count * share :][:share]
 

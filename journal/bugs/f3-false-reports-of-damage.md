@@ -1,6 +1,6 @@
 # Sound data was called damaged, and damaged data absent
 
-Status: partly fixed
+Status: fixed
 
 **Found by** independent testers (models). A slow fetch from a running job ended in "damaged beyond repair". An array that was lost with the
 last manifest had "never been saved".
@@ -15,4 +15,4 @@ it can be read. Fetching files follows the same rule. What an earlier checkpoint
 
 **Left.** Nothing keeps a checkpoint for a reader, so over a slow line the job must be suspended first. The manual says so.
 
-No fix of what is left was tried. `tests/known_issues/test_client.py` shows it.
+A reader now [holds its checkpoint](../late-requests-ports-and-readers.md), which mends what was left.

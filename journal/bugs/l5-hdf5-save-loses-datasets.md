@@ -1,6 +1,6 @@
 # Saving into an HDF5 file lost what another program wrote
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model); the manual admitted the part about hard links.
 
@@ -18,4 +18,4 @@ the lease throughout would have stalled the other program for as long as the sav
 
 **Test.** `tests/data/test_other_writers.py`.
 
-No fix of what is left was tried. `tests/known_issues/test_client.py` shows it.
+[HDF5's own mark](../late-requests-ports-and-readers.md) now shows such a writer, which mends what was left.

@@ -21,7 +21,7 @@ from ebbtide.cloud.simulated.client import SimulatedProvider
 from ebbtide.cloud.simulated.runner import divide_cpus
 from ebbtide.cloud.simulated.settings import HostSettings, Settings, host_token
 from ebbtide.cloud.spec import SimulatedSpec
-from ebbtide.cluster import deployment
+from ebbtide.cluster.ports import choose_ports
 from ebbtide.lab.replay.collect import collect_history
 from ebbtide.protocol.agent_settings import Bootstrap
 from ebbtide.transport.authority import Authority
@@ -66,7 +66,7 @@ class Bench:
         return provider
 
     async def start(self, tls=False, **terms):
-        (self.port,) = deployment._free_ports(1)  # the system would give one of its own choice to others meanwhile
+        (self.port,) = choose_ports(None, 1)  # the system would give one of its own choice to others meanwhile
         identity = AUTHORITY.issue("cloud") if tls else None
         terms = {"boot_s": (0, 0), "history": str(self.folder / "history"), **terms}
         settings = Settings(

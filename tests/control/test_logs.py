@@ -155,3 +155,38 @@ def test_whole_logs_are_not_recorded_while_the_disk_is_nearly_full(world: World)
     world.core.jobs[job].log.save_lines()
     world.flush()
     assert f"logs/{job}" in world.store
+
+
+@pytest.mark.parametrize("after_s", [0, 30, 59, RESENT_HEARTBEATS + 10, "its task's end"])
+def test_a_crash_of_the_leader_loses_no_unread_line(world: World, after_s: int | str) -> None:
+    job, logs = world.start(), Logs()
+    agent = world.agents[world.tasks(job)[0].machine]
+
+    def report() -> None:
+        world.core.machine_report(world.now, agent.name, structs.replace(agent.report(), logs=logs.take(True)))
+
+    for first in range(0, len(LINES), 10):
+        logs.add(job, 1, "".join(LINES[first : first + 10]).encode())
+        report()
+    if isinstance(after_s, str):
+        logs.end(job, 1)
+        report()
+        logs, after_s = Logs(), 0  # the machine is released, and can repeat nothing
+    for _ in range(after_s):
+        world.run(1)
+        report()
+    world.flush()
+    world.take_over()
+    world.run(1)
+    logs.resend()
+    report()
+    assert "".join(printed(world, job)).splitlines(keepends=True) == LINES
+
+
+def test_a_full_log_keeps_its_remarks_and_says_where_lines_are_missing(world: World) -> None:
+    log = world.core.jobs[world.start()].log
+    for line in LINES * 6:
+        log.append(world.now, 1, line)
+    texts = [line.text for _, line in log.lines]
+    assert "attempt 1 begins" in texts[0] and "lines are missing here" in texts[1]
+    assert texts[2:] == (LINES * 6)[2 - len(texts) :]

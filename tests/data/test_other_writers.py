@@ -107,3 +107,15 @@ def test_a_file_that_a_power_cut_left_half_copied_is_named_with_its_whole_conten
 def test_the_callers_own_new_temporary_file_is_no_other_writer(tmp_path):
     with tempfile.NamedTemporaryFile(suffix=".h5", dir=tmp_path) as file:
         assert names(files.save({"ours": 2}, Path(file.name))) == {"ours"}
+
+
+@pytest.mark.parametrize("options", [{}, {"libver": "latest"}, {"userblock_size": 1024}])
+def test_an_idle_writer_is_seen_on_a_file_system_with_no_leases(study, monkeypatch, options):
+    def no_leases(_):
+        raise OSError("no leases")
+
+    monkeypatch.setattr("ebbtide.base.other_writers._lease_now", no_leases)
+    with h5py.File(study, "w", **options) as file:
+        file["old"] = 1
+    test_a_file_that_is_open_for_writing_is_refused(study, locking=False)
+    assert names(files.save({"ours": 2}, study)) == {"old", "theirs", "ours"}

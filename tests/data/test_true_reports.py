@@ -2,6 +2,7 @@
 
 import json
 import time
+from contextlib import nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -53,6 +54,7 @@ def delay_reads(monkeypatch, cluster, objects):
             return self.store.get(key, *span)
 
     monkeypatch.setattr(saved, "objects_to_read", Slow)
+    monkeypatch.setattr(saved, "holding", lambda *_: nullcontext())  # as if a failover had lost the hold
     return delayed
 
 
@@ -96,3 +98,22 @@ def test_the_rest_of_a_damaged_series_is_printed(cluster, tmp_path):
         path.unlink()
     words = "result", job, "-C", cluster.directory, "--array", "u", "--iterations", "0:3", "--json"
     assert json.loads(run_command(*words, cwd=tmp_path, status=1).stdout) == {"0": [0, 0], "1": [1, 1]}
+
+
+def test_a_checkpoint_is_kept_for_a_slow_reader_and_deleted_afterwards(cluster, monkeypatch, tmp_path):
+    opened, held = saved.objects_to_read, []
+
+    def after_four_more_saves(transport, checkpoint):
+        held.append(checkpoint.ref.key)
+        seen = set()
+        eventually(lambda: seen.add(client.job(job).saved) or len(seen) > 4, 120)
+        return opened(transport, checkpoint)
+
+    monkeypatch.setattr(saved, "objects_to_read", after_four_more_saves)
+    with cluster.client() as client:
+        job = client.submit(Field, {"iterations": 10**6}, workers=1).id
+        eventually(lambda: client.job(job).saved, 120)
+        assert client.state(job, 0).size
+        assert client.save_files(job, tmp_path)
+        eventually(lambda: not (cluster.directory / "checkpoints" / held[0]).exists(), 120)
+        client.cancel(job)

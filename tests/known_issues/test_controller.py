@@ -7,14 +7,12 @@ from tests.control.test_outages import crash
 from tests.control.world import World
 
 
-@pytest.mark.xfail(reason="a whole log is recorded once a minute, and only if there is room", strict=True)
-@pytest.mark.parametrize("disk_is_full", [False, True])
-def test_a_crash_of_the_leader_loses_no_line_of_a_log(disk_is_full):
+@pytest.mark.xfail(reason="a whole log is recorded only if there is room", strict=True)
+def test_a_crash_of_the_leader_on_a_full_disk_loses_no_line_that_workers_printed():
     job = (world := World()).start()
     send(world, world.agents[world.tasks(job)[0].machine], job, range(100))
-    if disk_is_full:
-        world.core.outbox.spare_bytes = 0
-        world.core.jobs[job].log.save_lines()
+    world.core.outbox.spare_bytes = 0
+    world.core.jobs[job].log.save_lines()
     world.flush()
     world.take_over()
     world.run(1)

@@ -15,7 +15,8 @@ import pytest
 
 import ebbtide
 from ebbtide.client import RefusedError, upload
-from ebbtide.cluster import attach, configure, deployment, shutdown
+from ebbtide.cluster import attach, configure, shutdown
+from ebbtide.cluster.ports import choose_ports
 from ebbtide.job.loading import shipping
 from ebbtide.protocol.api import ENDED
 from ebbtide.transport.authority import Authority
@@ -56,7 +57,7 @@ def unpack(stored, folder):
         "CA_PEM": json.dumps(authority.ca_pem)[1:-1],
         "OPERATOR_TOKEN": authority.secret_for("operator"),
         "CLOUD_TOKEN": authority.secret_for("cloud-token"),
-        **{f"PORT_{index}": port for index, port in enumerate(deployment._free_ports(3))},
+        **{f"PORT_{index}": port for index, port in enumerate(choose_ports(None, 3))},
     }
     for path in directory.rglob("*.json"):
         path.write_text(re.sub(r"@(\w+)@", lambda found: str(values[found[1]]), path.read_text()))

@@ -10,13 +10,14 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 CLOSING_S = 3.0  # is allowed for the save before this one to close the file, which was its draft
+_HDF5_SIGNATURE = b"\x89HDF\r\n\x1a\n"
 
 
 class OtherWriters:
     """Watches the file at `path`, which need not exist, until `close`. Raises OSError if a program is writing to it.
 
     HDF5's own lock keeps its writers out. A writer that takes no lock is seen by the kernel's leases, where the file
-    system has them, and by the file's time stamps.
+    system has them, or else by the mark that HDF5 leaves in the file, which other hosts see too; and by time stamps.
     """
 
     def __init__(self, path: Path) -> None:
@@ -65,7 +66,9 @@ class OtherWriters:
         except BlockingIOError:
             raise _busy() from None
         except OSError:  # it is another user's file, or the file system has no leases
-            pass
+            if self._file is not None and _is_marked_as_open(self._file):
+                advice = "If it has crashed, `h5clear -s` removes its mark"
+                raise OSError(errno.EBUSY, f"{_busy().strerror}. {advice}") from None
         try:
             if _version(self._path) != self._version:
                 raise OSError(errno.EBUSY, "a program has written to it meanwhile")
@@ -82,6 +85,17 @@ def may_have_writer(path: str) -> bool:
             _lease_now(file.fileno())
     except OSError:
         return True
+    return False
+
+
+def _is_marked_as_open(file: int) -> bool:
+    """Reads the consistency flags of an HDF5 file's superblock, which lies at 0, 512, 1,024, 2,048 and so on."""
+    offset = 0
+    while len(block := os.pread(file, 24, offset)) == 24:
+        if block.startswith(_HDF5_SIGNATURE):
+            version = block[len(_HDF5_SIGNATURE)]
+            return bool(block[20 if version < 2 else 11] & 1)
+        offset = max(512, 2 * offset)
     return False
 
 

@@ -178,12 +178,12 @@ def finish(client: Client, job: api.JobStatus, *, as_json: bool, show_result: bo
         cause = (job.error or job.reason).rstrip()
         output.remark(f"{job.id} {job.state} after {output.duration(job.time_s)}" + (f": {cause}" if cause else "."))
         output.remark(f"{job.id}: {job.how_to_resume}")
-        sys.exit(1)
+        sys.exit(job.exit_status or 1)
     output.remark(
         f"{job.id} completed {output.count(job.iteration, 'iteration')} in {output.duration(job.time_s)}, with "
         f"{output.count(job.resizes, 'change')} of workers or blocks and {output.count(job.rollbacks, 'rollback')}."
     )
-    if show_result and not as_json:
+    if show_result and not as_json and not job.spec.program:
         try:
             show_short_result(client, job.id, RESULT_LINES)
         except ClientError as error:  # the exit status says how the job ended

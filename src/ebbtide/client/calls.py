@@ -301,12 +301,15 @@ class Client(DataCalls):
         handoff: api.HandoffView | None = msgspec.json.decode(reply, type=api.HandoffView | None)
         return handoff
 
-    def teardown(self, wait_s: float, *, save: bool = True, unsaved: Sequence[str] = ()) -> api.Teardown:
+    def teardown(
+        self, wait_s: float, *, save: bool = True, unsaved: Sequence[str] = (), close: bool = False
+    ) -> api.Teardown:
         """Suspends every unfinished job, and waits up to `wait_s` for the cloud to list no machine.
 
-        The jobs whose ids are in `unsaved` stop without saving, as all do without `save`.
+        The jobs whose ids are in `unsaved` stop without saving, as all do without `save`. With `close`, once every
+        job has stopped, the leader takes no new work for the next half minute.
         """
-        path = f"/v1/teardown?wait={wait_s}&save={save:d}"
+        path = f"/v1/teardown?wait={wait_s}&save={save:d}&close={close:d}"
         return self._post(path, api.Teardown, list(unsaved) or None, wait_s=wait_s)
 
     def metrics(self) -> str:

@@ -5,16 +5,25 @@ that folder's owner, reads and writes the folder itself, which is several times 
 """
 
 import os
+import threading
 import time
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from functools import partial
 
 import numpy as np
 
 from ebbtide.client.errors import ClientError, RefusedError
-from ebbtide.client.transport import Transport
-from ebbtide.protocol.data import MISSING_STATUS, UNREADABLE_STATUS, SavedCheckpoint, SavedPrintouts, Upload
+from ebbtide.client.transport import Transport, job_path
+from ebbtide.protocol.api import ENDED
+from ebbtide.protocol.data import (
+    MISSING_STATUS,
+    RENEW_HOLD_S,
+    UNREADABLE_STATUS,
+    SavedCheckpoint,
+    SavedPrintouts,
+    Upload,
+)
 from ebbtide.store.blobs import BlobsError, Buffer, DirectorySpec, MissingBlobError, Objects
 from ebbtide.store.chunks import CHUNK_BYTES, in_background
 from ebbtide.store.directory import DirectoryBlobs
@@ -34,6 +43,27 @@ def objects_to_read(transport: Transport, saved: SavedCheckpoint | SavedPrintout
     controller = ControllerObjects(transport, "/v1/objects")
     folder = own_folder(saved.folder, saved.ref.key) if saved.ref else None
     return _FolderObjects(folder, "", controller) if folder else controller
+
+
+@contextmanager
+def holding(transport: Transport, saved: SavedCheckpoint) -> Iterator[None]:
+    """Meanwhile the checkpoint is not deleted, however often its job saves."""
+    if saved.ref is None or saved.state in ENDED:
+        yield
+        return
+    path, done = job_path(saved.job, f"hold?iteration={saved.ref.iteration}"), threading.Event()
+
+    def keep_holding() -> None:
+        while not done.is_set():
+            with suppress(ClientError):  # a reader that loses its checkpoint begins again with the newest
+                transport.with_patience(0).request("POST", path, None, None)
+            done.wait(RENEW_HOLD_S)
+
+    threading.Thread(target=keep_holding, name="hold", daemon=True).start()
+    try:
+        yield
+    finally:
+        done.set()
 
 
 def objects_to_write(transport: Transport, upload: Upload) -> Objects:

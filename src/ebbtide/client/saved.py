@@ -15,7 +15,7 @@ from ebbtide.client import files
 from ebbtide.client.bring_back import Outcome, ShippedFolder
 from ebbtide.client.data import ArrayInfo, Iterations
 from ebbtide.client.errors import ClientError, DamagedDataError, RefusedError
-from ebbtide.client.objects import STORE_S, objects_to_read
+from ebbtide.client.objects import STORE_S, holding, objects_to_read
 from ebbtide.client.transport import Transport, job_path
 from ebbtide.job.api import JobError
 from ebbtide.job.tiles import TiledArray
@@ -127,9 +127,10 @@ class SavedData:
         for _ in range(ATTEMPTS):
             unreadable: list[StoredFile] = []
             try:
-                return self._save_files(stored, folder, unreadable)
+                with holding(self._transport, self._newest):
+                    return self._save_files(stored, folder, unreadable)
             except DamagedDataError:
-                former, stored = stored, self._stored_files()
+                self._newest, former, stored = self._checkpoint(), stored, self._stored_files()
                 same = (file for file in unreadable if former.maps.get(file.name) == stored.maps.get(file.name))
                 if not unreadable or any(file in stored.files for file in same):  # or the job has replaced them
                     raise
@@ -219,8 +220,8 @@ class SavedData:
     def _read(self, use: Callable[[Published], T]) -> T:
         for attempts_left in reversed(range(ATTEMPTS)):
             try:
-                published = self._open(self._newest)
-                value = use(published)
+                with holding(self._transport, self._newest):
+                    value = use(published := self._open(self._newest))
                 break
             except DamagedError as error:
                 damaged, self._newest = self._newest, self._checkpoint()

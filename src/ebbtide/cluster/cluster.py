@@ -28,12 +28,14 @@ from ebbtide.cluster.deployment import (
     plan_deployment,
     read_deployment,
 )
+from ebbtide.cluster.ports import is_free
 from ebbtide.cluster.services import SETTINGS, Kind, Service, find_service, list_services, locked
 from ebbtide.cluster.shutdown import Shutdown, UnsavableError, shut_down
 from ebbtide.protocol.api import Health
 from ebbtide.store import disk, sqlite
 from ebbtide.store.records import RecordsError
 from ebbtide.store.servers.settings import MemberStatus
+from ebbtide.transport import handshake
 from ebbtide.transport.sockets import listen
 
 READY_S = 90.0  # without progress
@@ -150,6 +152,8 @@ class Cluster:
                 sqlite.check_folder(self.directory / RECORDS)
             except RecordsError as error:
                 raise ClusterError(str(error)) from None
+        if not any(service.running for service in services):
+            self._check_ports()
         began = time.monotonic()
         for service in services:
             service.start()
@@ -169,6 +173,7 @@ class Cluster:
                 f"{elsewhere[0].name} runs on another host; restart services there, one at a time, "
                 "ending with the one that `ebbtide services` shows as leading"
             )
+        self.check_release()
         with locked(self.directory):
             for service in sorted(services, key=lambda service: service.kind == "controller" and self._leads(service)):
                 report(f"restarting {service.name}")
@@ -182,6 +187,24 @@ class Cluster:
             return Shutdown()
         with locked(self.directory):
             return Shutdown() if is_erased(self.directory) else shut_down(self, erase, report)
+
+    def check_release(self) -> None:
+        """Raises `ClusterError` if it runs a release whose agents this one's controllers could not talk to."""
+        from ebbtide.control.settings import StoredSettings
+
+        for controller in self.services("controller") if any(one.running for one in self.services()) else ():
+            stored = msgspec.json.decode((controller.folder / SETTINGS).read_bytes(), type=StoredSettings)
+            health = self.health(controller) if controller.running else None
+            if stored.is_outdated or (health and health.link_version != handshake.VERSION):
+                raise ClusterError(
+                    f"the cluster at {self.directory} still runs another release of Ebbtide. Stop it with that "
+                    "release's `ebbtide down`, which saves its jobs, and then run `ebbtide up` with this one"
+                )
+
+    def _check_ports(self) -> None:
+        used = self.deployment.ports[1:] if self.config.cloud.ec2 else self.deployment.ports
+        if self.config.first_port and (taken := [port for port in used if not is_free(port)]):
+            raise ClusterError(f"another program has port {taken[0]}; end that, or choose another `first_port`")
 
     def _leads(self, controller: Service) -> bool:
         health = self.health(controller)
@@ -273,7 +296,9 @@ def configure(config: ClusterConfig) -> Cluster:
 
 def up(config: ClusterConfig, report: ShowProgress = _quiet) -> Cluster:
     """Starts a deployment on this host, or whichever of its services have stopped."""
-    new = read_deployment(Path(config.directory).expanduser()) is None
+    if existing := read_deployment(Path(config.directory).expanduser()):
+        Cluster(existing).check_release()
+    new = existing is None
     if new and config.replicated and not config.spread:
         _require_servers(config)
     tries_left = PORT_TRIES if first_port(config) is None else 1

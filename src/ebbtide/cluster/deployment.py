@@ -3,10 +3,8 @@
 import contextlib
 import errno
 import os
-import random
 import secrets
 import shlex
-import socket
 from pathlib import Path
 from typing import Literal
 from urllib.parse import urlsplit
@@ -19,12 +17,12 @@ from ebbtide.base.folders import make_writable
 from ebbtide.base.tomlfile import ConfigError
 from ebbtide.cluster import ClusterError
 from ebbtide.cluster.config import ClusterConfig
+from ebbtide.cluster.ports import choose_ports
+from ebbtide.cluster.services import list_services
 from ebbtide.store import disk, marks
 
 SPREAD_FIRST_PORT = 7400
 STORE_PORT_OFFSET = 20  # past the cloud's port and those of nine controllers
-# Below the range that Linux gives to outgoing connections, one of which could take a stopped service's port.
-FREE_PORTS = range(21_000, 32_000)  # the stores draw theirs from below, before any of these is bound
 
 
 class Deployment(Struct, frozen=True):
@@ -60,6 +58,10 @@ def plan_deployment(config: ClusterConfig) -> Deployment:
     if old := read_deployment(directory):
         _check_same_shape(old.config, config)
         _check_region(old, config)
+        if not any(service.running for service in list_services(directory)):
+            return Deployment(old.name, config, _ports_after_down(old, config))
+        if old.config.first_port != config.first_port:
+            raise ConfigError("`first_port` cannot change while the cluster runs; run `ebbtide down` first")
         return Deployment(old.name, config, old.ports)
     if (s3 := config.stores.s3) and any(urlsplit(url).path.strip("/") == s3.bucket for url in s3.endpoints):
         raise ConfigError(f"`stores.s3.endpoints` ends in the bucket's name; take /{s3.bucket} off it")
@@ -70,13 +72,18 @@ def plan_deployment(config: ClusterConfig) -> Deployment:
             continue
         if (directory / name).exists() and not _is_emptied_volume(directory / name):
             raise ConfigError(f"`directory` is {directory}, which already has a {name} of its own; name another")
-    first = first_port(config)
-    ports = list(range(first, first + wanted)) if first else _free_ports(wanted)
-    return Deployment(f"ebbtide-{secrets.token_hex(6)}", config, ports)
+    return Deployment(f"ebbtide-{secrets.token_hex(6)}", config, choose_ports(first_port(config), wanted))
 
 
 def first_port(config: ClusterConfig) -> int | None:
     return config.first_port or (SPREAD_FIRST_PORT if config.spread else None)
+
+
+def _ports_after_down(old: Deployment, new: ClusterConfig) -> list[int]:
+    """Another program may have taken a port meanwhile. Services on other hosts may still run, so theirs stay."""
+    if new.spread and old.config.first_port == new.first_port:
+        return old.ports
+    return choose_ports(first_port(new), len(old.ports), () if first_port(old.config) else old.ports)
 
 
 def _check_same_shape(old: ClusterConfig, new: ClusterConfig) -> None:
@@ -86,7 +93,7 @@ def _check_same_shape(old: ClusterConfig, new: ClusterConfig) -> None:
     kept = {
         "replicated": (old.replicated, new.replicated),
         "speed": (old.speed, new.speed),
-        "first_port": (old.first_port, new.first_port),
+        "first_port": (old.first_port, new.first_port) if old.replicated else (None, None),  # etcd stores its ports
         "cloud.kind": (old.cloud.kind, new.cloud.kind),
         "cloud.slots_per_machine": (old.cloud.slots_per_machine, new.cloud.slots_per_machine),
         "controllers.count": (len(old.controller_hosts), len(new.controller_hosts)),
@@ -125,16 +132,6 @@ def _check_region(old: Deployment, new: ClusterConfig) -> None:
                 f"`cloud.ec2.region` cannot change while {was.region} has machines of this cluster, such as "
                 f"{machines[0]}; run `ebbtide down` first"
             )
-
-
-def _free_ports(count: int) -> list[int]:
-    ports: list[int] = []
-    for port in random.SystemRandom().sample(FREE_PORTS, len(FREE_PORTS)):
-        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
-            ports.append(port)
-        if len(ports) == count:
-            return ports
-    raise ClusterError("found no free ports on this host; set `first_port`")
 
 
 def erase_command(directory: Path | str) -> str:

@@ -60,12 +60,17 @@ def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) ->
     known: list[str] | None = None  # the machines that a controller has yet to see end
     if any(service.running or service in elsewhere for service in cluster.services("controller")):
         with contextlib.suppress(ClientError), cluster.client(LEADER_S) as client:
-            _stop_jobs(client, not erase, report, outcome)
-            report("releasing machines")
-            if own_cloud:
-                _await_terminations(client)
-            else:
-                known = client.teardown(TEARDOWN_S).machines_left
+            while True:
+                _stop_jobs(client, not erase, report, outcome)
+                report("releasing machines")
+                if own_cloud:
+                    _await_terminations(client)
+                # A leader that has taken over meanwhile does not know that the cluster is closed to new work.
+                last = client.teardown(0 if own_cloud else TEARDOWN_S, save=not erase, close=True)
+                known = None if own_cloud else last.machines_left
+                outcome.suspended = list(dict.fromkeys(outcome.suspended + last.suspended))
+                if not last.is_open:
+                    break
 
     # Controllers stop before the cloud is swept, or one would replace the machines as they went.
     report("stopping the controllers")
@@ -98,7 +103,7 @@ def _stop_jobs(client: Client, save: bool, report: Callable[[str], None], outcom
     waited: dict[str, tuple[int, str]] = {}
     without_room: list[str] = []
     while True:
-        teardown = client.teardown(0, save=save, unsaved=without_room)
+        teardown = client.teardown(0, save=save, unsaved=without_room, close=True)
         outcome.suspended = list(dict.fromkeys(outcome.suspended + teardown.suspended))
         outcome.controller_answered, outcome.unconfirmed = True, teardown.saving
         if not teardown.saving:

@@ -1,6 +1,6 @@
 """The controller's settings, which `python -m ebbtide.control SETTINGS.json` reads."""
 
-from typing import Literal
+from typing import Final, Literal
 
 from msgspec import Struct, structs
 
@@ -10,6 +10,8 @@ from ebbtide.store.blobs import BlobsSpec
 from ebbtide.store.records import RecordsSpec
 
 _OLD_DEFAULTS = {"retain_s": 7 * 86400.0, "max_ended_jobs": 10_000}
+
+FORMAT: Final = 4
 
 
 class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
@@ -89,7 +91,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     kernels: dict[str, str] | None = None  # variables that force numerical kernels on every machine
     store_members: dict[str, str] = {}  # the address of each one's launcher, which `records` has the certificate for
     has_reaper: bool = False
-    format: Literal[1, 2, 3, 4] = 4  # from 3 on, an SQLite store gets its first database when the cluster is made
+    format: Literal[1, 2, 3, 4] = FORMAT  # from 3 on, an SQLite store gets its first database when the cluster is made
 
 
 class StoredSettings(Settings, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -100,3 +102,7 @@ class StoredSettings(Settings, frozen=True, kw_only=True, forbid_unknown_fields=
     def __post_init__(self) -> None:
         if self.format == 1:
             structs.force_setattr(self, "tuning", self.tuning.without_old_defaults())
+
+    @property
+    def is_outdated(self) -> bool:
+        return self.format < FORMAT

@@ -158,6 +158,7 @@ class Directive(Struct, frozen=True, tag=True):
     loading: bool = False  # some task does not listen yet, because it waits for the checkpoint store
     limit_s: float | None = None  # the `running_s` at which the job will reach its limit on time or cost
     limit_from_start: bool = False  # no iteration has been reported, so `limit_s` counts from the founder's start
+    held: list[CheckpointRef] = []  # clients are reading these, so they stay unless the store is full
     # A run on one computer disturbs its job far more often than would pay on a cluster. Each of these acts once.
     ends_round: bool = False  # a program's round ends now
     saves_soon: bool = False  # take a checkpoint at the next boundary, whatever it costs

@@ -4,6 +4,7 @@
     GET  /v1/jobs/{job}/files                                   -> StoredFiles       see `ebbtide.store.files`
     GET  /v1/jobs/{job}/printed?unsaved=1                       -> SavedPrintouts    see `ebbtide.store.printed`
     GET  /v1/objects/{key}?offset=N&length=N                    -> those bytes of an object that one of them names
+    POST /v1/jobs/{job}/hold?iteration=N                        -> null              keeps that checkpoint for `HOLD_S`
     POST /v1/uploads                            UploadRequest   -> Upload            with the submission's key
     PUT  /v1/uploads/{upload}/{object}          the bytes       -> null
     POST /v1/uploads/{upload}/abandon                           -> null
@@ -20,6 +21,7 @@ from ebbtide.protocol.api import JobState
 from ebbtide.store.checkpoint import Extent, Manifest, Shelf
 
 INPUT_PIECE_BYTES = 1 << 20  # of a standard input that is sent while its program runs
+HOLD_S, RENEW_HOLD_S = 15.0, 2.0
 MISSING_STATUS = 410  # the store has no such object, or a shorter one
 UNREADABLE_STATUS = 424  # the store answers, but cannot read this object; its copy or parity may do
 # What a submission names as its upload if it stored nothing because its job existed. No upload has this name, so the

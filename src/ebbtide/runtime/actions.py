@@ -206,6 +206,7 @@ class Sweep:
     keep_from: int
     oldest: Manifest | None = None  # of that iteration, if files' contents that it does not list are to go too
     own_files_only: bool = False  # spare the contents that earlier attempts stored
+    held: Sequence[CheckpointRef] = ()  # spare these
 
 
 WorkerAction = Send | Stream | Connect | Note | SendPayload | Copy | Store | StoreFiles | Fetch | FetchFiles

@@ -62,8 +62,9 @@ def explain_damage(key: str, trouble: str) -> str:
 
 
 def means_missing(error: str) -> bool:
-    """Whether it is from `explain_damage`, and the store may only be incomplete for a while."""
-    return bool(re.match(r"the job's (code,|files are damaged:) \S+ is missing", error))
+    """Whether it is from `explain_damage` or about an input, and the store may only be incomplete for a while."""
+    subject = r"^the job's (code,|files are damaged:)|the stored copy of the input .+ is damaged:"
+    return bool(re.search(rf"({subject}) \S+ is missing", error))
 
 
 def large_files_of(blobs: Blobs, key: str, checksum: str) -> list[Span]:

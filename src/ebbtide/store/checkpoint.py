@@ -348,8 +348,9 @@ class CheckpointStore(CheckpointReader):
         """The keys of the states and manifests of iterations before `keep_from`, whether or not they were committed."""
         return [key for key in self._keys("state") if _name_of(key)[0] < keep_from]
 
-    def sweep(self, keep_from: int) -> None:
-        self._delete(self.obsolete(keep_from))
+    def sweep(self, keep_from: int, held: Sequence[CheckpointRef] = ()) -> None:
+        spared = {ref.iteration for ref in held}
+        self._delete([key for key in self.obsolete(keep_from) if _name_of(key)[0] not in spared])
 
     def new_files_key(self, iteration: int, attempt: int) -> str:
         return f"{self._root}{_WRITTEN}/{_new_name(iteration, attempt)}"
@@ -358,12 +359,15 @@ class CheckpointStore(CheckpointReader):
         """Where the workers of one checkpoint find the image that theirs build on."""
         return f"{self._root}{_FOLDERS['image']}/{iteration:012d}-{attempt}-base"
 
-    def sweep_files(self, oldest: Manifest, own_only: bool = False) -> None:
+    def sweep_files(self, oldest: Manifest, own_only: bool = False, held: Sequence[CheckpointRef] = ()) -> None:
         """Deletes earlier streams that the oldest kept checkpoint does not list. No later one lists them.
 
         With `own_only` it spares those of earlier attempts, which a checkpoint that was given up may list.
         """
         listed, keys = oldest.streams, self._keys_in(_WRITTEN)
+        for ref in held:
+            with suppress(DamagedError):  # it was deleted before it was held
+                listed |= self.manifest(ref).streams
         attempts = range(oldest.term if own_only else 0, oldest.term + 1)
         earlier = [key for key in keys if _name_of(key)[0] < oldest.iteration and _name_of(key)[1] in attempts]
         self._delete([key for key in earlier if key.rpartition(".")[0] not in listed])

@@ -187,6 +187,7 @@ class Controller:
             accepted = self._runtimes[job.id].receive(now, report)
             self._store_room.reported(now, job)
             job.log.tick(now)
+            job.readers.expire(now)
         return accepted
 
     def link_closed(self, machine: str) -> None:

@@ -21,6 +21,7 @@ from ebbtide.control.core.failure_detector import FailureDetector, Heartbeats
 from ebbtide.control.core.job_log import JobLog
 from ebbtide.control.core.lifecycle import Event
 from ebbtide.control.core.outbox import Adopt, Outbox
+from ebbtide.control.core.readers import Readers
 from ebbtide.control.core.records import JobRecord, SpecRecord, TasksRecord, code_key
 from ebbtide.control.core.save_budget import SaveBudget
 from ebbtide.control.core.sizing import Sizing
@@ -94,7 +95,7 @@ class Job:
         self.submitted = submitted
         self.spec = submitted.spec
         self.record = record
-        self.log = log
+        self.log, self.readers = log, Readers()
         self.context = context
         self._outbox = context.outbox
         self.tasks = TaskSet(self.full_id, record.term, tasks, context.outbox, context.agents, context.period_of)

@@ -82,6 +82,7 @@ class BlockRuntime:
             lost=list(lost),
             saved=record.checkpoints[-1] if record.checkpoints else None,
             keep_from=record.keep_from,
+            held=self._job.readers.held,
             limits=record.limits,
             rebalance=job.rebalances,
             save_every_s=backoff.save_every_s(record, job.context.save_every_s),

@@ -99,6 +99,7 @@ class Checkpointer:
         self._save: _Save | None = None
         self._kept: dict[int, Manifest] = {}  # by iteration, the checkpoints that it knows and that may still be needed
         self._swept_streams: set[str] | None = None  # the files' contents that the last sweep spared
+        self._has_spared = False  # it also spared those of checkpoints that clients were reading
 
     @property
     def idle(self) -> bool:
@@ -124,17 +125,18 @@ class Checkpointer:
     def follow(self, directive: Directive) -> list[Sweep]:
         """Once the controller has recorded a checkpoint, older ones can be deleted."""
         self.interval_s = directive.save_every_s / self._speed
-        return [self._sweep(directive)] if self.unrecorded.recorded(directive.saved) else []
+        return [self._sweep(directive, tuple(directive.held))] if self.unrecorded.recorded(directive.saved) else []
 
-    def _sweep(self, directive: Directive) -> Sweep:
+    def _sweep(self, directive: Directive, held: tuple[CheckpointRef, ...] = ()) -> Sweep:
         """Looks for contents of files to delete only if some may have been replaced, since that lists them all."""
         keep_from = directive.keep_from
         self._kept = {iteration: manifest for iteration, manifest in self._kept.items() if iteration >= keep_from}
         if (oldest := self._kept.get(keep_from)) is None:
-            return Sweep(keep_from)
+            return Sweep(keep_from, held=held)
         before, self._swept_streams = self._swept_streams, oldest.streams
         replaced = bool(self._swept_streams) if before is None else not before <= self._swept_streams
-        return Sweep(keep_from, oldest if replaced else None, directive.keeps_output)
+        spared, self._has_spared = self._has_spared, bool(held)
+        return Sweep(keep_from, oldest if replaced or spared else None, directive.keeps_output, held)
 
     def delayed(self, cause: str) -> None:
         self.trouble = cause

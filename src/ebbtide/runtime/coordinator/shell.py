@@ -137,9 +137,9 @@ class CoordinatorShell(Shell):
                 )
             case Sweep():
                 self._history.note("sweep", keep_from=action.keep_from)
-                self._delete(lambda store: store.sweep(action.keep_from))
+                self._delete(lambda store: store.sweep(action.keep_from, action.held))
                 if oldest := action.oldest:
-                    self._delete(lambda store: store.sweep_files(oldest, action.own_files_only))
+                    self._delete(lambda store: store.sweep_files(oldest, action.own_files_only, action.held))
             case DiscardRolledBack():
                 self._delete(lambda store: store.discard_rolled_back(order.term, action.restored))
 

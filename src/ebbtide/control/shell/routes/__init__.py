@@ -46,6 +46,7 @@ ROUTES: list[tuple[str, str, Route]] = [
     ("GET", f"{_JOB}/checkpoint", objects.checkpoint),
     ("GET", f"{_JOB}/files", objects.files),
     ("GET", f"{_JOB}/printed", objects.printed),
+    ("POST", f"{_JOB}/hold", objects.hold),
     ("POST", f"{_JOB}/stdin", objects.add_input),
     ("GET", "/objects/{key:.+}", objects.read_object),
     ("POST", "/uploads", submission.begin_upload),

@@ -12,6 +12,7 @@ import msgspec
 from aiohttp import web
 
 from ebbtide.control.core.commands import BusyError, ConflictError, InvalidError, UnknownError
+from ebbtide.control.core.job import Job
 from ebbtide.control.shell.call import Call
 from ebbtide.control.shell.routes.transfers import SMALL_BYTES, slot, while_moving
 from ebbtide.protocol import api
@@ -53,6 +54,19 @@ async def checkpoint(call: Call) -> web.Response:
         return msgspec.json.encode(SavedCheckpoint(job.id, state, ref, manifest, damage, store_folder(call), kept))
 
     return web.Response(body=await call.stored(describe), content_type="application/json")
+
+
+async def hold(call: Call) -> None:
+    await hold_checkpoint(call, await call.find(call.name), int(call.number("iteration", 0)))
+
+
+async def hold_checkpoint(call: Call, job: Job, iteration: int) -> None:
+    def tell_coordinator(now: float) -> None:
+        if call.core.active.get(job.id) is job:
+            job.readers.hold(now, iteration, job.restorable)
+            call.core.outbox.resend_directives([job.id])
+
+    await call.leader.apply(tell_coordinator)
 
 
 async def files(call: Call) -> web.Response:

@@ -15,14 +15,14 @@ from ebbtide.control.core.commands import MAX_NAME_CHARS, ConflictError, Invalid
 from ebbtide.control.core.job import Job
 from ebbtide.control.shell.call import Call, TooLargeError
 from ebbtide.control.shell.routes.listings import store_use
-from ebbtide.control.shell.routes.objects import checked_key, store_folder
+from ebbtide.control.shell.routes.objects import checked_key, hold_checkpoint, store_folder
 from ebbtide.control.shell.routes.transfers import slot, while_moving
 from ebbtide.job import values
 from ebbtide.job.params import same_params
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol import api
 from ebbtide.protocol.api import job_id
-from ebbtide.protocol.data import Upload, UploadRequest
+from ebbtide.protocol.data import RENEW_HOLD_S, Upload, UploadRequest
 from ebbtide.store.bundle import FILES_SUFFIX
 from ebbtide.store.chunks import CHUNK_BYTES
 from ebbtide.store.origin import copy_states, size_of_copy
@@ -207,9 +207,10 @@ async def _copy_origin(
     Only a few copies run at once, which bounds the controller's memory.
     """
 
+    # From an older checkpoint, a job that takes no step would compute the result of another iteration.
+    candidates = source.restorable[: 1 if submission.keep_iterating is False else None]
+
     def copy() -> tuple[CheckpointRef, str | None]:
-        # From an older checkpoint, a job that takes no step would compute the result of another iteration.
-        candidates = source.restorable[: 1 if submission.keep_iterating is False else None]
         damage = None
         for ref in candidates:
             stopped = _goes_straight_to_result(submission, source, ref)
@@ -226,7 +227,16 @@ async def _copy_origin(
         advice = "; without --result-only the new job would start from an older checkpoint" if has_older else ""
         raise ConflictError(f"the saved state of job {source.id} is damaged or has been deleted: {damage}{advice}")
 
-    return await call.stored(copy, call.leader.copies)
+    async def keep_holding() -> None:
+        while candidates:
+            await hold_checkpoint(call, source, candidates[0].iteration)
+            await asyncio.sleep(RENEW_HOLD_S)
+
+    holder = asyncio.create_task(keep_holding())
+    try:
+        return await call.stored(copy, call.leader.copies)
+    finally:
+        holder.cancel()
 
 
 def _goes_straight_to_result(submission: api.Submission, source: Job, ref: CheckpointRef) -> bool:

@@ -1,0 +1,45 @@
+"""Saved and live output are joined with no silent gap or repeat."""
+
+from ebbtide.client.splicer import GAP_S, Splicer
+from ebbtide.job.printed import STDOUT, Printout
+from ebbtide.runtime.transcript import Transcript
+from ebbtide.store.checkpoint import SHELF_EXTENTS, CheckpointStore, Draft
+from ebbtide.store.printed import read_printed
+from tests.control.world import World
+
+
+def printed(offset, data, attempt=1):
+    return Printout(0, STDOUT, offset, data, offset, attempt, 1)
+
+
+def texts(lines):
+    return [line.text for line in lines]
+
+
+def test_a_rollback_is_marked_before_lines_come_again():
+    splicer = Splicer()
+    splicer.hold([printed(0, b"a\nb\n")])
+    assert texts([*splicer.release(0, False), *splicer.saved(printed(0, b"a\n"))]) == ["a\nb\n"]
+    splicer.hold([printed(2, b"b\n", attempt=2), printed(4, b"late\n")])
+    mark, line = texts(splicer.release(1, False))
+    assert mark.startswith("rollback") and line == "b\n"
+
+
+def test_live_output_waits_for_a_gap_to_be_saved_but_not_for_ever():
+    splicer = Splicer()
+    splicer.hold([printed(1, b"b\n"), printed(9, b"z\n")])
+    assert texts(splicer.release(0, False)) == []
+    assert texts([*splicer.saved(printed(0, b"a")), *splicer.release(1, False)]) == ["ab\n"]
+    assert texts(splicer.release(1 + GAP_S, False)) == ["6 bytes of rank 0's output are missing here\n", "z\n"]
+
+
+def test_a_manifest_stays_small_and_a_follower_reads_only_what_is_new():
+    store, transcript, manifest, followed = CheckpointStore(World().blobs, "job"), Transcript(1, 1), None, []
+    lines = [b"%d\n" % number for number in range(SHELF_EXTENTS**2 + 40)]
+    for iteration, line in enumerate(lines):
+        transcript.add(0, STDOUT, line, iteration)
+        seen = manifest.printed if manifest else []
+        _, manifest = store.commit(Draft(iteration, 1, transcript.cut(), [], manifest, b"", False))
+        followed += [one.data for one in read_printed(store, manifest.printed, but=seen)]
+    assert followed == [one.data for one in read_printed(store, manifest.printed)] == lines
+    assert len(manifest.printed) == 10
