@@ -33,7 +33,7 @@ def test_an_installed_copy_has_every_file_and_runs(tmp_path):
 def test_the_first_job(tmp_path):
     (tmp_path / "rod.py").write_text(*listings("README.md", "python"))
     try:
-        printed = shell(listings("README.md", "sh")[1], tmp_path)
+        printed = shell(listings("README.md", "sh")[2], tmp_path)
     finally:
         run_command("down", "-C", tmp_path / ".ebbtide", cwd=tmp_path, status=None)
     assert "Same bits" in printed and "/#token=" in printed and "Warning" not in printed
