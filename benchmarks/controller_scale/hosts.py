@@ -15,6 +15,7 @@ from ebbtide.cloud.provider import Instance
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.cloud.simulated.client import open_session
 from ebbtide.cloud.spec import SimulatedSpec
+from ebbtide.transport.handshake import VERSION
 from tests.control.crowd import Crowd
 
 LOOK_EVERY_S = 0.25
@@ -84,7 +85,7 @@ async def _follow(cloud: SimulatedSpec, name: str, crowd: Crowd) -> None:
     """Runs the machines that the cloud wants on one host. The only fault that it expects is `KillMachine`."""
     running, killed = set[str](), dict[str, str]()
     async with open_session(cloud) as session, session.ws_connect("/link") as link:
-        await link.send_bytes(msgspec.msgpack.encode(m.SignUp(name, "only", MACHINES_A_HOST)))
+        await link.send_bytes(msgspec.msgpack.encode(m.SignUp(name, "only", MACHINES_A_HOST, VERSION)))
         async for frame in link:
             match msgspec.msgpack.decode(frame.data, type=m.Wanted | m.Strike):
                 case m.Strike(request, fault):
