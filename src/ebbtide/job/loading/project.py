@@ -160,7 +160,7 @@ def _gather(main: Path, package_root: Path | None, patterns: list[str], seen: Se
                 wanted += _match(pattern, [main.parent, file.parent], home, private)
             if package_root and needs.levels and file.is_relative_to(home):
                 modules.append(file.relative_to(home).parts[0])
-    return chosen
+    return chosen - {file.parent for file in chosen}  # a folder whose hidden files were named is not empty
 
 
 def _match(pattern: str, folders: Sequence[Path], home: Path, private: ClusterFiles) -> list[Path]:
@@ -188,5 +188,8 @@ def _files(path: Path, private: ClusterFiles) -> Iterator[Path]:
     if path.is_file():
         yield path
     elif path.is_dir():
-        shown = (child for child in path.iterdir() if not child.name.startswith(".") and child.name != "__pycache__")
-        yield from [file for child in shown for file in _files(child, private)] or [path]
+        shown = [child for child in path.iterdir() if not child.name.startswith(".") and child.name != "__pycache__"]
+        if not shown:
+            yield path
+        for child in shown:
+            yield from _files(child, private)
