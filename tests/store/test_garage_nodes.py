@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import pytest
 
-from ebbtide.store.blobs import Blobs, BlobsError, MissingBlobError, S3Spec, StoreFullError, open_blobs
+from ebbtide.store.blobs import Blobs, BlobsError, DeniedError, MissingBlobError, S3Spec, StoreFullError, open_blobs
 from ebbtide.store.servers.garage import disk_state
 from ebbtide.store.servers.garage.admin import ADMIN_SOCKET, Admin
 from ebbtide.store.servers.ready import member_status
@@ -103,7 +103,7 @@ Launcher.ask = lambda self, peer, what, *rest, **query: ask(self, peer, what.rep
             assert through(garage, number).keys("late/none/") == []
             assert answer(through(garage, number), "late/deleted") == "missing"
             assert answer(through(garage, number), "late/in") == "missing"
-        with pytest.raises(BlobsError, match="403"):
+        with pytest.raises(DeniedError, match="answers AccessDenied"):
             through(garage, 0, secret_key="0" * 64).keys("late/")
     finally:
         garage.kill(*garage.processes.keys() & {2})
@@ -345,7 +345,7 @@ def test_the_disk_that_is_guarded_and_measured_is_the_one_that_holds_the_data(tm
         rig.ready()
         assert 0 < through(rig, 1).space().free_bytes <= (20 << 20) // 3, "three nodes on one host keep three copies"
         assert through(rig, 1).space().keeps_deleted_s > 600
-        with pytest.raises(BlobsError, match="403"):
+        with pytest.raises(DeniedError, match="answers AccessDenied"):
             through(rig, 1, secret_key="0" * 64).space()
         (disk.folder / "filler").write_bytes(bytes(20 << 20))
         with pytest.raises(StoreFullError):
