@@ -84,7 +84,8 @@ async def test_damage_costs_only_a_job_whose_two_copies_are_both_lost(rig, tmp_p
     lost, kept = await archived(rig, tmp_path, 2)
     blobs = tmp_path / "blobs"
     for path in [*blobs.glob(f"jobs/{lost}.*/ended-*"), min(blobs.glob(f"jobs/{kept}.*/ended-*"))]:
-        path.write_bytes(path.read_bytes()[:-1] + b"\x55")
+        data = path.read_bytes()
+        path.write_bytes(data[:-1] + bytes([data[-1] ^ 0x55]))
     assert "damaged" in (await rig.ask("GET", f"/v1/jobs/{lost}"))[1]["error"]
     assert await rig.ok("POST", f"/v1/jobs/{lost}/delete?wait=30") == {"job": lost, "erased": True}
     assert not list(blobs.glob(f"jobs/{lost}*"))
