@@ -55,8 +55,19 @@ background, after the ranks have gone on.
 | all of it is `state` | 32-42 | 381-535 |
 | reading it back | 10-61 | 870-943 |
 
-An unchanged page costs 3.5 us. The hash alone should take about a tenth of that, so the rest is probably Python's loops and dictionaries.
-That is the next thing to cut, with sorted arrays. Reading was not profiled.
+That first version kept the pages in dictionaries, and an unchanged page cost 3.5 us, of which the hash was a sixth. It mattered, since the
+gap between saves is their cost over 0.5%: under load a small job saved only every 41 s. Sorting arrays by half of each hash replaced the
+dictionaries:
+
+| | dictionaries | sorted arrays |
+| --- | --- | --- |
+| four ranks of 29 MiB, 8% changed; 21 saves in three alternating runs | 48-120 | 30-49 |
+| 256 MiB, nothing changed | 216-245 | 71-110 |
+| 256 MiB, 1% changed | 217-308 | 93-124 |
+| 256 MiB, all changed | 507-632 | 495-579 |
+
+Hashing alone takes 8-19 ms in the first row, so there is still a factor of three. Not tried: leaving the hashes out of the index's
+compression. Reading was not profiled.
 
 ## What it gives up
 

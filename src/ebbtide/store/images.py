@@ -13,10 +13,10 @@ bytes out, and a restore puts them back.
 
 import hashlib
 import time
-from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import compress
 from pathlib import Path
 
 import numpy as np
@@ -39,7 +39,7 @@ BASE_WAIT_S = 60.0  # a worker that has no base by then stores all its pages and
 
 _ZEROS = xxhash.xxh3_128_digest(bytes(PAGE_BYTES))
 
-_Places = dict[bytes, tuple[Span, int]]  # by a page's hash: its stream, and its number there
+_Rows = NDArray[np.void]  # of `PAGE_ROW`
 
 
 class SavedRank(Struct, frozen=True):
@@ -85,10 +85,10 @@ class ImageWriter:
         with undoing_writes(checkpoints.blobs, on=StoreFullError) as blobs:
             new_key, files = partial(checkpoints.new_files_key, iteration, self._attempt), _files_of(known)
             files |= _store_files(blobs, new_key(), [file for file in mapped.values() if file.sha256 not in files])
-            hashes = {block: _hashes(rank) for block, rank in ranks.items()}
-            places = _worth_keeping(known, set().union(*hashes.values()) - {_ZEROS})
-            places |= _store_pages(blobs, new_key(), [(ranks[block], hashes[block]) for block in ranks], places)
-            indexes = {block: _index_of(rank, hashes[block], places, files) for block, rank in ranks.items()}
+            tables, streams = _store_pages(blobs, new_key(), list(ranks.values()), known)
+            indexes = {
+                block: _index_of(ranks[block], rows, streams, files) for block, rows in zip(ranks, tables, strict=True)
+            }
             extents = self._store_pieces(checkpoints, blobs, iteration, ranks, indexes)
         if makes_base:
             write_document(checkpoints.blobs, base_key, list(indexes.values())[:1] if has_loaded else [])
@@ -172,45 +172,70 @@ def _state_ranges(rank: SavedRank) -> Iterator[tuple[int, int, int]]:
         position += length
 
 
-def _hashes(rank: SavedRank) -> list[bytes]:
-    """Of each page. One that the state covers counts as zeros."""
+def _hashes(rank: SavedRank) -> bytes:
+    """Of each page, end to end. A page that the state covers counts as zeros."""
     pages, skipped = rank.image.pages, np.zeros(len(rank.image.pages) // PAGE_BYTES, bool)
     assert len(pages) % PAGE_BYTES == 0
     for start, _, length in _state_ranges(rank):
         skipped[start // PAGE_BYTES : (start + length) // PAGE_BYTES] = True
-    return [
-        _ZEROS if skip else xxhash.xxh3_128_digest(pages[at : at + PAGE_BYTES])
-        for at, skip in zip(range(0, len(pages), PAGE_BYTES), skipped.tolist(), strict=True)
-    ]
+    places = zip(range(0, len(pages), PAGE_BYTES), skipped.tolist(), strict=True)
+    return b"".join([_ZEROS if skip else xxhash.xxh3_128_digest(pages[at : at + PAGE_BYTES]) for at, skip in places])
 
 
-def _worth_keeping(known: Iterable[ImageIndex], wanted: set[bytes]) -> _Places:
-    """The wanted pages that are stored already, but for those in the streams of which least is still wanted."""
-    places: _Places = {}
-    for index in known:
-        streams = index.streams
-        places |= {digest: (streams[stream], page) for digest, stream, page in index.rows.tolist() if digest in wanted}
-    used = Counter((span.key, span.length) for span, _ in places.values())
-    kept, room = set[str](), MOST_KEPT * len(wanted) * PAGE_BYTES
-    for key, length in sorted(used, key=lambda stream: used[stream] / stream[1], reverse=True):
-        if length <= room and len(kept) < MOST_STREAMS:
-            kept.add(key)
-            room -= length
-    return {digest: place for digest, place in places.items() if place[0].key in kept}
+def _first_equal(rows: _Rows) -> NDArray[np.intp]:
+    """For each row, the first with the same hash.
+
+    Sorting is by half of the hash, which is far quicker. A row whose other half then differs is equal only to itself.
+    """
+    low, high = np.ascontiguousarray(rows["hash"]).view(np.uint64).reshape(-1, 2).T
+    _, firsts, groups = np.unique(low, return_index=True, return_inverse=True)
+    return np.where(high[firsts[groups]] == high, firsts[groups], np.arange(len(rows)))
 
 
-def _store_pages(blobs: Blobs, key: str, ranks: Iterable[tuple[SavedRank, list[bytes]]], stored: _Places) -> _Places:
-    numbers: dict[bytes, int] = {}
-    parts = []
-    for rank, hashes in ranks:
-        new = []
-        for page, digest in enumerate(hashes):
-            if digest != _ZEROS and digest not in stored and digest not in numbers:
-                numbers[digest] = len(numbers)
-                new.append(page)
-        parts += [rank.image.pages[first * PAGE_BYTES : end * PAGE_BYTES] for first, end in _runs(np.array(new))]
-    span = put_chunked(blobs, key, parts)
-    return {digest: (span, number) for digest, number in numbers.items()}
+def _store_pages(
+    blobs: Blobs, key: str, ranks: Sequence[SavedRank], known: Sequence[ImageIndex]
+) -> tuple[list[_Rows], list[Span]]:
+    """Stores the pages that the known images lack. Returns each rank's rows, and the streams that those number."""
+    streams = list({span.key: span for index in known for span in index.streams}.values())
+    numbers = {span.key: number for number, span in enumerate(streams)}
+    earlier = [np.array([(_ZEROS, NOT_STORED, 0)], PAGE_ROW)]
+    earlier += [_renumbered(index.rows, [numbers[span.key] for span in index.streams]) for index in known]
+    hashes = np.frombuffer(b"".join(map(_hashes, ranks)), PAGE_ROW["hash"])
+    own = np.zeros(len(hashes), PAGE_ROW)
+    own["hash"], own["stream"] = hashes, len(streams)
+    rows = np.concatenate([*earlier, own])
+    # A page's source is the one row that says where all the pages with its contents are stored.
+    sources = _first_equal(rows)[len(rows) - len(own) :]
+    wanted, first_users = np.unique(sources, return_index=True)
+    kept = _worth_keeping(streams, rows["stream"][wanted])
+    new = np.sort(first_users[~np.isin(rows["stream"][wanted], [NOT_STORED, *kept])])
+    rows["stream"][sources[new]], rows["page"][sources[new]] = len(streams), np.arange(len(new))
+    tables, parts, start = [], [], 0
+    for rank in ranks:
+        end = start + len(rank.image.pages) // PAGE_BYTES
+        runs = _runs(new[(start <= new) & (new < end)] - start)
+        parts += [rank.image.pages[first * PAGE_BYTES : last * PAGE_BYTES] for first, last in runs]
+        tables.append(rows.take(sources[start:end]))
+        start = end
+    return tables, [*streams, put_chunked(blobs, key, parts)]
+
+
+def _worth_keeping(streams: Sequence[Span], wanted: NDArray[np.integer]) -> list[int]:
+    """The streams of which most is still wanted. `wanted` has the number of each wanted page's stream."""
+    used = np.bincount(wanted[wanted != NOT_STORED], minlength=len(streams)).tolist()
+    kept, room = list[int](), MOST_KEPT * sum(used) * PAGE_BYTES
+    for number in sorted(range(len(streams)), key=lambda number: used[number] / streams[number].length, reverse=True):
+        if streams[number].length <= room and len(kept) < MOST_STREAMS:
+            kept.append(number)
+            room -= streams[number].length
+    return kept
+
+
+def _renumbered(rows: _Rows, numbers: Sequence[int]) -> _Rows:
+    """A copy in which stream i has become `numbers[i]`."""
+    rows = rows.copy()
+    rows["stream"] = np.array([*numbers, NOT_STORED])[rows["stream"]]  # as an index, NOT_STORED is the last item
+    return rows
 
 
 def _runs(numbers: NDArray[np.integer]) -> Iterable[tuple[int, int]]:
@@ -221,21 +246,14 @@ def _runs(numbers: NDArray[np.integer]) -> Iterable[tuple[int, int]]:
     return zip(numbers[np.r_[0, gaps + 1]].tolist(), (numbers[np.r_[gaps, -1]] + 1).tolist(), strict=True)
 
 
-def _index_of(rank: SavedRank, hashes: list[bytes], places: _Places, files: Mapping[str, Span]) -> ImageIndex:
-    streams: dict[str, tuple[int, Span]] = {}
-    rows = []
-    for digest in hashes:
-        if digest == _ZEROS:
-            rows.append((digest, NOT_STORED, 0))
-        else:
-            span, page = places[digest]
-            rows.append((digest, streams.setdefault(span.key, (len(streams), span))[0], page))
+def _index_of(rank: SavedRank, rows: _Rows, streams: Sequence[Span], files: Mapping[str, Span]) -> ImageIndex:
+    used = np.isin(np.arange(len(streams)), rows["stream"])
     return ImageIndex(
         FORMAT,
         rank.image.head,
         rank.record,
-        [span for _, span in streams.values()],
-        np.array(rows, PAGE_ROW).tobytes(),
+        list(compress(streams, used)),
+        _renumbered(rows, (np.cumsum(used) - 1).tolist()).tobytes(),
         [(file, files[file.sha256]) for file in rank.image.files],
         list(_state_ranges(rank)),
     )
