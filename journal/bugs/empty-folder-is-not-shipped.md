@@ -1,9 +1,9 @@
 # `--include` does not ship an empty folder
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model). The folder is accepted, and the job does not find it.
 
-**Cause.** What is shipped is a list of files (`job/loading/project.py`). No fix was tried.
+**Cause.** What is shipped is a list of files (`job/loading/project.py`). Folders with nothing to ship are now listed too.
 
-**Test.** `tests/known_issues/test_client.py`.
+**Test.** `tests/live/test_submitters.py`.

@@ -1,9 +1,9 @@
 # `Client.submit` refuses a NumPy integer for `workers`
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model).
 
-**Cause.** The options are checked against Python's own types. No fix was tried.
+**Cause.** The options are checked against Python's own types. Every option and request now converts NumPy's numbers.
 
-**Test.** `tests/known_issues/test_client.py`.
+**Test.** `tests/live/test_submitters.py`.
