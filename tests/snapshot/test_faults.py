@@ -34,6 +34,14 @@ def send(pids, number):
             os.kill(pid, number)
 
 
+async def count_descriptors(rank):
+    """The tracer opens files in /proc for a moment as it serves a stop, so the rank must stand still."""
+    await rank.freeze()
+    count = len(linux.open_descriptors())
+    rank.thaw()
+    return count
+
+
 async def moves_under_fire(states, rounds, seed=0):
     """Each round moves the rank, and hits one of its processes at some moment of that. A failed move rolls back."""
     chance, outcomes = random.Random(seed), Counter()
@@ -42,7 +50,7 @@ async def moves_under_fire(states, rounds, seed=0):
         await run.until_printed()
         saved, began = await run.checkpoint(), time.monotonic()
         await run.move()
-        span_s, descriptors = time.monotonic() - began, len(linux.open_descriptors())
+        span_s, descriptors = time.monotonic() - began, await count_descriptors(run.rank)
 
         async def move():
             nonlocal saved
@@ -74,7 +82,7 @@ async def moves_under_fire(states, rounds, seed=0):
                         with suppress(Unsavable):  # until the tracer has heard of it
                             saved = await run.checkpoint()
                             break
-        assert len(linux.open_descriptors()) == descriptors
+        assert await count_descriptors(run.rank) == descriptors
         assert await run.finish() == "right"
     assert not own_descendants()
     return outcomes
