@@ -1,0 +1,15 @@
+# `ebbtide.run` as processes misses three kinds of change
+
+Status: open
+
+**Found by** a model, by reading `job/copying.py`, and confirmed by running each. What the caller has set should be [carried or refused](../starting-from-a-state.md#ebbtiderun). These are neither.
+
+| What | Cause | Why it is not refused |
+| --- | --- | --- |
+| A setting that the main block makes in a library is dropped. With `decimal`'s precision set to 3, the blocks computed 28 digits. | A rank does not run the main block, and only the user's modules and the two global generators are compared. | A library's settings cannot be told from its caches, which differ from a fresh import's in nearly every script. |
+| A change to C state after the job's construction is dropped, such as `srand(7)`. | A fingerprint does not read C memory. | Any call changes C memory, so only a guess could say which change matters. |
+| An object that lies inside both a changed and an unchanged variable becomes two objects. | The changed variable is pickled whole. Its pickle can refer to another variable, but not to a part of one. | Variables also share objects for which a copy is as good, such as dtypes and paths. Naming parts by their paths would carry it; that was not tried. |
+
+A job on a cluster is not affected, since it has no main block.
+
+**Test.** `tests/known_issues/test_blocks_as_processes.py`.
