@@ -48,6 +48,20 @@ Finds were still coming in the last stage but one, and only seeds under 20 were 
 
 [Five finds are open.](bugs/ranks-can-tell-a-snapshot.md) The program steers round two of them unless it is given `--known`.
 
+## The journal's hard link
+
+The journal kept a renamed or linked file by a hard link, so `mv out old; gzip old` failed. The drawn programs could not see that, since they printed no
+link counts. They do now.
+
+| option | verdict |
+| --- | --- |
+| Record renames, and link only when the last name goes. | It copies nothing. But workers hear of calls before they run, with no lock between them, so two ranks' renames could destroy a file that neither had kept. |
+| Link before the call. If the file still has a name afterwards, copy it into the journal and drop the link. | Chosen. One rule covers renames, exchanges, links and failed calls. |
+
+Renaming a file that is older than the last checkpoint now costs one copy of it, as overwriting it does. Renaming a folder costs that for each file in it. Removing or
+replacing a file still costs none. Another process can count the link until the call returns. Without the link an inode's number can come again, which is
+safe, since all its pieces count as overwritten.
+
 ## What was not found, or not tried
 
 No damaged page was seen in some 2,300 moves and 1,500 rollbacks, and reading the capture and the move showed no second race over a buffer. The ranks

@@ -219,7 +219,7 @@ def survey(place=None):
     for name in sorted(f"{parent}/{name}" for parent, *names in os.walk(top) for name in names[0] + names[1]):
         if stat.S_ISREG(mode := os.lstat(name).st_mode):
             with open(name, "rb") as file:
-                found.append((name[len(top) :], *described(file.fileno())))
+                found.append((name[len(top) :], *described(file.fileno()), os.stat(name).st_nlink))
         else:
             found.append((name[len(top) :], os.readlink(name) if stat.S_ISLNK(mode) else oct(mode)))
     return found

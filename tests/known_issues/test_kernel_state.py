@@ -52,13 +52,10 @@ async def test_an_open_file_keeps_the_name_that_another_rank_gave_it():
     assert await across_a_move("", "file.write(b'b'), print(open('g').read())", relink) == "ab"
 
 
-@known("the journal keeps a hard link")
-def test_a_renamed_file_has_one_link(tmp_path):
-    rank = (job := Job(tmp_path)).ranks[0]
-    rank.write("draft", b"text")
-    job.save()
-    rank.rename("draft", "final")
-    assert os.stat(f"{rank.cwd}/final").st_nlink == 1
+@known("a private directory borrows it from the machine's copy")
+def test_a_large_shipped_file_has_one_link(tmp_path):
+    rank = Job(tmp_path, "private", shipped={"input.gz": bytes(5 << 20)}).ranks[0]
+    assert os.stat(f"{rank.cwd}/input.gz").st_nlink == 1
 
 
 @known("each rank counts its own ids", this_host().mode is Mode.NAMESPACES)

@@ -4,6 +4,7 @@ The journal has a folder for each *interval*, which runs from one checkpoint's b
 
     name.<digest of a path>    what the name stood for: nothing, a folder, or an inode
     link.<inode>               a hard link, which keeps a file whose name is removed or replaced
+    copied.<inode>             says that the records below hold the whole file, so that it needs no link
     file.<inode>               the file's size, mode and time, which is all that an append needs
     piece.<inode>.<number>     the old bytes of a piece that is overwritten or cut off
 
@@ -135,24 +136,43 @@ class Journal:
     def relative(self, path: str) -> bytes:
         return os.fsencode(path[len(self.tree) + 1 :]) or TOP
 
-    def keep_name(self, path: str) -> None:
-        """The name is about to be made, removed or replaced; or it is a folder's, whose mode is about to change."""
+    def keep_name(self, path: str) -> str | None:
+        """The name is about to be made, removed or replaced; or it is a folder's, whose mode is about to change.
+
+        Returns the hard link that it has made, if any, for `release`.
+        """
         was = Entry(self.relative(path))
         if os.path.exists(record := f"{self._records}/{_name_record(was.path)}"):
-            return
+            return None
+        link = None
         with _located(path) as descriptor:
             if descriptor is not None:
                 was = _described(was.path, descriptor)
-        if was.mode and not stat.S_ISDIR(was.mode):
+        if stat.S_ISREG(was.mode):
             with suppress(FileExistsError, FileNotFoundError):  # another worker has come first
-                os.link(path, f"{self._records}/link.{was.inode}", follow_symlinks=False)
+                os.link(path, link := f"{self._records}/link.{was.inode}", follow_symlinks=False)
         publish(record, msgspec.msgpack.encode(was))
+        return link
+
+    def release(self, path: str, link: str) -> None:
+        """The call has run. If the file still has a name, a copy replaces the link, which programs could count."""
+        with _located(link) as descriptor:
+            if descriptor is None or (status := os.fstat(descriptor)).st_nlink == 1:
+                return
+            if not os.access(handle := f"/proc/self/fd/{descriptor}", os.R_OK):
+                return
+            self._copy(path, handle, status.st_ino, 0, END)
+            publish(f"{self._records}/copied.{status.st_ino}", b"")
+        with suppress(FileNotFoundError):  # another worker has come first
+            os.unlink(link)
 
     def keep_bytes(self, path: str, handle: str, start: int = 0, end: int = END) -> None:
         """A range of a file is about to change; or only its attributes, if the range is empty."""
-        inode = (status := os.stat(handle)).st_ino
-        if _may_have_other_hosts(status):
+        if _may_have_other_hosts(status := os.stat(handle)):
             self._unflushed.add(path)
+        self._copy(path, handle, status.st_ino, start, end)
+
+    def _copy(self, path: str, handle: str, inode: int, start: int, end: int) -> None:
         if inode not in self._old_sizes:
             if not os.path.exists(record := f"{self._records}/file.{inode}"):
                 with open(handle, "rb") as file:  # on NFS, only an open gives a fresh size
@@ -216,9 +236,13 @@ class Past:
         descriptor = stack.enter_context(_located(str(self.tree / os.fsdecode(path))))
         if found := self._first(_name_record(path)):
             folder, was = found[0], decode_entry(found[1])
-            if not was.mode or stat.S_ISDIR(was.mode):
+            if not stat.S_ISREG(was.mode):
                 return Version(was)
-            if (descriptor := stack.enter_context(_located(f"{folder}/link.{was.inode}"))) is None:
+            descriptor = stack.enter_context(_located(f"{folder}/link.{was.inode}"))
+            if self._first(f"copied.{was.inode}") and (found := self._first(f"file.{was.inode}")):
+                entry = structs.replace(decode_entry(found[1]), path=path)
+                return Version(entry, partial(self._read, None, entry))
+            if descriptor is None:
                 raise Fenced
         if descriptor is None:
             return Version(Entry(path))
@@ -230,8 +254,8 @@ class Past:
                 entry = structs.replace(decode_entry(found[1]), path=path)
         return Version(entry, partial(self._read, descriptor, entry))
 
-    def _read(self, descriptor: int, entry: Entry, number: int) -> bytes:
-        data = read_piece(f"/proc/self/fd/{descriptor}", number)
+    def _read(self, descriptor: int | None, entry: Entry, number: int) -> bytes:
+        data = b"" if descriptor is None else read_piece(f"/proc/self/fd/{descriptor}", number)
         if found := self._first(f"piece.{entry.inode}.{number}"):
             data = found[1]
         return data[: entry.size - number * PIECE_BYTES]

@@ -79,8 +79,8 @@ class RankFiles:
         match event:
             case Create(path, _, link_to) if not os.path.lexists(path):
                 if link_to and is_within(link_to, self.job_folder):  # so that a shipped file gets an entry too
-                    self.journal.keep_name(link_to)
-                elif link_to and not link_to.startswith("/proc/"):  # so that a change through the new name is noticed
+                    return self._keep_name(link_to) + self._keep_name(path)
+                if link_to and not link_to.startswith("/proc/"):  # so that a change through the new name is noticed
                     afters = [
                         self.elsewhere.before_change(self.rank, os.fsencode(link_to), 0, 0),
                         *self._keep_name(path),
@@ -120,8 +120,8 @@ class RankFiles:
     def _keep_name(self, path: str) -> list[After]:
         if not is_within(path, self.job_folder):
             return [self.elsewhere.before_change(self.rank, os.fsencode(path))]
-        self.journal.keep_name(path)
-        return []
+        link = self.journal.keep_name(path)
+        return [partial(self.journal.release, path, link)] if link and not self.shipped.is_borrowed(path) else []
 
     def _check_fresh(self, event: FileEvent) -> None:
         """A stale file may be appended to, or written anew."""
