@@ -1,0 +1,34 @@
+"""What the leader's scrub is known to miss."""
+
+import asyncio
+
+import pytest
+
+from ebbtide.control.shell import scrubber
+from ebbtide.store.redundancy import COPY_SUFFIX
+from tests.control.test_archive import archive, ended
+from tests.control.world import World
+
+
+class IgnoredHealth:
+    def warn(self, topic, warning):
+        pass
+
+
+async def scrub_one_round(world):
+    scrubbing = scrubber.Scrubber(world.core, world.blobs, IgnoredHealth())
+    for job in await scrubbing._all_jobs():
+        await scrubbing._scrub_job(job)
+
+
+@pytest.mark.xfail(reason="a round goes by jobs, and no job owns the pages", raises=AssertionError, strict=True)
+def test_a_scrub_restores_a_lost_copy_of_a_catalogue_page(monkeypatch):
+    monkeypatch.setattr(scrubber, "REST", 0)
+    archive(world := World(), job := ended(world))
+    copies = [key for key in world.blobs.objects if key.endswith(COPY_SUFFIX)]
+    pages, records = ({key for key in copies if key.startswith(start)} for start in ("archive/", f"jobs/{job}"))
+    world.blobs.delete([*pages, *records])
+    asyncio.run(scrub_one_round(world))
+    if not pages or records.isdisjoint(world.blobs.objects):
+        pytest.fail("no page was lost, or the round did not mend the job's own data")
+    assert pages <= world.blobs.objects.keys()
