@@ -34,7 +34,7 @@ Finds were still coming in the last stage but one, and only seeds under 20 were 
 | find | effect | by |
 | --- | --- | --- |
 | A restore went on from the highest living process id. | Ids came again, and scripts' files named by `$$` overwrote each other silently. | reading, then seeds |
-| Ranks' ids began 15 apart. | The same between ranks. They are now 15,360 apart for 2 ranks, and 240 for 128. | reading |
+| Ranks' ids began 15 apart. | The same between ranks. They are now as far apart as the job's size allows. | reading |
 | Every worker that joined an attempt went through the old undo records that had needed no undoing. | It could undo the new attempt's change to a file elsewhere silently, or stop the job over a sound file. | seeds |
 | Stores into a map of a file elsewhere looked like somebody else's changes. | A job with a `numpy.memmap` there stopped after a rollback. A map now counts as a call under way, and its note is renewed five times a second. | reading |
 | A privately mapped file that the job wrote elsewhere was stored like a library. | The job failed if it wrote the file during the storing. | seeds |
@@ -62,9 +62,17 @@ Renaming a file that is older than the last checkpoint now costs one copy of it,
 replacing a file still costs none. Another process can count the link until the call returns. Without the link an inode's number can come again, which is
 safe, since all its pieces count as overwritten.
 
+## Three more finds, narrowed
+
+- **Ids.** Ranks divide the namespace's whole `pid_max`, which takes 128 ranks from 240 ids each to 32,752. A host with a lower one refuses by name.
+- **A `flock` that only a map holds** is refused. Reading `/proc/locks` took 27 to 40 ms on a busy host, so the tracer notes calls of `flock`, and
+  only a rank that may hold one pays. Testing this showed a second form, which is open: the descriptor is closed after the move.
+- **An open, removed file that still has a link** is searched for in the job's directory. Elsewhere there is no bound to a search, so a writer is refused.
+
 ## What was not found, or not tried
 
 No damaged page was seen in some 2,300 moves and 1,500 rollbacks, and reading the capture and the move showed no second race over a buffer. The ranks
 were small, though. The first guess about files elsewhere, that maps and links explained every failure, was wrong: half the runs failed without them.
 
-The programs use shared mode on one kernel. They do not try private mode, NFS, files that two ranks use, or a deleted file held on two hosts.
+The programs use shared mode on one kernel. They do not try private mode, NFS, files that two ranks use, or a deleted file held on two hosts. They make no
+hard link elsewhere, and no lock but `flock`. The two seeds in CI write nothing elsewhere.

@@ -166,7 +166,7 @@ def lock():
 @act("files")
 def close_file():
     file = one_of(files, remove=True)
-    if maps and "known" not in allowed:  # a lock that only a mapping holds is lost at a move
+    if maps and "known" not in allowed:  # a lock that only a mapping holds is refused, or lost after a move
         fcntl.flock(file, fcntl.LOCK_UN)
     os.close(file)
 

@@ -698,6 +698,22 @@ CASE(open_file_with_a_second_name, RESTORED, RESTORED) {
   unlink("first"), gate();
   CHECK(write(file, "late", 4) == 4 && file_has("third", "earlylate"));
 }
+CASE(open_file_whose_names_keep_changing, RESTORED, RESTORED) { /* never two at once, since the rig's copy would part them */
+  int file = make_file("first", "early");
+  CHECK(!link("first", "second") && !unlink("first"));
+  UNTIL_THE_GATE_OPENS rename("second", "first"), usleep(9000), rename("first", "second"), usleep(9000);
+  CHECK(write(file, "late", 4) == 4 && file_has("second", "earlylate"));
+}
+CASE(lock_of_a_mapping, MAPPING, MAPPING) {
+  int file = make_file("a", "text");
+  CHECK(!flock(file, LOCK_EX)), mmap(0, PAGE, PROT_READ, MAP_PRIVATE, file, 0), close(file), gate();
+  CHECK(flock(open("a", O_RDONLY), LOCK_EX | LOCK_NB));
+}
+CASE(lock_of_a_mapped_and_open_file, RESTORED, RESTORED) {
+  int file = make_file("a", "text");
+  CHECK(!flock(file, LOCK_EX)), mmap(0, PAGE, PROT_READ, MAP_PRIVATE, file, 0), dup(file), gate();
+  CHECK(flock(open("a", O_RDONLY), LOCK_EX | LOCK_NB));
+}
 CASE(reset_socket, RESTORED, RESTORED) {
   int size = 50000;
   socketpair(AF_UNIX, SOCK_STREAM, 0, ends), setsockopt(ends[0], SOL_SOCKET, SO_RCVBUF, &size, sizeof size);

@@ -41,7 +41,7 @@ _CALLERS_FAULT = errno.ENOENT, errno.EFAULT, errno.ENOTDIR, errno.ENAMETOOLONG, 
 
 
 def filter_for(tree: Tree) -> bytes:
-    stops: list[dict[str, When]] = [file_calls.CHANGES, _RARE_FLAGS]
+    stops: list[dict[str, When]] = [file_calls.CHANGES, _RARE_FLAGS, {"flock": ALWAYS}]
     if tree.prints_freely:
         stops.append(printing.STOPS)
     if tree.rewrites_paths:
@@ -82,6 +82,7 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
         return tree.setup.before_process_end(task.pid)
     if name in _RARE_FLAGS and (name != "mmap" or arguments[3] & table.RARE_MMAP_FLAGS):
         tree.may_have_rare_flags = True
+    tree.may_hold_flock |= name == "flock"
     paths = named_paths(tree.view, task, name, arguments)
     if len(paths) == 2 and not paths[0].host.startswith("/proc/"):
         first, second = (tree.view.mount_of(path.host) for path in paths)

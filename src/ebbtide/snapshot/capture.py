@@ -5,6 +5,7 @@ import functools
 import os
 import signal
 import time
+from collections import Counter
 from contextlib import ExitStack, suppress
 
 import msgspec
@@ -61,7 +62,7 @@ class Capture:
 
     def foresee(self, buffer: Buffer) -> Image:
         """What a running rank would need of a host, as an image with no pages. Any thread may call this."""
-        size = 0
+        size, self.head.last_id = 0, self._tree.last_id
         for pid in self._tree.pids():
             with suppress(OSError, KeyError):  # it has just ended
                 status = procfs.fields(f"/proc/{pid}/status")
@@ -93,6 +94,8 @@ class Capture:
         descriptors = DescriptorReader(tree, head, self._sources)
         head.processes = [self._process(pid, descriptors) for pid in order]
         descriptors.check_peers()
+        if tree.may_hold_flock:
+            self._refuse_locks_of_mappings(descriptors.flocks)
         for pid, process in zip(order, head.processes, strict=True):
             self._memory(pid, process)
         head.size, tree.may_have_rare_flags = self._plan.size, head.has_rare_flags
@@ -124,6 +127,16 @@ class Capture:
                 raise Unsavable(*task.refusal)
             if tree.plain and plain.holds_robust_mutex(task):
                 raise Unsavable(cause=Refusal.PLAIN_MUTEX)
+
+    def _refuse_locks_of_mappings(self, shown: list[tuple[int, procfs.Inode]]) -> None:
+        """A mapping keeps the `flock` of a closed descriptor. Only /proc/locks shows it, and that is slow to read."""
+        tree, pids = self._tree, self._tree.pids()
+        unseen = Counter(procfs.flocks(procfs.read("/proc/locks"))) - Counter(shown)
+        if locked := {inode for pid, inode in unseen if pid in pids}:
+            for area in (area for pid in pids for area in procfs.areas(pid) if area.inode in locked):
+                path = tree.view.inside(tree.view.from_kernel(area.name))
+                raise Unsavable(f"that of {path} holds the flock of a closed descriptor", Refusal.MAPPING)
+        tree.may_hold_flock = bool(shown)
 
     def _inner_id(self, tid: int) -> int:
         return self._tree.old_ids.get(tid) or int(self._statuses[tid]["NSpid"].split()[-1])

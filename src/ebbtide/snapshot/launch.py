@@ -4,14 +4,14 @@ import os
 import socket
 import struct
 
-from ebbtide.snapshot import enclosure, home, plain, printing, stub, x86_64
+from ebbtide.snapshot import enclosure, home, limits, plain, printing, stub, x86_64
 from ebbtide.snapshot.ptrace import ALL_SIGNALS, Task
 from ebbtide.snapshot.setup import TEMPORARY, Command
 from ebbtide.snapshot.stub import Call
 from ebbtide.snapshot.template import Template
 from ebbtide.snapshot.tree import Tree
 
-_FIRST_ID, _IDS_APART = 300, 15  # so that 2,048 ranks stay under the lowest usual pid_max
+_FIRST_ID, _RANK_BITS = 300, 11
 
 
 def launch(tree: Tree, command: Command, template: Template | None) -> None:
@@ -34,7 +34,8 @@ def launch(tree: Tree, command: Command, template: Template | None) -> None:
         init = enclosure.build(tree, first, ours, {spare[number]: given[number] for number in given})
     # Programs name files and seed generators by their process ids, so those of ranks must differ.
     # Reversing the number's bits keeps the children's ids as far from other ranks' as the job's size allows.
-    enclosure.set_last_id(tree, _FIRST_ID + _IDS_APART * int(f"{tree.setup.number:011b}"[::-1], 2) - 1)
+    apart = (limits.pid_max() - _FIRST_ID) >> _RANK_BITS
+    enclosure.set_last_id(tree, _FIRST_ID + apart * int(f"{tree.setup.number:0{_RANK_BITS}b}"[::-1], 2) - 1)
     if template:  # the template's own code forks, so that its libraries hear of it
         tree.may_have_rare_flags = True
         init.put_back(before, ALL_SIGNALS)

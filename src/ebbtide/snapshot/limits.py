@@ -1,13 +1,17 @@
 """Resource limits. One that a rank only inherited yields to its new host, and one that it set itself must be met."""
 
+import os
+import re
 import resource
 from collections.abc import Sequence
+from pathlib import Path
 
 from ebbtide.snapshot.errors import Unfit
 
 _NAMES = "CPU FSIZE DATA STACK CORE RSS NPROC NOFILE MEMLOCK AS LOCKS SIGPENDING MSGQUEUE NICE RTPRIO RTTIME"
 _KINDS = range(len(_NAMES.split()))
 _UNLIMITED = (1 << 64) - 1
+_LARGEST_PID_MAX = 1 << 22
 
 Limits = list[tuple[int, int]]  # soft and hard
 
@@ -26,6 +30,13 @@ def check(limits: Limits, inherited: Sequence[int]) -> None:
         if soft > most and soft != before:
             wanted = "unlimited" if soft == _UNLIMITED else soft
             raise Unfit(f"the rank has set RLIMIT_{name} to {wanted}, and this host allows only {most}")
+
+
+def pid_max() -> int:
+    """The end of a new namespace's process ids. Before Linux 6.14 it is the host's."""
+    if [int(part) for part in re.findall(r"\d+", os.uname().release)] >= [6, 14]:
+        return _LARGEST_PID_MAX
+    return int(Path("/proc/sys/kernel/pid_max").read_text())
 
 
 def apply(pid: int, limits: Limits) -> None:

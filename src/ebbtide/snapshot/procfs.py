@@ -76,6 +76,12 @@ def position_and_flags(tid: int, descriptor: int) -> tuple[int, int]:
     return int(words[1]), int(words[3], 8)
 
 
+def flocks(text: str) -> list[tuple[int, Inode]]:
+    """The process that took each `flock` in /proc/locks or in a descriptor's fdinfo, and the file."""
+    found = re.findall(r"\d: FLOCK +\w+ +\w+ +(\d+) (\w+):(\w+):(\d+)", text)
+    return [(int(pid), (os.makedev(int(major, 16), int(minor, 16)), int(file))) for pid, major, minor, file in found]
+
+
 def areas(pid: int) -> list[Area]:
     """With only the flags that an ordinary mapping has."""
     found = list(map(_area, read(f"/proc/{pid}/maps").split("\n")[:-1]))

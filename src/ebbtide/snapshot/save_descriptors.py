@@ -65,6 +65,7 @@ class DescriptorReader:
     def __init__(self, tree: Tree, head: Head, sources: Sources) -> None:
         self._tree, self._head, self._sources = tree, head, sources
         self._alike: dict[tuple[procfs.Inode, str, int, int], list[tuple[_Held, int]]] = {}
+        self.flocks: list[tuple[int, procfs.Inode]] = []
 
     def read(self, task: Task) -> list[Descriptor]:
         """The task must be borrowed, and have the stub."""
@@ -99,6 +100,7 @@ class DescriptorReader:
             finally:
                 held.task.call("fcntl", held.number, fcntl.F_SETFL, held.flags)
         files.append(OpenFile(held.flags, self._state(held)))
+        self.flocks += procfs.flocks(held.info)
         alike.append((held, len(files) - 1))
         return len(files) - 1
 

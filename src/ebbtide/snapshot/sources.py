@@ -19,6 +19,7 @@ from ebbtide.snapshot.file_calls import present_name
 from ebbtide.snapshot.head import Given, Head, KnownFile, Named, Nameless, NamelessFile, Source, Stored
 from ebbtide.snapshot.image import MappedFile
 from ebbtide.snapshot.procfs import Area, Inode
+from ebbtide.snapshot.setup import is_within
 from ebbtide.snapshot.table import Refusal
 from ebbtide.snapshot.tree import Tree
 
@@ -37,6 +38,8 @@ class Sources:
 
     def of_descriptor(self, link: str, name: str, status: os.stat_result, flags: int) -> Named | Nameless:
         inode, writes = procfs.inode(status), bool(flags & (os.O_WRONLY | os.O_RDWR))
+        if name.endswith(procfs.DELETED) and stat.S_ISREG(status.st_mode) and status.st_nlink:
+            self._find_other_name(name, inode, writes)
         if path := self._path(name, inode):
             if not flags & os.O_PATH and not os.access(path, os.W_OK if writes else os.R_OK):
                 raise Unsavable(f"{self._tree.view.inside(path)} could not be opened again", Refusal.UNREADABLE)
@@ -94,6 +97,20 @@ class Sources:
         self.files.append(file := known_files.keep(path, version))
         self._head.stored.append(KnownFile(self._tree.stand_ins.get(name, os.fsencode(path)), version, file.sha256))
         return Stored(len(self._head.stored) - 1)
+
+    def _find_other_name(self, name: str, inode: Inode, writes: bool) -> None:
+        """The file has lost the name that it was opened by, and has a link that the rank may not have made."""
+        tree, path = self._tree, self._tree.view.from_kernel(name)
+        if tree.links_to(inode) or not tree.view.is_watched(path):
+            return
+        if is_within(path, tree.setup.job_folder):  # if no name is found, the link is the undo journal's
+            for parent, _, files in os.walk(tree.setup.job_folder):
+                for other in (f"{parent}/{file}" for file in files):
+                    with suppress(OSError):  # another rank has just removed it
+                        if procfs.inode(os.lstat(other)) == inode:
+                            tree.note_link(other, other)
+        elif writes:
+            raise Unsavable(f"{path} is open for writing, and has another name that is unknown", Refusal.DESCRIPTOR)
 
     def _path(self, name: str, inode: Inode) -> str | None:
         """The host's path for a file that /proc shows under this name."""

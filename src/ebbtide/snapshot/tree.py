@@ -56,6 +56,7 @@ class Tree:
         self.last_id = 0  # of the newest process or thread, as the rank knows it
         self.deleted_and_own: dict[str, Inode] = {}  # files that it writes, and no other rank was found to hold
         self.maps_files_to_write = False
+        self.may_hold_flock = False
         self.prints_freely = False  # see `printing`
         self.redirected: set[int] = set()  # the processes that no longer do
         self.may_have_rare_flags = False  # on a mapping; see the table
