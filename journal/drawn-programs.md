@@ -27,7 +27,7 @@ with a checkpoint, move or rollback about every 0.1 s. Status, output and files 
 | Steering round two known issues, everything; cut short for time | 15 | 2 | 530 | 436 | 328 |
 | After the last fix, with both of those wrong runs again | 8 | 0 | 276 | 240 | 165 |
 
-Finds were still coming in the last stage but one, and only seeds under 20 were run. More are likely.
+Finds were still coming in the last stage but one, with seeds under 20. Some 55 later runs, from seed 100, gave one more. More are likely.
 
 ## What was fixed
 
@@ -43,6 +43,7 @@ Finds were still coming in the last stage but one, and only seeds under 20 were 
 | A rank forgot an open file's other name at a rename or a move. | Later writes went silently into a copy. | reading |
 | A deleted file that was once found to be unshared stayed so, by name and inode number. | A namesake with the same number could be split between ranks. This has no test, since the number cannot be chosen. | reading |
 | A deleted file lost its mode, its time, its end and its private maps, and a read-only map of it became writable. | Wrong answers from `fstat`, `madvise` and `mprotect` | both |
+| Two hard links to a symbolic link in `TMPDIR` were parted at a move. | Renaming one over the other removed it. | seed 117 |
 | An ended child lost its session and group. | `killpg` failed. | seeds |
 | A Unix socket lost `SO_RCVBUF`, and a capture took its pending `ECONNRESET`. | The rank saw a clean end of the stream. | both |
 

@@ -704,6 +704,11 @@ CASE(open_file_whose_names_keep_changing, RESTORED, RESTORED) { /* never two at 
   UNTIL_THE_GATE_OPENS rename("second", "first"), usleep(9000), rename("first", "second"), usleep(9000);
   CHECK(write(file, "late", 4) == 4 && file_has("second", "earlylate"));
 }
+CASE(hard_link_to_a_symbolic_link, RESTORED, RESTORED) {
+  struct stat status;
+  CHECK(!chdir(getenv("TMPDIR")) && !symlink("nowhere", "a") && !link("a", "b")), gate();
+  CHECK(!lstat("b", &status) && S_ISLNK(status.st_mode) && status.st_nlink == 2);
+}
 CASE(lock_of_a_mapping, MAPPING, MAPPING) {
   int file = make_file("a", "text");
   CHECK(!flock(file, LOCK_EX)), mmap(0, PAGE, PROT_READ, MAP_PRIVATE, file, 0), close(file), gate();

@@ -28,10 +28,10 @@ def save(home: str, plan: pages.Plan) -> tuple[list[HomeEntry], dict[int, str]]:
             match stat.S_IFMT(status.st_mode):
                 case stat.S_IFDIR:
                     folders.append(path)
+                case stat.S_IFREG | stat.S_IFLNK | stat.S_IFIFO if first != path:
+                    entry.mode, entry.target = stat.S_IFREG, os.fsencode(first[len(home) :])
                 case stat.S_IFLNK:
                     entry.target = os.fsencode(os.readlink(path))
-                case stat.S_IFREG if first != path:
-                    entry.target = os.fsencode(first[len(home) :])
                 case stat.S_IFREG:
                     entry.contents = plan.add_file(path, status.st_size)
                 case stat.S_IFCHR | stat.S_IFBLK:
@@ -50,7 +50,7 @@ def restore(home: str, entries: list[HomeEntry], contents: memoryview) -> None:
             with open(path, "wb") as file:
                 file.write(pages.within(contents, entry.contents))
         elif stat.S_ISREG(entry.mode):
-            os.link(top + entry.target, path)
+            os.link(top + entry.target, path, follow_symlinks=False)
         elif stat.S_ISLNK(entry.mode):
             os.symlink(entry.target, path)
         elif stat.S_ISDIR(entry.mode):
@@ -59,5 +59,5 @@ def restore(home: str, entries: list[HomeEntry], contents: memoryview) -> None:
             os.mkfifo(path)
     for entry in reversed(entries):
         os.utime(top + entry.path, ns=(entry.modified_ns, entry.modified_ns), follow_symlinks=False)
-        if not stat.S_ISLNK(entry.mode):
+        if not entry.target:
             os.chmod(top + entry.path, stat.S_IMODE(entry.mode))
