@@ -60,6 +60,22 @@ call in a step would empty the log of `once(open, "log", "w")` each time, and re
 a call only while fingerprints of the function, of what it can see, and of its value stay the same. `shared` is for large tables. With 8 blocks and 64 MiB, the prototype's images fell
 from 526 to 15 MiB, and its start from 5.7-8.4 to 1.0-2.1 s.
 
+## The greenlet runtime's whole jobs
+
+`python -m tests.rank.corpus tests/rank/whole_jobs.py` moves and rolls back 79 jobs, and compares each with a plain run. We ran them all, in five parts. The rest of the corpus is not counted here.
+
+| jobs | right | differs |
+| --- | --- | --- |
+| Habits of ported solvers | 31 | 1 |
+| Jobs with variables, including nine that 0.5.0 refuses to move | 42 | 0 |
+| The examples, and a job that makes every call | 5 | 0 |
+
+The one is `EmitByClock`, which emits once a second, so the command still fails on it. The runtime is not at fault. After 17 moves and 6 rollbacks its states and result were right,
+and slowing it with no move took its outputs from 1 to 4. The judge calls a job not repeatable only if two plain runs differ, and those are equally quick.
+
+Earlier runs, which were cut short, had shown three failures without their names. The other two did not come back, and their cause is not known. A guess is the tests' limit of 300 s:
+on four cores a ported solver took 101-147 s with six at once, against 24-52 s with two.
+
 ## What went wrong
 
 - Deadlocks were at first never named. One gap of 10 us between polls ended a wait in the message library, so a blocked rank began about 300 waits a second. mpi4py's `recv` probes, and did not count as a wait at all. Both were mended there.
