@@ -27,7 +27,7 @@ with a checkpoint, move or rollback about every 0.1 s. Status, output and files 
 | Steering round two known issues, everything; cut short for time | 15 | 2 | 530 | 436 | 328 |
 | After the last fix, with both of those wrong runs again | 8 | 0 | 276 | 240 | 165 |
 
-Finds were still coming in the last stage but one, with seeds under 20. Some 55 later runs, from seed 100, gave one more. More are likely.
+Finds were still coming in the last stage but one, with seeds under 20. Another 76 runs, from seed 100, gave two more, of which one is open. More are likely.
 
 ## What was fixed
 

@@ -15,4 +15,8 @@ Four have been narrowed since. This is what is left.
 
 A deleted file that ranks on two hosts both hold open is not detected either, so each gets a copy at a move. That has no test of its own.
 
+**A file elsewhere was lost once, and the cause is not known.** In `python -m tests.drawn 138 139 --modes namespaces`, rank 1 renames the folder `d` over the
+empty folder `c` at step 288. In a run with 21 moves and 12 rollbacks, `c/a` was then missing, and the job ran on. There is no test yet. One lead is that a
+folder's rename checks only the names that are in it, so a stale file that is missing stops nothing.
+
 **Test.** `tests/known_issues/test_kernel_state.py`. `python -m tests.drawn 0 20 --known` does not steer round the first two.
