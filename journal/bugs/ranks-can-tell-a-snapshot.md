@@ -15,8 +15,13 @@ Four have been narrowed since. This is what is left.
 
 A deleted file that ranks on two hosts both hold open is not detected either, so each gets a copy at a move. That has no test of its own.
 
-**A file elsewhere was lost once, and the cause is not known.** In `python -m tests.drawn 138 139 --modes namespaces`, rank 1 renames the folder `d` over the
-empty folder `c` at step 288. In a run with 21 moves and 12 rollbacks, `c/a` was then missing, and the job ran on. There is no test yet. One lead is that a
-folder's rename checks only the names that are in it, so a stale file that is missing stops nothing.
+**A file elsewhere was lost once, and the cause is not proved.** In `python -m tests.drawn 138 139 --modes namespaces`, rank 1 renames the folder `d` over the
+empty folder `c` at step 288. In a run with 21 moves and 12 rollbacks, `c/a` was then missing, and the job ran on. Two reruns were right. Reading found two ways
+to that very loss. Tests in `tests/directory/test_elsewhere.py` showed both, and both are fixed:
+
+- An undo followed a link that had taken a folder's place. So it deleted, or wrote, a file of another name. Such a path now counts as absent.
+- A folder's rename checked only the names that were in it, so a stale file that was missing stopped nothing. It now stops the job by name.
+
+The README keeps the case until a long sweep of seeds has shown that there is no third way.
 
 **Test.** `tests/known_issues/test_kernel_state.py`. `python -m tests.drawn 0 20 --known` does not steer round the first two.

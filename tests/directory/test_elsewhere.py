@@ -172,3 +172,35 @@ def test_a_file_that_could_not_be_made_does_not_stop_a_checkpoint(tmp_path, home
         job.ranks[0].write(home / "loop/cache", b"")
     job.save()
     assert job.kept
+
+
+def test_an_undo_does_not_reach_another_file_through_a_link_that_has_taken_a_folders_place(tmp_path, home):
+    job, saved = Job(tmp_path), contents(home)
+    job.save()
+    job.ranks[0].rename(home / "folder", home / "aside")
+    job.ranks[0].rename(home / "aside", home / "folder")
+    job.ranks[0].symlink("folder", home / "aside")
+    job.restart()
+    assert contents(home) == saved
+    assert [worker.stale_files() for worker in job.workers] == [[], []]
+
+
+def test_an_undo_writes_nothing_through_such_a_link(tmp_path, home):
+    (home / "other").mkdir()
+    job, saved = Job(tmp_path), contents(home)
+    job.save()
+    job.ranks[0].remove(home / "folder/inner")
+    job.ranks[0].rmdir(home / "folder")
+    job.ranks[0].symlink("other", home / "folder")
+    job.restart()
+    assert contents(home) == saved
+
+
+def test_a_folder_that_lacks_a_file_cannot_be_renamed_or_removed(tmp_path, home):
+    job = Job(tmp_path)
+    job.ranks[1].write(path := home / "folder/inner", b"first")
+    job.move(1, meanwhile=path.unlink)
+    with pytest.raises(CannotKeepFiles, match="inner"):
+        job.ranks[1].rename(home / "folder", home / "renamed")
+    with pytest.raises(CannotKeepFiles, match="inner"):
+        job.ranks[1].rmdir(home / "folder")

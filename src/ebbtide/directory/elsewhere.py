@@ -60,6 +60,8 @@ class Carried(Struct, frozen=True):
 
 
 def state_of(path: bytes) -> Entry:
+    if _is_below_a_link(path):
+        return Entry(path)
     try:
         found = os.lstat(path)
         if stat.S_ISREG(found.st_mode):
@@ -67,6 +69,11 @@ def state_of(path: bytes) -> Entry:
         return Entry(path, found.st_mode, target=os.readlink(path) if stat.S_ISLNK(found.st_mode) else b"")
     except OSError:
         return Entry(path)
+
+
+def _is_below_a_link(path: bytes) -> bool:
+    """Paths are recorded with their links resolved, so such a path now leads to another name's file."""
+    return os.path.realpath(folder := os.path.dirname(path)) != folder
 
 
 def _digest(state: Entry) -> bytes:
@@ -110,6 +117,8 @@ class _Record:
         was, state = self.was(), state_of(self.path)
         if was == state and not any(self.folder.glob("piece.*")):
             return False
+        if _is_below_a_link(self.path):
+            raise NotADirectoryError(self.path)
         (self.folder / "by.undo").write_bytes(_BUSY)
         self._put_back(was, state)
         return True
@@ -178,7 +187,8 @@ class Elsewhere:
             # A renamed file leaves its new name only once it is back under its old one, so renames are undone together.
             blocked = [] if all(record.may_undo() for record in renamed) else renamed
             returning = [record for record in renamed if not os.path.lexists(record.path)]
-            for record in dict.fromkeys(returning + records):
+            # A folder's place may have been taken by a link, which must go before the folder's contents can return.
+            for record in sorted(dict.fromkeys(returning + records), key=lambda one: _is_below_a_link(one.path)):
                 with suppress(OSError):
                     if record not in blocked and record.may_undo():
                         self._spent[record.path].append(record)
@@ -288,6 +298,12 @@ class Elsewhere:
                 f"the job needs {os.fsdecode(path)!r}, which lies outside its directory and could not follow a move or "
                 "a rollback. Write it in the working directory, or in TMPDIR"
             )
+
+    def before_folder_goes(self, path: bytes) -> None:
+        """Once the folder is renamed or removed, nothing would show that it had lacked a file."""
+        for name in self.stale:
+            if name.startswith(path + b"/"):
+                self.before_read(name)
 
     def flush(self) -> None:
         while self._unflushed:

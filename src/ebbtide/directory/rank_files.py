@@ -132,6 +132,8 @@ class RankFiles:
             case List(path):
                 for name in (name for name in stale if os.path.dirname(name) == os.fsencode(path)):
                     self.elsewhere.before_read(name)
+            case Rename(path) | Remove(path):
+                self.elsewhere.before_folder_goes(os.fsencode(path))
             case Open(path, flags, restored) if os.fsencode(path) in stale:
                 if flags & os.O_TRUNC and flags & os.O_CREAT and not restored:
                     stale.discard(os.fsencode(path))
