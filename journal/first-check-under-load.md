@@ -1,7 +1,7 @@
 # The first check of ranks as processes, under load
 
 Each part of the new runtime had its own tests. This check asked whether a whole cluster keeps its promises while many clients steer jobs and
-its parts fail. No answer, file, saved log line or exit status was wrong. Four other checks broke.
+its parts fail. No answer, file, saved log line or exit status was wrong. Five other checks broke.
 
 ## Method
 
@@ -29,8 +29,10 @@ output differed, and the difference was not kept. The checker caught all of nine
 | 3957b469 | embedded | 8, 5, 7 | 46 | 107 | the load, which held back jobs for lack of disk |
 | 3957b469 | replicated | 4, 3, 6 | 52 | 102 | the same; the audit |
 | f86a05c1 | embedded | 14, 12, 10 | 46 | 109 | saves |
+| 202b817f | embedded | 10, 9, 7 | 47 | 108 | the live log |
+| 202b817f | replicated | 12, 12, 13 | 51 | 107 | |
 
-Of 283 jobs, 265 ran to their end, through 444 resizes and 157 rollbacks. Clients cancelled and deleted the rest. They made 31,934 calls and 6,242 reads.
+Of the first nine runs' 283 jobs, 265 ran to their end, through 444 resizes and 157 rollbacks. Clients cancelled and deleted the rest. They made 31,934 calls and 6,242 reads.
 
 ## What broke
 
@@ -38,15 +40,16 @@ Of 283 jobs, 265 ran to their end, through 444 resizes and 157 rollbacks. Client
    2.5 s. In one run their longest gap was 38 s, against 8 s for the other kinds. The likely cause is the budget of 0.5% of a core, which may stretch the
    interval 30 times. The manual allows that, but a crash loses that much more work. The check's bound was left as it was.
 2. **A repeated `cancel` got another answer.** A `resume` had overtaken it, so it was first answered with `running`. The job later ended and was deleted,
-   and the repeat got `failed`. `Keys.answer_cancellations` rewrote the kept answer at that later end.
+   and the repeat got `failed`. `Keys.answer_cancellations` rewrote the kept answer at that later end. That is fixed, and did not recur.
 3. **One restarted Garage node slowed the store.** It took 111 s to catch up. Meanwhile `storage` missed a timeout of 4 s fifteen times in a row, and
    another node logged failed quorums. The host's load average was about 120, so overload is likely, but not proved.
 4. **The audit blamed a drought for a wait of 40 s.** The job had done its last iteration. It waited some 16 s for its first checkpoint to be stored.
    Then the store was cut off and its machines were killed, and changes of leader put off the rollback for 20 s. So the wait was real, and the verdict false.
    The audit counts the time after a last iteration unless a final checkpoint was offered. It also excuses only an injector's faults, and not those
    in the cloud's own history.
+5. **A running program's log had a marked gap** in [its unsaved part](bugs/live-log-has-gaps.md).
 
-The last find shows a cost too: on Garage, a short job can end its iterations before its first images are stored. That job had already begun again from
+The fourth find shows a cost too: on Garage, a short job can end its iterations before its first images are stored. That job had already begun again from
 `setup` three times.
 
 ## Wrong guesses
