@@ -11,7 +11,7 @@ VARIABLE = "EBBTIDE_RUNTIME"
 
 
 def runtime() -> RuntimeName:
-    name = os.environ.get(VARIABLE) or "greenlets"
+    name = os.environ.get(VARIABLE) or "processes"
     if name not in get_args(RuntimeName):
         raise ValueError(f"{VARIABLE} must be {' or '.join(get_args(RuntimeName))}, not {name!r}")
     return cast(RuntimeName, name)

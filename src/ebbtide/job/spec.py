@@ -53,7 +53,7 @@ class JobSpec(Struct, frozen=True):
     # Those of `params` that JSON changes: see `job/params.py`. None if the submitter knew only JSON, as 0.4.0 did.
     exact_params: dict[str, bytes] | None = None
     program: Program | None = None
-    runtime: RuntimeName = "greenlets"  # always "processes" for a program
+    runtime: RuntimeName = "processes"  # always "processes" for a program
 
     @property
     def code(self) -> str:
