@@ -11,8 +11,7 @@ from ebbtide.cli import output
 from ebbtide.cli.options import WORKERS, env_option, json_option, params_option
 from ebbtide.cli.output import Bar
 from ebbtide.cli.standard_input import standard_input
-from ebbtide.cli.submit import include_option, running_user_code, runtime_option
-from ebbtide.job import selection
+from ebbtide.cli.submit import include_option, running_user_code
 
 if TYPE_CHECKING:
     from ebbtide.client.submission import JobConfig
@@ -33,7 +32,6 @@ class _Report(Protocol):
 @click.option("-n", "-np", "--ranks", type=WORKERS, help="Check an MPI program, with this many ranks.")
 @params_option
 @include_option
-@runtime_option
 @env_option
 @click.option(
     "--iterations", type=click.IntRange(min=0), help="0 checks to the end. [default: 10,000, or as many as take 20 s]"
@@ -95,11 +93,7 @@ def _check_program(config: "JobConfig", chosen: dict[str, str]) -> _Report:
 
 def _check_job(config: "JobConfig", iterations: int | None) -> _Report:
     from ebbtide.client.submission import as_file, check_params
-
-    if selection.runtime() == "processes":
-        from ebbtide.local.check_job import check as run_check
-    else:
-        from ebbtide.job.check import check as run_check
+    from ebbtide.local.check_job import check as run_check
 
     with running_user_code(), Bar("Checking") as bar:
         return run_check(

@@ -29,7 +29,6 @@ from ebbtide.cli.output import Bar
 from ebbtide.cli.results import remark_on_files, show_short_result
 from ebbtide.cli.status import size
 from ebbtide.client import Client, ClientError
-from ebbtide.job import selection
 from ebbtide.protocol import api
 
 LAST_LOGS_S = 2.0
@@ -37,14 +36,6 @@ RESULT_LINES = 20
 
 include_option = click.option(
     "--include", multiple=True, metavar="PATH", help="Ship this file, folder or pattern from FILE's folder. Repeatable."
-)
-runtime_option = click.option(
-    "--runtime",
-    type=click.Choice(["greenlets", "processes"]),
-    envvar=selection.VARIABLE,
-    expose_value=False,
-    callback=lambda context, _, name: name and context.with_resource(selection.using(name)),
-    help="Whether each block is a greenlet in its worker, or a process of its own. [default: greenlets]",
 )
 _JOB_OPTIONS = [
     click.option("--min-workers", type=WORKERS, help="The smallest size that it may take. [default: 1]"),
@@ -90,7 +81,6 @@ def running_user_code() -> Iterator[None]:
 @click.option("-n", "--workers", type=WORKERS, help="The size that you would run it at without Ebbtide. [default: 8]")
 @job_options
 @include_option
-@runtime_option
 @click.option("--from", "from_job", metavar="JOB", help="Start from this job's saved state, and keep its parameters.")
 @click.option(
     "--keep-iterating/--result-only",
@@ -142,8 +132,7 @@ def submit(
             else "iterates on"
         )
         output.remark(f"It starts from iteration {job.origin.iteration} of {job.from_job}, and {follows}.")
-        if job.spec.runtime == "processes":
-            output.remark("It takes that job's states and files, and nothing else.")
+        output.remark("It takes that job's states and files, and nothing else.")
     if wait:
         finish(client, job, as_json=as_json, show_result=not parsable)
     elif as_json:

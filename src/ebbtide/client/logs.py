@@ -61,7 +61,7 @@ class LogReader:
         return parse(self._transport.request("GET", path, None, None, wait_s), api.Logs)
 
     def _stored(self, checkpoint: str, with_unsaved: bool) -> Iterator[api.LogLine]:
-        if self._job.spec.runtime != "processes" or (checkpoint == self._checkpoint and not with_unsaved):
+        if checkpoint == self._checkpoint and not with_unsaved:
             return
         waits = self._saved_only or (self._follow and with_unsaved)
         transport = self._transport if waits else self._transport.with_patience(STORE_PATIENCE_S)

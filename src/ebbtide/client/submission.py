@@ -16,7 +16,7 @@ from ebbtide.base.tomlfile import ConfigError, check_finite, from_table, read_to
 from ebbtide.client.program import plan_program
 from ebbtide.client.transport import plain_value
 from ebbtide.client.upload import with_files
-from ebbtide.job import packages, selection
+from ebbtide.job import packages
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.environment import submitted
 from ebbtide.job.loading import first_build
@@ -118,34 +118,28 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
         return structs.replace(_prepare_program(config, config.command, variables), environment=environment)
     if config.keep_iterating is not None and config.from_job is None:
         raise ConfigError("--keep-iterating and --result-only (`keep_iterating`) need --from (`from_job`)")
+    if config.variables == "saved":
+        raise ConfigError("--variables saved is impossible, since --from gives new processes only states and files")
     params = (saved_params or {}) | check_params(config.params)
     chosen, built = first_build.build(
         as_file(config.target), config.include, params, params.keys() - config.params.keys(), given
     )
     entry, blocks = chosen.entry, built.blocks
+    if blocks > MAX_RANKS:
+        raise ConfigError(f"the job has {blocks} blocks, but each is a process, and a job may have {MAX_RANKS}")
     shown, exact = pack({key: params[key] for key in built.params})
     spec = _spec(config, entry.rpartition(":")[2].lower(), blocks)
     spec = structs.replace(spec, entry=entry, params=shown, exact_params=exact, variables=config.variables)
-    if selection.runtime() == "processes":
-        spec = _as_processes(spec)
     environment = structs.replace(environment, packages=packages.providing(outside_imports(chosen, built.seen)))
     submission = api.Submission(spec, b"", config.from_job, config.keep_iterating, environment=environment)
     return with_files(submission, chosen, built.inputs)
-
-
-def _as_processes(spec: JobSpec) -> JobSpec:
-    if spec.blocks > MAX_RANKS:
-        raise ConfigError(f"the job has {spec.blocks} blocks, but each is a process, and a job may have {MAX_RANKS}")
-    if spec.variables == "saved":
-        raise ConfigError("--variables saved is impossible, since --from gives new processes only states and files")
-    return structs.replace(spec, runtime="processes")
 
 
 def _prepare_program(config: JobConfig, command: list[str], variables: dict[str, str]) -> api.Submission:
     if not config.workers or config.workers > MAX_RANKS:
         raise ConfigError(f"a program needs `workers` (-n), its number of ranks, from 1 to {MAX_RANKS}")
     program, files = plan_program(command, config.directory or ".", config.include, config.stdin, variables)
-    spec = structs.replace(_spec(config, Path(command[0]).name, config.workers), program=program, runtime="processes")
+    spec = structs.replace(_spec(config, Path(command[0]).name, config.workers), program=program)
     return with_files(api.Submission(spec, b""), files, ())
 
 

@@ -50,7 +50,7 @@ def _compare_runs(
     program: Program, code: str, ranks: int, environment: dict[str, str], on_progress: Callable[[str], None]
 ) -> Report:
     workers = min(ranks, max(len(os.sched_getaffinity(0)), HOSTS))
-    spec = JobSpec("check", "", {}, ranks, Limits(workers, 1, workers), "fixed", program=program, runtime="processes")
+    spec = JobSpec("check", "", {}, ranks, Limits(workers, 1, workers), "fixed", program=program)
 
     def run(doing: str, disturbance: Disturbance | None = None) -> tuple[Summary, _Facts]:
         on_progress(doing)

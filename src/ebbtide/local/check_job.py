@@ -224,7 +224,7 @@ def check(
     workers = min(built.blocks, max(len(os.sched_getaffinity(0)), HOSTS))
     shown, exact = pack(params or {})
     limits = Limits(workers, 1, workers)
-    spec = JobSpec("check", chosen.entry, shown, built.blocks, limits, "fixed", exact_params=exact, runtime="processes")
+    spec = JobSpec("check", chosen.entry, shown, built.blocks, limits, "fixed", exact_params=exact)
     with tempfile.TemporaryDirectory(prefix="ebbtide-check-") as scratch, tempfile.TemporaryFile() as archive:
         shipping.write(chosen, archive)
         shipping.unpack(archive, shipped := Path(scratch, "shipped"))

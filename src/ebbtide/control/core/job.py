@@ -610,7 +610,7 @@ class Job:
             return
         what, record.replays = loss.what[:_REF_CHARS], record.replays + 1
         # Processes lose nothing in a move. They start again only over a checkpoint of an earlier release.
-        record.lost_variable = what if self.submitted.spec.runtime == "greenlets" else None
+        record.lost_variable = None
         record.rollbacks += 1
         self._keep_output(loss.iteration, loss.output)
         self._set_checkpoints_aside()

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import msgspec
 
-from ebbtide.job.engine import collectives
+from ebbtide.job import reductions
 from ebbtide.lab.replay.context import ReplayError
 from ebbtide.lab.workload import synthetic
 from ebbtide.lab.workload.format import Job, Workload, WorkloadError, load
@@ -34,7 +34,7 @@ class Answers:
         self._workload = workload
         self._cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "ebbtide", "answers-1")
         # All the code that can rightly change an answer: the job, and the order in which reductions combine.
-        self._code = b"".join(Path(str(module.__file__)).read_bytes() for module in (synthetic, collectives))
+        self._code = b"".join(Path(str(module.__file__)).read_bytes() for module in (synthetic, reductions))
         memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
         largest_bytes = max(1, *(job.blocks * job.block_bytes for job in workload.jobs))
         fitting = int(memory_bytes / 2 / (STATE_COPIES * largest_bytes))

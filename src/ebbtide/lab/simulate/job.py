@@ -16,7 +16,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.autoscale.policy import Policy, Recommendation, Situation
-from ebbtide.job.engine.critical_path import LINK_BYTES_PER_S
 from ebbtide.lab.simulate.cores import HEADER, WORKER
 from ebbtide.lab.workload.costs import Costs
 from ebbtide.lab.workload.format import Job
@@ -28,6 +27,7 @@ from ebbtide.runtime.coordinator.checkpointer import COPY_SHARE
 
 LEAD_S = 2.0  # of iterations are scheduled beyond the one under way, so that `Cores` never waits for the next
 SLOT_MEMORY_BYTES = 2 << 30
+LINK_BYTES_PER_S = 10e9 / 8
 
 
 @dataclass(frozen=True)
