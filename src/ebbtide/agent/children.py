@@ -23,7 +23,6 @@ from ebbtide.job.process import crashes, supervisor
 from ebbtide.job.process.position import Position
 from ebbtide.job.process.supervisor import End, Ended, Stopped
 from ebbtide.protocol.control import HEARTBEAT_S, Blame, TaskOrder
-from ebbtide.runtime.worker.workdir import CODE_FOLDER
 
 _READ_BYTES = 1 << 20  # the most that a pipe can hold
 # The kernel counts a kill for memory at once, but the process is reported only when its gigabytes have been freed.
@@ -144,7 +143,7 @@ class Children:
             self._fork(number, base, Fork(), file.fileno())
 
     def start_task(self, number: int, template: int, order: TaskOrder, folder: str) -> None:
-        record = crashes.CrashRecord(re.escape(f"{folder}/{CODE_FOLDER}"))
+        record = crashes.CrashRecord(re.escape(folder))
         self._fork(number, template, Fork(order, folder), record.file)
         self._children[number].record = record
 

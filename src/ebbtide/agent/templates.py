@@ -1,13 +1,10 @@
 """What the agent's child processes run: the base forks a template for each job, and a template forks the job's tasks.
 
 A process that forks has one thread and no event loop. It holds no socket but its own channel, and no credentials but
-those of its own job. Above all it has run none of a job's code: each worker imports and builds the job for itself, so
-that no two workers share a file position or a random stream, and none inherits a thread pool without its threads.
-A worker whose ranks are processes loads none of the job's code, and starts its ranks as fresh programs.
+those of its own job. None of these processes loads any of the job's code, which only ranks run.
 """
 
 import contextlib
-import dataclasses
 import gc
 import importlib
 import os
@@ -46,17 +43,12 @@ from ebbtide.agent.logs import MACHINE_BYTES
 from ebbtide.base import history, linux
 from ebbtide.cloud.simulated import slowdown
 from ebbtide.job.api import JobError
-from ebbtide.job.environment import rank_environment
-from ebbtide.job.loading import shipping
 from ebbtide.job.printed import Printout
 from ebbtide.job.process import crashes, supervisor
-from ebbtide.job.ranks.rank import Ranks
 from ebbtide.protocol.control import HEARTBEAT_S
-from ebbtide.runtime import loading, store_settings
+from ebbtide.runtime import store_settings
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.store_io import store_waits
-from ebbtide.runtime.worker.inherited_files import Descent
-from ebbtide.runtime.worker.workdir import CODE_FOLDER, WorkingDirectory
 from ebbtide.store.blobs import DirectorySpec
 from ebbtide.transport import identity, sockets
 from ebbtide.transport.network import Network
@@ -136,42 +128,38 @@ def _run_task(
 
     def check_folders(has_failed: bool) -> None:
         if order.role == "worker":  # a job that goes on well may have removed its temporary folder itself
-            folder.check(scratch, *([Path(environment["TMPDIR"])] if has_failed else []))
+            folder.check(scratch, *([Path(temporary)] if has_failed else []))
 
     store_waits.on_call = store_called
     linux.name_process(f"ebb-{order.role}")
     with contextlib.suppress(OSError):  # a container may forbid it
         Path("/proc/self/oom_score_adj").write_text(str(OOM_SCORE))
-    shipped, scratch, environment = Path(settings.folder), Path(request.folder), dict(os.environ)
-    builds_job = order.role == "worker" and settings.launch.spec.runtime == "greenlets" and not failure
+    scratch, temporary = Path(request.folder), os.environ["TMPDIR"]
     if not failure:
         folder.check()  # a task that ends before its announcement has the agent make a new template
-    if builds_job:  # before the announcement, so that a full disk counts against the machine and not the job
-        shipping.copy_for_one_process(shipped, scratch / CODE_FOLDER)
-    launch = settings.launch
-    if builds_job and launch.environment is not None:
-        of_ranks = rank_environment(launch.environment)
-        os.environ.clear()
-        os.environ.update(of_ranks)
-        time.tzset()
-    workdir = WorkingDirectory(scratch, launch.spec.entry, Descent.of(launch))
-    tell(channel, Announce(os.getpid(), supervisor_pid, [request.folder, environment["TMPDIR"]]))
-    began = time.monotonic()
-    ranks: Ranks | str | None = failure or None
-    if builds_job:
-        workdir.watch(shipped)
-        try:
-            ranks = loading.build_job(settings.launch, network, scratch / CODE_FOLDER)
-        except JobError as error:
-            ranks = str(error)
-    load_s = time.monotonic() - began
+    tell(channel, Announce(os.getpid(), supervisor_pid, [request.folder, temporary]))
     listener = sockets.listen(settings.host)
     tell(channel, Listening(listener.getsockname()[1]))
-    known = (order, settings.launch, settings.machine, network, listener, settings.controllers, settings.cores)
     factor = slowdown.watch()
-    context = TaskContext(*known, ranks, serving, scratch, load_s, workdir, coordinated_by, shipped)
-    context = dataclasses.replace(context, check_folders=check_folders)
-    entry(dataclasses.replace(context, slowdown=lambda: factor[0], show=partial(_show, channel)))
+    entry(
+        TaskContext(
+            order=order,
+            launch=settings.launch,
+            machine=settings.machine,
+            network=network,
+            listener=listener,
+            controllers=settings.controllers,
+            cores=settings.cores,
+            serving=serving,
+            code=Path(settings.folder),
+            code_failure=failure,
+            scratch=scratch,
+            coordinated_by=coordinated_by,
+            slowdown=lambda: factor[0],
+            show=partial(_show, channel),
+            check_folders=check_folders,
+        )
+    )
     _exit(0)
 
 

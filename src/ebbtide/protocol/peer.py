@@ -13,7 +13,6 @@ see `runtime/coordinator/holds.py`.
 from msgspec import Struct, field
 
 from ebbtide.autoscale.priority import Priority
-from ebbtide.job.engine.collectives import CollectiveResult, Contribution
 from ebbtide.job.spec import Ending
 from ebbtide.protocol.control import Blame, Change
 from ebbtide.protocol.files import CarriedFile
@@ -393,84 +392,6 @@ class Failed(_Message, frozen=True):
 # Worker to worker.
 
 
-class Large(Struct, frozen=True, array_like=True, gc=False):
-    """Stands for a large message (a rendezvous send). The sender leaves its buffer alone until it has been read."""
-
-    number: int
-    nbytes: int
-    table: bytes  # where the receiver is to read them in the sender's memory; if empty, they follow as fragments
-
-
-class BlockMessages(_Message, frozen=True):
-    """Messages from the sender's blocks to the receiver's blocks."""
-
-    iteration: int
-    epoch: int
-    messages: list[tuple[int, int, bytes | Large, float]]  # key, destination block, payload, ideal time of arrival
-
-
-class Fragment(_Message, frozen=True):
-    """The next bytes of large message `number`."""
-
-    iteration: int
-    number: int
-    pieces: list[memoryview]
-
-
-class BuffersRead(_Message, frozen=True):
-    """These large messages have been read from their sender's memory."""
-
-    iteration: int
-    numbers: list[int]
-
-
-class Contribute(_Message, frozen=True):
-    """One worker's share of a collective, on its way to the worker that merges the shares."""
-
-    iteration: int
-    contribution: Contribution
-
-
-class AllreduceOffer(Struct, array_like=True, frozen=True):
-    """Where to find the table for an allreduce in shared memory. `worker.shared_allreduce` explains the steps."""
-
-    pid: int
-    descriptor: int
-    name: str
-    in_use: bool  # from the next collective on
-
-
-class Resolve(_Message, frozen=True):
-    """A collective's result, on its way back."""
-
-    iteration: int
-    result: CollectiveResult
-    table: AllreduceOffer | None = None
-
-
-class OfferRing(_Message, frozen=True):
-    """Offers a queue in shared memory for the sender's further traffic. `worker.shared_memory` explains the steps."""
-
-    pid: int
-    descriptor: int
-    name: str
-    address: int  # of a byte in the sender's memory, for the receiver to try reading
-
-
-class AcceptRing(_Message, frozen=True):
-    """Answers `OfferRing`. It also says whether the receiver can read the sender's memory directly."""
-
-    reads_memory: bool
-
-
-class UseRing(_Message, frozen=True):
-    """The sender's further traffic is in the ring."""
-
-
-class Wake(_Message, frozen=True):
-    """There is a message in the ring, for a reader that has said it would sleep."""
-
-
 class Slice(_Message, frozen=True):
     """The next bytes of an encoded message that is too long to send whole."""
 
@@ -505,23 +426,10 @@ class Move(_Message, frozen=True):
     unused_libraries: tuple[str, ...] = ()  # by the sender, which may leave before the next checkpoint
 
 
-class WarmUp(_Message, frozen=True):
-    """Heads a payload: a recorded step, for a new worker to replay before it joins. It answers with `Warmed`."""
-
-    handoff_id: int
-    slow_s: float  # what the first calls cost the sender
-
-
-class Warmed(_Message, frozen=True):
-    """The new worker has replayed the step that `WarmUp` brought."""
-
-    handoff_id: int
-
-
 class Payload(_Message, frozen=True):
     """A payload with its head. Only a small one travels on a link; the bulk channel carries the others."""
 
-    head: Prefetch | Move | WarmUp
+    head: Prefetch | Move
     body: memoryview
 
 
@@ -564,7 +472,6 @@ class Succeed(_Message, frozen=True):
 PeerMessage = (
     Prepare
     | Go
-    | Resolve
     | Proceed
     | EndRound
     | OpenPlacement
@@ -591,7 +498,6 @@ PeerMessage = (
     | FileUses
     | Crashed
     | Delayed
-    | Contribute
     | Done
     | Blocked
     | Listening
@@ -603,17 +509,9 @@ PeerMessage = (
     | Lost
     | Damaged
     | Failed
-    | BlockMessages
-    | Fragment
-    | BuffersRead
-    | OfferRing
-    | AcceptRing
-    | UseRing
-    | Wake
     | Slice
     | Payload
     | Lacking
-    | Warmed
     | Acknowledge
     | BulkPort
     | Succeed

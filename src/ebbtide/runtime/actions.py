@@ -3,8 +3,7 @@
 A shell carries actions out in order. In particular a `Note` is written before any later `Send` leaves.
 """
 
-from collections import deque
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 from ebbtide.directory.job_directory import Boundary
@@ -12,12 +11,9 @@ from ebbtide.job.printed import Printout
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.launcher.interface import Order, RankCopy
 from ebbtide.protocol.control import JobReport
-from ebbtide.protocol.files import CarriedFile
-from ebbtide.protocol.peer import Fragment, Go, Move, PeerMessage, Place, Prefetch, SaveOrder, WarmUp
-from ebbtide.runtime.worker.file_copies import FileCopy
+from ebbtide.protocol.peer import Go, Move, PeerMessage, Place, Prefetch, SaveOrder
 from ebbtide.store.blobs import Buffer
-from ebbtide.store.checkpoint import Draft, Extent, Kind, Manifest, Piece
-from ebbtide.store.files import StoredFile
+from ebbtide.store.checkpoint import Draft, Manifest, Piece
 
 
 @dataclass(slots=True)
@@ -26,17 +22,6 @@ class Send:
 
     tasks: Sequence[int]
     message: PeerMessage
-
-
-@dataclass(slots=True)
-class Stream:
-    """Send these fragments in order, as fast as the link takes them. Encode each before asking for the next.
-
-    Exhausting the iterator lets the sending block go on.
-    """
-
-    task: int
-    fragments: Iterator[Fragment]
 
 
 @dataclass(slots=True)
@@ -60,50 +45,8 @@ class SendPayload:
     """Send a block's data, in no order with other messages. The parts stay unchanged until it is acknowledged."""
 
     task: int
-    head: Prefetch | Move | WarmUp
+    head: Prefetch | Move
     parts: Sequence[Buffer]
-    bulk: bool  # use the bulk channel, which keeps sending while user code computes
-    staged: Sequence[str] = ()  # with `bulk`: files in the worker's own folder, which go ahead to the receiver's
-
-
-@dataclass(slots=True)
-class Copy:
-    """Serialise these values for a checkpoint, in order. Each stays unchanged until `on_copied` is called for it."""
-
-    originals: deque[tuple[Kind, int, object]]  # kind, block, value
-    bulk: bool  # in a thread, while the blocks that are already copied compute
-    cpu_s: float = 0.0  # the CPU time that saving the variables has taken already
-
-
-@dataclass(slots=True)
-class Store:
-    """Upload a worker's part of a checkpoint. Answered by `on_stored`, after any number of `on_store_delayed`."""
-
-    iteration: int
-    pieces: list[Piece]
-
-
-@dataclass(slots=True)
-class StoreFiles:
-    """Upload a copy of the job's files. Answered by calling `then`, after any number of `on_store_delayed`."""
-
-    iteration: int
-    copy: FileCopy
-    then: Callable[[list[StoredFile], float], None]  # takes the entries, and the seconds that storing them took
-
-
-@dataclass(slots=True)
-class FetchFiles:
-    """Read files from a checkpoint. Answered by `on_files_fetched` or `on_damaged`."""
-
-    files: list[CarriedFile]
-
-
-@dataclass(slots=True)
-class Fetch:
-    """Read blocks from a checkpoint. Answered by `on_fetched` for each piece, states last, or by `on_damaged`."""
-
-    extents: list[Extent]
 
 
 @dataclass(slots=True)
@@ -209,9 +152,8 @@ class Sweep:
     held: Sequence[CheckpointRef] = ()  # spare these
 
 
-WorkerAction = Send | Stream | Connect | Note | SendPayload | Copy | Store | StoreFiles | Fetch | FetchFiles
 CoordinatorAction = (
     Send | Connect | Note | SendReport | FetchManifest | Commit | WriteMarker | DiscardRolledBack | Sweep
 )
 RankWorkerAction = Send | Connect | Note | SendPayload | OrderRanks | StorePart | StoreUnsaved | Show | FetchRanks
-Action = WorkerAction | RankWorkerAction | CoordinatorAction
+Action = RankWorkerAction | CoordinatorAction

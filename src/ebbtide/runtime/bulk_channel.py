@@ -7,15 +7,14 @@ from functools import partial
 
 import msgspec
 
-from ebbtide.protocol.peer import BulkPort, Move, Payload, PeerMessage, Prefetch, WarmUp
+from ebbtide.protocol.peer import BulkPort, Move, Payload, PeerMessage, Prefetch
 from ebbtide.runtime.actions import SendPayload
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.mesh import PATIENCE_S, Mesh, target_name
-from ebbtide.runtime.worker import carried_files
 from ebbtide.transport.bulk import BulkListener, BulkSender
 from ebbtide.transport.sockets import join_address, split_address
 
-_decode_head = msgspec.msgpack.Decoder(tuple[int, Prefetch | Move | WarmUp | str]).decode  # a text names a staged file
+_decode_head = msgspec.msgpack.Decoder(tuple[int, Prefetch | Move]).decode
 
 
 class BulkChannel:
@@ -34,15 +33,8 @@ class BulkChannel:
         self._senders: dict[int, BulkSender] = {}
         self._waiting: defaultdict[int, list[SendPayload]] = defaultdict(list)
 
-    @property
-    def awaits_port(self) -> bool:
-        return bool(self._waiting)
-
     def send(self, payload: SendPayload) -> None:
         if sender := self._senders.get(payload.task):
-            if payload.staged:
-                pieces = carried_files.drain(self._context.scratch, payload.staged)
-                sender.send_each((self._header(name), piece) for name, piece in pieces)
             sender.send(self._header(payload.head), payload.parts)
             return
         if payload.task not in self._waiting:
@@ -83,13 +75,6 @@ class BulkChannel:
 
     def _arrived(self, header: bytes, body: memoryview) -> None:
         sender, head = _decode_head(header)
-        if isinstance(head, str):
-            try:
-                carried_files.add_piece(self._context.scratch, head, body)
-            except OSError as error:
-                self._loop.call_soon_threadsafe(self._on_lost, sender, f"receiving a block's files failed: {error}")
-                raise
-            return
         payload: list[PeerMessage] = [Payload(head, body)]
         self._loop.call_soon_threadsafe(self._on_messages, sender, payload)
 

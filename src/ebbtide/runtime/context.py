@@ -6,10 +6,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from ebbtide.job.printed import Printout
-from ebbtide.job.ranks.rank import Ranks
 from ebbtide.launcher.cores.table import Cores
 from ebbtide.protocol.control import LaunchSpec, TaskOrder
-from ebbtide.runtime.worker.workdir import WorkingDirectory
 from ebbtide.transport.network import Network
 
 
@@ -24,14 +22,12 @@ class TaskContext:
     listener: socket.socket  # bound and listening
     controllers: list[str]
     cores: Cores
-    ranks: Ranks | str | None  # builds blocks that are greenlets; a string says why the job would not load
     serving: Callable[[], None]  # renews the machine's lease, without blocking: call it while the job makes progress
     scratch: Path = Path()  # a worker's own folder, which is removed when it ends
-    load_s: float = 0.0  # how long the job's import and constructor took in this process
-    workdir: WorkingDirectory | None = None  # only a worker has one
     # Tells the agent the address and number of the worker's coordinator, to ask when the lease runs low.
     coordinated_by: Callable[[str, int], None] = lambda address, task: None
     code: Path = Path()  # the machine's copy of the job's shipped files
+    code_failure: str = ""  # what is wrong with those files, if the job cannot run
     slowdown: Callable[[], float] = lambda: 1.0  # of a simulated machine
     show: Callable[[Printout], None] = lambda printout: None  # passes output to the live log, without blocking
     # Raises if a worker's folders have been removed. It is told whether the job seems to have failed.

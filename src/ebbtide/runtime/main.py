@@ -1,20 +1,17 @@
 """The entry point of a task's process."""
 
 import asyncio
-from functools import partial
 from typing import Any
 
 import uvloop
 
 from ebbtide.base.history import History
-from ebbtide.job.process.position import tracker
 from ebbtide.protocol import peer
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.coordinator.shell import CoordinatorShell
 from ebbtide.runtime.mesh import Mesh
 from ebbtide.runtime.rank_setup import make_ranks
 from ebbtide.runtime.rank_worker.shell import RankWorkerShell
-from ebbtide.runtime.worker.shell import WorkerShell
 
 
 def run(context: TaskContext) -> None:
@@ -26,9 +23,6 @@ def run(context: TaskContext) -> None:
         if not ended.done():
             ended.set_exception(context.get("exception") or RuntimeError(context["message"]))
 
-    # The job's code runs on this loop, but must not see it: `asyncio.run` in a step refuses to start within another.
-    tracker.on_enter = partial(asyncio._set_running_loop, None)
-    tracker.on_leave = partial(asyncio._set_running_loop, loop)
     loop.set_exception_handler(crash)
     loop.run_until_complete(_serve(context, ended))
 
@@ -38,18 +32,16 @@ async def _serve(context: TaskContext, ended: asyncio.Future[None]) -> None:
     history = History(order.role, job=order.job, term=order.term, seat=order.task, machine=context.machine)
     if order.role == "coordinator":
         mesh = CoordinatorShell(context, history).mesh
-    elif isinstance(context.ranks, str):
-        mesh = _refusing(context, context.ranks)
-    elif context.ranks is None:
-        mesh = RankWorkerShell(context, history, make_ranks).mesh
+    elif context.code_failure:
+        mesh = _refusing(context, context.code_failure)
     else:
-        mesh = WorkerShell(context, context.ranks, history).mesh
+        mesh = RankWorkerShell(context, history, make_ranks).mesh
     await mesh.listen()
     await ended
 
 
 def _refusing(context: TaskContext, cause: str) -> Mesh:
-    """Stands in for a worker that could not load the job. It answers each `Prepare` with the cause."""
+    """Stands in for a worker that lacks the job's files. It answers each `Prepare` with the cause."""
 
     def refuse(sender: int, messages: list[peer.PeerMessage]) -> None:
         if any(isinstance(message, peer.Prepare) for message in messages):

@@ -23,7 +23,7 @@ import math
 from msgspec import structs
 
 from ebbtide.directory.sharing import find_clash
-from ebbtide.job.engine.collectives import when
+from ebbtide.job.api import when
 from ebbtide.job.spec import ORIGIN_TERM, CheckpointRef, Ending, JobSpec
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import Broken, Directive, Phase, TaskOrder

@@ -67,8 +67,8 @@ class CoordinatorShell(Shell):
         self.mesh.on_agent, self.mesh.on_notice = self._answer_agent, _timed(self._core.on_notice)
         context.coordinated_by(address_of(context.listener), order.task)
         self._loop.call_later(HEARTBEAT_S, self._tick)
-        if isinstance(context.ranks, str):
-            self._core.fail(_now(), context.ranks)
+        if context.code_failure:
+            self._core.fail(_now(), context.code_failure)
 
     def _tick(self) -> None:
         self._loop.call_later(HEARTBEAT_S, self._tick)

@@ -85,7 +85,7 @@ class Moves:
         match event:
             case ranks.Described(rank, parts) if rank in self._takers:
                 # The description takes the channel that the image will take, which opens that channel in good time.
-                self._out.append(SendPayload(self._takers[rank], peer.Prefetch(self._handoff_id, rank), parts, True))
+                self._out.append(SendPayload(self._takers[rank], peer.Prefetch(self._handoff_id, rank), parts))
             case ranks.Lacks(rank, what) if rank in self._givers:
                 self._out.append(Send([self._givers[rank]], peer.Lacking(self._handoff_id, rank, what)))
             case ranks.Expected(rank) if rank in self._givers:
@@ -94,7 +94,7 @@ class Moves:
             case ranks.Packed(rank, parts):
                 output = self._unsaved.pack(rank)
                 head = peer.Move(self._left_at, rank, len(output))
-                self._out.append(SendPayload(self._leaving[rank], head, [*parts, output], True))
+                self._out.append(SendPayload(self._leaving[rank], head, [*parts, output]))
             case ranks.Dropped(rank):
                 del self._leaving[rank]
                 if not self._leaving:
