@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from ebbtide.runtime.worker.copies import order_copy
 
 import ebbtide
 from ebbtide.job import values
@@ -13,7 +14,6 @@ from ebbtide.protocol.peer import Go
 from ebbtide.runtime.actions import Copy, Send
 from ebbtide.runtime.coordinator import checkpointer
 from ebbtide.runtime.worker import copies
-from ebbtide.runtime.worker.copies import order_copy
 from tests.runtime.stage import Stage
 from tests.sim.tangle import Tangle
 

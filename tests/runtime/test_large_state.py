@@ -6,6 +6,8 @@ from itertools import pairwise
 import msgspec
 import numpy as np
 import pytest
+from ebbtide.runtime.worker.migration import Migration
+from ebbtide.runtime.worker.workdir import Files
 
 from ebbtide.job.engine.core import Engine
 from ebbtide.job.engine.core import Stage as Round
@@ -13,8 +15,6 @@ from ebbtide.protocol.peer import Go
 from ebbtide.runtime.actions import Send
 from ebbtide.runtime.coordinator import waves
 from ebbtide.runtime.coordinator.checkpointer import Checkpointer
-from ebbtide.runtime.worker.migration import Migration
-from ebbtide.runtime.worker.workdir import Files
 from tests.job.rig import job_of
 from tests.runtime.stage import Stage
 from tests.sim.tangle import Tangle

@@ -1,6 +1,6 @@
 """When a worker renews its machine's lease."""
 
-from ebbtide.runtime.lease_renewal import LeaseRenewal
+from ebbtide.runtime.worker.lease_renewal import LeaseRenewal
 
 
 def believed(times, computing_s=0.0):

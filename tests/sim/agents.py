@@ -4,7 +4,7 @@ from ebbtide.agent import machine
 from ebbtide.protocol import peer
 from ebbtide.protocol.agent_settings import Timeouts
 from ebbtide.protocol.control import HEARTBEAT_S, Directive, MachineReport, Orders
-from ebbtide.runtime.lease_renewal import LeaseRenewal
+from ebbtide.runtime.worker.lease_renewal import LeaseRenewal
 from tests.sim.kernel import Process
 from tests.sim.model_ranks import Habits, RankWorkerShell
 from tests.sim.ring import Ring

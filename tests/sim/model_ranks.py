@@ -8,6 +8,8 @@ import pickle
 from collections import defaultdict
 from dataclasses import dataclass, field
 
+from ebbtide.runtime.rank_worker.checkpoints import PartWriter, fetch
+from ebbtide.runtime.rank_worker.core import RankWorker
 from msgspec import structs
 
 from ebbtide.job import values
@@ -15,8 +17,6 @@ from ebbtide.job.output import Emitted
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
 from ebbtide.runtime import actions
-from ebbtide.runtime.rank_worker.checkpoints import PartWriter, fetch
-from ebbtide.runtime.rank_worker.core import RankWorker
 from ebbtide.snapshot.image import PAGE_BYTES, Image
 from ebbtide.store.images import SavedRank, StoredImage
 from tests.sim import ring

@@ -7,10 +7,10 @@ job stuck.
 import types
 
 import msgspec
+from ebbtide.runtime.worker.shared_memory import SharedMemoryTransport
 
 from ebbtide.base import linux
 from ebbtide.protocol import peer
-from ebbtide.runtime.worker.shared_memory import SharedMemoryTransport
 
 
 class WithRings:

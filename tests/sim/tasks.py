@@ -4,6 +4,8 @@ import itertools
 import math
 
 import msgspec
+from ebbtide.runtime.worker.file_copies import FileCopy
+from ebbtide.runtime.worker.workdir import Files
 
 from ebbtide.job.api import JobError
 from ebbtide.protocol import peer
@@ -12,8 +14,6 @@ from ebbtide.runtime import actions
 from ebbtide.runtime.coordinator.core import Coordinator
 from ebbtide.runtime.worker import copies
 from ebbtide.runtime.worker.core import Host, Worker
-from ebbtide.runtime.worker.file_copies import FileCopy
-from ebbtide.runtime.worker.workdir import Files
 from ebbtide.store import markers
 from ebbtide.store.blobs import BlobsError, MissingBlobError, StoreFullError
 from ebbtide.store.checkpoint import CheckpointStore

@@ -155,5 +155,5 @@ class Sweep:
 CoordinatorAction = (
     Send | Connect | Note | SendReport | FetchManifest | Commit | WriteMarker | DiscardRolledBack | Sweep
 )
-RankWorkerAction = Send | Connect | Note | SendPayload | OrderRanks | StorePart | StoreUnsaved | Show | FetchRanks
-Action = RankWorkerAction | CoordinatorAction
+WorkerAction = Send | Connect | Note | SendPayload | OrderRanks | StorePart | StoreUnsaved | Show | FetchRanks
+Action = WorkerAction | CoordinatorAction

@@ -10,8 +10,8 @@ from ebbtide.protocol import peer
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.coordinator.shell import CoordinatorShell
 from ebbtide.runtime.mesh import Mesh
-from ebbtide.runtime.rank_setup import make_ranks
-from ebbtide.runtime.rank_worker.shell import RankWorkerShell
+from ebbtide.runtime.worker.rank_setup import make_ranks
+from ebbtide.runtime.worker.shell import WorkerShell
 
 
 def run(context: TaskContext) -> None:
@@ -35,7 +35,7 @@ async def _serve(context: TaskContext, ended: asyncio.Future[None]) -> None:
     elif context.code_failure:
         mesh = _refusing(context, context.code_failure)
     else:
-        mesh = RankWorkerShell(context, history, make_ranks).mesh
+        mesh = WorkerShell(context, history, make_ranks).mesh
     await mesh.listen()
     await ended
 

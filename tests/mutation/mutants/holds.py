@@ -2,7 +2,7 @@
 
 from tests.mutation.mutant import COORDINATOR, JOB, RANK_SEEDS, RECONFIGURATION, mutant
 
-HOLDS, WORKER, MOVES = "runtime/coordinator/holds.py", "runtime/rank_worker/core.py", "runtime/rank_worker/moves.py"
+HOLDS, WORKER, MOVES = "runtime/coordinator/holds.py", "runtime/worker/core.py", "runtime/worker/moves.py"
 MOVING, SAVING = "tests/rank_worker/test_moves.py::test_", "tests/rank_worker/test_saving.py::test_"
 PROGRAMS = "tests/rank_worker/test_programs.py::test_"
 

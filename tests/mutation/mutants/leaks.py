@@ -94,7 +94,7 @@ MUTANTS = [
         "stale-lease-renewal",
         "What a cut link held keeps no machine on",
         SCENARIOS + "with_no_controller_what_a_cut_link_held_keeps_no_machine_on",
-        ("runtime/lease_renewal.py", "if now >= self._doubted_until:", "if True:"),
+        ("runtime/worker/lease_renewal.py", "if now >= self._doubted_until:", "if True:"),
     ),
     mutant(
         "lively-unvouched",

@@ -10,8 +10,8 @@ from collections.abc import Callable, Mapping
 
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
-from ebbtide.runtime.actions import Connect, Note, OrderRanks, RankWorkerAction, Send, SendPayload
-from ebbtide.runtime.rank_worker.unsaved import UnsavedOutput
+from ebbtide.runtime.actions import Connect, Note, OrderRanks, Send, SendPayload, WorkerAction
+from ebbtide.runtime.worker.unsaved import UnsavedOutput
 
 MoveEvent = ranks.Described | ranks.Expected | ranks.Lacks | ranks.Packed | ranks.Dropped
 
@@ -19,7 +19,7 @@ MoveEvent = ranks.Described | ranks.Expected | ranks.Lacks | ranks.Packed | rank
 class Moves:
     """The ranks that are on their way to or from one worker. One boundary's moves end before the next one's begin."""
 
-    def __init__(self, out: list[RankWorkerAction], clock: Callable[[], float], unsaved: UnsavedOutput) -> None:
+    def __init__(self, out: list[WorkerAction], clock: Callable[[], float], unsaved: UnsavedOutput) -> None:
         self._out, self._clock, self._unsaved = out, clock, unsaved
         self._handoff_id = 0
         self._preparing: tuple[int, peer.Prepare] | None = None  # the coordinator and its order, until it is answered

@@ -8,14 +8,14 @@ from ebbtide.directory.errors import CannotKeepFiles, DirectoryError
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Action, FetchRanks, OrderRanks, SendPayload, Show, StorePart, StoreUnsaved
-from ebbtide.runtime.bulk_channel import BulkChannel
 from ebbtide.runtime.context import TaskContext
-from ebbtide.runtime.lease_renewal import LeaseRenewal
-from ebbtide.runtime.rank_worker.checkpoints import PartWriter, fetch
-from ebbtide.runtime.rank_worker.core import RankWorker
-from ebbtide.runtime.rank_worker.spool import Spool
 from ebbtide.runtime.shell import Shell
 from ebbtide.runtime.store_io import BackgroundStore, store_waits
+from ebbtide.runtime.worker.bulk_channel import BulkChannel
+from ebbtide.runtime.worker.checkpoints import PartWriter, fetch
+from ebbtide.runtime.worker.core import Worker
+from ebbtide.runtime.worker.lease_renewal import LeaseRenewal
+from ebbtide.runtime.worker.spool import Spool
 from ebbtide.store.checkpoint import CheckpointStore
 from ebbtide.store.images import ChangedFileError
 from ebbtide.store.printed import store_unsaved
@@ -23,16 +23,16 @@ from ebbtide.store.printed import store_unsaved
 MakeRanks = Callable[[TaskContext, History, Callable[[ranks.Event], None]], ranks.Ranks]
 
 
-class RankWorkerShell(Shell):
-    """Feeds `RankWorker` its messages and its ranks' events, and carries out its actions."""
+class WorkerShell(Shell):
+    """Feeds `Worker` its messages and its ranks' events, and carries out its actions."""
 
-    _core: RankWorker
+    _core: Worker
 
     def __init__(self, context: TaskContext, history: History, make_ranks: MakeRanks) -> None:
         super().__init__(context, history)
         is_program = context.launch.spec.program is not None
         self._ranks = make_ranks(context, history, self._on_event)
-        self._core = core = RankWorker(context.order, is_program, self._ranks, time.time)
+        self._core = core = Worker(context.order, is_program, self._ranks, time.time)
         self._store_io = BackgroundStore(context, core.on_store_delayed, core.on_damaged, self._act)
         self._writer = PartWriter(context.order.term)
         self._spool = Spool(context.order, self._store_io, self._throttle)

@@ -26,9 +26,9 @@ from ebbtide.job.spec import Ending
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import TaskOrder
-from ebbtide.runtime.actions import FetchRanks, Note, OrderRanks, RankWorkerAction, Send, Show, StorePart, StoreUnsaved
-from ebbtide.runtime.rank_worker.moves import MoveEvent, Moves
-from ebbtide.runtime.rank_worker.unsaved import UnsavedOutput
+from ebbtide.runtime.actions import FetchRanks, Note, OrderRanks, Send, Show, StorePart, StoreUnsaved, WorkerAction
+from ebbtide.runtime.worker.moves import MoveEvent, Moves
+from ebbtide.runtime.worker.unsaved import UnsavedOutput
 from ebbtide.store.checkpoint import Piece
 
 DESCRIBE_EVERY = 8  # rounds between reports of the ranks' partners and sizes
@@ -48,7 +48,7 @@ class State(Enum):
     ENDED = auto()
 
 
-class RankWorker:
+class Worker:
     """Takes its ranks through each round, and has them captured, saved and moved at the boundaries."""
 
     def __init__(self, order: TaskOrder, is_program: bool, readings: ranks.Ranks, clock: Callable[[], float]) -> None:
@@ -58,7 +58,7 @@ class RankWorker:
         self.iteration = peer.SETUP  # under way, or the last one finished
         self.epoch: peer.Epoch | None = None
         self._is_program, self._readings, self._clock = is_program, readings, clock
-        self._out: list[RankWorkerAction] = []
+        self._out: list[WorkerAction] = []
         self._unsaved = UnsavedOutput(order.term, order.task)
         self._moves = Moves(self._out, clock, self._unsaved)
         self._coordinator = -1
@@ -84,10 +84,10 @@ class RankWorker:
         self._crash: peer.Crashed | None = None
         self._part: StorePart | None = None  # of the checkpoint in progress, until the coordinator has it
         self._awaited_copies = 0  # `Copied`, `Concluded` and `AllConcluded`, for that part
-        self._after_keeping: list[RankWorkerAction] | None = None  # what waits while `KeepOutput` is carried out
+        self._after_keeping: list[WorkerAction] | None = None  # what waits while `KeepOutput` is carried out
         self._given_up: int | None = None  # the iteration of the last checkpoint that was given up
 
-    def take_actions(self) -> list[RankWorkerAction]:
+    def take_actions(self) -> list[WorkerAction]:
         actions = self._out[:]
         self._out.clear()
         return actions
