@@ -5,7 +5,6 @@ import sys
 from typing import TYPE_CHECKING, Any
 
 from ebbtide.base.old_names import OldNameFinder
-from ebbtide.job import selection
 from ebbtide.job.api import PROC_NULL, Block, Group, Job, JobError, Request
 
 if TYPE_CHECKING:
@@ -13,13 +12,10 @@ if TYPE_CHECKING:
     from ebbtide.job.graph import Graph
     from ebbtide.job.grid import Grid
     from ebbtide.job.inputs import Input
-    from ebbtide.job.local import run
     from ebbtide.job.outcome import Outcome
-    from ebbtide.job.ranks.inventory import scratch
-    from ebbtide.job.ranks.native import scratch_library
-    from ebbtide.job.ranks.sharing import once
-    from ebbtide.job.sharing import shared
+    from ebbtide.job.sharing import once, scratch, scratch_library, shared
     from ebbtide.job.sweep import Sweep
+    from ebbtide.rank.local import run
 
 __all__ = [
     "PROC_NULL",
@@ -51,17 +47,15 @@ _LAZY = {
     "Input": "job.inputs",
     "Outcome": "job.outcome",
     "Sweep": "job.sweep",
-    "once": "job.ranks.sharing",
-    "run": "job.local",
-    "scratch": "job.ranks.inventory",
-    "scratch_library": "job.ranks.native",
+    "once": "job.sharing",
+    "run": "rank.local",
+    "scratch": "job.sharing",
+    "scratch_library": "job.sharing",
     "shared": "job.sharing",
 }
-_WITH_PROCESSES = dict.fromkeys(["once", "scratch", "scratch_library"], "job.sharing") | {"run": "rank.local"}
 
 
 def __getattr__(name: str) -> Any:
     if name not in _LAZY:
         raise AttributeError(f"module 'ebbtide' has no attribute {name!r}")
-    homes = _LAZY | _WITH_PROCESSES if selection.runtime() == "processes" else _LAZY
-    return getattr(importlib.import_module(f"ebbtide.{homes[name]}"), name)
+    return getattr(importlib.import_module(f"ebbtide.{_LAZY[name]}"), name)

@@ -8,10 +8,6 @@ from types import ModuleType
 
 # A package's entry covers every module inside it.
 MOVED = {
-    # A checkpoint names one of these three if a block kept one of its calls, as in `self.sum = block.allreduce`.
-    "ebbtide.job.calls": "ebbtide.job.engine.collective_calls",
-    "ebbtide.job.fiber": "ebbtide.job.engine.fiber",
-    "ebbtide.job.messages": "ebbtide.job.engine.point_to_point",
     # A replayed job is stored with its own file, which imports these. They come before the entry of their package.
     "ebbtide.job.position": "ebbtide.job.process.position",
     "ebbtide.workload.pacer": "ebbtide.lab.workload.compute",

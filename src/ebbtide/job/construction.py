@@ -4,16 +4,11 @@ import os
 import random
 from collections.abc import Callable
 from functools import wraps
-from importlib import import_module
 from typing import Any
-
-from ebbtide.job import selection
 
 _MOST_TWISTS = 2000  # of 624 words each
 _unseeded = [random.getstate()]
 os.register_at_fork(after_in_child=lambda: _unseeded.append(random.getstate()))
-
-_RECORDERS = {"greenlets": "ebbtide.job.ranks.construction", "processes": "ebbtide.job.copying"}
 
 
 def recorded(constructor: Callable[..., None]) -> Callable[..., None]:
@@ -21,8 +16,9 @@ def recorded(constructor: Callable[..., None]) -> Callable[..., None]:
 
     @wraps(constructor)
     def construct(job: Any, /, *args: Any, **kwargs: Any) -> None:
-        # Imported late, since recording needs NumPy, which `ebbtide` itself does without.
-        import_module(_RECORDERS[selection.runtime()]).construct(constructor, job, args, kwargs)
+        from ebbtide.job import copying  # it imports NumPy, which `ebbtide` itself does without
+
+        copying.construct(constructor, job, args, kwargs)
 
     return construct
 

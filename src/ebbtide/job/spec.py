@@ -14,8 +14,6 @@ ORIGIN_TERM = 0  # a job's own attempts are numbered from 1
 # jobs start one at different values; all that had changed; or none.
 Variables = Literal["changed", "saved", "new"]
 
-RuntimeName = Literal["greenlets", "processes"]  # what each block is
-
 
 class Limits(Struct, frozen=True):
     """The sizes that a job may take, how much later than its fixed-size run it may end, and what it may use up."""
@@ -53,7 +51,6 @@ class JobSpec(Struct, frozen=True):
     # Those of `params` that JSON changes: see `job/params.py`. None if the submitter knew only JSON, as 0.4.0 did.
     exact_params: dict[str, bytes] | None = None
     program: Program | None = None
-    runtime: RuntimeName = "processes"  # always "processes" for a program
 
     @property
     def code(self) -> str:

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 import numpy as np
 from msgspec.structs import replace
 
-from ebbtide.job import copying, selection, sharing, values
+from ebbtide.job import copying, sharing, values
 from ebbtide.job.api import Job, JobError, when
 from ebbtide.job.frozen import freeze, thawed
 from ebbtide.job.inputs import FilesBesideOriginal
@@ -236,7 +236,6 @@ class Rank:
 
 
 def main(descriptor: int) -> None:
-    os.environ[selection.VARIABLE] = "processes"
     # The rank may have been forked. Python then seeds its own generator afresh, but NumPy does not.
     np.random.set_bit_generator(np.random.MT19937())  # type: ignore[attr-defined]
     vars(np.random.bit_generator)["randbits"] = draw_entropy  # so that a state's digest leaves out unused seeds

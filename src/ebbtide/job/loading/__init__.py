@@ -7,7 +7,4 @@ shipping        packs the files into a zip, and unpacks them
 program         imports the job's file and calls its class
 parsing         turns source into a syntax tree
 user_code       tells the user's files from those of installed packages
-small_packages  finds the installed packages that each block imports for itself
-package_state   reads from a package's source whether it keeps state
-import_hooks    adapts a library as soon as a job imports it
 """

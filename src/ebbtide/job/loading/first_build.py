@@ -10,13 +10,10 @@ from typing import Any
 
 from msgspec import Struct
 
-from ebbtide.job import selection
 from ebbtide.job.inputs import InputFile, LocalFiles, use_source
 from ebbtide.job.loading.program import Program, is_within, lies_in
 from ebbtide.job.loading.project import Plan, SeenImports, plan
-from ebbtide.job.mpi_guard import refuse_mpi
 from ebbtide.job.process import fresh
-from ebbtide.job.ranks import exclusive, mpi_memory
 
 
 class BuildReport(Struct, frozen=True):
@@ -52,18 +49,16 @@ def build(
 def _build_here(
     root: Path, entry: str, params: dict[str, Any], optional: set[str], unshipped: list[str], _: fresh.Progress
 ) -> BuildReport:
-    if selection.runtime() == "greenlets":
-        refuse_mpi()
     users_folder = Path.cwd()
     program = Program(root, entry, unshipped).__enter__()
     files = LocalFiles([program.file.parent, users_folder])
     use_source(files)
     path_before, modules_before = set(sys.path), set(sys.modules)
     try:
-        with exclusive.trial():
-            job = program.build(params, optional)
+        job = program.build(params, optional)
     finally:
-        mpi_memory.unlink_shared_memory()
+        # MPICH removes this file only in `MPI_Finalize`, which this process never reaches.
+        Path(f"/dev/shm/mpich_shm_{os.getpid():x}_0").unlink(missing_ok=True)
     # A folder that the job puts on its path is part of its project if it lies nearby, as ../lib does.
     nearby = [folder for folder in (program.import_root.parent, users_folder) if folder.name]
     added = [Path(os.path.abspath(folder)) for folder in sys.path if folder not in path_before]
