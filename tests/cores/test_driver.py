@@ -4,9 +4,9 @@ from contextlib import closing
 from unittest import mock
 
 import pytest
+from ebbtide.job.engine.core import Engine, Stage
 from ebbtide.runtime.worker.driver import Driver
 
-from ebbtide.job.engine.core import Engine, Stage
 from tests.job.rig import job_of
 
 

@@ -4,11 +4,11 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from ebbtide.job.engine.core import HeldBlock
 from ebbtide.runtime.worker.copies import order_copy
 
 import ebbtide
 from ebbtide.job import values
-from ebbtide.job.engine.core import HeldBlock
 from ebbtide.model.performance import PerformanceModel
 from ebbtide.protocol.peer import Go
 from ebbtide.runtime.actions import Copy, Send

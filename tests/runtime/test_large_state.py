@@ -6,11 +6,11 @@ from itertools import pairwise
 import msgspec
 import numpy as np
 import pytest
+from ebbtide.job.engine.core import Engine
+from ebbtide.job.engine.core import Stage as Round
 from ebbtide.runtime.worker.migration import Migration
 from ebbtide.runtime.worker.workdir import Files
 
-from ebbtide.job.engine.core import Engine
-from ebbtide.job.engine.core import Stage as Round
 from ebbtide.protocol.peer import Go
 from ebbtide.runtime.actions import Send
 from ebbtide.runtime.coordinator import waves
