@@ -14,7 +14,6 @@ import sys
 from pathlib import Path
 from typing import NoReturn
 
-import ebbtide
 from ebbtide.base import linux
 from ebbtide.job.api import clipped
 from ebbtide.job.process.position import RECORD_BYTES, Position, tracker
@@ -27,7 +26,7 @@ _READ_BYTES = 1 << 20
 _LINE_BUFFERED = 1  # C's _IOLBF
 _FROM_OUTSIDE = (signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT)
 _FRAME = re.compile(r'^  File "(.*)", line (\S+) in (.*)$', re.MULTILINE)
-_NOT_THE_USERS = (f"{Path(ebbtide.__file__).parent}/", "<frozen ")
+_NOT_THE_USERS = (f"{Path(__file__).parents[2]}/", "<frozen ")
 
 
 def record_in(file: int) -> None:
