@@ -1,5 +1,6 @@
 """Fixtures that start real clusters, with boots shortened to a fraction of a second."""
 
+import compileall
 import glob
 import os
 import shutil
@@ -24,6 +25,11 @@ T = TypeVar("T")
 os.environ["PATH"] = f"{Path(__file__).parent.parent / '.tools' / 'bin'}{os.pathsep}{os.environ['PATH']}"
 # No test may reach a developer's own cluster.
 os.environ.pop("EBBTIDE_CLUSTER", None)
+
+
+def pytest_configure() -> None:
+    """Compiles the source, as an installation does. Ranks write no bytecode, so each would compile it for itself."""
+    compileall.compile_dir(Path(__file__).parent.parent / "src", quiet=2)
 
 
 @pytest.hookimpl(wrapper=True)
