@@ -81,8 +81,7 @@ def link_mpi(folder: Path) -> None:
 
     Other builds may lack the support for libfabric, as Debian's does.
     """
-    files = importlib.metadata.files("mpich") or []
-    [mpi] = (Path(file.locate()).resolve() for file in files if file.name == "libmpi.so.12")
+    mpi = _libmpi()
     folder.mkdir(parents=True, exist_ok=True)
     # The library looks for its own dependencies in `mpich`, beside the name by which it was found.
     for name, target in {"libmpi.so.12": mpi, "libmpich.so.12": mpi, "mpich": mpi.with_name("mpich")}.items():
@@ -94,6 +93,13 @@ def contains_mpi(program: Path) -> bool:
     """Whether a compiled program has an MPI linked in statically."""
     with open(program, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as contents:
         return any(contents.find(name) >= 0 for name in _INSIDE_AN_MPI)
+
+
+@functools.cache
+def _libmpi() -> Path:
+    files = importlib.metadata.files("mpich") or []
+    [mpi] = (Path(file.locate()).resolve() for file in files if file.name == "libmpi.so.12")
+    return mpi
 
 
 @functools.cache

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, NoReturn
 
 import numpy as np
+import numpy.random  # here, so that a template loads it for all its ranks
 from msgspec.structs import replace
 
 from ebbtide.job import copying, sharing, values

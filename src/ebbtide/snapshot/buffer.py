@@ -1,19 +1,17 @@
 """Memory for an image's pages. Finding fresh pages takes the kernel longer than the copy, so it is done ahead."""
 
-import ctypes
-import mmap
 import threading
-from contextlib import suppress
 
-_HUGE_PAGE_BYTES = 2 << 20
-_MADV_HUGEPAGE = 14
+from ebbtide.base.memory import fresh_bytes
+
+_SPARE_BYTES = 1 << 20
 
 
 class Buffer:
     """Holds the pages of one image at a time. The next copy into it overwrites them."""
 
     def __init__(self) -> None:
-        self._memory = memoryview(bytearray())
+        self._memory = fresh_bytes(0)
         self._growing = threading.Lock()
 
     def __len__(self) -> int:
@@ -21,12 +19,8 @@ class Buffer:
 
     def reserve(self, size: int) -> memoryview:
         """The first `size` bytes. If the buffer must grow, it takes some room to spare, and touches every page."""
-        with self._growing:  # a pause can begin while another thread still touches pages, by writing zeros
+        with self._growing:  # a pause can begin while another thread still gets the memory
             if size > len(self._memory):
-                room = (size + size // 16) // _HUGE_PAGE_BYTES * _HUGE_PAGE_BYTES + _HUGE_PAGE_BYTES
-                memory = mmap.mmap(-1, room, mmap.MAP_PRIVATE)
-                with suppress(OSError):  # a kernel may have no huge pages
-                    memory.madvise(_MADV_HUGEPAGE)
-                self._memory = memoryview(memory)
-                ctypes.memset(ctypes.addressof(ctypes.c_char.from_buffer(memory)), 0, room)  # which releases the GIL
+                self._memory = fresh_bytes(0)  # first, so that both sizes are never held at once
+                self._memory = fresh_bytes(size + size // 16 + _SPARE_BYTES)
             return self._memory[:size]

@@ -1,12 +1,24 @@
-"""Tells whether a file outside a rank's folders has the bytes that it had on another host."""
+"""Tells whether a file outside a rank's folders has the bytes that it had on another host.
+
+A machine's workers are forked from one process that has imported this file, so they share one table of hashes.
+"""
 
 import hashlib
+import io
+import mmap
 import os
 import threading
+import time
+
+import xxhash
 
 from ebbtide.snapshot.head import FileVersion, KnownFile
 from ebbtide.snapshot.image import MappedFile
 
+_SLOTS, _DIGEST_BYTES, _SLOT_BYTES = 1 << 16, 32, 48
+_SETTLED_NS = 3 * 10**9  # a file that has changed more recently could change again, and keep its times
+
+_machines_hashes = mmap.mmap(-1, _SLOTS * _SLOT_BYTES)
 _hashes: dict[FileVersion, str] = {}
 _kept_open: dict[FileVersion, int] = {}
 _hashing = threading.Lock()  # a worker's ranks ask for the same files at the same time
@@ -20,8 +32,25 @@ def sha256(path: str, expected: FileVersion) -> str:
     if expected not in _hashes:
         with _hashing, open(_open(path, expected), "rb") as file:
             if expected not in _hashes:
-                _hashes[expected] = hashlib.file_digest(file, "sha256").hexdigest()
+                _hashes[expected] = _digest(file, expected).hex()
     return _hashes[expected]
+
+
+def _digest(file: io.BufferedReader, found: FileVersion) -> bytes:
+    """The table has no lock, which a stopped worker might hold. A checksum shows a slot that is torn or another's."""
+
+    def entry(digest: bytes) -> bytes:
+        return digest + xxhash.xxh3_128_digest(repr(found).encode() + digest)
+
+    at = hash(found) % _SLOTS * _SLOT_BYTES
+    slot = _machines_hashes[at : at + _SLOT_BYTES]
+    if slot == entry(slot[:_DIGEST_BYTES]):
+        return slot[:_DIGEST_BYTES]
+    is_settled = time.time_ns() - found.changed_ns > _SETTLED_NS
+    digest = hashlib.file_digest(file, "sha256").digest()
+    if is_settled and version(os.fstat(file.fileno())) == found:
+        _machines_hashes[at : at + _SLOT_BYTES] = entry(digest)
+    return digest
 
 
 def keep(path: str, expected: FileVersion) -> MappedFile:

@@ -43,7 +43,7 @@ class ImageIndex(Struct, frozen=True):
         return [*self.streams, *(span for _, span in self.files)]
 
     def encode(self) -> bytes:
-        return zlib.compress(msgspec.msgpack.encode(self), 1)
+        return zlib.compress(msgspec.msgpack.encode(self), zlib.Z_NO_COMPRESSION)  # it is mostly hashes
 
 
 def decode_index(data: Buffer) -> ImageIndex:

@@ -24,6 +24,7 @@ import xxhash
 from msgspec import Struct, structs
 from numpy.typing import NDArray
 
+from ebbtide.base.memory import fresh_bytes
 from ebbtide.job import values
 from ebbtide.snapshot.image import PAGE_BYTES, Image, MappedFile
 from ebbtide.store.blobs import Blobs, Buffer, StoreFullError
@@ -270,13 +271,13 @@ class StoredImage:
     def read(self) -> Image:
         """The paths of its files are those of the host that saved it. `copy_file` gives any that this host lacks."""
         index, rows = self._index, self._index.rows
-        pages = np.zeros((len(rows), PAGE_BYTES), np.uint8)
+        flat = fresh_bytes(len(rows) * PAGE_BYTES)
+        pages = np.frombuffer(flat, np.uint8).reshape(-1, PAGE_BYTES)
         reads = [read for number, span in enumerate(index.streams) for read in _reads(span, rows, number)]
         contents = in_background(partial(self._reader.chunks.read, part) for part, _ in reads)
         for (part, targets), data in zip(reads, contents, strict=True):
             stored = np.frombuffer(data, np.uint8).reshape(-1, PAGE_BYTES)
             pages[targets] = stored[rows["page"][targets] - part.offset // PAGE_BYTES]
-        flat = pages.reshape(-1).data
         if index.from_state:
             self._put_back_state(flat)
         return Image(index.head, flat, [file for file, _ in index.files])

@@ -1,0 +1,24 @@
+"""Gets memory that is about to be filled. See journal/fixed-costs.md."""
+
+import ctypes
+import mmap
+from contextlib import suppress
+
+# Huge pages are the quickest to find. But a virtual machine may have lent its free ones to its host, and they then take
+# six times as long as small ones. So they are asked for only where small ones would take too long.
+HUGE_PAGES_FROM_BYTES = 48 << 20
+_OWN_MAPPING_FROM_BYTES = 1 << 20
+_MADV_HUGEPAGE = 14
+
+
+def fresh_bytes(size: int) -> memoryview:
+    """Zeros, for which the kernel has already found every page. Other threads run meanwhile."""
+    if size < _OWN_MAPPING_FROM_BYTES:
+        return memoryview(bytearray(size))
+    if size < HUGE_PAGES_FROM_BYTES:
+        return memoryview(mmap.mmap(-1, size, mmap.MAP_PRIVATE | mmap.MAP_POPULATE))
+    memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+    with suppress(OSError):  # a kernel may have no huge pages
+        memory.madvise(_MADV_HUGEPAGE)
+    ctypes.memset(ctypes.addressof(ctypes.c_char.from_buffer(memory)), 0, size)
+    return memoryview(memory)
