@@ -1,13 +1,21 @@
-"""One job's real workers and coordinators in virtual time, with the test in the controller's place."""
+"""One job's real workers and coordinators, on model ranks in virtual time, with the test in the controller's place."""
 
 import itertools
 
-import ebbtide
-from ebbtide.job.spec import JobSpec, Limits
+from ebbtide.job.spec import Ending, JobSpec, Limits, Program
 from ebbtide.protocol.control import Assignment, Directive, TaskOrder
+from ebbtide.runtime.actions import OrderRanks, Send
 from ebbtide.store.checkpoint import CheckpointStore
 from tests.sim.kernel import Kernel
-from tests.sim.tasks import CoordinatorShell, Ground, WorkerShell, published
+from tests.sim.model_ranks import Habits, WorkerShell
+from tests.sim.ring import Ring, expected_printout, stored_printout
+from tests.sim.tasks import CoordinatorShell, Ground, published
+
+KINDS = "python", "program"
+
+
+def six_ranks(model, workers=3, seed=0, iterations=200, **options):
+    return Stage(Ring(6, iterations, model, step_s=0.1), workers, seed, **options)
 
 
 class Stage:
@@ -16,7 +24,9 @@ class Stage:
         self.kernel = Kernel(seed)
         self.ground = Ground(self.kernel)
         self.checkpoints = CheckpointStore(self.ground.blobs, "j")
-        self.spec = self._spec(workers, stall_s)
+        limits, program = Limits(workers, 1, job.blocks), Program(["ring"]) if job.model == "program" else None
+        self.spec = JobSpec("j", "", {}, job.blocks, limits, "fixed", stall_s=stall_s, program=program)
+        self.habits = Habits()
         self.tasks = {}
         self.saves = []
         self.report = None
@@ -34,6 +44,10 @@ class Stage:
     @property
     def ended(self):
         return bool(self.saved and self.saved.final) or bool(self.report and self.report.failed)
+
+    @property
+    def members(self):
+        return [self.tasks[task] for task in self.report.members]
 
     def resize(self, workers, keep=None, move_coordinator=False):
         """Returns the newcomers."""
@@ -55,15 +69,38 @@ class Stage:
     def notes(self, event):
         return [note for note in self.ground.history if note["e"] == event]
 
+    def before(self, kind, blow, when=lambda task, what: True):
+        """Calls `blow(task)` once, just before a task sends a message of this kind or gives its ranks such an order."""
+        hits = []
+
+        def watch(task, action):
+            what = action.message if type(action) is Send else action.order if type(action) is OrderRanks else action
+            if isinstance(what, kind) and not hits and when(task, what):
+                hits.append(task)
+                blow(task)
+
+        self.ground.watchers.append(watch)
+        return hits
+
+    def notice_losses(self):
+        """As the controller would, from its agents' reports."""
+        assert self.kernel.now < 600, self.report
+        if not any(task.alive for task in self.tasks.values() if task.order.role == "coordinator"):
+            self.begin_term(len(self.assignment.workers))
+
     def finish_right(self):
         assert self.run(), self.report
         assert not self.report.failed, self.report.failed
-        expected = ebbtide.run(self.job)
-        assert self.saved.iteration == expected.iterations
-        assert self.checkpoints.manifest(self.saved).digest == expected.digest
+        expected = self.job.answer()
+        if self.spec.program:
+            assert self.saved.ending == Ending(0)
+        else:
+            assert self.saved.iteration == self.job.iterations
+            assert self.checkpoints.manifest(self.saved).digest == expected.digest
         result, outputs = published(self.checkpoints, self.saved)
         assert result == expected.result
-        assert outputs == [(one.iteration, one.block, one.value) for one in expected.outputs]
+        assert outputs == ([] if self.spec.program else expected.outputs)
+        assert stored_printout(self.checkpoints, self.saved) == expected_printout(expected.outputs)
 
     def begin_term(self, workers):
         for task in self.tasks.values():
@@ -77,16 +114,10 @@ class Stage:
         order = TaskOrder("j", self.term, len(self.tasks), role)
         host = f"host{order.task // 3}"
         if role == "worker":
-            self.tasks[order.task] = self._worker(host, order)
+            self.tasks[order.task] = WorkerShell(self.ground, host, order, self.job, self.habits)
         else:
             self.tasks[order.task] = CoordinatorShell(self.ground, host, order, self.spec, self._post)
         return order.task
-
-    def _spec(self, workers, stall_s):
-        return JobSpec("j", "", {}, self.job.blocks, Limits(workers, 1, self.job.blocks), "fixed", stall_s=stall_s)
-
-    def _worker(self, host, order):
-        return WorkerShell(self.ground, host, order, self.job)
 
     def _assign(self, workers, coordinator):
         hosts = {task: self.tasks[task].host for task in workers}

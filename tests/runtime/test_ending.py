@@ -1,18 +1,8 @@
 """The final states are saved before the result hook runs, and checkpoints go on with no controller."""
 
-import ebbtide
 from ebbtide.store import markers
 from tests.runtime.stage import Stage
-from tests.sim.tangle import Tangle
-
-
-class Typo(Tangle):
-    mended = False
-
-    def result(self, block, state):
-        if not self.mended:
-            raise NameError("name 'stat' is not defined")
-        return super().result(block, state)
+from tests.sim.ring import Ring
 
 
 def stored_iterations(stage):
@@ -20,18 +10,18 @@ def stored_iterations(stage):
 
 
 def test_a_failing_result_hook_costs_no_iteration():
-    stage = Stage(Typo(iterations=7), 3)
+    stage = Stage(Ring(iterations=7), 3)
+    stage.habits.has_typo = lambda shell: shell.order.term == 1
     assert stage.run()
     assert "NameError" in stage.report.failed
     assert (stage.saved.iteration, stage.saved.stopped, stage.saved.final) == (7, True, False)
-    stage.job.mended = True
     stage.begin_term(5)
     stage.finish_right()
     assert {note["term"] for note in stage.notes("computed")} == {1}
 
 
 def test_checkpoints_go_on_unrecorded_in_bounded_space_and_publish_each_output_once():
-    stage = Stage(Tangle(iterations=500), 3)
+    stage = Stage(Ring(iterations=500), 3)
     stage.recording = False
     while len(stage.notes("offer")) < 8:
         stage.run(1)
@@ -44,7 +34,7 @@ def test_checkpoints_go_on_unrecorded_in_bounded_space_and_publish_each_output_o
 
 
 def test_a_coordinator_whose_attempt_is_closed_deletes_nothing_and_stops_saving():
-    stage = Stage(Tangle(iterations=600), 3)
+    stage = Stage(Ring(iterations=600), 3)
     stage.recording = False
     stage.run(until=lambda: len(stage.notes("offer")) == 3)
     stage.run(1)
@@ -59,7 +49,8 @@ def test_a_coordinator_whose_attempt_is_closed_deletes_nothing_and_stops_saving(
 
 
 def test_a_failure_is_reported_only_with_the_newest_checkpoint():
-    stage = Stage(Typo(iterations=200), 3)
+    stage = Stage(Ring(iterations=200), 3)
+    stage.habits.has_typo = lambda shell: True
     stage.recording = False
     assert not stage.run(200)
     assert stage.report.has_newer
@@ -70,10 +61,10 @@ def test_a_failure_is_reported_only_with_the_newest_checkpoint():
 
 def test_each_output_is_stored_with_one_checkpoint_only():
     """Readers skip records from before a batch's iterations, so they would not show output that is stored again."""
-    stage = Stage(Tangle(iterations=200), 2)
+    stage = Stage(Ring(iterations=200), 2)
     stage.finish_right()
     store = stage.checkpoints
     batches = list(store.batches(store.manifest(stage.saved).output_links, -1))
     stored = [(one.iteration, one.block) for batch in batches for part in batch.extents for one in store.records(part)]
     assert len(batches) > 2
-    assert sorted(stored) == [(one.iteration, one.block) for one in ebbtide.run(stage.job).outputs]
+    assert sorted(stored) == [(step, rank) for step, rank, _ in stage.job.answer().outputs]

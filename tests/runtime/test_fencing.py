@@ -22,9 +22,9 @@ def test_a_coordinator_ignores_an_older_controller():
     coordinator.on_directive(0.0, present)
     for leader, serial in ((1, 99), (2, 4)):
         coordinator.on_directive(0.0, structs.replace(present, leader=leader, serial=serial, lost=[1]))
-        assert coordinator.live
+        assert coordinator.attempt.live
     coordinator.on_directive(0.0, structs.replace(present, leader=3, serial=1, lost=[1]))
-    assert coordinator.broken
+    assert coordinator.attempt.broken
 
 
 @on_uvloop

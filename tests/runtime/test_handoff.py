@@ -7,7 +7,7 @@ import pytest
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Commit, Send, SendPayload
 from tests.runtime.stage import Stage
-from tests.sim.tangle import Tangle
+from tests.sim.ring import Ring
 
 
 def sends(action, kind):
@@ -15,7 +15,7 @@ def sends(action, kind):
 
 
 def test_a_job_of_fixed_size_gives_the_reference_answer():
-    stage = Stage(Tangle(), 4)
+    stage = Stage(Ring(), 4)
     stage.finish_right()
     assert len(stage.saves) > 1
 
@@ -23,7 +23,7 @@ def test_a_job_of_fixed_size_gives_the_reference_answer():
 @pytest.mark.parametrize("seed", range(30))
 def test_each_block_is_computed_once_through_any_resizes(seed):
     """Orderly arrivals and departures neither repeat work nor skip it, even when one overtakes another."""
-    stage = Stage(Tangle(iterations=80), 3, seed)
+    stage = Stage(Ring(iterations=80), 3, seed)
     draw = stage.kernel.random
     stage.run_to(1)
     while not stage.run(draw.uniform(0.05, 4)):
@@ -39,7 +39,7 @@ def test_each_block_is_computed_once_through_any_resizes(seed):
 
 
 def test_large_state_moves_in_waves():
-    stage = Stage(Tangle(padding=8 << 20, iterations=30), 2)
+    stage = Stage(Ring(padding=8 << 20, iterations=30), 2)
     stage.run_to(1)
     stage.resize(4)
     stage.settle()
@@ -51,7 +51,7 @@ def test_large_state_moves_in_waves():
 
 def test_a_frozen_newcomer_is_dropped_while_the_job_carries_on():
     """A worker that stalls while joining holds nobody up, and its slot is freed at a deadline."""
-    stage = Stage(Tangle(iterations=400), 3)
+    stage = Stage(Ring(iterations=400), 3)
     stage.run_to(2)
     (newcomer,) = stage.resize(4)
     newcomer.pause()
@@ -66,7 +66,7 @@ def test_a_frozen_newcomer_is_dropped_while_the_job_carries_on():
 
 def test_a_newcomer_that_dies_once_ready_is_dropped():
     """Dying between saying "ready" and its epoch being scheduled leaves one membership, without it."""
-    stage = Stage(Tangle(), 3)
+    stage = Stage(Ring(), 3)
     stage.run_to(2)
     (newcomer,) = stage.resize(4)
     stage.ground.watchers.append(
@@ -81,7 +81,7 @@ def test_a_newcomer_that_dies_once_ready_is_dropped():
 
 def test_a_leaver_is_held_until_its_blocks_are_acknowledged():
     """However long the new owner takes, nobody is released before that."""
-    stage = Stage(Tangle(), 4)
+    stage = Stage(Ring(), 4)
     stage.run_to(2)
     before = set(stage.report.members)
     stage.resize(1)
@@ -106,7 +106,7 @@ def test_a_leaver_is_held_until_its_blocks_are_acknowledged():
 
 def test_a_stuck_recipient_ends_the_handoff_in_bounded_time():
     """A recipient that hangs while its machine looks well costs a rollback, and no data."""
-    stage = Stage(Tangle(), 3, stall_s=30)
+    stage = Stage(Ring(), 3, stall_s=30)
     stage.run_to(2)
     (newcomer,) = stage.resize(4)
     stage.ground.watchers.append(
@@ -118,7 +118,7 @@ def test_a_stuck_recipient_ends_the_handoff_in_bounded_time():
 
 def test_the_coordinator_and_the_first_worker_can_be_scaled_away():
     """No task is special: every one is replaced, with no rollback."""
-    stage = Stage(Tangle(), 3)
+    stage = Stage(Ring(), 3)
     stage.run_to(2)
     founders = list(stage.tasks.values())
     stage.resize(3, keep=0, move_coordinator=True)
@@ -129,7 +129,7 @@ def test_the_coordinator_and_the_first_worker_can_be_scaled_away():
 
 
 def test_a_coordinator_is_held_until_every_worker_has_turned_to_its_successor():
-    stage = Stage(Tangle(), 3)
+    stage = Stage(Ring(), 3)
     stage.run_to(2)
     predecessor, workers = stage.tasks[stage.report.task], [stage.tasks[task] for task in stage.report.members]
     stage.resize(3, move_coordinator=True)
@@ -146,7 +146,7 @@ def test_a_coordinator_is_held_until_every_worker_has_turned_to_its_successor():
 
 
 def test_a_coordinator_does_not_hand_over_while_a_checkpoint_is_being_stored():
-    stage, blocked = Stage(Tangle(iterations=2000), 3), []
+    stage, blocked = Stage(Ring(iterations=2000), 3), []
     stage.run_to(2)
     coordinator = stage.tasks[stage.report.task]
     carry_out = coordinator.carry_out
@@ -162,7 +162,7 @@ def test_a_coordinator_does_not_hand_over_while_a_checkpoint_is_being_stored():
 
 
 def test_a_switch_that_outlasts_the_deadline_for_preparing_is_not_declined():
-    stage = Stage(Tangle(), 3)
+    stage = Stage(Ring(), 3)
     stage.run_to(2)
     (newcomer,) = stage.resize(4)
     assert stage.run(until=lambda: len(stage.notes("epoch")) == 2)
@@ -175,7 +175,7 @@ def test_a_switch_that_outlasts_the_deadline_for_preparing_is_not_declined():
 
 
 def test_an_assignment_that_names_a_released_task_is_declined():
-    stage = Stage(Tangle(), 4)
+    stage = Stage(Ring(), 4)
     stage.run_to(2)
     before = list(stage.assignment.workers)
     stage.resize(2)
@@ -189,7 +189,7 @@ def test_an_assignment_that_names_a_released_task_is_declined():
 
 
 def test_a_handoff_waits_for_a_member_whose_step_is_longer_than_any_before():
-    stage = Stage(Tangle(iterations=40), 2)
+    stage = Stage(Ring(iterations=40), 2)
     stage.run_to(2)
     member = stage.tasks[stage.report.members[0]]
     member.pause()

@@ -1,23 +1,16 @@
 """What hides the moving and the copying of large state."""
 
-import time
 from itertools import pairwise
 
-import msgspec
 import numpy as np
 import pytest
-from ebbtide.job.engine.core import Engine
-from ebbtide.job.engine.core import Stage as Round
-from ebbtide.runtime.worker.migration import Migration
-from ebbtide.runtime.worker.workdir import Files
 
 from ebbtide.protocol.peer import Go
 from ebbtide.runtime.actions import Send
 from ebbtide.runtime.coordinator import waves
 from ebbtide.runtime.coordinator.checkpointer import Checkpointer
-from tests.job.rig import job_of
 from tests.runtime.stage import Stage
-from tests.sim.tangle import Tangle
+from tests.sim.ring import Ring
 
 BLOCKS, COST_S = 64, 0.03
 FEW = np.arange(BLOCKS, dtype=np.int32) // 16 * 2
@@ -87,21 +80,12 @@ def test_a_checkpoint_that_was_postponed_gives_notice_once_the_resize_is_over():
 
 
 def test_workers_are_told_ahead_of_a_copy():
-    stage, named = Stage(Tangle(iterations=200), 2), []
+    stage, named = Stage(Ring(iterations=200), 2), []
     stage.ground.watchers.append(
         lambda _, action: isinstance(action, Send) and isinstance(action.message, Go) and named.append(action.message)
     )
     stage.run_to(2)
     stage.resize(3)
     stage.finish_right()
-    saves = [at for at, go in enumerate(named) if go.save]
+    saves = [at for at, go in enumerate(named) if go.iteration in {ref.iteration for ref in stage.saves[:-1]}]
     assert saves and all(named[at - 2].save_soon and not named[at].save_soon for at in saves)
-
-
-def test_a_blocks_unsaved_output_travels_outside_the_limited_head_of_its_move():
-    engine, out = Engine(job_of(1, lambda block, state: block.emit(bytes(1900))), time.perf_counter), []
-    for iteration in range(-1, 100):
-        engine.begin(Round.SETUP if iteration < 0 else Round.STEP, iteration, [0])
-        engine.run()
-    Migration(engine, out, time.perf_counter, print, print, Files()).give(100, {0: 1})
-    assert len(msgspec.msgpack.encode(out[-1].head)) < 200 and sum(map(len, out[-1].parts)) > 100 * 1900

@@ -7,13 +7,12 @@ import time
 import types
 from unittest import mock
 
-import msgspec
-
 from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import TaskOrder
-from ebbtide.runtime import bulk_channel, mesh
+from ebbtide.runtime import mesh
 from ebbtide.runtime.actions import SendPayload
+from ebbtide.runtime.worker import bulk_channel
 from ebbtide.transport import link, sockets
 from ebbtide.transport.network import Network
 from tests.transport.conftest import authority, host  # noqa: F401
@@ -60,26 +59,10 @@ async def test_a_link_is_given_no_more_than_a_slice_beyond_what_the_kernel_takes
     monkeypatch.setattr(mesh, "SLICE_BYTES", 1 << 20)
     sender, _, events = await pair("127.0.0.1", authority.issue("job-1"))
     sender.post([1], peer.Ready(1))
-    assert not sender.has_room(1)  # or a stream would pile up behind that message
     sender.post([1], peer.Failed("x" * (40 << 20)))
     sender.flush()
     assert sender._links[1].backlog < 2 << 20
     await until(lambda: len(events) == 2)
-
-
-@on_uvloop
-async def test_what_a_pull_does_not_take_waits_for_the_loop_and_keeps_its_order(host, authority):  # noqa: F811
-    sender, receiver, events = await pair(host, authority.issue("job-1"))
-    taken = []
-    for message in (peer.Ready(1), peer.Proceed(2), peer.Ready(3)):
-        sender.post([1], message)
-    sender.flush()
-    while not taken:
-        receiver.pull(lambda _, message: isinstance(message, peer.Proceed) and not taken.append(message))
-    assert (taken, events, receiver.needs_loop) == ([peer.Proceed(2)], [], True)
-    sender._links[1].close()
-    await until(lambda: "lost" in events)
-    assert events == [peer.Ready(1), peer.Ready(3), "lost"] and not receiver.pull(id) and not receiver.needs_loop
 
 
 @on_uvloop
@@ -88,7 +71,7 @@ async def test_many_small_messages_wait_for_room_too_and_keep_their_order(author
     sender, _, events = await pair("127.0.0.1", authority.issue("job-1"))
     messages = [peer.Failed(f"{number:060000}") for number in range(700)]
     for message in messages:
-        sender.send_now(1, msgspec.msgpack.encode(message))
+        sender.post([1], message)
         sender.flush()
         assert sender._links[1].backlog < 3 << 20
     await until(lambda: len(events) == len(messages))
@@ -128,7 +111,7 @@ async def test_a_task_whose_machine_does_not_answer_is_lost(authority, monkeypat
 
 
 @on_uvloop
-async def test_a_task_that_computes_in_mid_handshake_is_waited_for(authority, monkeypatch):  # noqa: F811
+async def test_a_task_that_is_paused_in_mid_handshake_is_waited_for(authority, monkeypatch):  # noqa: F811
     limits = []
     monkeypatch.setattr(mesh, "Server", lambda *args, **options: limits.append(options["handshake_s"]))
     await pair("127.0.0.1", authority.issue("job-1"), linked=False)
@@ -148,12 +131,12 @@ def test_a_peer_that_only_does_not_read_still_counts_as_answering():
 
 
 @on_uvloop
-async def test_a_block_on_its_way_waits_for_a_worker_whose_kernel_keeps_the_gil(monkeypatch):
+async def test_a_block_on_its_way_waits_for_a_worker_that_is_paused(monkeypatch):
     limits, place = [], peer.Place("127.0.0.1:1", "there")
     for end in ("BulkListener", "BulkSender"):
         monkeypatch.setattr(bulk_channel, end, lambda *_, stall_s, **__: limits.append(stall_s) or mock.Mock())
     channel = bulk_channel.BulkChannel(mock.MagicMock(), mock.Mock(places={1: place}), print, print)
-    channel.send(SendPayload(1, peer.Prefetch(1, 0), [], bulk=True))
+    channel.send(SendPayload(1, peer.Prefetch(1, 0), []))
     monkeypatch.setattr(channel, "send", print)
     channel.on_port(1, 0)
     channel.on_port(1, 2)

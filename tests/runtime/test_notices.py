@@ -2,11 +2,9 @@
 
 import pytest
 
-from ebbtide.protocol import peer
-from ebbtide.runtime import actions
 from ebbtide.runtime.coordinator import checkpointer
 from tests.runtime.stage import Stage
-from tests.sim.tangle import Tangle
+from tests.sim.ring import Ring
 
 NOTICE_S = 8.0
 
@@ -16,9 +14,9 @@ def give_notice(stage, tasks, left_s=NOTICE_S):
 
 
 def test_a_job_that_cannot_move_saves_early_in_the_notice_and_again_near_its_end():
-    stage = Stage(Tangle(iterations=150), 3)
+    stage = Stage(Ring(iterations=150), 3)
     stage.run_to(3)
-    stage.tasks[stage.report.task].core.checkpointer.due_at += 600
+    stage.tasks[stage.report.task].core.attempt.checkpointer.due_at += 600
     give_notice(stage, stage.report.members[:1])
     stage.run(NOTICE_S / 2)
     halfway = stage.report.iteration
@@ -29,26 +27,13 @@ def test_a_job_that_cannot_move_saves_early_in_the_notice_and_again_near_its_end
 
 
 def test_a_job_that_moves_at_once_takes_no_extra_checkpoint():
-    stage = Stage(Tangle(iterations=150), 3)
+    stage = Stage(Ring(iterations=150), 3)
     stage.run_to(3)
-    stage.tasks[stage.report.task].core.checkpointer.due_at += 600
+    stage.tasks[stage.report.task].core.attempt.checkpointer.due_at += 600
     give_notice(stage, stage.report.members)
     stage.resize(3, keep=0)
     stage.run(NOTICE_S)
     assert stage.report.settled == stage.assignment.number and not stage.saves
-
-
-def hold_uploads_of_states(worker, for_s):
-    carry_out = worker.carry_out
-
-    def slowly(action):
-        if isinstance(action, actions.Store) and any(piece.kind not in peer.ONE_TIME_KINDS for piece in action.pieces):
-            worker.after(for_s, carry_out, action)
-            worker.carry_out = carry_out
-        else:
-            carry_out(action)
-
-    worker.carry_out = slowly
 
 
 @pytest.mark.parametrize("inline_bytes", [0, 3000], ids=["output is stored", "output is handed over"])
@@ -57,11 +42,11 @@ def test_an_upload_that_outlasts_the_notice_costs_no_rollback_and_no_output(
     monkeypatch, inline_bytes, keep, move_coordinator
 ):
     monkeypatch.setattr(checkpointer, "INLINE_BYTES", inline_bytes)
-    stage = Stage(Tangle(iterations=200, padding=1000), 3)
+    stage = Stage(Ring(iterations=200, padding=1000), 3)
     stage.run_to(3)
     before = {stage.report.task, *stage.report.members}
     for task in stage.report.members[1:]:  # the other's part is stored in time
-        hold_uploads_of_states(stage.tasks[task], 2 * NOTICE_S)
+        stage.tasks[task].upload_s = 2 * NOTICE_S
     assert stage.run(until=lambda: stage.notes("part"))
     stage.resize(3, keep, move_coordinator)
     ending = sorted(before - {stage.assignment.coordinator, *stage.assignment.workers})

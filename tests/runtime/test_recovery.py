@@ -6,12 +6,12 @@ from ebbtide.protocol.agent_settings import Timeouts
 from ebbtide.runtime.coordinator import checkpointer
 from ebbtide.runtime.coordinator.watchdog import Watchdog
 from tests.runtime.stage import Stage
-from tests.sim.tangle import Tangle
+from tests.sim.ring import Ring
 
 
 @pytest.mark.parametrize("seed", range(30))
 def test_workers_killed_among_resizes_cost_only_time(seed):
-    stage = Stage(Tangle(iterations=100), 4, seed)
+    stage = Stage(Ring(iterations=100), 4, seed)
     draw = stage.kernel.random
     for _ in range(6):
         if stage.run(draw.uniform(0.5, 12)):
@@ -24,7 +24,7 @@ def test_workers_killed_among_resizes_cost_only_time(seed):
 
 
 def test_a_reset_link_between_members_starts_a_new_attempt():
-    stage = Stage(Tangle(), 3)
+    stage = Stage(Ring(), 3)
     stage.run_to(5)
     one, other, _ = stage.report.members
     stage.tasks[one].reset_link(other)
@@ -34,7 +34,7 @@ def test_a_reset_link_between_members_starts_a_new_attempt():
 
 
 def test_messages_that_never_arrive_start_a_new_attempt():
-    stage = Stage(Tangle(), 6)
+    stage = Stage(Ring(), 6)
     stage.run_to(5)
     stage.kernel.cuts.add(("host1", "host2"))
     assert stage.run(45, until=lambda: stage.term == 2)
@@ -46,7 +46,7 @@ def test_messages_that_never_arrive_start_a_new_attempt():
 def test_a_damaged_checkpoint_is_never_restored(victim, inline_bytes, monkeypatch):
     """Whether the workers read it, or the coordinator does for them."""
     monkeypatch.setattr(checkpointer, "INLINE_BYTES", inline_bytes)
-    stage = Stage(Tangle(iterations=200), 3)
+    stage = Stage(Ring(iterations=200), 3)
     assert stage.run(until=lambda: len(stage.saves) == 2)
     good, bad = stage.saves
     state = next(extent for extent in stage.checkpoints.manifest(bad).extents if extent.kind == "state")
@@ -62,7 +62,7 @@ def test_a_damaged_checkpoint_is_never_restored(victim, inline_bytes, monkeypatc
 
 
 def test_a_store_that_is_down_delays_saving_visibly_and_loses_nothing():
-    stage = Stage(Tangle(iterations=150), 3)
+    stage = Stage(Ring(iterations=150), 3)
     stage.ground.blobs.down = True
     assert not stage.run(2000)
     assert (stage.report.iteration, stage.report.save_trouble, stage.saves) == (150, "the store is down", [])
@@ -72,7 +72,7 @@ def test_a_store_that_is_down_delays_saving_visibly_and_loses_nothing():
 
 
 def test_a_job_iterates_on_while_no_controller_records_its_saves():
-    stage = Stage(Tangle(iterations=150), 3)
+    stage = Stage(Ring(iterations=150), 3)
     stage.recording = False
     stage.run_to(150)
     stage.recording = True
@@ -80,7 +80,7 @@ def test_a_job_iterates_on_while_no_controller_records_its_saves():
 
 
 def test_old_checkpoints_are_collected():
-    stage = Stage(Tangle(iterations=300), 3)
+    stage = Stage(Ring(iterations=300), 3)
     assert stage.run(until=lambda: len(stage.saves) == 5)
     stage.run(2)
     kept = {int(key.split("/")[3].split("-")[0]) for key in stage.ground.blobs.keys("jobs/j/state/")}
@@ -97,7 +97,7 @@ def assert_a_stall_ends_service(stage, coordinator, worker):
 
 
 def test_a_job_that_gets_nowhere_does_not_keep_its_machines_on():
-    stage = Stage(Tangle(iterations=150), 3)
+    stage = Stage(Ring(iterations=150), 3)
     stage.recording = False
     stage.run_to(5)
     coordinator, worker = stage.tasks[stage.report.task].core, stage.tasks[stage.report.members[0]]
@@ -110,11 +110,11 @@ def test_a_job_that_gets_nowhere_does_not_keep_its_machines_on():
 
 @pytest.mark.parametrize("when", ["setup", "result"])
 def test_a_job_that_stalls_outside_its_iterations_does_not_keep_its_machines_on(when):
-    stage = Stage(Tangle(iterations=20), 3)
+    stage = Stage(Ring(iterations=20), 3)
     coordinator = stage.tasks[stage.assignment.coordinator].core
 
     def has_come():
-        current = coordinator.rounds.current
+        current = coordinator.attempt.rounds.current
         return current and (when == "setup" or current.final)
 
     assert stage.run(until=has_come)
@@ -132,7 +132,7 @@ def test_a_stalled_job_keeps_its_machines_for_110_s_or_three_iterations(iteratio
 
 
 def test_a_job_below_its_fixed_size_gets_as_much_longer_than_stall_s():
-    stage = Stage(Tangle(iterations=300), 4, stall_s=10)
+    stage = Stage(Ring(iterations=300), 4, stall_s=10)
     stage.run_to(5)
     stage.resize(1)
     assert stage.run(until=lambda: len(stage.report.members) == 1)
@@ -143,18 +143,18 @@ def test_a_job_below_its_fixed_size_gets_as_much_longer_than_stall_s():
 
 
 def test_a_new_coordinator_knows_that_the_jobs_steps_are_long():
-    stage = Stage(Tangle(iterations=300), 2)
+    stage = Stage(Ring(iterations=300), 2)
     stage.run_to(2)
 
     def is_served_through_a_long_step():
         coordinator, worker = stage.tasks[stage.assignment.coordinator].core, stage.tasks[min(stage.assignment.workers)]
-        assert stage.run(until=lambda: coordinator.rounds.current)
-        iteration = coordinator.rounds.iteration
+        assert stage.run(until=lambda: coordinator.attempt.rounds.current)
+        iteration = coordinator.attempt.rounds.iteration
         worker.pause()
         stage.run(125)
         is_served = coordinator.serving
         worker.resume()
-        assert stage.run(until=lambda: coordinator.rounds.iteration > iteration)
+        assert stage.run(until=lambda: coordinator.attempt.rounds.iteration > iteration)
         return is_served
 
     while not stage.saved or stage.saved.iteration < 20:

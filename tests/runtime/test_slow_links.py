@@ -3,35 +3,15 @@
 import numpy as np
 import pytest
 
-import ebbtide
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Send
 from ebbtide.runtime.coordinator import waves
 from ebbtide.runtime.coordinator.checkpointer import Checkpointer
 from tests.runtime.stage import Stage
-from tests.sim.tangle import Tangle
+from tests.sim.ring import Ring
 
 LARGE = 1 << 30
-
-
-class Chain(ebbtide.Job):
-    """Large messages to the blocks on either side."""
-
-    blocks = 48
-
-    def __init__(self):
-        self.started = []
-
-    def setup(self, block):
-        return {"x": block.index}
-
-    def step(self, block, state):
-        self.started.append((block.iteration, block.index))
-        sides = [side for side in (block.index - 1, block.index + 1) if 0 <= side < self.blocks]
-        heard = block.exchange(dict.fromkeys(sides, (state["x"], bytes(20_000))))
-        state["x"] = (3 * state["x"] + sum(x for x, _ in heard.values())) % 1009
-        return block.iteration >= 60
 
 
 def priorities(actions):
@@ -41,7 +21,7 @@ def priorities(actions):
 def test_an_upload_is_told_each_change_of_priority_once():
     checkpointer = Checkpointer(1, 1.0)
     assert not checkpointer.pace_upload(0, False, False, False, LARGE)
-    checkpointer.order(5, [1, 2])
+    checkpointer.begin(0, 5, [1, 2], b"", stopped=False)
     assert not checkpointer.pace_upload(0, False, False, False, 1 << 20)
     assert priorities(checkpointer.pace_upload(0, False, False, False, LARGE)) == [([1, 2], "background")]
     assert not checkpointer.pace_upload(1, False, False, False, LARGE)
@@ -52,8 +32,7 @@ def test_an_upload_is_told_each_change_of_priority_once():
 
 def test_time_spent_crawling_does_not_put_off_the_next_checkpoint():
     checkpointer = Checkpointer(1, 1.0)
-    checkpointer.order(5, [1])
-    checkpointer.reach(100, b"")
+    checkpointer.begin(100, 5, [1], b"", stopped=False)
     checkpointer.pace_upload(105, False, True, False, LARGE)
     checkpointer.pace_upload(165, False, False, False, LARGE)
     checkpointer.committed(170, CheckpointRef(5, 1, "key", "checksum"), None)
@@ -62,8 +41,7 @@ def test_time_spent_crawling_does_not_put_off_the_next_checkpoint():
 
 def test_an_upload_that_holds_a_leaver_does_not_crawl_through_a_long_move():
     checkpointer = Checkpointer(1, 1.0)
-    checkpointer.order(5, [1])
-    checkpointer.reach(100, b"")
+    checkpointer.begin(100, 5, [1], b"", stopped=False)
     told = {now: priorities(checkpointer.pace_upload(now, False, True, True, LARGE)) for now in range(100, 200)}
     assert {now: message for now, message in told.items() if message} == {
         100: [([1], "minimal")],
@@ -89,7 +67,7 @@ def test_only_the_last_checkpoint_of_an_undisturbed_job_hurries(monkeypatch):
         return actions
 
     monkeypatch.setattr(Checkpointer, "pace_upload", watched)
-    Stage(Tangle(padding=2 << 20), 2).finish_right()
+    Stage(Ring(padding=2 << 20), 2).finish_right()
     assert told[0] == "background" and told[-1] == "full" and "minimal" not in told
 
 
@@ -102,13 +80,6 @@ def test_a_links_waves_are_small_until_one_has_been_timed():
     assert bandwidth.wave(*course)[1] > 1.5 * first_s
 
 
-def test_blocks_that_write_to_another_machine_go_first():
-    job = Chain()
-    Stage(job, 4).run_to(3)  # tasks 1 and 2 share a machine, and so do 3 and 4
-    order = [block for iteration, block in job.started if iteration == 2]
-    assert [block for block in order if 12 <= block < 24] == [23, *range(12, 23)]
-
-
 def test_regions_form_through_any_resizes_and_the_answer_is_right(monkeypatch):
     found, regroup = [], waves.regroup
 
@@ -119,7 +90,8 @@ def test_regions_form_through_any_resizes_and_the_answer_is_right(monkeypatch):
     monkeypatch.setattr(waves, "regroup", watched)
     monkeypatch.setattr(waves, "REMOTE_BYTES_PER_S", 1e4)
     for seed in range(12):
-        stage = Stage(Chain(), 5, seed, rebalance=True)
+        stage = Stage(Ring(48, 61), 5, seed, rebalance=True)
+        stage.habits.message_bytes = 20_000
         stage.run_to(6)
         draw = stage.kernel.random
         while not stage.run(draw.uniform(1, 5)):

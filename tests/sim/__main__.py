@@ -8,7 +8,7 @@ import time
 from collections import Counter
 from functools import partial
 
-from tests.sim.aims import AIMS, RANK_AIMS, mark
+from tests.sim.aims import AIMS, mark
 from tests.sim.faults import KINDS
 from tests.sim.storm import play
 
@@ -21,12 +21,10 @@ def main():
     parser.add_argument("--story", action="store_true", help="print all that happens under the first seed")
     parser.add_argument("--stop", action="store_true", help="stop at the first seed that fails")
     parser.add_argument("--marks", action="store_true", help="print how often each fault struck")
-    parser.add_argument("--chatty", action="store_true", help="give the jobs many collectives an iteration")
+    parser.add_argument("--chatty", action="store_true", help="have all ranks send to each other in most steps")
     parser.add_argument("--sharing", action="store_true", help="have most jobs share cores, with changing claims")
-    parser.add_argument("--ranks", action="store_true", help="run Python jobs and programs whose ranks are processes")
     options = parser.parse_args()
-    kind = {"chatty": options.chatty, "sharing": options.sharing, "ranks": options.ranks}
-    aims = RANK_AIMS if options.ranks else AIMS
+    kind = {"chatty": options.chatty, "sharing": options.sharing}
     if options.story:
         outcome = play(options.first, story=True, **kind)
         print(*outcome.story, outcome if outcome.failure else f"passed; fingerprint {outcome.fingerprint}", sep="\n")
@@ -35,8 +33,7 @@ def main():
     began, marks, failed, virtual_s, cpu_s = time.monotonic(), Counter(), 0, 0.0, 0.0
     gc.freeze()
     gc.set_threshold(50_000)  # the default spends a tenth of the time on collecting
-    # A killed worker's greenlets are never collected, so processes are replaced now and then.
-    with multiprocessing.Pool(options.jobs, maxtasksperchild=100) as pool:
+    with multiprocessing.Pool(options.jobs) as pool:
         seeds = range(options.first, options.first + options.count)
         timed = partial(_timed, **kind)
         for done, (outcome, took_s) in enumerate(pool.imap(timed, seeds, chunksize=10), 1):
@@ -49,12 +46,12 @@ def main():
                     return True
             if done % 5000 == 0:
                 print(f"{done} seeds, {failed} failed", file=sys.stderr)
-    hits = [marks[mark(*aim)] for aim in aims]
+    hits = [marks[mark(*aim)] for aim in AIMS]
     if options.marks:
-        for name in sorted({*marks, *KINDS, *(mark(*aim) for aim in aims)}):
+        for name in sorted({*marks, *KINDS, *(mark(*aim) for aim in AIMS)}):
             print(f"{marks[name]:8} {name}")
     print(f"{options.count} seeds, {failed} failed; {sum(marks[kind] for kind in KINDS)} faults")
-    print(f"{sum(map(bool, hits))} of {len(aims)} aims hit, the rarest {min(hits)} times")
+    print(f"{sum(map(bool, hits))} of {len(AIMS)} aims hit, the rarest {min(hits)} times")
     print(f"{virtual_s / 3600:.1f} virtual hours in {time.monotonic() - began:.0f} s ({cpu_s:.0f} CPU-seconds)")
     return bool(failed)
 

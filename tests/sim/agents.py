@@ -6,56 +6,33 @@ from ebbtide.protocol.agent_settings import Timeouts
 from ebbtide.protocol.control import HEARTBEAT_S, Directive, MachineReport, Orders
 from ebbtide.runtime.worker.lease_renewal import LeaseRenewal
 from tests.sim.kernel import Process
-from tests.sim.model_ranks import Habits, RankWorkerShell
+from tests.sim.model_ranks import SLOWEST_SPEED, Habits, WorkerShell
 from tests.sim.ring import Ring
-from tests.sim.tangle import Tangle
-from tests.sim.tasks import CoordinatorShell, WorkerShell
+from tests.sim.tasks import CoordinatorShell
 from tests.sim.uplinks import Uplink
 
 MEMORY_BYTES = 16 << 30
 
 
-class Mistyped(Tangle):
-    has_typo = None  # is set after the constructor, whose arguments are searched: this reaches the whole world
-
-    def result(self, block, state):
-        if self.has_typo():
-            raise NameError("a typo")
-        return super().result(block, state)
-
-
-class RenewsLease:
-    def join(self, agent):
+class Worker(WorkerShell):
+    def __init__(self, agent, order, launch_spec):
+        world, job = agent.world, Ring(**launch_spec.spec.params, step_s=agent.world.step_s)
+        habits = Habits(
+            refusal=lambda shell, rank, capture: "a child is ending" if (capture.hold + world.seed) % 7 == 0 else None,
+            has_typo=lambda shell: order.job in world.typos and job.model != "program",
+            cost_s=lambda shell, rank, step: world.faults.count_slowness(shell, job.step_s),
+            shares_files=world.seed % 3 == 0,
+        )
+        super().__init__(world.ground, agent.host, order, job, habits)
         self.agent, self.speed = agent, agent.speed
+        self.upload_s = 0.2 if order.task % 5 == 2 else 0.0
         self._lease_renewal = LeaseRenewal(lambda: agent.core.serving(self.kernel.now), self.kernel.now)
-        self._deliver, self.on_message = self.on_message, self._on_message
+        self.on_message = self._on_message
 
     def _on_message(self, sender, message):
         if type(message) in (peer.Go, peer.Probe) and message.serving:
             self._lease_renewal.heard(self.kernel.now)
-        self._deliver(sender, message)
-
-
-class Worker(RenewsLease, WorkerShell):
-    def __init__(self, agent, order, launch_spec):
-        job = Mistyped(**launch_spec.spec.params)
-        job.has_typo = lambda: order.job in agent.world.typos
-        super().__init__(agent.world.ground, agent.host, order, job)
-        self.join(agent)
-        if order.task % 5 == 2:
-            self.write_files(upload_s=0.2)
-
-
-class RankWorker(RenewsLease, RankWorkerShell):
-    def __init__(self, agent, order, launch_spec):
-        world, job = agent.world, Ring(**launch_spec.spec.params)
-        habits = Habits(
-            refusal=lambda shell, rank, capture: "a child is ending" if (capture.hold + world.seed) % 7 == 0 else None,
-            has_typo=lambda shell: order.job in world.typos and job.model != "program",
-            shares_files=world.seed % 3 == 0,
-        )
-        super().__init__(world.ground, agent.host, order, job, habits)
-        self.join(agent)
+        self.core.on_message(sender, message)
 
 
 class Coordinator(CoordinatorShell):
@@ -87,7 +64,7 @@ class Agent(Process):
         self.world, self.token = world, token
         self.incarnation = f"run-{next(world.numbers)}"
         self.core = machine.TaskManager(self.incarnation, world.slots, Timeouts(), self.kernel.now, age_s)
-        self.speed = self.kernel.random.choice((0.3, 0.5, 0.5, 0.5))
+        self.speed = self.kernel.random.choice((SLOWEST_SPEED, 0.5, 0.5, 0.5))
         self.uplink = None
         self.children = {}  # by the core's numbers; None for a base, a template or an unannounced task
         self._dead = set()
@@ -148,7 +125,7 @@ class Agent(Process):
         """As each real task does whenever its coordinator changes."""
         for task in self.tasks:
             for other in [task] if task.order.role == "coordinator" else task.links.values():
-                if other.order.role == "coordinator" and other.core.live:
+                if other.order.role == "coordinator" and other.core.attempt.live:
                     self.core.coordinated(task.number, f"{other.host}:{other.port}", other.order.task)
 
     def _report(self):
@@ -198,8 +175,7 @@ class Agent(Process):
             return
         task = None
         if order:
-            has_processes = self._launch_specs[order.job].spec.runtime == "processes"
-            kind = Coordinator if order.role == "coordinator" else RankWorker if has_processes else Worker
+            kind = Coordinator if order.role == "coordinator" else Worker
             task = self.children[number] = kind(self, order, self._launch_specs[order.job])
             task.number = number
         self._carry_out(self.core.announced(number, number, task.port if task else 0, self.kernel.now))

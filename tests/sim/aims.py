@@ -1,4 +1,4 @@
-"""An aim is a step of a handoff, a checkpoint, a launch or a release, and a party to crash at that step."""
+"""An aim is a step of a hold, a handoff, a checkpoint, a launch or a release, and a party to crash at that step."""
 
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -7,19 +7,39 @@ from ebbtide.control.core.outbox import Adopt
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
 from ebbtide.runtime import actions
+from tests.sim.model_ranks import Crossing, HalfDrained, Revived
 
 _ANY = ("controller", "coordinator", "worker", "agent", "machine")
 _MOVE = ("controller", "coordinator", "giver", "taker", "agent", "machine")
+_HOLD = ("coordinator", "worker", "rank", "machine")
 _POOL = ("controller", "records", "cloud")
 _ADOPTER = ("controller", "records", "store")
 
 # A step is the moment before its action is carried out. "deciding" is before a commit, and "recorded" just after.
 STEPS = {
+    "hold: opening a placement": (*_HOLD, "taker"),
+    "hold: ordering it": (*_HOLD, "controller"),
+    "hold: draining for a move": (*_HOLD, "giver", "taker"),
+    "hold: draining for a checkpoint": (*_HOLD, "controller"),
+    "hold: answering": _HOLD,
+    "hold: calling it off": _HOLD,
+    "hold: attaching": _HOLD,
+    "handoff: restoring a rank": (*_HOLD, "giver", "taker"),
+    "handoff: killing the old rank": (*_HOLD, "giver", "taker"),
+    "checkpoint: restoring the ranks": _HOLD,
+    "fence: passing": _HOLD,
+    "hold: saying that a placement is open": _HOLD,
+    "hold: half drained": _HOLD,
+    "hold: saying still": _HOLD,
+    "hold: examining frozen ranks": _HOLD,
+    "handoff: packing a rank": (*_HOLD, "giver", "taker"),
+    "handoff: asking for mapped files": ("coordinator", "giver", "taker", "machine"),
+    "restore: a rank is back": _HOLD,
     "handoff: deciding an assignment": _ANY,
     "handoff: assignment recorded": _ANY,
     "handoff: newcomer started": (*_ANY, "newcomer"),
     "handoff: ordering to prepare": _ANY,
-    "handoff: sending constants": _MOVE,
+    "handoff: describing a rank": _MOVE,
     "handoff: saying ready": _MOVE,
     "handoff: naming the epoch": _MOVE,
     "handoff: naming a later wave": _MOVE,
@@ -61,24 +81,6 @@ STEPS = {
 }
 AIMS = [(step, party) for step, parties in STEPS.items() for party in parties]
 
-# For runs whose ranks are processes.
-_HOLD = ("coordinator", "worker", "rank", "machine")
-RANK_STEPS = {
-    "hold: opening a placement": (*_HOLD, "taker"),
-    "hold: ordering it": (*_HOLD, "controller"),
-    "hold: draining for a move": (*_HOLD, "giver", "taker"),
-    "hold: draining for a checkpoint": (*_HOLD, "controller"),
-    "hold: answering": _HOLD,
-    "hold: calling it off": _HOLD,
-    "hold: attaching": _HOLD,
-    "handoff: restoring a rank": (*_HOLD, "giver", "taker"),
-    "handoff: killing the old rank": (*_HOLD, "giver", "taker"),
-    "checkpoint: restoring the ranks": _HOLD,
-    "fence: passing": _HOLD,
-    **{step: parties for step, parties in STEPS.items() if not step.startswith(("launch", "release"))},
-}
-RANK_AIMS = [(step, party) for step, parties in RANK_STEPS.items() for party in parties]
-
 # The first of each is what a crash is for that party.
 _TASK_BLOWS = ("crash_task", "pause_task", "pause_task", "reset_link")
 _BLOWS = {
@@ -91,8 +93,7 @@ _BLOWS = {
     "store": ("stop_store",),
 }
 # Only chatty jobs reach this step, so it takes no turn among the aims.
-SETTLING, SETTLING_PARTIES = "collective: telling the other node leaders", _ANY
-_COMMONPLACE = {peer.BlockMessages, peer.BuffersRead, peer.Contribute, peer.Resolve, peer.Done}
+CROSSING, CROSSING_PARTIES = "collective: sending to another machine", (*_ANY, "rank")
 _NOTES = {
     "gave": "handoff: giving a block",
     "took": "handoff: acknowledging a block",
@@ -106,7 +107,9 @@ _NOTES = {
     "restoring": "checkpoint: restoring",
 }
 _ACTIONS = {
-    actions.Store: "checkpoint: storing a part",
+    Crossing: CROSSING,
+    HalfDrained: "hold: half drained",
+    Revived: "restore: a rank is back",
     actions.StorePart: "checkpoint: storing a part",
     actions.Commit: "checkpoint: storing the manifest",
     actions.WriteMarker: "adoption: announcing",
@@ -115,6 +118,8 @@ _ACTIONS = {
 _ORDERS = {
     ranks.Open: "hold: opening a placement",
     ranks.Attach: "hold: attaching",
+    ranks.Examine: "hold: examining frozen ranks",
+    ranks.Pack: "handoff: packing a rank",
     ranks.Unpack: "handoff: restoring a rank",
     ranks.Drop: "handoff: killing the old rank",
     ranks.Restore: "checkpoint: restoring the ranks",
@@ -152,11 +157,8 @@ class Aims:
         self._armed[step] = party, chance, crash
 
     def see_action(self, task, action):
-        if type(action) is actions.Send and type(action.message) in _COMMONPLACE:
-            if type(action.message) is peer.Contribute and task.places[action.tasks[0]].machine != task.host:
-                self.world.marks[SETTLING] += 1
-                self._reach(SETTLING, task.order.job, task)
-            return
+        if type(action) is Crossing:
+            self.world.marks[CROSSING] += 1
         if self._armed and (step := self._step_of(task, action)):
             self._reach(step, task.order.job, task)
 
@@ -209,10 +211,14 @@ class Aims:
                 return "handoff: saying ready" if order.role == "worker" else "succession: successor ready"
             case actions.Send(_, peer.Cleared()):
                 return "handoff: saying cleared"
-            case actions.Send(_, peer.Go() as go) if go.save:
+            case actions.Send(_, peer.SaveStates()):
                 return "checkpoint: ordering"
-            case actions.Send(_, peer.SaveStates()) if self.world.client.jobs[order.job].runtime == "processes":
-                return "checkpoint: ordering"
+            case actions.Send(_, peer.PlacementOpen(number)) if number > 1:
+                return "hold: saying that a placement is open"
+            case actions.Send(_, peer.Still()):
+                return "hold: saying still"
+            case actions.Send(_, peer.Lacking()):
+                return "handoff: asking for mapped files"
             case actions.Send(_, peer.Held()):
                 return "hold: answering"
             case actions.OrderRanks(ranks.Capture(movers=movers)):
@@ -226,7 +232,7 @@ class Aims:
             case actions.Send(_, peer.Finish()):
                 return "checkpoint: ordering the result"
             case actions.SendPayload(_, peer.Prefetch()):
-                return "handoff: sending constants"
+                return "handoff: describing a rank"
         return _ACTIONS.get(type(action))
 
     def _reach(self, step, job=None, actor=None, machine=None):

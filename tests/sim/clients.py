@@ -47,13 +47,12 @@ class Client(Process):
         self.after(delay_s, make)
 
     def submit(self, blocks, iterations, workers, least=1, policy="fixed", stall_s=60.0, then=None):
-        key, params = f"key-{next(self.world.numbers)}", {"blocks": blocks, "iterations": iterations}
+        key, model = f"key-{next(self.world.numbers)}", next(self.world.models)
+        program = Program(["ring"]) if model == "program" else None
+        params = {"blocks": blocks, "iterations": iterations * (2 if program else 1), "model": model}
         params |= {"chatty": True} if self.world.chatty else {}
-        spec = JobSpec(key, "tangle.py:Tangle", params, blocks, Limits(workers, least, blocks), policy, {}, stall_s)
-        if model := next(self.world.models, None):
-            program = Program(["ring"]) if model == "program" else None
-            params = {"blocks": blocks, "iterations": iterations * (2 if program else 1), "model": model}
-            spec = structs.replace(spec, entry="ring.py:Ring", params=params, runtime="processes", program=program)
+        limits = Limits(workers, least, blocks)
+        spec = JobSpec(key, "ring.py:Ring", params, blocks, limits, policy, {}, stall_s, program=program)
         job = job_id(key)
         self.jobs[job] = spec
         self._make(Request(key, "submit", (spec, "checksum"), then and (lambda: then(job))))

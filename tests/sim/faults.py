@@ -1,10 +1,12 @@
 """Every fault that a run may suffer. Each heals by itself, and tells the judge whom it has put out of action."""
 
 import math
+from collections import Counter
 
 from ebbtide.protocol.api import ENDED
 from tests.sim.cloud import Reaper
 from tests.sim.controllers import ControllerProcess
+from tests.sim.model_ranks import SLOWEST_SPEED
 
 SERVICES = ("records", "cloud", "store", "client")
 LONG_SHARE = 0.015
@@ -25,6 +27,7 @@ class Faults:
     def __init__(self, world):
         self.world, self.kernel, self.draw = world, world.kernel, world.kernel.random
         self.healed_at = 0.0
+        self.slowed_s = Counter()  # by worker
         self._depth = {}
 
     def strike(self, kind, *args):
@@ -253,20 +256,29 @@ class Faults:
         self.world.reaper.kill()
         self._heal(self._span(), lambda: setattr(self.world, "reaper", Reaper(self.world)))
 
-    # Only aims strike these two, since only some runs have ranks that are processes.
-
-    def kill_rank(self, task):
-        owners = task.core.epoch.owners if task.core.epoch else []
+    @fault(4)
+    def kill_rank(self, task=None):
+        task = task or self._pick(self._workers())
+        owners = task.core.epoch.owners if task and task.core.epoch else []
         if (rank := self._pick([rank for rank, owner in enumerate(owners) if owner == task.order.task])) is None:
             return False
         self._excuse_task(task, math.inf)
         task.ranks.kill_rank(rank)
 
-    def break_rank_link(self, task):
-        if not task.ranks.here:
+    @fault(2)
+    def break_rank_link(self, task=None):
+        if not (task := task or self._pick(self._workers())) or not task.ranks.here:
             return False
         self._excuse_task(task, math.inf)
         task.ranks.break_link()
+
+    def count_slowness(self, worker, step_s):
+        """`slow_machine` never heals, so the time that it adds to a step is counted instead. Returns `step_s`."""
+        self.slowed_s[worker] += max(step_s / worker.speed - step_s / SLOWEST_SPEED, 0.0)
+        return step_s
+
+    def _workers(self):
+        return [task for task in self.world.tasks() if task.order.role == "worker"]
 
     def _pick(self, choices):
         return self.draw.choice(choices) if choices else None

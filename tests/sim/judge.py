@@ -1,21 +1,18 @@
 """Holds a run against the six promises, as it goes. It sees what is recorded, noted and billed, and no core's state."""
 
-import functools
 import math
 import re
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from itertools import combinations
 
-import ebbtide
 from ebbtide.control.core import outbox, records
 from ebbtide.job.spec import CheckpointRef, Ending
 from ebbtide.protocol.api import ENDED, ScaleStatus, job_id
 from ebbtide.scheduler import ledger_records as pool
 from ebbtide.store.checkpoint import CheckpointStore
 from tests.sim.model_ranks import is_consistent
-from tests.sim.ring import Ring, expected_printout, stored_printout
-from tests.sim.tangle import Tangle
+from tests.sim.ring import expected_printout, reference, stored_printout
 from tests.sim.tasks import MemoryBlobs, TaskShell, published
 
 MOST_WORKERS_A_CORE = 16
@@ -33,11 +30,6 @@ class Violation(AssertionError):
 def demand(holds, complaint, *details):
     if not holds:
         raise Violation(complaint % details)
-
-
-@functools.cache
-def reference(blocks, iterations, chatty=False, model=None):
-    return ebbtide.run(Ring(blocks, iterations) if model else Tangle(blocks, iterations, chatty=chatty))
 
 
 @dataclass
@@ -198,15 +190,14 @@ class Judge:
                 job.record.checkpoints[-1],
                 reference(**spec.params),
             )
-            is_at_end = final.ending == Ending(0) if spec.program else final.iteration == right.iterations
+            is_at_end = final.ending == Ending(0) if spec.program else final.iteration == spec.params["iterations"]
             demand(final.final and is_at_end, "%s ended at %s", name, final)
             result, outputs = published(checkpoints, final, job.record.kept_output)
             demand(result == right.result, "%s has the wrong result", name)
             since = job.origin.iteration if job.origin else -1
-            emitted = [(one.iteration, one.block, one.value) for one in right.outputs if one.iteration >= since]
+            emitted = [output for output in right.outputs if output[0] >= since]
             demand(outputs == ([] if spec.program else emitted), "%s published the wrong output", name)
-            if spec.runtime == "processes":
-                demand(stored_printout(checkpoints, final) == expected_printout(emitted), "%s has the wrong log", name)
+            demand(stored_printout(checkpoints, final) == expected_printout(emitted), "%s has the wrong log", name)
         demand(self.jobs.keys() == self.world.client.jobs.keys(), "the jobs are not those submitted")
 
     def _check_room(self, machine, verb, tasks):

@@ -1,4 +1,4 @@
-"""Model ranks behind `launcher.interface`, and the real `RankWorker` on them, in virtual time.
+"""Model ranks behind `launcher.interface`, and the real `Worker` on them, in virtual time.
 
 The ranks run `Ring`, with messages that are really in flight. So a capture that is no consistent cut loses or repeats a
 message, and the job then hangs or fails an assertion. The assertions are the interface's rules.
@@ -8,8 +8,6 @@ import pickle
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from ebbtide.runtime.rank_worker.checkpoints import PartWriter, fetch
-from ebbtide.runtime.rank_worker.core import RankWorker
 from msgspec import structs
 
 from ebbtide.job import values
@@ -17,12 +15,14 @@ from ebbtide.job.output import Emitted
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
 from ebbtide.runtime import actions
+from ebbtide.runtime.worker.checkpoints import PartWriter, fetch
+from ebbtide.runtime.worker.core import Worker
 from ebbtide.snapshot.image import PAGE_BYTES, Image
 from ebbtide.store.images import SavedRank, StoredImage
 from tests.sim import ring
 from tests.sim.tasks import TaskShell
 
-STEP_S = 0.1  # of one rank, on a core of its own
+SLOWEST_SPEED = 0.3  # of a machine that no fault has slowed
 FENCE_EVERY = 7  # steps
 
 
@@ -34,10 +34,26 @@ class Habits:
     unfitness: object = lambda shell, rank: None  # why the rank cannot run on this worker's machine
     fate: object = lambda shell, rank, step: None  # an event that ends the rank before this step; or "hang"
     status: object = lambda shell, rank: 0  # with which a program's rank ends
-    cost_s: object = lambda shell, rank, step: STEP_S
+    cost_s: object = lambda shell, rank, step: shell.ranks.job.step_s
     has_typo: object = lambda shell: False  # in the job's `result`
     file_uses: object = lambda ranks: b""  # of the ranks of one worker; this one is not given the shell
     shares_files: bool = False
+    message_bytes: int = 0
+
+
+# Watchers are shown these three as if they were actions.
+
+
+class Crossing:
+    """A rank is about to send to a rank on another machine."""
+
+
+class HalfDrained:
+    """Some of the worker's links have ended for a capture, and others may still carry messages."""
+
+
+class Revived:
+    """A rank's process has been restored, and its worker does not know yet."""
 
 
 @dataclass
@@ -78,8 +94,9 @@ class ModelRanks:
         timings, self._timings = self._timings, defaultdict(float)
         used_s = sum(timings.values())
         partners = {rank: ring.sources(rank, self.job.blocks, 0) for rank in self.here}
-        by_rank, sizes = {rank: [timings[rank]] for rank in self.here}, dict.fromkeys(self.here, 100)
-        return ranks.Usage(by_rank, sizes, partners, used_s=used_s, on_core_s=used_s, turns=1)
+        by_rank, sizes = {rank: [timings[rank]] for rank in self.here}, dict.fromkeys(self.here, 100 + self.job.padding)
+        sent = self.habits.message_bytes * sum(one not in self.here for some in partners.values() for one in some)
+        return ranks.Usage(by_rank, sizes, partners, used_s=used_s, on_core_s=used_s, turns=1, sent_bytes=sent)
 
     def activity(self):
         memories = self.here.values()
@@ -135,6 +152,8 @@ class ModelRanks:
                 self._tell(ranks.Unfit(rank, cause))
                 return
             memory = self.here[rank] = pickle.loads(image)
+            if not self.shell.survives(Revived()):
+                return
             if memory.is_fenced:
                 self._tell(ranks.Fenced(rank, memory.fences, {str(rank): "put"}))
             if memory.status is not None:
@@ -178,7 +197,10 @@ class ModelRanks:
     def end_link(self, placement, shell):
         self._markers[placement].add(shell)
         order = self._asked
-        if order is None or not self._markers[self._attached].issuperset(self._draining):
+        if order is None:
+            return
+        if not self._markers[self._attached].issuperset(self._draining):
+            self.shell.survives(HalfDrained())
             return
         self._asked, frozen = None, list(self.here) if order.states else order.movers
         refusals = [self.habits.refusal(self.shell, rank, order) for rank in frozen if order.images or order.movers]
@@ -195,14 +217,15 @@ class ModelRanks:
         (capture, images), copies = self._images, []
         assert capture.states
         for rank, image in images.items():
-            state = b"".join(values.dump_state({"x": pickle.loads(image).x})) if self.job.model != "program" else None
+            state = ring.state_of(pickle.loads(image).x, self.job.padding)
+            state = b"".join(values.dump_state(state)) if self.job.model != "program" else None
             if capture.images and self.job.model != "state only":
                 whole = Image(b"model", memoryview(image.ljust(PAGE_BYTES, b"\0")), [])
                 copies.append(ranks.RankCopy(rank, SavedRank(whole, state and [state])))
             else:
                 copies.append(ranks.RankCopy(rank, state=memoryview(state)))
         self._images = None
-        self._tell(ranks.Copied(copies, 0.005))
+        self._tell(ranks.Copied(copies, self.shell.copy_cpu_s))
 
     def _describe(self, order):
         self._tell(ranks.Described(order.rank, [order.lacks or b"hashes"]))
@@ -274,7 +297,7 @@ class ModelRanks:
             memory.is_fenced = True
             self._tell(ranks.Fenced(rank, memory.fences, {str(rank): "put"}))
             return False
-        partners = ring.sources(rank, self.job.blocks, memory.step)
+        partners = ring.sources(rank, self.job.blocks, memory.step, self.job.chatty)
         if not memory.has_sent:
             if fate := self.habits.fate(self.shell, rank, memory.step):
                 self._end(memory, fate)
@@ -282,6 +305,8 @@ class ModelRanks:
             memory.has_sent, memory.sent = True, memory.sent + len(partners)
             for partner in partners:
                 other = self._placement[partner]
+                if self.job.chatty and other.host != self.shell.host and not self.shell.survives(Crossing()):
+                    return False
                 self._post(other, other.ranks.deliver, self._attached, partner, (memory.step, rank), memory.x)
         return all((memory.step, partner) in memory.inbox for partner in partners)
 
@@ -293,7 +318,7 @@ class ModelRanks:
             and not self._is_halted
             and self._can_compute(rank, memory)
         ):
-            step, partners = memory.step, ring.sources(rank, self.job.blocks, memory.step)
+            step, partners = memory.step, ring.sources(rank, self.job.blocks, memory.step, self.job.chatty)
             memory.x = ring.mix(memory.x, [memory.inbox.pop((step, partner)) for partner in partners])
             memory.step, memory.has_sent, memory.busy_s = step + 1, False, memory.busy_s + cost_s
             self._timings[rank] += cost_s
@@ -319,12 +344,13 @@ def is_consistent(checkpoints, manifest, blocks):
     return sum(memory.sent - memory.received for memory in memories) == 0 and len({one.fences for one in memories}) == 1
 
 
-class RankWorkerShell(TaskShell):
+class WorkerShell(TaskShell):
     def __init__(self, ground, host, order, job, habits):
         super().__init__(ground, host, order)
-        self.speed = 1.0
+        self.speed, self.copy_cpu_s = 1.0, 0.005
+        self.upload_s = 0.0  # for a part that holds ranks
         self.ranks, self._writer = ModelRanks(self, job, habits), PartWriter(order.term)
-        self.core = RankWorker(order, job.model == "program", self.ranks, lambda: self.kernel.now)
+        self.core = Worker(order, job.model == "program", self.ranks, lambda: self.kernel.now)
         self.on_message, self.on_damaged = self.core.on_message, self.core.on_damaged
         self.on_store_delayed = self.core.on_store_delayed
 
@@ -339,6 +365,8 @@ class RankWorkerShell(TaskShell):
                 pass
             case actions.SendPayload():
                 self.send(action.task, peer.Payload(action.head, memoryview(b"".join(action.parts))), lane="bulk")
+            case actions.StorePart() if self.upload_s and action.copies:
+                self.after(self.upload_s, self.in_background, lambda: self._store(action))
             case actions.StorePart():
                 self.in_background(lambda: self._store(action))
             case actions.StoreUnsaved():

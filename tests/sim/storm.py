@@ -6,12 +6,13 @@ import traceback
 from collections import Counter
 from dataclasses import dataclass
 
-from tests.sim.aims import AIMS, RANK_AIMS, SETTLING, SETTLING_PARTIES
+from tests.sim.aims import AIMS, CROSSING, CROSSING_PARTIES
 from tests.sim.faults import KINDS
 from tests.sim.judge import Violation
 from tests.sim.owners import STORIES
 from tests.sim.world import BEGINNING, BOOT_S, World
 
+STEP_S = 0.1
 STORM_S = 14.0
 POLICIES = ("fixed", "fixed", "balanced", "adaptive", "adaptive", "static", "hpa")
 SHARING_POLICIES = ("fickle", "fickle", "fickle", "fixed")
@@ -28,7 +29,6 @@ class Outcome:
     story: list[str]
     chatty: bool
     sharing: bool
-    ranks: bool
 
     @property
     def fingerprint(self):
@@ -36,28 +36,26 @@ class Outcome:
 
     def __str__(self):
         command = f"python -m tests.sim {self.seed} --story" + " --chatty" * self.chatty + " --sharing" * self.sharing
-        command += " --ranks" * self.ranks
         return f"seed {self.seed}: {self.failure}\nto see it again: {command}"
 
 
-def play(seed, story=False, chatty=False, sharing=False, ranks=False):
+def play(seed, story=False, chatty=False, sharing=False):
     """Seeds take the aims in turn, so any `len(AIMS)` running seeds try every party at every step."""
     draw = random.Random(f"storm {seed}")
-    aims, models = (RANK_AIMS, draw.sample(MODELS, 3)) if ranks else (AIMS, ())
-    step, party = aims[seed % len(aims)]
+    models, (step, party) = draw.sample(MODELS, 3), AIMS[seed % len(AIMS)]
     speed = draw.choice((1, 2, 4, 4, 4, 4))
-    world = World(seed, speed, draw.randint(2, 4), draw.randint(4, 7), draw.randint(1, 3), chatty, models)
+    world = World(seed, speed, draw.randint(2, 4), draw.randint(4, 7), draw.randint(1, 3), chatty, models, STEP_S)
     in_waves, large_parts = "wave" in step or draw.random() < 0.25, "a part" in step or draw.random() < 0.4
     fierce = draw.random() < 0.12
     failure = None
     with world.running(in_waves, large_parts, small_commits=draw.random() < 0.3):
-        for aim in draw.sample(aims, 8 if fierce else draw.randint(0, 2)):
+        for aim in draw.sample(AIMS, 8 if fierce else draw.randint(0, 2)):
             world.aims.arm(*aim, chance=0.5, crash=draw.random() < 0.3)
         world.aims.arm(step, party, chance=0.8)
         _order_work(world, draw, step, fierce, SHARING_POLICIES if sharing else POLICIES)
         _brew(world, draw, step, fierce)
         if chatty:
-            world.aims.arm(SETTLING, draw.choice(SETTLING_PARTIES), chance=0.02, crash=draw.random() < 0.6)
+            world.aims.arm(CROSSING, draw.choice(CROSSING_PARTIES), chance=0.02, crash=draw.random() < 0.6)
         try:
             world.finish()
         except Violation as violation:
@@ -65,7 +63,7 @@ def play(seed, story=False, chatty=False, sharing=False, ranks=False):
         except Exception as error:
             failure = f"{error!r}\n{traceback.format_exc(limit=-4)}"
     lines = list(world.lines()) if story else []
-    return Outcome(seed, failure, +world.marks, world.kernel.now - BEGINNING, lines, chatty, sharing, ranks)
+    return Outcome(seed, failure, +world.marks, world.kernel.now - BEGINNING, lines, chatty, sharing)
 
 
 def _order_work(world, draw, step, fierce, policies):
@@ -119,7 +117,7 @@ def _brew(world, draw, step, fierce):
         kernel.after(at_s, faults.strike, kind)
     if step.startswith("adoption"):
         kernel.after((BOOT_S[1] + 1) / world.setup.speed, faults.strike, "lose_controllers_and_then_an_attempt")
-    if "restoring" in step:
+    if "restor" in step:
         kernel.after(draw.uniform(1.3, 1.8) * (BOOT_S[1] + 8) / world.setup.speed, faults.strike, "crash_task")
     kernel.jitter_s = draw.choice((0.001, 0.004, 0.004, 0.01))
     world.noise = draw.choice((0, 0, 0.05, 0.3))

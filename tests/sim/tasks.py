@@ -1,23 +1,16 @@
-"""Shells that run the real worker and coordinator in virtual time. Every message goes through the real codec."""
+"""Shells that run the real tasks in virtual time. Every message goes through the real codec."""
 
-import itertools
 import math
 
 import msgspec
-from ebbtide.runtime.worker.file_copies import FileCopy
-from ebbtide.runtime.worker.workdir import Files
 
-from ebbtide.job.api import JobError
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import HEARTBEAT_S
 from ebbtide.runtime import actions
 from ebbtide.runtime.coordinator.core import Coordinator
-from ebbtide.runtime.worker import copies
-from ebbtide.runtime.worker.core import Host, Worker
 from ebbtide.store import markers
 from ebbtide.store.blobs import BlobsError, MissingBlobError, StoreFullError
 from ebbtide.store.checkpoint import CheckpointStore
-from ebbtide.store.files import StoredFile
 from ebbtide.store.published import Published
 from ebbtide.store.redundancy import DamagedError
 from tests.sim.kernel import Process
@@ -98,11 +91,15 @@ class TaskShell(Process):
     def act(self):
         while self.alive and (todo := self.core.take_actions()):
             for action in todo:
-                for watcher in list(self.ground.watchers):
-                    watcher(self, action)
-                if not self.alive:
+                if not self.survives(action):
                     return
                 self.carry_out(action)
+
+    def survives(self, action):
+        """Shows the watchers what is about to happen. One of them may kill the task."""
+        for watcher in list(self.ground.watchers):
+            watcher(self, action)
+        return self.alive
 
     def carry_out(self, action):
         match action:
@@ -173,103 +170,6 @@ class TaskShell(Process):
                 self.on_damaged(str(error))
 
         self.after(10 * self.kernel.latency(), attempt)
-
-
-class Diary(Files):
-    """One file of a worker's own, whose time is the last iteration that the worker had finished."""
-
-    def __init__(self, shell):
-        self.is_kept, self._shell = False, shell
-
-    def copy(self, held, closing=False):
-        order = self._shell.order
-        entry = StoredFile(f"diary-{order.task}", order.task, order.term, self._shell.core.iteration, "", [])
-        return FileCopy([(entry, [])]) if self.is_kept else None
-
-
-class WorkerShell(TaskShell):
-    STRETCH_S = 0.02
-
-    def __init__(self, ground, host, order, job):
-        super().__init__(ground, host, order)
-        self.speed, self.store_cpu_s = 1.0, 0.0
-        self.files_s, self.files = 0.0, Diary(self)  # how long storing its files takes
-        self._spent_s = 0.0
-        self._busy = False
-        self.core = Worker(job, order.task, self._clock, Host(files=self.files))
-        self.on_message, self.on_damaged = self.core.on_message, self.core.on_damaged
-        self.on_store_delayed = self.core.on_store_delayed
-
-    def _clock(self):
-        self._spent_s += self.STRETCH_S / self.speed
-        return self._spent_s
-
-    def on_link_lost(self, task):
-        self.core.on_link_lost(task, "reset")
-
-    def act(self):
-        super().act()
-        if self.core.runnable and not self._busy:
-            self._busy = True
-            self.after(self.STRETCH_S / self.speed, self._compute)
-
-    def _compute(self):
-        self._busy = False
-        if self.core.runnable:
-            self.core.compute()
-
-    def carry_out(self, action):
-        match action:
-            case actions.SendPayload():
-                payload = peer.Payload(action.head, memoryview(b"".join(action.parts)))
-                self.send(action.task, payload, lane=self.kernel.random.randrange(2))
-            case actions.Stream():
-                self.stream_later(action)
-            case actions.Copy():
-                self.copy_later(copies.carry_out(action))
-            case actions.Store():
-                at, term = action.iteration, self.order.term
-                self.in_background(
-                    lambda: self.core.on_stored(at, self.checkpoints.store(at, term, action.pieces), self.store_cpu_s)
-                )
-            case actions.StoreFiles():
-                self.after(self.files_s, action.then, [entry for entry, _ in action.copy.files], self.files_s)
-            case actions.FetchFiles():
-                self.in_background(lambda: self.core.on_files_fetched([]))
-            case actions.Fetch():
-                self.in_background(lambda: self._fetch(action.extents))
-            case _:
-                super().carry_out(action)
-
-    def write_files(self, upload_s):
-        self.files_s, self.files.is_kept = upload_s, True
-
-    def stream_later(self, stream):
-        """Each fragment is read as late as it may be, so a buffer that is handed back too soon shows."""
-
-        def send():
-            if fragment := next(stream.fragments, None):
-                self.send(stream.task, fragment)
-                self.stream_later(stream)
-
-        self.after(self.kernel.latency(), send)
-
-    def copy_later(self, pieces):
-        """Each original is read as late as it may be, so one that has changed since the boundary shows."""
-
-        def copy():
-            try:
-                for piece, _ in itertools.islice(pieces, 1):
-                    self.core.on_copied(piece, self.STRETCH_S / self.speed / 4)
-                    self.copy_later(pieces)
-            except JobError as error:
-                self.core.fail(str(error))
-
-        self.after(2 * self.kernel.latency(), copy)
-
-    def _fetch(self, extents):
-        for piece in sorted(self.checkpoints.read(extents), key=lambda piece: piece.kind):
-            self.kernel.stream(self, self, self.core.on_fetched, piece)
 
 
 class CoordinatorShell(TaskShell):

@@ -191,7 +191,11 @@ def test_a_limit_holds_though_every_controller_is_lost_before_the_first_iteratio
         job = world.client.submit(6, 6000, 4)
         world.until(lambda: record(world, job))
         world.client.ask("change_limits", job, LimitsChange(max_time_s=60))
-        world.until(lambda: any(getattr(task.core, "phase", "") == "running" for task in world.tasks()))
+        world.until(
+            lambda: any(
+                task.order.role == "coordinator" and task.core.attempt.phase == "running" for task in world.tasks()
+            )
+        )
         assert record(world, job).term_began_at is None
         world.faults.lose_every_controller(200)
         world.run(80)

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.sim.aims import AIMS, RANK_AIMS, SETTLING, SETTLING_PARTIES, STEPS, mark
+from tests.sim.aims import AIMS, CROSSING, CROSSING_PARTIES, STEPS, mark
 from tests.sim.faults import KINDS
 from tests.sim.owners import STORIES
 from tests.sim.storm import play
@@ -38,13 +38,6 @@ def test_every_party_crashes_at(step):
         assert any(marks_of(seed)[mark(step, party)] for seed in seeds), f"no seed reached {mark(step, party)}"
 
 
-def test_faults_strike_at_every_step_of_holding_and_restoring_ranks():
-    """`python -m tests.sim 0 --count 1500 --ranks` goes on to crash every party at every step."""
-    aims = [(step, party) for step, party in RANK_AIMS if step not in STEPS]
-    marks = sum((marks_of(seed, ranks=True) for seed in range(len(aims))), Counter())
-    assert {step for step, party in aims if marks[mark(step, party)]} == {step for step, _ in aims}
-
-
 def test_every_kind_of_fault_strikes():
     unseen = {*KINDS, "a partition is one-way", "the cloud's reply is lost", "an aimed pause, partition or reset"}
     unseen |= {f"a control message is {fate}" for fate in ("lost", "late", "repeated")}
@@ -56,9 +49,9 @@ def test_every_kind_of_fault_strikes():
 
 
 @pytest.mark.parametrize("first", range(0, 300, 150))
-def test_every_party_crashes_while_node_leaders_settle_a_collective(first):
+def test_every_party_crashes_while_a_collective_crosses_machines(first):
     marks = sum((marks_of(seed, chatty=True) for seed in range(first, first + 150)), Counter())
-    assert [party for party in SETTLING_PARTIES if not marks[mark(SETTLING, party)]] == []
+    assert [party for party in CROSSING_PARTIES if not marks[mark(CROSSING, party)]] == []
 
 
 def test_jobs_share_cores_through_every_aim():

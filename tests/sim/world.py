@@ -34,9 +34,9 @@ PATIENCE_S = 600.0  # from the healing of the last fault to the end of everythin
 
 
 class World:
-    def __init__(self, seed, speed=4.0, slots=3, quota=6, controllers=2, chatty=False, models=()):
-        """With `models`, jobs have ranks that are processes, and are of these kinds in turn: see `Ring`."""
-        self.models = itertools.cycle(models)
+    def __init__(self, seed, speed=4.0, slots=3, quota=6, controllers=2, chatty=False, models=("python",), step_s=0.05):
+        """Jobs are of the kinds in `models`, in turn: see `Ring`."""
+        self.models, self.step_s = itertools.cycle(models), step_s
         self.seed, self.slots, self.chatty = seed, slots, chatty
         self.kernel = Kernel(seed)
         self.kernel.now = BEGINNING
@@ -64,6 +64,7 @@ class World:
             copies = itertools.count(1)
             changes += [(origin, "secrets", SimpleNamespace(token_hex=lambda _: f"{next(copies):016x}"))]
             changes += [(waves, "LOCAL_BYTES_PER_S", 300), (waves, "REMOTE_BYTES_PER_S", 300)] * in_waves
+            changes += [(waves, "SHORTEST_WAVE_S", waves.NOTICEABLE_S)] * in_waves
             changes += [(checkpointer, "INLINE_BYTES", 0)] * large_parts
             changes += [(outbox, "MAX_STEP_WRITES", 1)] * small_commits
             stack.enter_context(patch.dict(POLICIES, fickle=Fickle))
@@ -108,7 +109,8 @@ class World:
         """Every job must end with the right answer, and leave no machine."""
         began = self.kernel.now
         while undone := self._undone():
-            demand(self.kernel.now < max(began, self.faults.healed_at) + PATIENCE_S, "no progress: %s", undone)
+            excused_until = max(began, self.faults.healed_at) + max(self.faults.slowed_s.values(), default=0.0)
+            demand(self.kernel.now < excused_until + PATIENCE_S, "no progress: %s", undone)
             self.run(1)
         self.judge.conclude()
 

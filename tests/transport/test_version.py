@@ -7,7 +7,6 @@ import msgspec
 import pytest
 
 from ebbtide.protocol import control, peer
-from ebbtide.runtime import collective_routes as relay
 from ebbtide.transport import handshake
 from tests.transport.ends import End, controller, on_uvloop, until
 
@@ -39,7 +38,7 @@ def test_a_change_to_any_message_comes_with_a_new_version():
         for _, each in sorted(vars(module).items())
         if isinstance(each, type) and issubclass(each, msgspec.Struct) and each.__module__ == module.__name__
     ]
-    agreed = [peer.SETUP, relay.FEW_LEADERS]
+    agreed = [peer.SETUP]
     digest = hashlib.sha256(repr([*agreed, *map(shape, msgspec.inspect.multi_type_info(messages))]).encode())
     assert digest.hexdigest()[:16] == SHAPES[handshake.VERSION], "raise handshake.VERSION, and say so in the changelog"
 

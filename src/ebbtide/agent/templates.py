@@ -48,7 +48,7 @@ from ebbtide.job.process import crashes, supervisor
 from ebbtide.protocol.control import HEARTBEAT_S
 from ebbtide.runtime import store_settings
 from ebbtide.runtime.context import TaskContext
-from ebbtide.runtime.store_io import store_waits
+from ebbtide.runtime.store_io import report_calls_to
 from ebbtide.store.blobs import DirectorySpec
 from ebbtide.transport import identity, sockets
 from ebbtide.transport.network import Network
@@ -65,9 +65,6 @@ def run_base(channel: socket.socket) -> NoReturn:
         signal.signal(signal.SIGINT, signal.SIG_DFL)
         tell(channel, Announce(os.getpid()))
         entry = pkgutil.resolve_name(msgspec.msgpack.decode(channel.recv(MAX_MESSAGE_BYTES), type=Preload).task_entry)
-        # The runtime would import these on first use, when a file of the job's might have taken a name that they need.
-        for module in ("concurrent.futures.thread", "encodings.idna", "numpy.random"):
-            importlib.import_module(module)
         _, channel, settings = _fork_on_request(channel)
         if os.fork():  # the agent adopts the orphaned template, and so hears of its end from the kernel itself
             exit_at_once(0)
@@ -130,7 +127,7 @@ def _run_task(
         if order.role == "worker":  # a job that goes on well may have removed its temporary folder itself
             folder.check(scratch, *([Path(temporary)] if has_failed else []))
 
-    store_waits.on_call = store_called
+    report_calls_to(store_called)
     linux.name_process(f"ebb-{order.role}")
     with contextlib.suppress(OSError):  # a container may forbid it
         Path("/proc/self/oom_score_adj").write_text(str(OOM_SCORE))
@@ -195,7 +192,7 @@ def _fetch_in_child(channel: socket.socket, settings: JobSettings, network: Netw
     pid = os.fork()
     if pid == 0:
         with _process(None, "ebb-fetch"):
-            store_waits.on_call = partial(_mention_store, channel)
+            report_calls_to(partial(_mention_store, channel))
             try:
                 code.fetch(settings.launch, network, Path(settings.folder))
             except JobError as error:

@@ -15,9 +15,7 @@ from msgspec import Struct, field
 from ebbtide.autoscale.priority import Priority
 from ebbtide.job.spec import Ending
 from ebbtide.protocol.control import Blame, Change
-from ebbtide.protocol.files import CarriedFile
 from ebbtide.store.checkpoint import Extent, Manifest, Piece
-from ebbtide.store.files import StoredFile
 from ebbtide.store.trees import SavedTree
 from ebbtide.transport.pacing import UploadPriority
 
@@ -48,18 +46,9 @@ class Epoch(Struct, frozen=True, array_like=True):
 class SaveOrder(Struct, frozen=True, array_like=True):
     """Tells a worker how to store its part of a checkpoint."""
 
-    constants: bool  # store the blocks' constant data too, since no checkpoint has yet
     inline_bytes: int  # a part this small goes to the coordinator, which stores many as one object
     previous: list[Extent] = []  # the images of the worker's ranks, in the checkpoint that this one follows
     keep_from: int = 0  # as in `Directive`
-
-
-class FilesLeft(Struct, frozen=True, array_like=True):
-    """The files that stayed with a worker whose last block left it at the boundary before `iteration`."""
-
-    task: int
-    iteration: int
-    files: list[StoredFile]
 
 
 class Unpublished(Struct, frozen=True, array_like=True):
@@ -95,7 +84,6 @@ class Go(_Message, frozen=True):
     iteration: int
     epoch: int
     new: Epoch | None = None  # if the epoch begins with this iteration
-    save: SaveOrder | None = None  # copy the blocks at this boundary, before any moves
     restore: list[Extent] | None = None  # where this worker's blocks are, when an attempt begins from a checkpoint
     pieces: list[Piece] = []  # the saved blocks themselves, if they are so small that opening the store would cost more
     save_soon: bool = False  # have memory ready for a copy
@@ -103,7 +91,6 @@ class Go(_Message, frozen=True):
     new_constants: bool = False  # with `restore`: the states come from another job, so call this job's `constant`
     priority: Priority | None = None  # for shared cores; None if each worker keeps a whole core
     share: float = 1.0  # with `priority`: the job's claim, divided among its workers
-    files: list[CarriedFile] | None = None  # with `restore`, and without their contents
     serving: bool = True  # as in `Probe`
     trees: list[SavedTree] = []  # with `restore`: all the checkpoint's
     shares_files: bool = False  # in an attempt's first `Go`: as in `Directive`
@@ -163,7 +150,7 @@ class Halt(_Message, frozen=True):
 
 
 class SaveStates(_Message, frozen=True):
-    """The job stands still before `iteration`, so that it can be suspended. Its `Go` may still follow at any time."""
+    """Store the ranks that were captured before `iteration`. Its `Go` may follow at any time."""
 
     iteration: int
     save: SaveOrder
@@ -285,13 +272,6 @@ class Crashed(_Message, frozen=True):
     is_of_files: bool = False  # the job's files cannot be kept. Unlike a broken link, no abort explains that
 
 
-class Delayed(_Message, frozen=True):
-    """`Ready` may take this much longer, since blocks are being built or new workers are warming up."""
-
-    handoff_id: int
-    for_s: float
-
-
 class Done(_Message, frozen=True):
     """The worker has finished an iteration. The measurements feed the job's performance model."""
 
@@ -302,7 +282,7 @@ class Done(_Message, frozen=True):
     sent: int  # messages of this iteration, to other workers
     received: int
     partners: dict[int, list[int]] | None = None  # the blocks that each block sends to; in some iterations only
-    sizes: dict[int, int] | None = None  # bytes of state and variables
+    sizes: dict[int, int] | None = None  # bytes of each rank's image
     edge_bytes: int = 0  # with `partners`: what one block sent to one partner on another worker, on average
     queued_s: float = 0.0  # the part of `timings` in which the kernel ran other processes on the worker's core
     ideal_s: float = 0.0  # the worker's critical-path clock, which restarts with each epoch
@@ -346,7 +326,6 @@ class Cleared(_Message, frozen=True):
 
     iteration: int
     seconds: float
-    files: list[StoredFile] | None = None  # those that stay with it, stored, if it has no block left and ever had any
 
 
 class Part(_Message, frozen=True):
@@ -357,9 +336,8 @@ class Part(_Message, frozen=True):
     pieces: list[Piece]
     cpu_s: float  # to copy and store it
     unused_libraries: tuple[str, ...] = ()  # see `arithmetic.libraries`
-    files: list[StoredFile] = []  # all that the job has written in this worker's working directory, stored already
-    files_s: float = 0.0  # how long copying and storing those took
-    trees: list[SavedTree] = []  # in place of `files`, if its ranks are processes
+    files_s: float = 0.0  # how long storing the job's files took
+    trees: list[SavedTree] = []  # the job's files, stored already
     digests: list[str] = []  # at a program's end: of those trees, and of each rank's standard output
 
 
@@ -400,12 +378,10 @@ class Slice(_Message, frozen=True):
 
 
 class Prefetch(_Message, frozen=True):
-    """Heads a payload: the constant data of a block that the receiver will own."""
+    """Heads a payload: the description of a rank that the receiver will own, or files that it maps."""
 
     handoff_id: int
     block: int
-    state_bytes: int = 0
-    may_build: bool = True  # before the block itself comes
 
 
 class Lacking(_Message, frozen=True):
@@ -417,17 +393,15 @@ class Lacking(_Message, frozen=True):
 
 
 class Move(_Message, frozen=True):
-    """Heads a payload: a block's state and variables, to compute `iteration` from, and then its belongings."""
+    """Heads a payload: a rank's image, to compute `iteration` from, and then its unsaved output."""
 
     iteration: int
     block: int
-    belongings_bytes: int  # its unsaved output and its files, at the end of the payload
-    variable_bytes: int = 0
-    unused_libraries: tuple[str, ...] = ()  # by the sender, which may leave before the next checkpoint
+    output_bytes: int
 
 
 class Payload(_Message, frozen=True):
-    """A payload with its head. Only a small one travels on a link; the bulk channel carries the others."""
+    """A payload with its head. It travels on the bulk channel."""
 
     head: Prefetch | Move
     body: memoryview
@@ -465,7 +439,6 @@ class Succeed(_Message, frozen=True):
     eligible_s: float = 0.0  # until the job is within its claim again
     placement: int = 0  # the highest number used
     fence: int = 0  # the first that has not been passed
-    files_left: list[FilesLeft] = []  # which no checkpoint lists yet
     unpublished: Unpublished = field(default_factory=Unpublished)
 
 
@@ -497,7 +470,6 @@ PeerMessage = (
     | AtFence
     | FileUses
     | Crashed
-    | Delayed
     | Done
     | Blocked
     | Listening

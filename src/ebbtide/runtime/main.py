@@ -10,7 +10,6 @@ from ebbtide.protocol import peer
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.coordinator.shell import CoordinatorShell
 from ebbtide.runtime.mesh import Mesh
-from ebbtide.runtime.worker.rank_setup import make_ranks
 from ebbtide.runtime.worker.shell import WorkerShell
 
 
@@ -35,7 +34,7 @@ async def _serve(context: TaskContext, ended: asyncio.Future[None]) -> None:
     elif context.code_failure:
         mesh = _refusing(context, context.code_failure)
     else:
-        mesh = WorkerShell(context, history, make_ranks).mesh
+        mesh = WorkerShell(context, history).mesh
     await mesh.listen()
     await ended
 

@@ -1,9 +1,7 @@
 """The links from one task to the other tasks of its attempt, and the slicing of messages that are too long for them."""
 
 import asyncio
-import contextlib
 import math
-import select
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
@@ -20,13 +18,12 @@ from ebbtide.transport.sockets import UNANSWERED_S
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(list[PeerMessage]).decode
 
-_MOST_EVENTS = 64
 # A longer message is cut up, and a link is given no more while it holds this much that the kernel has not taken.
 SLICE_BYTES = 4 << 20
 CHECK_EVERY_S = 2.0  # whether the other end of each link can still be reached
 LEAST_UNANSWERED_S = 4.0
 _LATE_S = 0.25
-# A handshake or a transfer may have to wait while the other task computes, or waits for a core or the store. A task
+# A handshake or a transfer may have to wait while the other task is paused, or its machine is overloaded. A task
 # that is gone or out of reach is found out much sooner, by its link.
 PATIENCE_S = 86_400.0
 AGENT = "agent"  # stands for a task's number in the label of a link from an agent
@@ -110,19 +107,16 @@ class Mesh:
         on_messages: Callable[[int, list[PeerMessage]], None],
         on_connected: Callable[[int], None],
         on_lost: Callable[[int, str], None],
-        on_room: Callable[[], None] = lambda: None,
         stall_s: float = math.inf,
     ) -> None:
-        """`on_room` is called when `has_room` may have become true for some task.
-
-        A machine that does not answer is given up well within the job's `stall_s`, so that the job is not blamed.
-        """
+        """A machine that does not answer is given up well within the job's `stall_s`, so that the job is not blamed."""
         self.places: dict[int, Place] = {}
         self._context = context
         self._on_messages, self._on_connected, self._on_lost = on_messages, on_connected, on_lost
         self._name = target_name(context.order.term, context.order.task)
         self._server: Server | None = None
         self._links: dict[int, Link] = {}
+        self._second_links: dict[int, Link] = {}  # on which the other end sends, if both ends have dialled
         self._open: set[int] = set()
         self._lost: set[int] = set()
         self._outbox: dict[int, Outgoing] = {}
@@ -130,13 +124,6 @@ class Mesh:
         self._unanswered_s = min(max(stall_s / 2, LEAST_UNANSWERED_S), UNANSWERED_S)
         self._joiner = Joiner()
         self._loop = asyncio.get_running_loop()
-        self._poller, self._polled = select.epoll(), dict[int, tuple[int, Link]]()  # task and link, by descriptor
-        self._take: Callable[[int, PeerMessage], bool] | None = None  # set during a `pull`
-        # Events that a `pull` has deferred to the event loop, in order.
-        self._deferred: deque[Callable[[], None]] = deque()
-        self._congested: set[int] = set()  # tasks whose link may hold bytes that the kernel has not taken
-        self._unpulled = False  # a link has data that only the event loop can read
-        self._on_room = on_room
         # Takes a link on which an agent asks about the job, and whether that agent sees the job computing.
         self.on_agent: Callable[[Link, bool], None] = lambda link, _: link.close()
         self.on_notice: Callable[[Notice], None] = lambda notice: None
@@ -162,17 +149,8 @@ class Mesh:
         passed_s = CHECK_EVERY_S if now - due_at < _LATE_S else 0.0
         dialled_s = {task: self._dialled_s.get(task, -passed_s) + passed_s for task in self._links.keys() - self._open}
         self._dialled_s, within_s = dialled_s, self._unanswered_s
-        for task, link in {*self._links.items(), *self._polled.values()}:
+        for task, link in [*self._links.items(), *self._second_links.items()]:
             link.check_answered(within_s, had_to_connect=dialled_s.get(task, 0.0) >= within_s)
-
-    @property
-    def is_connecting(self) -> bool:
-        """Whether a link that either end has dialled has yet to open."""
-        return len(self._links) > len(self._open) or bool(self._server and self._server.has_callers)
-
-    def received_bytes(self, but_from: int) -> int:
-        """All that has come from the other tasks, parts of messages included."""
-        return sum(link.received_bytes for task, link in self._polled.values() if task != but_from)
 
     def add_places(self, places: Mapping[int, Place]) -> None:
         self.places |= places
@@ -187,16 +165,12 @@ class Mesh:
         """Queues the message until `flush`, so that all for one task take one system call."""
         encoded = _encode(message)
         for task in tasks:
-            self.post_encoded(task, encoded)
-
-    def post_encoded(self, task: int, encoded: bytes) -> None:
-        if task not in self._outbox:
-            self._outbox[task] = Outgoing(SLICE_BYTES)
-        self._outbox[task].add(encoded)
+            if task not in self._outbox:
+                self._outbox[task] = Outgoing(SLICE_BYTES)
+            self._outbox[task].add(encoded)
 
     def flush(self) -> None:
         """Whatever a link has no room for stays queued here: the event loop breaks a link that holds 2 GiB unsent."""
-        self._unpulled = False
         for task, outgoing in list(self._outbox.items()):
             link = self._link(task)
             while link and outgoing and link.backlog < SLICE_BYTES:
@@ -207,52 +181,10 @@ class Mesh:
                 link.send(_encode([*map(msgspec.Raw, batch)]))
             if not (link and outgoing):
                 del self._outbox[task]
-            if link and not link.has_room:
-                self._congested.add(task)
 
     def _found_room(self) -> None:
         if self._outbox:
             self._loop.call_soon(self.flush)
-        self._on_room()
-
-    def send_now(self, task: int, encoded: bytes) -> None:
-        """Sends at once if nothing is queued for the task, and otherwise queues. It needs no running event loop."""
-        link = self._links[task] if task in self._open else None
-        if link is None or task in self._outbox or len(encoded) > SLICE_BYTES or link.backlog >= SLICE_BYTES:
-            self.post_encoded(task, encoded)
-            return
-        link.send(b"\x91" + encoded)  # 0x91 begins a msgpack array of one item
-        if not link.has_room:
-            self._congested.add(task)
-
-    def pull(self, take: Callable[[int, PeerMessage], bool]) -> bool:
-        """Reads the links directly, since a turn of the event loop is slow. Returns whether any had data.
-
-        Each message is offered to `take`. Those that it refuses, and all other events, are deferred to the loop.
-        """
-        events, self._unpulled = self._poller.poll(0, _MOST_EVENTS), False
-        if not events:
-            return False
-        self._take = take
-        try:
-            for descriptor, _ in events:
-                if not (descriptor in self._polled and self._polled[descriptor][1].pull()):
-                    self._unpulled = True
-        finally:
-            self._take = None
-        return not self._unpulled
-
-    @property
-    def needs_loop(self) -> bool:
-        """Whether something waits for `flush` and a turn of the event loop."""
-        if self._congested:
-            self._congested = {task for task in self._congested if task in self._open and not self.has_room(task)}
-        return bool(self._outbox or self._deferred or self._congested or self._unpulled)
-
-    def has_room(self, task: int) -> bool:
-        """Whether a message for the task would leave at once."""
-        link = self._link(task)
-        return link is not None and link.has_room and task not in self._outbox
 
     def _link(self, task: int) -> Link | None:
         link = self._links.get(task)
@@ -288,7 +220,7 @@ class Mesh:
         link.on_frame, link.on_close = partial(self._receive, task), partial(self._close, task)
         link.on_room = self._found_room
         if task in self._open:
-            self._watch(task, link)
+            self._second_links[task] = link
             return
         if dialled := self._links.get(task):  # its handshake might have to wait until this task has computed
             dialled.give_way_to(link)
@@ -296,20 +228,8 @@ class Mesh:
         self._opened(task)
         self._found_room()
 
-    def _watch(self, task: int, link: Link) -> None:
-        if link.descriptor in self._polled:
-            self._unwatch(link.descriptor)
-        self._polled[link.descriptor] = task, link
-        self._poller.register(link.descriptor, select.EPOLLIN)
-
-    def _unwatch(self, descriptor: int) -> None:
-        del self._polled[descriptor]
-        with contextlib.suppress(OSError):  # its socket is closed already
-            self._poller.unregister(descriptor)
-
     def _opened(self, task: int) -> None:
         self._open.add(task)
-        self._watch(task, self._links[task])
         self._on_connected(task)
 
     def _receive(self, task: int, frame: bytes) -> None:
@@ -317,30 +237,15 @@ class Mesh:
         if Slice in map(type, messages):
             joined = (self._joiner.add(task, one) if type(one) is Slice else one for one in messages)
             messages = [message for message in joined if message is not None]
-        if take := self._take:
-            messages = [message for message in messages if not take(task, message)]
         if messages:
-            self._in_order(partial(self._on_messages, task, messages))
-
-    def _in_order(self, event: Callable[[], None]) -> None:
-        """Handles the event after all earlier ones: now, or from the event loop if this is during a `pull`."""
-        self._deferred.append(event)
-        if self._take:
-            self._loop.call_soon(self._catch_up)
-        else:
-            self._catch_up()
-
-    def _catch_up(self) -> None:
-        while self._deferred:
-            self._deferred.popleft()()
+            self._on_messages(task, messages)
 
     def _close(self, task: int, cause: str) -> None:
         if task not in self._lost:
             self._lost.add(task)
             self._open.discard(task)
             self._joiner.forget(task)
-            with contextlib.suppress(KeyError):
-                self._links.pop(task).close()
-            for descriptor in [descriptor for descriptor, (other, _) in self._polled.items() if other == task]:
-                self._unwatch(descriptor)
-            self._in_order(partial(self._on_lost, task, name_file_limit(cause)))
+            for links in (self._links, self._second_links):
+                if link := links.pop(task, None):
+                    link.close()
+            self._on_lost(task, name_file_limit(cause))

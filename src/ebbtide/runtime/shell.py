@@ -29,7 +29,7 @@ class Shell(ABC):
         self._context, self._history = context, history
         self._loop = asyncio.get_running_loop()
         stall_s = context.launch.spec.stall_s
-        self.mesh = Mesh(context, self._on_messages, self._on_connected, self._on_lost, self._wake, stall_s)
+        self.mesh = Mesh(context, self._on_messages, self._on_connected, self._on_lost, stall_s)
 
     @abstractmethod
     def _on_messages(self, sender: int, messages: list[PeerMessage]) -> None: ...
@@ -40,9 +40,6 @@ class Shell(ABC):
     @abstractmethod
     def _perform(self, action: Action) -> None:
         """Carries out an action that only this kind of task asks for."""
-
-    def _wake(self) -> None:  # noqa: B027
-        """Something that the task may be waiting for has become available. Only a worker ever waits so."""
 
     def _on_connected(self, task: int) -> None:
         self._core.on_connected(task)

@@ -3,16 +3,12 @@
 import asyncio
 import contextlib
 import functools
-import os
 import random
 import threading
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import Future
 from typing import Any, ParamSpec, TypeVar, cast
 
-from ebbtide.job.process.position import tracker
-from ebbtide.protocol.control import HEARTBEAT_S
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.store_settings import open_store
 from ebbtide.store.blobs import (
@@ -39,54 +35,18 @@ FIRST_RETRY_S, LAST_RETRY_S = 0.2, 5.0
 
 T = TypeVar("T")
 
-_random = random.SystemRandom()  # the global generator is the job's
+
+def _ignore(trouble: str | None) -> None:
+    pass
 
 
-class StoreWaits:
-    """Tells a process's agent and coordinator how it fares with the store, so that no wait counts as a stall."""
-
-    def __init__(self) -> None:
-        self.on_call: Callable[[str | None], None] = lambda trouble: None  # after each call, in its thread
-        self._on_waiting: Callable[[], None] = lambda: None
-        self._reporter = 0, 0  # the process and the thread that may call `_on_waiting`
-
-    def report_to(self, on_waiting: Callable[[], None]) -> None:
-        """It is called on this thread, with each heartbeat for which a block waits."""
-        self._on_waiting, self._reporter = on_waiting, (os.getpid(), threading.get_ident())
-
-    def block_until(self, done: threading.Event) -> None:
-        with tracker.waiting():
-            while not done.wait(HEARTBEAT_S):
-                if self._reporter == (os.getpid(), threading.get_ident()):
-                    self._on_waiting()
-
-    def block_on(self, call: Callable[[], T]) -> T:
-        """Makes a call that may wait for the store, on behalf of the job's code."""
-        result, done = Future[T](), threading.Event()
-
-        def run() -> None:
-            try:
-                result.set_result(call())
-            except BaseException as error:
-                result.set_exception(error)
-            done.set()
-
-        threading.Thread(target=run, name="store", daemon=True).start()
-        self.block_until(done)
-        return result.result()
-
-    def report_while(self, loop: asyncio.AbstractEventLoop, waits: Callable[[], bool]) -> None:
-        """For a wait during which the event loop goes on."""
-
-        def report() -> None:
-            if waits():
-                self._on_waiting()
-                loop.call_later(HEARTBEAT_S, report)
-
-        loop.call_later(HEARTBEAT_S, report)
+_on_call: Callable[[str | None], None] = _ignore
 
 
-store_waits = StoreWaits()
+def report_calls_to(on_call: Callable[[str | None], None]) -> None:
+    """After each of this process's calls to the store, `on_call` gets the cause of its failure, if it failed."""
+    global _on_call
+    _on_call = on_call
 
 
 def retry_until_answered(
@@ -100,12 +60,12 @@ def retry_until_answered(
         except BlobsError as error:
             if isinstance(error, StoreFullError) and not waits_for_room:
                 raise
-            store_waits.on_call(None if isinstance(error, StoreFullError) else str(error))
+            _on_call(None if isinstance(error, StoreFullError) else str(error))
             on_trouble(str(error))
         else:
-            store_waits.on_call(None)
+            _on_call(None)
             return answer
-        time.sleep(wait_s * _random.uniform(0.5, 1))  # or all of a job's workers would try again at the same moment
+        time.sleep(wait_s * random.uniform(0.5, 1))  # or all of a job's workers would try again at the same moment
         wait_s = min(2 * wait_s, LAST_RETRY_S)
 
 
@@ -180,19 +140,11 @@ class BackgroundStore:
         self._loop = asyncio.get_running_loop()
         self.upload_rate = UploadRate()
         self._upload: _Upload | None = None
-        self._is_waiting = False
-        self.awaited_trouble = ""  # what delays `wait_for`, during which the event loop cannot report it
 
-    def start(self, call: Callable[[CheckpointStore], None], blocks_wait: bool = False) -> None:
-        (thread := threading.Thread(target=self._run, args=(call,), name="store", daemon=True)).start()
-        if blocks_wait:
-            store_waits.report_while(self._loop, thread.is_alive)
-
-    def wait_for(self, call: Callable[[CheckpointStore], None]) -> None:
-        """As `start`, but nothing else runs meanwhile."""
-        self._is_waiting = True
-        store_waits.block_on(lambda: self.retrying_store().retry(lambda: call(self._checkpoints)))
-        self._is_waiting, self.awaited_trouble = False, ""
+    def start(self, call: Callable[[CheckpointStore], None]) -> threading.Thread:
+        thread = threading.Thread(target=self._run, args=(call,), name="store", daemon=True)
+        thread.start()
+        return thread
 
     def upload(self, call: Callable[[CheckpointStore], None], size: int) -> None:
         """As `start`, but at `upload_rate` if the store is across a network."""
@@ -224,7 +176,6 @@ class BackgroundStore:
 
     def delayed(self, cause: str) -> None:
         """From any thread: reports that the store is not answering."""
-        self.awaited_trouble = cause if self._is_waiting else ""
         self.answer(self._on_delayed, cause)
 
     def retrying_store(self) -> RetryingStore:

@@ -13,7 +13,7 @@ from ebbtide.job.inputs import Opened
 from ebbtide.job.numerics import build_dtype
 from ebbtide.job.tiles import Box, TiledArray
 from ebbtide.protocol.control import LaunchSpec
-from ebbtide.runtime.store_io import RetryingStore, store_waits
+from ebbtide.runtime.store_io import RetryingStore
 from ebbtide.store.bundle import beside, read_bundle_index
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.transport.network import Network
@@ -42,7 +42,7 @@ class StoredInputs:
 
         def read(box: Box) -> NDArray[Any]:
             try:
-                part = store_waits.block_on(partial(array.read, box[::order]))
+                part = array.read(box[::order])
                 return part.T.copy() if stored.transposed else part
             except DamagedError as error:
                 raise JobError(f"the stored copy of the input {path} is damaged: {error}") from None

@@ -4,6 +4,5 @@
 - Large payloads in threads: `bulk`, `stream`.
 - What both are built on: `network`, `sockets`, `framing`.
 - Credentials, and proving them: `authority`, `identity`, `handshake`, `encryption`.
-- Between the processes of one machine: `shared_memory`, `ring`, `allreduce_table`, `remote_memory`.
 - Keeping a checkpoint's upload out of the way of a job's messages: `pacing`; and seeing that it moves: `uploads`.
 """

@@ -91,11 +91,6 @@ class Acceptor:
         listener.listen(BACKLOG)
         self._listen()
 
-    @property
-    def is_adopting(self) -> bool:
-        """Whether a new connection has yet to reach its protocol."""
-        return bool(self._adopting)
-
     def close(self) -> None:
         if self._listener.fileno() >= 0:
             self._loop.remove_reader(self._listener.fileno())

@@ -1,4 +1,4 @@
-"""The bulk channel: sends large payloads in threads of their own, so that they flow while the job's code computes.
+"""The bulk channel: sends large payloads in threads of their own, so that the event loop never waits for one.
 
 Its connections authenticate as links do, among the holders of one identity.
 """
@@ -8,7 +8,7 @@ import logging
 import queue
 import socket
 import threading
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -117,7 +117,7 @@ class BulkSender:
     ) -> None:
         self._address, self._identity, self._target, self._on_error = split_address(address), identity, target, on_error
         self._network, self._machine_local, self._stall_s = network, machine_local, stall_s
-        self._payloads: queue.SimpleQueue[Iterable[list[memoryview]] | None] = queue.SimpleQueue()
+        self._payloads: queue.SimpleQueue[list[memoryview] | None] = queue.SimpleQueue()
         self._closed = False
         threading.Thread(target=self._run, name="bulk-out", daemon=True).start()
 
@@ -125,12 +125,7 @@ class BulkSender:
         """Queues the parts, uncopied: they must not change until the receiver has them."""
         views = framed(header, parts)
         if not self._closed:
-            self._payloads.put([views])
-
-    def send_each(self, payloads: Iterable[tuple[bytes, Part]]) -> None:
-        """Takes each header and body only when its turn has come, and in the sender's thread."""
-        if not self._closed:
-            self._payloads.put(framed(header, [body]) for header, body in payloads)
+            self._payloads.put(views)
 
     def close(self) -> None:
         """Payloads already queued are still sent, but a failure is no longer reported."""
@@ -142,11 +137,9 @@ class BulkSender:
             stream = self._network.dial_stream(self._address, self._stall_s, self._machine_local)
             with contextlib.closing(stream):
                 stream.introduce(self._identity, self._target, self._stall_s)
-                while (payloads := self._payloads.get()) is not None:
-                    for views in payloads:
-                        stream.write(views)
-                        del views
-                    del payloads
+                while (views := self._payloads.get()) is not None:
+                    stream.write(views)
+                    del views  # or its memory would be kept until the next payload
         except OSError as error:
             stalled = isinstance(error, BlockingIOError | TimeoutError)
             was_closed, self._closed = self._closed, True

@@ -10,7 +10,6 @@ import contextlib
 import errno
 import logging
 import math
-import os
 import socket
 import ssl
 from collections.abc import Callable
@@ -32,7 +31,6 @@ FLUSH_S = 30.0  # a closed link goes on delivering what was sent, until none of 
 UNANSWERED = "its machine does not answer"  # the reason for which a link closes when the network has parted its ends
 
 _JOIN_BELOW_BYTES = 1 << 19  # copying a smaller frame behind its length costs less than a second write
-_PULL_BYTES = 1 << 18
 _HANDSHAKE_TICKS = 20
 _MOST_EARLY_BYTES = 1 << 15  # from a caller that waits in the handshake queue
 
@@ -62,14 +60,13 @@ class Link(asyncio.Protocol):
         self.crosses_machines = False  # a listener learns this from the dialler's hello
         self.on_frame: Callable[[bytes], None] = _ignore
         self.on_close: Callable[[str], None] = _ignore
-        self.on_room: Callable[[], None] | None = None  # called when `has_room` may have become true
+        self.on_room: Callable[[], None] | None = None  # called when the `backlog` may have gone
         self._loop = asyncio.get_running_loop()
         self._transport: asyncio.Transport | None = None
-        self.descriptor = -1  # of its socket
         self._tunnel: Tunnel | None = None
         self._open = self._closed = False
         self._queued: list[bytes] = []  # frames sent before the handshake ended
-        self._queued_bytes = self.received_bytes = 0
+        self._queued_bytes = 0
         self._framer = Framer(MAX_GREETING_BYTES)
         self._encrypter: Encrypter | None = None  # with large records, these two take the tunnel's place
         self._decrypter: Decrypter | None = None
@@ -80,11 +77,6 @@ class Link(asyncio.Protocol):
         if not self._open:
             return 0 if self._closed else self._queued_bytes
         return self._transport.get_write_buffer_size() if self._transport else 0
-
-    @property
-    def has_room(self) -> bool:
-        """Whether a frame that is sent now goes straight to the kernel, as all earlier ones have."""
-        return self._open and not self.backlog
 
     def resume_writing(self) -> None:
         if self.on_room:
@@ -137,20 +129,6 @@ class Link(asyncio.Protocol):
             else:
                 self._transport.abort()
 
-    def pull(self) -> bool:
-        """Takes in what has arrived, with no turn of the event loop. Returns False if only the loop can handle it."""
-        if self._transport is None or self._closed or not self._transport.is_reading():
-            return False
-        try:
-            data = os.read(self.descriptor, _PULL_BYTES)
-        except BlockingIOError:
-            return False
-        except OSError as error:  # the kernel tells the cause only once
-            self._fail(_explained("connection lost", error))
-            return False
-        self._receive(data)
-        return bool(data)
-
     def data_received(self, data: bytes) -> None:
         self._receive(data)
 
@@ -171,7 +149,6 @@ class Link(asyncio.Protocol):
 
     def _attach(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self.descriptor = transport.get_extra_info("socket").fileno()
         with contextlib.suppress(OSError):  # it has been reset already
             keep_alive(transport.get_extra_info("socket"))
         self._transport.set_write_buffer_limits(0)  # or uvloop gathers small writes until the loop's next turn
@@ -203,7 +180,6 @@ class Link(asyncio.Protocol):
     def _receive(self, data: bytes) -> None:
         if self._closed:
             return
-        self.received_bytes += len(data)
         try:
             if self._tunnel is not None:
                 self._through_tunnel(self._tunnel, data)
@@ -410,11 +386,6 @@ class Server:
         self._acceptor = Acceptor(
             self.listener, lambda: self.network.accept_link(_Accepted(self)), handshake_queue=self.handshake_queue
         )
-
-    @property
-    def has_callers(self) -> bool:
-        """Whether a connection has been accepted, and its handshake has yet to end."""
-        return bool(self.handshakes) or self._acceptor.is_adopting
 
     def watch(self, link: Link) -> None:
         """Closes the link unless its handshake ends in time."""

@@ -1,15 +1,13 @@
 """Decides when to take a checkpoint, and collects the workers' parts of the one in progress.
 
-The coordinator orders a checkpoint in a `Go`. Each member copies its blocks at that boundary and sends a `Part`. When
-all parts are in, and the files of any workers that left before that boundary, the coordinator stores a manifest, and
-offers the checkpoint to the controller to record.
+Once the ranks are captured at a boundary, each member stores its own and sends a `Part`. When all parts are in, the
+coordinator stores a manifest, and offers the checkpoint to the controller to record.
 
 A checkpoint that is given up gets no manifest. Every member still sends one `Part`, since the output in it has left the
 blocks for good. The next checkpoint publishes that output.
 """
 
 import math
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -20,8 +18,6 @@ from ebbtide.job.spec import ORIGIN_TERM, CheckpointRef
 from ebbtide.protocol.control import SAVE_EVERY_S, Directive
 from ebbtide.protocol.peer import (
     ONE_TIME_KINDS,
-    Cleared,
-    FilesLeft,
     GiveUpSave,
     Go,
     PaceUpload,
@@ -30,12 +26,10 @@ from ebbtide.protocol.peer import (
     Unpublished,
 )
 from ebbtide.runtime.actions import DiscardRolledBack, FetchManifest, Note, Send, Sweep, WriteMarker
-from ebbtide.runtime.coordinator.file_list import FileList
 from ebbtide.runtime.coordinator.rounds import EpochLayout
 from ebbtide.runtime.coordinator.unrecorded import Unrecorded
 from ebbtide.store.blobs import means_full
 from ebbtide.store.checkpoint import Draft, Extent, Manifest, Piece
-from ebbtide.store.files import StoredFile
 from ebbtide.store.trees import SavedTree
 from ebbtide.transport.pacing import UploadPriority
 
@@ -60,17 +54,15 @@ class _Save:
     final: bool
     stopped: bool
     unstored: set[int]
-    leavers: set[tuple[int, int]]  # the workers whose files it waits for, each with the boundary at which it left
+    model: bytes
+    began: float
     unused_libraries: tuple[str, ...] = tuple(OPTIONAL)
-    model: bytes = b""
-    began: float = 0.0
     is_given_up: bool = False
     cpu_s: float = 0.0
     priority: UploadPriority | None = None  # as the workers were last told
     priority_since: float = 0.0
     crawled_s: float = 0.0
     files_s: float = 0.0
-    files: dict[int, list[StoredFile]] = field(default_factory=dict)  # by member
     trees: list[SavedTree] = field(default_factory=list)
     digests: list[str] = field(default_factory=list)
     pieces: list[Piece] = field(default_factory=list)
@@ -86,7 +78,6 @@ class Checkpointer:
         self.copied_at, self.store_s = -math.inf, 0.0  # when the last checkpoint began, and how long it took to store
         self.unpublished = Unpublished()
         self.unrecorded = Unrecorded()
-        self.files = FileList()
         self.has_final_states = False  # `base` holds the states after the job's last iteration
         self.result_ordered = False  # the checkpoint with the result has been ordered
         self.trouble: str | None = None  # why the store is delaying a call
@@ -106,8 +97,8 @@ class Checkpointer:
         return self._save is None
 
     @property
-    def is_storing(self) -> bool:
-        return self._save is not None and bool(self._save.began)
+    def output_links(self) -> bytes:
+        return self.base.output_links if self.base else b""
 
     @property
     def may_begin(self) -> bool:
@@ -148,12 +139,9 @@ class Checkpointer:
         self._room_made_at, sweep = directive.keep_from, self._sweep(directive)
         return [sweep] if directive.keeps_output else [DiscardRolledBack(directive.restore), sweep]
 
-    def inherit(
-        self, base: Manifest | None, due_at: float, files_left: list[FilesLeft], unpublished: Unpublished
-    ) -> None:
+    def inherit(self, base: Manifest | None, due_at: float, unpublished: Unpublished) -> None:
         """Continues the previous coordinator's schedule."""
         self.base, self.due_at, self.unpublished = base, due_at, unpublished
-        self.files = FileList(base.files if base else (), files_left)
 
     def fetch(self, ref: CheckpointRef) -> FetchManifest:
         self.has_final_states = ref.stopped
@@ -161,7 +149,6 @@ class Checkpointer:
 
     def fetched(self, manifest: Manifest, pieces: list[Piece]) -> None:
         self.base, self._to_restore, self.trouble = manifest, pieces, None
-        self.files = FileList(manifest.files)
 
     def start(self, now: float, go: Go, layout: EpochLayout) -> list[Send]:
         """Sends the attempt's first `Go`. After a restore it says where each member's blocks are stored."""
@@ -175,9 +162,8 @@ class Checkpointer:
             shares[layout.epoch.owners[piece.block]][1].append(piece)
         self._to_restore = []
         go = replace(go, stopped=self.has_final_states, new_constants=self.base.term == ORIGIN_TERM)
-        files = self.files.share_out(layout.epoch.owners)
         return [
-            Send([task], replace(go, restore=where, pieces=pieces, files=files.get(task), trees=self.base.trees))
+            Send([task], replace(go, restore=where, pieces=pieces, trees=self.base.trees))
             for task, (where, pieces) in shares.items()
         ]
 
@@ -208,23 +194,13 @@ class Checkpointer:
         for_move_s = min(self._move_over_at - self.due_at, LONGEST_WAIT_S)
         return min(wanted_at, self.due_at + max(self.interval_s, self._gap_s, for_move_s))
 
-    def order(
-        self,
-        iteration: int,
-        members: list[int],
-        stopped: bool = False,
-        leavers: Iterable[tuple[int, int]] = (),
-        final: bool = False,
+    def begin(
+        self, now: float, iteration: int, members: list[int], model: bytes, stopped: bool, final: bool = False
     ) -> SaveOrder:
-        """Begins a checkpoint. `stopped` says that the iterations are over.
-
-        The one after the final states is final. With `final` this one is, though none has held the final states.
-        `leavers` are former members that have yet to send `Cleared`, each with the boundary that it is for.
-        """
-        final = self.result_ordered = final or self.has_final_states
-        self._save = _Save(iteration, final, stopped, set(members), set(leavers))
-        constants = not final and (self.base is None or self.base.term == ORIGIN_TERM)
-        return SaveOrder(constants, INLINE_BYTES // len(members))
+        """Begins a checkpoint. `stopped` says that the iterations are over, and `final` that it holds the result."""
+        self.result_ordered = final
+        self._save = _Save(iteration, final, stopped, set(members), model, now)
+        return SaveOrder(INLINE_BYTES // len(members))
 
     def share_out(self, save: SaveOrder, layout: EpochLayout, keep_from: int) -> dict[int, SaveOrder]:
         """Each member's order. It names the last images of that member's ranks, so that only changes are stored."""
@@ -242,28 +218,15 @@ class Checkpointer:
         save = self._save
         if save is None or job_bytes <= INLINE_BYTES:
             return []
-        if save.priority == "minimal" and save.began:
-            save.crawled_s += now - max(save.priority_since, save.began)
+        if save.priority == "minimal":
+            save.crawled_s += now - save.priority_since
         crawls = moving and not (leaving and save.crawled_s > LEAVERS_CRAWL_S)
         priority: UploadPriority = "full" if awaited else "minimal" if crawls else "background"
         told, save.priority, save.priority_since = save.priority, priority, now
         return [] if told == priority else [Send(sorted(save.unstored), PaceUpload(priority))]
 
-    def awaits(self, iteration: int) -> bool:
-        """Whether the checkpoint in progress is of the boundary before `iteration`."""
-        return self._save is not None and self._save.iteration == iteration
-
     def has_stored(self, iteration: int) -> bool:
         return self.base is not None and self.base.iteration == iteration
-
-    def reach(self, now: float, model: bytes) -> None:
-        """Every member is at the checkpoint's boundary."""
-        assert self._save
-        self._save.began, self._save.model = now, model
-
-    def cancel(self) -> None:
-        """The job has ended at the checkpoint's boundary, so no worker has copied anything for it."""
-        self._save = None
 
     def give_up(self, before: int) -> list[Note | Send]:
         """Gives up a checkpoint that still awaits parts, if every member has copied it and run on to `before`."""
@@ -286,24 +249,11 @@ class Checkpointer:
         save.trees += part.trees
         save.digests += part.digests
         save.cpu_s = max(save.cpu_s, part.cpu_s)
-        save.files[task], save.files_s = part.files, max(save.files_s, part.files_s)
+        save.files_s = max(save.files_s, part.files_s)
         save.unused_libraries = unused_by_both(save.unused_libraries, part.unused_libraries)
-        return self._draft(save)
-
-    def cleared(self, task: int, message: Cleared) -> Draft | None:
-        """Takes the files of a worker that has left. Returns the draft of a checkpoint that waited only for them."""
-        if message.files is not None:
-            self.files.left.append(FilesLeft(task, message.iteration, message.files))
-        if (save := self._save) is None:
-            self.trouble = None if message.files is not None else self.trouble  # they were what the store had delayed
-        elif (task, message.iteration) in save.leavers:
-            save.leavers.remove((task, message.iteration))
-            return self._draft(save)
-        return None
+        return None if save.unstored else self._draft(save)
 
     def _draft(self, save: _Save) -> Draft | None:
-        if save.unstored or save.leavers:
-            return None
         pieces, save.pieces = [*self.unpublished.pieces, *save.pieces], []
         save.extents[:0] = self.unpublished.extents
         if save.is_given_up:
@@ -314,7 +264,9 @@ class Checkpointer:
         self.unpublished = Unpublished()
         if self.base and self.has_final_states:
             save.extents += (extent for extent in self.base.blocks if extent.kind != "image")
-        facts = save.final, save.stopped, save.unused_libraries, self.files.at_boundary(save.iteration, save.files)
+        # Up to 0.5.0, the files of a worker that had left belonged to no block, and stayed listed for good.
+        files = [file for file in self.base.files if file.is_unfinished or not file.blocks] if self.base else []
+        facts = save.final, save.stopped, save.unused_libraries, files
         draft = Draft(save.iteration, self._attempt, pieces, save.extents, self.base, save.model, *facts)
         return replace(
             draft, trees=save.trees, program_digest=values.digest(sorted(save.digests)) if save.digests else ""

@@ -10,7 +10,6 @@ from numpy.typing import NDArray
 
 from ebbtide.protocol.control import Assignment
 from ebbtide.protocol.peer import Place, Prepare
-from ebbtide.runtime.collective_routes import collective_links
 from ebbtide.runtime.coordinator.rounds import EpochLayout
 
 
@@ -59,30 +58,25 @@ class Handoff:
     ) -> dict[int, Prepare]:
         """The `Prepare` for each participant: the blocks that it gives and takes, and the links that it opens.
 
-        Links are opened ahead for the moves, for the moved blocks' partners, and for the new routes of collectives.
+        Those links carry nothing. They show that the machines of a moved rank and of its partners can reach each other,
+        while the handoff can still be dropped at no cost.
         """
         assert self.target is not None
         target: list[int] = self.target.tolist()
         gives: defaultdict[int, dict[int, int]] = defaultdict(dict)
         takes: defaultdict[int, list[int]] = defaultdict(list)
         peers: defaultdict[int, list[int]] = defaultdict(list)
-        linked: set[frozenset[int]] = set()
+        linked: set[frozenset[str]] = set()
         moving = np.flatnonzero(layout.owners != self.target).tolist()
         for block in moving:
             sender, receiver = layout.epoch.owners[block], target[block]
             gives[sender][block] = receiver
             takes[receiver].append(block)
-            linked.add(frozenset((sender, receiver)))
-        for block in moving:
             for partner in partners.get(block, ()):
-                pair = frozenset((target[block], target[partner]))
+                pair = frozenset((places[receiver].machine, places[target[partner]].machine))
                 if len(pair) == 2 and pair not in linked:
                     linked.add(pair)
-                    peers[target[block]].append(target[partner])
-        before = set(collective_links({task: places[task].machine for task in layout.members}))
-        for task, other in collective_links({task: places[task].machine for task in self.workers}):
-            if (task, other) not in before and frozenset((task, other)) not in linked:
-                peers[task].append(other)
+                    peers[receiver].append(target[partner])
 
         members = set(layout.members)
         everyone = {task: places[task] for task in sorted(members | self.workers.keys())}

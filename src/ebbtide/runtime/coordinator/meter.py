@@ -67,12 +67,10 @@ class Meter:
 
     def observe(self, current: Round, wall_s: float, places: Mapping[int, Place]) -> float:
         """Feeds an iteration to the model. Returns by how much its overhead exceeded the usual overhead."""
-        layout, before, speed = current.layout, self._placed, self._speed
-        if layout is not before:
+        layout, speed = current.layout, self._speed
+        if layout is not self._placed:
             self._placed = layout
             self.model.place(layout.owners, {task: places[task].machine for task in layout.members})
-        cold = layout is not before and not set(before.members if before else ()).issuperset(layout.members)
-        cold &= self._spec.runtime != "processes"  # a rank takes what it has compiled with it
         timings, busiest_s, timed_s = layout.timings(current.dones)
         ideal_s = self._critical_path_s(current) or timed_s
         dones = current.dones.values()
@@ -89,8 +87,9 @@ class Meter:
             max(done.memory_bytes for done in dones),
         )
         scaled, messages_s = timings * np.float32(speed), (ideal_s - timed_s) * speed
-        timed = Timed(wall_s * speed, scaled, current.disturbed, messages_s, cold, usage)
-        doubted_s = sum(self.model.observe(*one) for one in (self._units.add(timed) if self._units else [timed]))
+        timed = Timed(wall_s * speed, scaled, current.disturbed, messages_s, usage)
+        units = self._units.add(timed) if self._units else [timed]
+        doubted_s = sum(self.model.observe(**unit._asdict()) for unit in units)
         self._timings, self.iteration_s = timings, wall_s
         overhead_s = wall_s - core_wait_s - busiest_s + doubted_s / speed
         usual_s = overhead_s if self._overhead_s is None else self._overhead_s

@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,11 +13,11 @@ from ebbtide.runtime.actions import Connect, CoordinatorAction, Note, Send
 from ebbtide.runtime.coordinator.handoff import Handoff, Step, Wave
 from ebbtide.runtime.coordinator.meter import Meter
 from ebbtide.runtime.coordinator.rounds import EpochLayout, Rounds
-from ebbtide.runtime.coordinator.waves import SHORTEST_WAVE_S, BandwidthModel
+from ebbtide.runtime.coordinator.waves import NOTICEABLE_S, BandwidthModel
 from ebbtide.transport.sockets import split_address
 
-# The time allowed for preparing, besides a few iterations. It doubles after each miss, since blocks may be slow to
-# build.
+# The time allowed for preparing, besides a few iterations. It doubles after each miss, since a new machine may need
+# large files that the ranks have mapped.
 PREPARE_S = 20.0
 REFUSED_S = 10.0  # a handoff is dropped once its ranks have refused to move for this long
 CHANGES_KEPT = 8
@@ -61,7 +61,7 @@ class Reconfiguration:
     @property
     def needs_bandwidth(self) -> bool:
         """Whether a wave that takes a noticeable time is scheduled or in progress."""
-        return any(expected_s > SHORTEST_WAVE_S for expected_s, _ in self._waves.values())
+        return any(expected_s > NOTICEABLE_S for expected_s, _ in self._waves.values())
 
     @property
     def lengthy(self) -> bool:
@@ -91,9 +91,6 @@ class Reconfiguration:
     def retire(self, tasks: Iterable[int]) -> None:
         for task in tasks:
             self.exclude(task, "has been let go")
-
-    def add_places(self, places: Mapping[int, peer.Place]) -> None:
-        self.places |= places
 
     def start(self, first: int, owners: NDArray[np.int32]) -> EpochLayout:
         """Makes the attempt's first epoch. An assignment that names another coordinator stays pending."""
@@ -154,11 +151,6 @@ class Reconfiguration:
             handoff.unready.discard(task)
             if not handoff.unready:
                 handoff.step = Step.READY
-
-    def extend_deadline(self, handoff_id: int, ready_at: float) -> None:
-        """A participant has said when it expects to be ready. The usual allowance counts from then."""
-        if self.handoff and self.handoff.handoff_id == handoff_id:
-            self.handoff.timed_from = max(self.handoff.timed_from, ready_at)
 
     def _decline(self, reason: str) -> None:
         """Drops a handoff of which no epoch is scheduled. The job goes on as it is."""
@@ -285,7 +277,7 @@ class Reconfiguration:
         return self.handoff
 
     def _allowance_s(self, now: float, rounds: Rounds, meter: Meter) -> float:
-        """A member answers only between hooks, so the present iteration counts if it is the longest."""
+        """A job with long iterations loses little by waiting longer."""
         return self._prepare_s + 4 * max(meter.iteration_s, rounds.age_s(now))
 
     def _prepare(self, iteration: int, target: NDArray[np.int32], meter: Meter) -> None:

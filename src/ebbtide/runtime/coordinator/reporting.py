@@ -1,53 +1,20 @@
 """What a coordinator reports to the controller, and when: at once after a change, and otherwise at each heartbeat."""
 
-from typing import Protocol
-
 from ebbtide.model.load import Load
-from ebbtide.model.performance import PerformanceModel
-from ebbtide.protocol.control import Broken, JobReport, Loss, Phase, TaskOrder
+from ebbtide.protocol.control import JobReport, Loss
 from ebbtide.runtime.actions import Note, SendReport
-from ebbtide.runtime.coordinator.checkpointer import Checkpointer
-from ebbtide.runtime.coordinator.reconfiguration import Reconfiguration
-from ebbtide.runtime.coordinator.rounds import Rounds
+from ebbtide.runtime.coordinator.attempt import Attempt
 
 LOAD_AGE_S = 3.0  # in policy seconds, since on a sped-up cluster the policy cannot wait for the next heartbeat
 LEAST_LOAD_AGE_S = 0.1
 
 
-class AttemptStatus(Protocol):
-    """What a report reads from the `Coordinator`."""
-
-    phase: Phase
-    broken: Broken | None
-    failed: str | None
-    loss: str | None
-    checks_files: bool
-    stale_files: list[str]
-
-    @property
-    def live(self) -> bool: ...
-
-    @property
-    def runs_on(self) -> bool: ...
-
-    @property
-    def unsavable(self) -> str | None: ...
-
-
 class Reporter:
     """Builds each `JobReport`. It owns the attempt's running time, the last load reading and the set of held tasks."""
 
-    def __init__(
-        self,
-        order: TaskOrder,
-        rounds: Rounds,
-        reconfig: Reconfiguration,
-        checkpointer: Checkpointer,
-        speed: float,
-        now: float,
-    ) -> None:
+    def __init__(self, attempt: Attempt, speed: float, now: float) -> None:
         self.holding: set[int] = set()  # the tasks that the controller may not free
-        self._order, self._rounds, self._reconfig, self._checkpointer = order, rounds, reconfig, checkpointer
+        self._attempt = attempt
         self._started_at: float | None = None
         self._stopped_at: float | None = None
         self._load: Load | None = None
@@ -80,58 +47,68 @@ class Reporter:
     def load_is_stale(self, now: float) -> bool:
         return now - self._load_read_at > self._load_age_s
 
-    def read_load(self, now: float, model: PerformanceModel) -> None:
-        self._load, self._load_read_at = model.load(), now
+    def read_load(self, now: float) -> None:
+        self._load, self._load_read_at = self._attempt.meter.model.load(), now
 
-    def review(self, now: float, status: AttemptStatus, heartbeat: bool) -> list[Note | SendReport]:
-        """Returns a report if anything has changed since the last one, or if `heartbeat` is set."""
-        reconfig, checkpointer, phase = self._reconfig, self._checkpointer, status.phase
+    def review(self, now: float, heartbeat: bool, checks_files: bool) -> list[Note | SendReport]:
+        """Returns a report if anything has changed since the last one, or if `heartbeat` is set.
+
+        No failure is reported while the coordinator `checks_files` for a better cause.
+        """
+        attempt = self._attempt
+        reconfig, checkpointer, phase = attempt.reconfig, attempt.checkpointer, attempt.phase
         if phase == "running" and reconfig.handoff:
             phase = "switching" if reconfig.handoff.switching else "preparing"
         seen = max(reconfig.assignment.number if reconfig.assignment else 0, reconfig.settled)
         offer, has_newer = checkpointer.unrecorded.offer, checkpointer.unrecorded.newest is not None
         # Reporting a failure ends the job at once, so that waits until the newest checkpoint can be offered with it.
-        failed = None if has_newer or status.checks_files else status.failed
-        broken = None if status.checks_files else status.broken
-        trouble = checkpointer.trouble, status.unsavable, status.stale_files, broken, failed
+        failed = None if has_newer or checks_files else attempt.failed
+        broken = None if checks_files else attempt.broken
+        trouble = checkpointer.trouble, attempt.holds.unsavable, attempt.stale_files, broken, failed
         times = self._started_at, self._load_read_at
         summary = phase, seen, reconfig.settled, self.holding, offer, has_newer, trouble, times
         changed, self._reported = summary != self._reported, summary
         if not changed and not heartbeat:
             return []
         self._serial += 1
-        current, begun = self._rounds.current, phase not in ("waiting", "starting")
+        current, begun = attempt.rounds.current, phase not in ("waiting", "starting")
         report = JobReport(
-            job=self._order.job,
-            term=self._order.term,
-            task=self._order.task,
+            job=attempt.order.job,
+            term=attempt.order.term,
+            task=attempt.order.task,
             serial=self._serial,
             phase=phase,
-            seen=seen if status.live else 0,  # `holding` is up to date only while the attempt is live
+            seen=seen if attempt.live else 0,  # `holding` is up to date only while the attempt is live
             settled=reconfig.settled,
             declined=reconfig.declined,
             members=(current.layout if current else reconfig.layout).members if begun else [],
             holding=sorted(self.holding),
-            iteration=max(self._rounds.iteration, 0),
+            iteration=max(attempt.rounds.iteration, 0),
             running_s=self.running_s(now),
             load=self._load,
             changes=list(reconfig.changes),
             offer=offer,
             has_newer=has_newer,
-            runs_on=status.runs_on,
+            runs_on=self._runs_on(),
             save_trouble=checkpointer.trouble,
-            stale_files=status.stale_files,
-            unsavable=status.unsavable,
-            is_storing=checkpointer.is_storing,
+            stale_files=attempt.stale_files,
+            unsavable=attempt.holds.unsavable,
+            is_storing=not checkpointer.idle,
             unreachable=reconfig.unreachable,
             broken=broken,
             failed=failed,
-            loss=self._loss(status.loss) if failed and status.loss else None,
+            loss=self._loss(attempt.loss) if failed and attempt.loss else None,
         )
         if changed and broken:
             return [Note("broken", {"cause": broken.cause}), SendReport(report)]
         return [SendReport(report)]
 
+    def _runs_on(self) -> bool:
+        """Whether the job's code has been, or is being, run beyond the checkpoint that is on offer."""
+        attempt, offer = self._attempt, self._attempt.checkpointer.unrecorded.offer
+        is_at_offer = offer is not None and offer.iteration == attempt.rounds.iteration and not attempt.rounds.current
+        return attempt.live and (attempt.checkpointer.result_ordered or not is_at_offer)
+
     def _loss(self, what: str) -> Loss:
-        base = self._checkpointer.base
+        base = self._attempt.checkpointer.base
         return Loss(what, base.iteration, base.output_links) if base else Loss(what)

@@ -23,8 +23,8 @@ from ebbtide.runtime.coordinator.meter import Meter
 WAVE_SHARE = 0.5  # a link within a host may be busy for this share of the busiest worker's parallel time
 LINK_SHARE = 0.9  # a link between hosts may be busy for this share of the time until its blocks are needed
 TRIAL_SHARE = 0.45  # the same, until a wave has been timed
-SHORTEST_WAVE_S = 0.005
-SHORTEST_HELD_WAVE_S = 1.0  # for ranks that are processes, whose every wave costs about 0.2 s to capture and restore
+NOTICEABLE_S = 0.005  # shorter transfers say nothing about the bandwidth, and compete with nothing for it
+SHORTEST_WAVE_S = 1.0  # every wave costs about 0.2 s to capture and restore
 LOCAL_BYTES_PER_S = 1e9  # into or out of one worker, within a host
 HOST_BYTES_PER_S = 4e9  # among all the workers of one host, which share its memory's bandwidth
 REMOTE_BYTES_PER_S = 1e8  # into or out of one host
@@ -32,7 +32,7 @@ REMOTE_BYTES_PER_S = 1e8  # into or out of one host
 
 def shortest_wave_s(spec: JobSpec) -> float:
     """A program's ranks soon all wait for one that moves, so nothing can be hidden and one wave is quickest."""
-    return math.inf if spec.program else SHORTEST_HELD_WAVE_S if spec.runtime == "processes" else SHORTEST_WAVE_S
+    return math.inf if spec.program else SHORTEST_WAVE_S
 
 
 @dataclass
@@ -44,7 +44,7 @@ class BandwidthModel:
 
     def learn(self, expected_s: float, took_s: float, stretch_s: float) -> None:
         """Corrects `slowness`. An acknowledgement may also have waited `stretch_s` for user code at each end."""
-        if expected_s > SHORTEST_WAVE_S:
+        if expected_s > NOTICEABLE_S:
             took_s = max(took_s - 2 * stretch_s, min(took_s, expected_s))
             self.slowness *= min(max(float(took_s / expected_s), 0.7), 1.5)
             self.slowness, self.tried = min(max(self.slowness, 0.1), 10.0), True
@@ -70,7 +70,7 @@ class BandwidthModel:
         costs: NDArray[np.float32],
         hosts: Mapping[int, str],
         order: Sequence[int] = (),
-        shortest_s: float = SHORTEST_WAVE_S,
+        shortest_s: float = NOTICEABLE_S,
     ) -> tuple[NDArray[np.int32], float]:
         """Returns the next map on the way to `target`, and the seconds for which its busiest link will be busy."""
         moving = np.flatnonzero(owners != target).tolist()

@@ -24,7 +24,6 @@ class Timed(NamedTuple):
     timings: NDArray[np.float32]
     disturbed: bool
     messages_s: float
-    cold: bool
     usage: Usage
 
     def times(self, share: float) -> "Timed":
@@ -33,7 +32,7 @@ class Timed(NamedTuple):
             used_s * share, core_wait_s * share, round(turns * share), round(sent_bytes * share), memory_bytes
         )
         timings = self.timings * np.float32(share)
-        return Timed(self.wall_s * share, timings, self.disturbed, self.messages_s * share, self.cold, usage)
+        return Timed(self.wall_s * share, timings, self.disturbed, self.messages_s * share, usage)
 
     def plus(self, later: "Timed") -> "Timed":
         one, other = self.usage, later.usage
@@ -45,7 +44,7 @@ class Timed(NamedTuple):
             other.memory_bytes or one.memory_bytes,
         )
         disturbed, messages_s = self.disturbed or later.disturbed, self.messages_s + later.messages_s
-        return Timed(self.wall_s + later.wall_s, self.timings + later.timings, disturbed, messages_s, later.cold, usage)
+        return Timed(self.wall_s + later.wall_s, self.timings + later.timings, disturbed, messages_s, usage)
 
 
 class WorkUnits:

@@ -1,4 +1,4 @@
-"""The state machine of a worker whose ranks are processes: events go in, and actions come out.
+"""The worker's state machine: events go in, and actions come out.
 
     IDLE ──Go──> IN_ROUND ──a rank goes on──> BETWEEN ──Go──> IN_ROUND, or IDLE once it owns nothing
                     └──all vote to stop──> ASKING ──Proceed──> BETWEEN

@@ -19,10 +19,6 @@ class LeaseRenewal:
         self._serving = serving
         self._heard_at = self._doubted_until = now
 
-    def computed(self, for_s: float) -> None:
-        """The worker was not reading its links, so this much silence is no sign of a cut."""
-        self._heard_at += for_s
-
     def heard(self, now: float) -> None:
         if now - self._heard_at > HELD_S:
             self._doubted_until = now + BURST_S

@@ -59,7 +59,7 @@ class Moves:
     def unpack(self, iteration: int) -> None:
         """Brings back the ranks that have arrived for this iteration. A rank may arrive before its `Go`."""
         for head, body in self._arrived.pop(iteration, ()):
-            end = len(body) - head.belongings_bytes
+            end = len(body) - head.output_bytes
             self._unsaved.unpack(head.block, body[end:])
             self._out.append(OrderRanks(ranks.Unpack(head.block, body[:end])))
 

@@ -1,6 +1,5 @@
 """Gives a worker real ranks, and keeps from them what only the worker may have."""
 
-import asyncio
 import hmac
 import os
 import sys
@@ -9,12 +8,10 @@ from collections.abc import Callable
 from ebbtide.base.history import History
 from ebbtide.directory.job_directory import JobDirectory, Site
 from ebbtide.job.environment import rank_environment
-from ebbtide.job.process.position import tracker
 from ebbtide.launcher.cores.table import CoreTable
-from ebbtide.launcher.interface import Event, Ranks
+from ebbtide.launcher.interface import Event
 from ebbtide.launcher.ranks import ProcessRanks
 from ebbtide.launcher.settings import Settings
-from ebbtide.protocol.control import HEARTBEAT_S
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.store_io import RetryingStore
 from ebbtide.runtime.store_settings import open_store
@@ -23,10 +20,8 @@ from ebbtide.snapshot.host import this_host
 from ebbtide.snapshot.setup import Mode
 from ebbtide.store.streamed_input import read_from
 
-SHOW_EVERY_S = HEARTBEAT_S / 2
 
-
-def make_ranks(context: TaskContext, history: History, on_event: Callable[[Event], None]) -> Ranks:
+def make_ranks(context: TaskContext, history: History, on_event: Callable[[Event], None]) -> ProcessRanks:
     order, launch, host = context.order, context.launch, this_host()
     inputs = StoredInputs(launch, context.network, context.code)
     store = RetryingStore(launch.blobs, context.network, lambda _: None)  # the agent hears of each failed call
@@ -57,9 +52,7 @@ def make_ranks(context: TaskContext, history: History, on_event: Callable[[Event
         read_streamed_input=lambda offset: read_from(blobs, order.job, offset),
         open_input=lambda request: inputs.find(request.path, request.names, request.dataset),
     )
-    ranks = ProcessRanks(settings, on_event)
-    _show_position(ranks)
-    return ranks
+    return ProcessRanks(settings, on_event)
 
 
 def _site(context: TaskContext, is_traced: bool) -> Site:
@@ -74,13 +67,3 @@ def _site(context: TaskContext, is_traced: bool) -> Site:
         start=os.path.dirname(launch.spec.entry) or ".",
         watched=is_traced,
     )
-
-
-def _show_position(ranks: ProcessRanks) -> None:
-    """Tells the agent where in the job's code the worker is, so that it can end a stall and say where that was.
-
-    Busy blocks share the core, so each is shown in turn. The agent thus holds only the last one to the job's `stall_s`.
-    """
-    loop, positions = asyncio.get_running_loop(), ranks.positions()
-    tracker.show(positions[int(loop.time() / (2 * HEARTBEAT_S)) % len(positions)] if positions else None)
-    loop.call_later(SHOW_EVERY_S, _show_position, ranks)

@@ -1,26 +1,29 @@
-"""Runs the state machine of a worker whose ranks are processes, on sockets and real ranks."""
+"""Runs a worker's state machine on sockets and real ranks."""
 
+import threading
 import time
-from collections.abc import Callable
 
 from ebbtide.base.history import History
 from ebbtide.directory.errors import CannotKeepFiles, DirectoryError
+from ebbtide.job.process.position import tracker
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
+from ebbtide.protocol.control import HEARTBEAT_S
 from ebbtide.runtime.actions import Action, FetchRanks, OrderRanks, SendPayload, Show, StorePart, StoreUnsaved
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.shell import Shell
-from ebbtide.runtime.store_io import BackgroundStore, store_waits
+from ebbtide.runtime.store_io import BackgroundStore
 from ebbtide.runtime.worker.bulk_channel import BulkChannel
 from ebbtide.runtime.worker.checkpoints import PartWriter, fetch
 from ebbtide.runtime.worker.core import Worker
 from ebbtide.runtime.worker.lease_renewal import LeaseRenewal
+from ebbtide.runtime.worker.rank_setup import make_ranks
 from ebbtide.runtime.worker.spool import Spool
 from ebbtide.store.checkpoint import CheckpointStore
 from ebbtide.store.images import ChangedFileError
 from ebbtide.store.printed import store_unsaved
 
-MakeRanks = Callable[[TaskContext, History, Callable[[ranks.Event], None]], ranks.Ranks]
+WATCH_EVERY_S = HEARTBEAT_S / 2
 
 
 class WorkerShell(Shell):
@@ -28,7 +31,7 @@ class WorkerShell(Shell):
 
     _core: Worker
 
-    def __init__(self, context: TaskContext, history: History, make_ranks: MakeRanks) -> None:
+    def __init__(self, context: TaskContext, history: History) -> None:
         super().__init__(context, history)
         is_program = context.launch.spec.program is not None
         self._ranks = make_ranks(context, history, self._on_event)
@@ -39,7 +42,8 @@ class WorkerShell(Shell):
         self._bulk = BulkChannel(context, self.mesh, self._on_messages, self._on_lost)
         self._lease_renewal = LeaseRenewal(context.serving, time.perf_counter())
         self._coordinators: dict[int, str] = {}  # their addresses
-        store_waits.report_to(self._report_store_wait)
+        self._fetching: threading.Thread | None = None
+        self._watch()
 
     def _on_messages(self, sender: int, messages: list[peer.PeerMessage]) -> None:
         for message in messages:
@@ -69,17 +73,25 @@ class WorkerShell(Shell):
 
     def _throttle(self, is_on: bool) -> None:
         self._ranks.order(ranks.Throttle(is_on))
-        if is_on:
-            store_waits.report_while(self._loop, lambda: self._spool.is_full)
 
     def _on_lost(self, task: int, cause: str) -> None:
         self._bulk.forget(task)
         self._core.on_link_lost(task, cause)
         self._act()
 
-    def _report_store_wait(self) -> None:
-        self._core.on_store_awaited()
-        self._act()
+    def _watch(self) -> None:
+        """Tells the agent where in the job's code the worker is, so that it can end a stall and say where that was.
+
+        Busy blocks share the core, so each is shown in turn. The agent thus holds only the last one to `stall_s`.
+        A wait for the store is no stall, so the coordinator is told of it too.
+        """
+        self._loop.call_later(WATCH_EVERY_S, self._watch)
+        positions = self._ranks.positions()
+        tracker.show(positions[int(self._loop.time() / (2 * HEARTBEAT_S)) % len(positions)] if positions else None)
+        is_fetching = self._fetching is not None and self._fetching.is_alive()
+        if is_fetching or self._spool.is_full or any(position.waits for position in positions):
+            self._core.on_store_awaited()
+            self._act()
 
     def _perform(self, action: Action) -> None:
         core, io = self._core, self._store_io
@@ -96,7 +108,7 @@ class WorkerShell(Shell):
                 io.start(lambda store: self._store_unsaved(store, unsaved))
             case FetchRanks() as wanted:
                 retry = io.retrying_store().retry
-                io.start(lambda store: io.answer(core.on_fetched, *fetch(store, wanted, retry)), blocks_wait=True)
+                self._fetching = io.start(lambda store: io.answer(core.on_fetched, *fetch(store, wanted, retry)))
 
     def _store(self, checkpoints: CheckpointStore, part: StorePart) -> None:
         """Runs in a thread."""

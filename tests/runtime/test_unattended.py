@@ -3,22 +3,22 @@
 import pytest
 
 from ebbtide.runtime.actions import StorePart
-from tests.rank_worker.stage import KINDS, RankStage
+from tests.runtime.stage import KINDS, six_ranks
 from tests.runtime.test_notices import NOTICE_S, give_notice
 
 pytestmark = pytest.mark.parametrize("kind", KINDS)
 
 
 def running(kind):
-    stage = RankStage(kind, iterations=1000)
+    stage = six_ranks(kind, iterations=1000)
     stage.run_to(2)
     return stage, stage.tasks[stage.report.task].core
 
 
 def test_a_job_that_cannot_move_saves_during_the_notice(kind):
     stage, coordinator = running(kind)
-    coordinator.checkpointer.due_at += 600
-    noticed_at = coordinator.rounds.iteration
+    coordinator.attempt.checkpointer.due_at += 600
+    noticed_at = coordinator.attempt.rounds.iteration
     give_notice(stage, stage.report.members[:1])
     stage.run(NOTICE_S)
     assert stage.saved.iteration > noticed_at
@@ -47,10 +47,10 @@ def test_at_its_limit_a_job_saves_and_stands_still_until_a_controller_lets_it_go
     stage.direct()
     direct, stage.direct = stage.direct, lambda: None
     stage.run(15)
-    stood_at = coordinator.rounds.iteration
+    stood_at = coordinator.attempt.rounds.iteration
     stage.run(60)
-    assert coordinator.rounds.iteration == stood_at and coordinator.checkpointer.has_stored(stood_at)
-    assert coordinator.phase == "running" and not coordinator.serving
+    assert coordinator.attempt.rounds.iteration == stood_at and coordinator.attempt.checkpointer.has_stored(stood_at)
+    assert coordinator.attempt.phase == "running" and not coordinator.serving
     stage.limit_s, stage.direct = None, direct
     stage.finish_right()
     assert stage.term == 1

@@ -6,12 +6,12 @@ from ebbtide.job.spec import Ending
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
 from ebbtide.runtime.coordinator.program import DEADLOCK_STATUS
-from tests.rank_worker.stage import RankStage, reference
-from tests.sim.ring import expected_printout, stored_printout
+from tests.runtime.stage import six_ranks
+from tests.sim.ring import expected_printout, reference, stored_printout
 
 
 def doomed(fate, rank=2, step=73, **options):
-    stage = RankStage("program", **options)
+    stage = six_ranks("program", **options)
     stage.habits.fate = lambda shell, *where: fate if where == (rank, step) else None
     return stage
 
@@ -23,7 +23,7 @@ def ending_of(stage):
 
 
 def test_the_statuses_of_ranks_that_end_in_good_order_are_ored():
-    stage = RankStage("program", iterations=20)
+    stage = six_ranks("program", iterations=20)
     stage.habits.status = lambda shell, rank: {1: 2, 5: 9}.get(rank, 0)
     assert ending_of(stage) == Ending(11, "rank 1 exited with status 2")
 
@@ -31,13 +31,13 @@ def test_the_statuses_of_ranks_that_end_in_good_order_are_ored():
 def test_an_abort_ends_the_job_with_its_code_and_its_output_is_kept():
     stage = doomed(ranks.Aborted(7, "rank 2 called MPI_Abort"))
     assert ending_of(stage) == Ending(7, "rank 2 called MPI_Abort")
-    emitted = [(one.iteration, one.block, one.value) for one in reference(6, 200).outputs if one.iteration < 73]
+    emitted = [output for output in reference(6, 200).outputs if output[0] < 73]
     assert stored_printout(stage.checkpoints, stage.saved)[2] == expected_printout(emitted)[2]
 
 
 @pytest.mark.parametrize("moment", [peer.Ready, ranks.Capture, peer.Held, ranks.Pack, ranks.Attach, peer.Succeed])
 def test_an_abort_in_the_middle_of_a_handoff_still_ends_the_job(moment):
-    stage, abort = RankStage("program"), ranks.Aborted(7, "MPI_Abort")
+    stage, abort = six_ranks("program"), ranks.Aborted(7, "MPI_Abort")
     stage.run_to(1)
     stage.resize(5, move_coordinator=True)
     member = stage.members[0]
@@ -46,7 +46,7 @@ def test_an_abort_in_the_middle_of_a_handoff_still_ends_the_job(moment):
 
 
 def test_the_links_that_an_aborting_rank_breaks_cause_no_rollback():
-    stage = RankStage("program")
+    stage = six_ranks("program")
     stage.run_to(2)
     peer_of_it, culprit, _ = stage.members
     peer_of_it.after(0, peer_of_it.core.on_event, ranks.Crashed("a link was reset", "machine"))
@@ -55,7 +55,7 @@ def test_the_links_that_an_aborting_rank_breaks_cause_no_rollback():
 
 
 def test_an_aborted_program_whose_files_cannot_be_stored_is_rolled_back():
-    stage, lost = RankStage("program"), ranks.Crashed("its folder is gone", "machine", is_of_files=True)
+    stage, lost = six_ranks("program"), ranks.Crashed("its folder is gone", "machine", is_of_files=True)
     stage.run_to(2)
     member = stage.members[0]
     member._store = lambda part: member.core.on_event(lost)
@@ -65,7 +65,7 @@ def test_an_aborted_program_whose_files_cannot_be_stored_is_rolled_back():
 
 
 def test_a_broken_link_with_no_better_cause_rolls_the_job_back():
-    stage = RankStage("program")
+    stage = six_ranks("program")
     stage.run_to(2)
     member = stage.members[0]
     member.after(0, member.core.on_event, ranks.Crashed("a link was reset", "machine"))
@@ -74,7 +74,7 @@ def test_a_broken_link_with_no_better_cause_rolls_the_job_back():
 
 
 def test_ranks_whose_link_has_broken_are_not_saved():
-    stage = RankStage("program")
+    stage = six_ranks("program")
     stage.before(ranks.Capture, lambda task: task.core.on_event(ranks.Crashed("a link was reset", "machine")))
     assert stage.run(until=lambda: stage.term == 2)
     assert not stage.notes("copied")
@@ -87,7 +87,7 @@ def test_a_rank_that_ends_without_mpi_while_others_wait_for_it_ends_the_job(stat
 
 
 def test_a_cut_that_holds_the_last_message_of_a_rank_that_has_ended_does_not_end_the_job():
-    stage = RankStage("program", workers=6, iterations=20)
+    stage = six_ranks("program", workers=6, iterations=20)
     stage.habits.fate = lambda shell, *where: stage.kernel.cuts.add(("host2", "host1")) if where == (5, 19) else None
     assert stage.run(until=lambda: stage.term == 2)
     assert "exited with status 0" in stage.notes("broken")[0]["cause"]
@@ -97,7 +97,7 @@ def test_a_cut_that_holds_the_last_message_of_a_rank_that_has_ended_does_not_end
 
 
 def test_ranks_that_have_ended_are_moved_saved_and_restored_with_their_status():
-    stage = RankStage("program", workers=6, iterations=6)
+    stage = six_ranks("program", workers=6, iterations=6)
     stage.habits.status = lambda shell, rank: 4 * (rank == 3)
     stage.habits.cost_s = lambda shell, rank, step: 50.0 if (rank, step) == (0, 5) else 0.1
     stage.run_to(2)
@@ -119,7 +119,7 @@ def test_a_deadlock_is_named_and_its_rounds_do_not_count_as_progress():
 
 
 def test_a_program_that_gets_nowhere_renews_no_lease_and_stalls():
-    stage = RankStage("program", stall_s=100)
+    stage = six_ranks("program", stall_s=100)
     stage.habits.cost_s = lambda shell, rank, step: 1e6 if (rank, step, shell.order.term) == (2, 10, 1) else 0.1
     stage.run(40)
     assert not stage.tasks[0].core.serving
@@ -129,14 +129,14 @@ def test_a_program_that_gets_nowhere_renews_no_lease_and_stalls():
 
 
 def test_a_program_that_wakes_from_a_long_sleep_has_rounds_and_checkpoints_again():
-    stage = RankStage("program")
+    stage = six_ranks("program")
     stage.habits.cost_s = lambda shell, rank, step: 100 if (rank, step) == (2, 10) else 0.1
     stage.finish_right()
     assert stage.term == 1 and len(stage.saves) > 2
 
 
 def test_a_shrink_shows_as_slower_iterations_and_not_as_less_work():
-    stage, loads = RankStage("program", workers=6, iterations=2000), []
+    stage, loads = six_ranks("program", workers=6, iterations=2000), []
     stage.kernel.jitter_s = 1e-4
     for workers in (6, 2, 6):
         stage.run_to(1)

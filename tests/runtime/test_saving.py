@@ -5,7 +5,7 @@ import pytest
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import FetchRanks, StorePart
-from tests.rank_worker.stage import KINDS, RankStage
+from tests.runtime.stage import KINDS, six_ranks
 
 kinds = pytest.mark.parametrize("model", KINDS)
 
@@ -22,7 +22,7 @@ def kinds_in(stage, ref):
     ("model", "stored"), [("python", {"image", "state"}), ("state only", {"state"}), ("program", {"image"})]
 )
 def test_a_rank_that_is_killed_rolls_the_job_back_to_its_checkpoint(model, stored):
-    stage = RankStage(model)
+    stage = six_ranks(model)
     assert stage.run(until=lambda: stage.saved)
     saved = stage.saved
     assert kinds_in(stage, saved) == stored
@@ -37,7 +37,7 @@ def test_a_rank_that_is_killed_rolls_the_job_back_to_its_checkpoint(model, store
 
 @kinds
 def test_while_one_rank_refuses_nothing_is_saved_and_the_job_runs_on_and_says_why(model):
-    stage = RankStage(model, iterations=400)
+    stage = six_ranks(model, iterations=400)
     stage.habits.refusal = has_socket
     stage.run(40)
     assert (stage.saved, stage.report.unsavable) == (None, "rank 4 has a socket")
@@ -51,14 +51,14 @@ def test_while_one_rank_refuses_nothing_is_saved_and_the_job_runs_on_and_says_wh
 
 
 def test_final_states_without_images_are_never_offered_for_a_job_to_go_on_from():
-    stage = RankStage("python", iterations=30)
+    stage = six_ranks("python", iterations=30)
     stage.habits.refusal = has_socket
     stage.finish_right()
     assert [note["final"] for note in stage.notes("offer")] == [True]
 
 
 def test_a_job_that_breaks_in_its_result_takes_no_step_again():
-    stage = RankStage("python", iterations=30)
+    stage = six_ranks("python", iterations=30)
     paused = stage.before(ranks.Conclude, lambda task: task.pause())
     assert stage.run(until=lambda: paused and stage.saved)
     paused[0].kill()
@@ -68,7 +68,7 @@ def test_a_job_that_breaks_in_its_result_takes_no_step_again():
 
 @kinds
 def test_a_drain_that_cannot_end_is_called_off(model):
-    stage = RankStage(model, workers=6, iterations=400)
+    stage = six_ranks(model, workers=6, iterations=400)
     stage.run_to(1)
     cut = "host1", "host2"  # the coordinator is on neither
     stage.before(peer.Hold, lambda _: stage.kernel.cuts.add(cut))
@@ -81,7 +81,7 @@ def test_a_drain_that_cannot_end_is_called_off(model):
 
 @kinds
 def test_a_job_that_is_being_suspended_stands_still_at_its_checkpoint(model):
-    stage = RankStage(model)
+    stage = six_ranks(model)
     stage.run_to(3)
     stage.save_now, stage.recording = True, False
     assert stage.run(until=lambda: stage.report.offer)
@@ -96,7 +96,7 @@ def test_a_job_that_is_being_suspended_stands_still_at_its_checkpoint(model):
 
 @kinds
 def test_a_job_that_cannot_be_saved_runs_on_while_a_suspension_waits(model):
-    stage = RankStage(model, iterations=60)
+    stage = six_ranks(model, iterations=60)
     stage.habits.refusal = has_socket
     stage.run_to(1)
     stage.save_now = True
@@ -106,7 +106,7 @@ def test_a_job_that_cannot_be_saved_runs_on_while_a_suspension_waits(model):
 
 @kinds
 def test_a_suspension_tries_at_once_however_long_the_job_has_been_refused(model):
-    stage = RankStage(model, iterations=1000)
+    stage = six_ranks(model, iterations=1000)
     stage.kernel.jitter_s, stage.habits.refusal = 0.1, has_socket
     assert stage.run(until=lambda: len(stage.notes("hold_refused")) == 5)
     stage.save_now, stage.habits.refusal = True, lambda *_: None
@@ -124,7 +124,7 @@ MOMENTS = [
 @pytest.mark.parametrize("blow", ["kill", "pause", "cut"])
 def test_a_fault_at_any_moment_of_a_hold_or_a_restore_costs_at_most_a_rollback(model, blow):
     for seed, moment in enumerate(MOMENTS):
-        stage = RankStage(model, seed=seed, iterations=130)
+        stage = six_ranks(model, seed=seed, iterations=130)
 
         def strike(task, stage=stage):
             cuts = {pair for n in range(9) for pair in [(task.host, f"host{n}"), (f"host{n}", task.host)]}

@@ -5,7 +5,7 @@ import pytest
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
 from ebbtide.runtime.coordinator import waves
-from tests.rank_worker.stage import KINDS, RankStage
+from tests.runtime.stage import KINDS, six_ranks
 
 kinds = pytest.mark.parametrize("model", KINDS)
 
@@ -17,7 +17,7 @@ def refuse_moves(shell, rank, capture):
 @pytest.mark.parametrize("seed", range(6))
 @kinds
 def test_any_resizes_and_changes_of_coordinator_give_the_answer_with_no_rollback(model, seed):
-    stage = RankStage(model, seed=seed, iterations=120)
+    stage = six_ranks(model, seed=seed, iterations=120)
     draw, stage.habits.shares_files = stage.kernel.random, seed % 2 == 1
     stage.habits.refusal = lambda *_: "a child is ending" if draw.random() < 0.05 else None
     stage.run_to(1)
@@ -30,7 +30,7 @@ def test_any_resizes_and_changes_of_coordinator_give_the_answer_with_no_rollback
 
 @kinds
 def test_a_refused_move_is_never_announced_and_a_later_boundary_makes_it(model):
-    stage = RankStage(model)
+    stage = six_ranks(model)
     stage.run_to(1)
     stage.habits.refusal = lambda *args: len(stage.notes("hold_refused")) < 2 and refuse_moves(*args)
     stage.resize(6)
@@ -44,7 +44,7 @@ def test_a_refused_move_is_never_announced_and_a_later_boundary_makes_it(model):
 
 @kinds
 def test_a_job_that_can_never_move_declines_with_the_cause_and_still_saves(model):
-    stage = RankStage(model)
+    stage = six_ranks(model)
     stage.run_to(1)
     stage.habits.refusal = refuse_moves
     newcomers = stage.resize(6)
@@ -57,7 +57,7 @@ def test_a_job_that_can_never_move_declines_with_the_cause_and_still_saves(model
 
 def test_a_job_whose_later_wave_is_refused_keeps_the_map_that_it_has_reached(monkeypatch):
     monkeypatch.setattr(waves, "REMOTE_BYTES_PER_S", 100)
-    stage = RankStage("python", workers=2)
+    stage = six_ranks("python", workers=2)
     stage.run_to(1)
     stage.habits.refusal = lambda *args: stage.notes("gave") and refuse_moves(*args)
     stage.resize(2, keep=0)
@@ -70,7 +70,7 @@ def test_a_job_whose_later_wave_is_refused_keeps_the_map_that_it_has_reached(mon
 
 @kinds
 def test_a_rank_that_cannot_be_saved_does_not_keep_others_from_moving(model):
-    stage = RankStage(model, iterations=12)
+    stage = six_ranks(model, iterations=12)
     stage.habits.cost_s = lambda *_: 6.0  # so that a checkpoint is due at every boundary of a Python job
     stage.habits.refusal = lambda shell, rank, capture: "it has a socket" if capture.images else None
     stage.run_to(2)
@@ -81,7 +81,7 @@ def test_a_rank_that_cannot_be_saved_does_not_keep_others_from_moving(model):
 
 @kinds
 def test_only_movers_are_captured_and_each_stays_until_it_is_acknowledged(model):
-    stage = RankStage(model)
+    stage = six_ranks(model)
     stage.run_to(1)
     captures = []
     stage.before(ranks.Capture, None, lambda _, order: captures.append(order))
@@ -104,7 +104,7 @@ def test_only_movers_are_captured_and_each_stays_until_it_is_acknowledged(model)
 @pytest.mark.parametrize("moment", [peer.OpenPlacement, peer.PlacementOpen])
 @kinds
 def test_a_newcomer_that_fails_while_ranks_are_held_for_it_costs_no_rollback(model, moment, blow):
-    stage = RankStage(model)
+    stage = six_ranks(model)
     stage.run_to(1)
     (newcomer,) = stage.resize(4)
     hits = stage.before(moment, lambda _: getattr(newcomer, blow)())
@@ -117,7 +117,7 @@ def test_a_newcomer_that_fails_while_ranks_are_held_for_it_costs_no_rollback(mod
 
 @kinds
 def test_a_machine_that_cannot_run_a_rank_is_found_before_any_rank_is_held(model):
-    stage = RankStage(model)
+    stage = six_ranks(model)
     stage.run_to(1)
     (newcomer,) = stage.resize(4)
     stage.habits.unfitness = lambda shell, rank: "it lacks AVX-512" if shell is newcomer else None
@@ -131,7 +131,7 @@ def test_a_machine_that_cannot_run_a_rank_is_found_before_any_rank_is_held(model
 @kinds
 def test_no_rank_is_held_until_the_last_moves_are_cleared(model):
     """Or a rank could come back to a worker that still has its old process."""
-    stage = RankStage(model)
+    stage = six_ranks(model)
     stage.run_to(1)
     (newcomer,) = stage.resize(4)
     send, late = newcomer.send, []
@@ -148,7 +148,7 @@ def test_no_rank_is_held_until_the_last_moves_are_cleared(model):
 
 @kinds
 def test_ranks_that_share_files_stand_still_until_every_mover_is_restored(model):
-    stage = RankStage(model)
+    stage = six_ranks(model)
     stage.habits.shares_files = True
     stage.run_to(1)
     (newcomer,) = stage.resize(4)

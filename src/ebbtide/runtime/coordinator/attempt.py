@@ -1,0 +1,85 @@
+"""The state of one attempt, which all the parts of its coordinator share."""
+
+from ebbtide.job.spec import Ending, JobSpec
+from ebbtide.protocol import peer
+from ebbtide.protocol.control import Broken, Directive, Phase, TaskOrder
+from ebbtide.runtime.actions import CoordinatorAction, Send
+from ebbtide.runtime.coordinator.checkpointer import Checkpointer
+from ebbtide.runtime.coordinator.claim import JobClaim
+from ebbtide.runtime.coordinator.fences import Fences
+from ebbtide.runtime.coordinator.holds import Holds
+from ebbtide.runtime.coordinator.limit import Limit
+from ebbtide.runtime.coordinator.meter import Meter
+from ebbtide.runtime.coordinator.program import ProgramRun
+from ebbtide.runtime.coordinator.reconfiguration import Reconfiguration
+from ebbtide.runtime.coordinator.rounds import Rounds
+from ebbtide.runtime.coordinator.waves import shortest_wave_s
+
+CONTROLLER_AWAY_S = 5.0  # with no directive for this long, the controller is taken to be away
+HOLD_S = 15.0  # a job that is being suspended stands still for this long with no controller, which covers a takeover
+
+
+class Attempt:
+    """One coordinator's view of its attempt. `phase` moves like this:
+
+    waiting ──first directive, as founder──> starting ──> running ──> finishing
+       └──Succeed──────────────────────────────────────────┘ └──> succeeded (another coordinator has taken over)
+    """
+
+    def __init__(self, order: TaskOrder, spec: JobSpec, speed: float, now: float) -> None:
+        self.order, self.spec, self.is_program = order, spec, spec.program is not None
+        self.phase: Phase = "waiting"
+        self.broken: Broken | None = None  # why the attempt cannot go on, though another may
+        self.failed: str | None = None  # the job's own error, which ends the job
+        self.loss: str | None = None  # as in `peer.Failed`
+        self.stale_files: list[str] = []  # as in `peer.Done`
+        self.directive: Directive | None = None
+        self.created_at = self.directive_heard_at = now
+        self.predecessor: int | None = None  # the old coordinator, while workers may still send to it
+        self.out: list[CoordinatorAction] = []
+
+        self.rounds = Rounds(now)
+        self.reconfig = Reconfiguration(order.task, self.out, shortest_wave_s(spec))
+        self.checkpointer = Checkpointer(order.term, speed)
+        self.holds = Holds(self.out)
+        self.fences = Fences(spec.blocks)
+        self.program = ProgramRun()
+        self.meter = Meter(spec, speed)
+        self.claim = JobClaim(speed, now)
+        self.limit = Limit()
+
+    @property
+    def live(self) -> bool:
+        """Whether this coordinator is in charge of an attempt that can go on."""
+        return self.phase not in ("waiting", "succeeded") and not (self.broken or self.failed)
+
+    @property
+    def held_at(self) -> int | None:
+        """The iteration whose `Go` is held back."""
+        return self.holds.current.iteration if self.holds.current and self.phase == "running" else None
+
+    def is_controller_away(self, now: float) -> bool:
+        return now - self.directive_heard_at > CONTROLLER_AWAY_S
+
+    def is_suspending(self, now: float) -> bool:
+        directive, silent_s = self.directive, now - self.directive_heard_at
+        return directive is not None and directive.save_now and silent_s < HOLD_S + 2 * directive.report_every
+
+    def needed(self) -> set[int]:
+        """The tasks whose loss ends the attempt. None of them is ever released."""
+        reconfig, checkpointer = self.reconfig, self.checkpointer
+        if self.phase == "starting":
+            return {self.order.task, *(reconfig.assignment.workers if reconfig.assignment else ())}
+        tasks = {self.order.task} | checkpointer.unstored | reconfig.committed_tasks() | self.rounds.workers()
+        if not checkpointer.result_ordered:
+            tasks.update(reconfig.layout.members)
+        return tasks if self.predecessor is None else tasks | {self.predecessor}
+
+    def tell_members(self, message: peer.PeerMessage) -> None:
+        self.out.append(Send(self.reconfig.layout.members, message))
+
+    def halt(self, ending: Ending | None) -> None:
+        """Cuts a program short, if there is a reason. The first reason counts."""
+        if ending and self.program.abort is None:
+            self.program.abort = ending
+            self.tell_members(peer.Halt(ending))

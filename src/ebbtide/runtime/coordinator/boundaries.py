@@ -1,0 +1,181 @@
+"""Decides what happens at each boundary: nothing, a wave of moves, a checkpoint, or a change of coordinator.
+
+When every member has finished iteration k-1, the coordinator decides about the boundary before k+1. Usually it sends
+that iteration's `Go` at once. For a wave or a checkpoint it keeps the `Go` back and holds the ranks: see holds.py.
+
+For a suspension, the ranks stand still until the checkpoint is recorded, so a resumed job repeats no step. The job goes
+on if the suspension is called off, or if the controller goes away.
+
+Finishing takes two checkpoints. The first saves the final states. Only then does the job's `result` run, and the second
+adds what it returned. An attempt that is restored from the first goes straight to the result. A program has only
+the second, which holds its files and output.
+"""
+
+from ebbtide.protocol import peer
+from ebbtide.protocol.control import Broken
+from ebbtide.runtime.actions import Send
+from ebbtide.runtime.coordinator.attempt import Attempt
+from ebbtide.runtime.coordinator.handoff import Wave
+from ebbtide.runtime.coordinator.holds import Hold, Purpose, Stage
+from ebbtide.runtime.coordinator.notices import Notices
+from ebbtide.runtime.coordinator.rounds import Round
+
+FINAL_TRIES = 3  # to save the ranks whole after the last iteration, before the job settles for their states
+
+
+class Boundaries:
+    """Sends each `Go`, and plans and uses the holds that come before some of them."""
+
+    def __init__(self, attempt: Attempt) -> None:
+        self.notices = Notices()
+        self._attempt, self._task, self._out = attempt, attempt.order.task, attempt.out
+        self._rounds, self._reconfig, self._checkpointer = attempt.rounds, attempt.reconfig, attempt.checkpointer
+        self._holds, self._meter, self._limit = attempt.holds, attempt.meter, attempt.limit
+        self._final_refusals = 0
+
+    def schedule_or_hold(self, now: float, iteration: int) -> None:
+        if iteration > 0:
+            self._plan_hold(now, iteration)
+        if self._holds.current is None:
+            self._schedule(now, iteration)
+
+    def review_hold(self, now: float, hold: Hold) -> bool:
+        """Has the ranks captured once they stand at the boundary, uses the capture, and then lets them go on.
+
+        Returns whether that has let the ranks into their next round.
+        """
+        reconfig, checkpointer, is_suspending = self._reconfig, self._checkpointer, self._attempt.is_suspending(now)
+        stands = self._rounds.iteration == hold.iteration
+        if self._is_wanted(hold, is_suspending):
+            may_begin = bool(hold.wave) or checkpointer.all_recorded or not is_suspending
+            self._holds.advance(now, stands and may_begin and not reconfig.unacknowledged)
+            if hold.stage is Stage.CAPTURED and not hold.wave:
+                self._save_captured(now, hold)
+            will_stop = is_suspending or self._limit.holds_job
+            awaits_record = hold.stage is Stage.SAVING and will_stop and not checkpointer.all_recorded
+            hold.was_suspended |= awaits_record
+            if hold.stage in (Stage.PLANNED, Stage.CAPTURING) or awaits_record:
+                return False
+        if hold.wave and hold.stage is Stage.REFUSED:
+            reconfig.refused(now, hold.wave, hold.refusal, self._meter)
+        elif hold.stage is Stage.REFUSED and is_suspending:
+            self._out.append(Send(hold.layout.members, peer.KeepOutput()))
+        self._schedule(now, hold.iteration, hold.wave if hold.stage is Stage.CAPTURED else None)
+        self._holds.release(now, reconfig.layout)
+        if hold.was_suspended:
+            self._rounds.restart_clock(now)
+        return stands
+
+    def order_closing_checkpoint(self, now: float) -> None:
+        """Orders the final states to be saved; or, once they are, the result to be computed and saved."""
+        checkpointer, layout, iteration = self._checkpointer, self._reconfig.layout, self._rounds.iteration
+        if self._reconfig.unacknowledged:
+            return  # no rank is captured until the last moves are cleared
+        if checkpointer.has_final_states and not checkpointer.all_recorded and self._attempt.is_suspending(now):
+            return  # or `result` would be cut short, and run again
+        if not self._attempt.is_program and not checkpointer.has_final_states:
+            if (hold := self._capture_final_states(now)).stage is not Stage.CAPTURED:
+                return
+            if hold.images:
+                self._save_captured(now, hold, stopped=True)
+                self._holds.release(now, layout)
+                return
+        save = checkpointer.begin(now, iteration, layout.members, self._meter.model.snapshot(), True, final=True)
+        self._rounds.open(iteration, Round(layout, final=True))
+        self._out.append(Send(layout.members, peer.Finish(iteration, save)))
+        self._holds.release(now, layout)
+
+    def give_up_late_checkpoint(self, now: float) -> None:
+        """Gives up the checkpoint in progress, if that alone ties the job to a machine which is about to end."""
+        ending, reconfig = self.notices.ending_soon(now), self._reconfig
+        if not ending or not ending.isdisjoint(reconfig.layout.members):
+            return
+        awaits_succession = self._task in ending and reconfig.handoff and reconfig.handoff.coordinator != self._task
+        if awaits_succession or ending & self._checkpointer.unstored:
+            self._out += self._checkpointer.give_up(before=self._rounds.iteration)
+
+    def pace_upload(self, now: float) -> None:
+        attempt, reconfig, checkpointer = self._attempt, self._reconfig, self._checkpointer
+        moving, job_bytes = reconfig.needs_bandwidth, self._meter.sizes.sum()
+        awaited = attempt.phase == "finishing" or bool(attempt.directive and attempt.directive.save_now)
+        awaited |= self.notices.covers([self._task, *checkpointer.unstored]) and not moving
+        self._out += checkpointer.pace_upload(now, awaited, moving, reconfig.releases_tasks, job_bytes)
+
+    def consider_rebalance(self, now: float) -> None:
+        directive, rounds = self._attempt.directive, self._rounds
+        if rounds.iteration <= 0 or not directive or not directive.rebalance or self._reconfig.pending:
+            return
+        if not self._checkpointer.holds_rebalance(now, self._worker_bytes, rounds.recent_iteration_s):
+            self._reconfig.rebalance(now, rounds.iteration, self._meter)
+
+    @property
+    def _worker_bytes(self) -> float:
+        return float(self._meter.sizes.sum()) / len(self._reconfig.layout.members)
+
+    def _schedule(self, now: float, iteration: int, wave: Wave | None = None) -> None:
+        """Sends an iteration's `Go`, which fixes its epoch for good. Ranks have been captured for `wave`."""
+        attempt, reconfig, checkpointer, old = self._attempt, self._reconfig, self._checkpointer, self._reconfig.layout
+        was_held = self._holds.current is not None
+        may_succeed = checkpointer.all_recorded and not was_held
+        epoch = reconfig.next_epoch(iteration, wave, self._meter, may_succeed) if iteration > 0 else None
+        layout = reconfig.layout
+        if layout.epoch.coordinator == self._task:
+            self._rounds.open(iteration, Round(layout, disturbed=bool(epoch or was_held)))
+        tasks = sorted({*old.members, *layout.members}) if epoch else old.members
+        serving = self._limit.renews_leases and not attempt.program.is_quiet
+        go = peer.Go(iteration, layout.epoch.number, epoch, save_soon=checkpointer.near(now), serving=serving)
+        self._out.append(Send(tasks, attempt.claim.with_priority(go, now, self._meter.model, len(layout.members))))
+
+    def _plan_hold(self, now: float, iteration: int) -> None:
+        """Plans to hold the ranks before `iteration`, if there is a reason. A checkpoint goes before a move."""
+        holds, reconfig, is_suspending = self._holds, self._reconfig, self._attempt.is_suspending(now)
+        names_successor = reconfig.awaits_succession and self._checkpointer.all_recorded and not is_suspending
+        if self._attempt.program.abort or names_successor:
+            return
+        saves = is_suspending or self._is_checkpoint_due(now, iteration)
+        saves &= holds.may_try(now, Purpose.SAVE)
+        may_move = not saves and holds.may_try(now, Purpose.MOVE) and not is_suspending
+        wave = reconfig.next_wave(self._meter) if may_move else None
+        if wave or saves:
+            holds.plan(iteration, reconfig.layout, wave)
+
+    def _is_checkpoint_due(self, now: float, iteration: int) -> bool:
+        """Whether to take a checkpoint at the boundary before `iteration`."""
+        reconfig, checkpointer = self._reconfig, self._checkpointer
+        due = checkpointer.due(now, reconfig.resizing(iteration), self._worker_bytes, reconfig.lengthy)
+        tasks, pending = {self._task, *reconfig.layout.members}, reconfig.pending
+        staying = {*pending.workers, pending.coordinator} if pending else tasks
+        due |= self.notices.calls_for_save(now, tasks, staying, checkpointer.copied_at, checkpointer.store_s)
+        may_save = checkpointer.may_begin and not checkpointer.has_stored(iteration)
+        return self._attempt.directive is not None and may_save and (due or self._limit.owes_checkpoint)
+
+    def _is_wanted(self, hold: Hold, is_suspending: bool) -> bool:
+        """Whether the reason for which the hold was planned still stands."""
+        if self._attempt.program.abort:
+            return False
+        if hold.wave:
+            return hold.wave.handoff is self._reconfig.handoff
+        return is_suspending or self._checkpointer.may_begin or (hold.stage is Stage.SAVING and self._limit.holds_job)
+
+    def _save_captured(self, now: float, hold: Hold, stopped: bool = False) -> None:
+        checkpointer, directive = self._checkpointer, self._attempt.directive
+        hold.stage, self._limit.owes_checkpoint = Stage.SAVING, False
+        save = checkpointer.begin(now, hold.iteration, hold.layout.members, self._meter.model.snapshot(), stopped)
+        orders = checkpointer.share_out(save, hold.layout, directive.keep_from if directive else 0)
+        kind = peer.SaveFinalStates if stopped else peer.SaveStates
+        self._out += [Send([task], kind(hold.iteration, order)) for task, order in orders.items()]
+
+    def _capture_final_states(self, now: float) -> Hold:
+        """Ranks that cannot be saved whole still give their states. Those are stored only with the result, since a job
+        that went on from states alone might lack something."""
+        holds, layout, iteration = self._holds, self._reconfig.layout, self._rounds.iteration
+        hold = holds.current or holds.plan(iteration, layout)
+        holds.advance(now, may_capture=True)
+        if hold.stage is Stage.REFUSED and hold.images:
+            holds.release(now, layout)
+            self._final_refusals += 1
+            hold = holds.plan(iteration, layout, images=self._final_refusals < FINAL_TRIES)
+            holds.advance(now, may_capture=True)
+        elif hold.stage is Stage.REFUSED:
+            self._attempt.broken = Broken(f"its final states cannot be saved: {hold.refusal}", blame="job")
+        return hold

@@ -1,0 +1,181 @@
+"""Decides when an attempt cannot go on, and whether the job or a machine is to blame.
+
+A *broken* attempt is followed by another, from a checkpoint. A *failed* one ends the job. The loss of a task that the
+attempt does not need yet is neither: that task is only never used again.
+"""
+
+import math
+
+from ebbtide.directory.sharing import find_clash
+from ebbtide.job.api import when
+from ebbtide.job.spec import ORIGIN_TERM, Ending
+from ebbtide.protocol import peer
+from ebbtide.protocol.control import Broken
+from ebbtide.runtime.actions import Send
+from ebbtide.runtime.coordinator.attempt import Attempt
+from ebbtide.runtime.coordinator.file_checks import FileChecks
+from ebbtide.runtime.coordinator.program import DEADLOCK_S, DEADLOCK_STATUS
+from ebbtide.runtime.coordinator.watchdog import Deadlock, Stall, Watchdog
+from ebbtide.store.checkpoint import Draft, Manifest
+from ebbtide.transport.link import UNANSWERED
+
+CAUSE_S = 2.0  # a rank that aborts also breaks its links, so a broken link waits this long for the better cause
+
+
+class Failures:
+    """Turns losses, crashes, stalls and clashes over files into the attempt's `broken` or `failed`."""
+
+    def __init__(self, attempt: Attempt, now: float) -> None:
+        self.watchdog = Watchdog(now, attempt.spec.stall_s)
+        self.checks_files = False  # before a failure is reported, since a missing file of another rank may explain it
+        self._attempt, self._reconfig = attempt, attempt.reconfig
+        self._file_checks = FileChecks(attempt.out)
+        self._broken_link: tuple[str, float] | None = None  # between two ranks: the cause, and when it was heard of
+
+    def start_watching(self, now: float) -> None:
+        """This coordinator has taken charge. It allows for the silences that its predecessors have seen."""
+        attempt = self._attempt
+        _, silence_s, sleep_s = attempt.meter.model.waits_s
+        self.watchdog = Watchdog(now, attempt.spec.stall_s, silence_s, sleep_s, DEADLOCK_S * attempt.is_program)
+
+    # What tasks and the store report.
+
+    def lose(self, task: int, cause: str, witness: int) -> None:
+        """`witness` can no longer reach `task`. One of them is excluded, or the attempt breaks if both are needed."""
+        attempt, reconfig = self._attempt, self._reconfig
+        if attempt.phase == "succeeded" and task == reconfig.layout.epoch.coordinator:
+            attempt.broken = attempt.broken or Broken(cause)
+        self._on_clash(self._file_checks.add(task, None) if self.checks_files else None)
+        if not attempt.live:
+            return
+        needed = attempt.needed()
+        if UNANSWERED in cause and reconfig.gone.keys().isdisjoint((witness, task)):
+            reconfig.unreachable = [one for one in (witness, task) if one not in needed] or [witness, task]
+        if task in needed and witness in needed:
+            attempt.broken = Broken(cause)
+        elif witness in needed or witness not in reconfig.gone:
+            reconfig.exclude(witness if task in needed else task, f"is lost: {cause}")
+
+    def on_worker_failed(self, now: float, sender: int, message: peer.Failed | peer.Crashed) -> None:
+        attempt, reconfig = self._attempt, self._reconfig
+        # A member whose result is in is not needed, but it may still report that its peers wait for it in a call.
+        is_finishing_member = attempt.phase == "finishing" and sender in reconfig.layout.members
+        if sender not in attempt.needed() and not is_finishing_member:
+            # A new worker's failure may be its machine's fault, and the job can do without that worker.
+            reconfig.exclude(sender, f"failed while joining: {message.cause}")
+        elif isinstance(message, peer.Failed):
+            attempt.failed, attempt.loss = message.cause, message.loss
+        elif message.is_unfit or message.is_of_files or message.blame != "machine":
+            attempt.broken = Broken(message.cause, blame=message.blame)
+            reconfig.unreachable = [sender] if message.is_unfit else reconfig.unreachable
+        else:
+            self._broken_link = self._broken_link or (message.cause, now)
+
+    def on_damaged(self, cause: str) -> None:
+        self._attempt.broken = Broken(cause, damaged=True, output=self._attempt.checkpointer.output_links)
+
+    # Files.
+
+    def refuse_older_files(self, manifest: Manifest) -> None:
+        """Up to 0.5.0 a checkpoint held each worker's files. They can be fetched, but cannot be given to ranks."""
+        attempt, written = self._attempt, [file for file in manifest.files if not file.by_build]
+        if manifest.term == ORIGIN_TERM and written and attempt.spec.variables != "new":
+            attempt.failed = (
+                f"the saved job has files that cannot be given to processes, such as {written[0].name}. "
+                "If its states are enough, submit this job with --variables new"
+            )
+        elif own := [file for file in written if manifest.term != ORIGIN_TERM and file.term != ORIGIN_TERM]:
+            attempt.failed = attempt.loss = f"an earlier release saved the job, with files such as {own[0].name}"
+
+    def finds_clash(self, draft: Draft) -> bool:
+        """Nothing is saved or published of a run in which a rank has missed another's file."""
+        self._on_clash(clash := find_clash(tree.uses for tree in draft.trees))
+        return bool(clash)
+
+    def on_file_uses(self, sender: int, answer: peer.FileUses) -> None:
+        self._on_clash(self._file_checks.add(sender, answer))
+
+    def check_files_before_blaming_job(self, now: float) -> None:
+        attempt = self._attempt
+        blames_job = bool(attempt.failed or (attempt.broken and attempt.broken.blame == "job"))
+        must_check = blames_job and attempt.phase in ("running", "finishing")
+        self.checks_files = must_check and self._file_checks.delays_failure(now, self._reconfig.layout.members)
+
+    def _on_clash(self, clash: str | None) -> None:
+        if clash:
+            attempt = self._attempt
+            attempt.failed, attempt.broken = None, Broken(clash, output=attempt.checkpointer.output_links, clash=True)
+
+    # Deadlocks and stalls.
+
+    def on_probe_answered(self, sender: int, answer: peer.Blocked | peer.Listening) -> None:
+        program = self._attempt.program
+        self.watchdog.answered(sender, answer)
+        if isinstance(answer, peer.Listening):
+            program.is_quiet &= not answer.working
+        elif answer.waits and program.is_quiet and program.has_outsider:
+            self._attempt.halt(program.early_end())
+
+    def tick(self, now: float) -> None:
+        attempt, rounds = self._attempt, self._attempt.rounds
+        if self._broken_link and now > self._broken_link[1] + CAUSE_S and not attempt.program.abort:
+            attempt.broken = Broken(self._broken_link[0])
+            return
+        self._excuse_waits(now)
+        finding = self.watchdog.tick(now, rounds.current, attempt.meter.iteration_s, self._guaranteed_share(now))
+        if isinstance(finding, Deadlock):
+            self._on_deadlock(finding)
+        elif isinstance(finding, Stall):
+            attempt.broken = self._explain(finding)
+        elif finding and rounds.current:
+            probe = peer.Probe(self.watchdog.probe_id, rounds.iteration, self.is_serving)
+            attempt.out.append(Send(rounds.current.layout.members, probe))
+        if attempt.live and rounds.current:
+            self._file_checks.review_round(now, rounds.age_s(now), rounds.current.layout.members)
+
+    @property
+    def is_serving(self) -> bool:
+        """Whether the job is making progress within its limits. If not, its machines need a controller to stay on."""
+        attempt = self._attempt
+        if not attempt.live or attempt.rounds.current is None:
+            return False
+        iteration_s, *_ = attempt.meter.model.waits_s
+        return attempt.limit.renews_leases and not self.watchdog.overdue(iteration_s)
+
+    def _excuse_waits(self, now: float) -> None:
+        attempt, watchdog, rounds = self._attempt, self.watchdog, self._attempt.rounds
+        awaits_others = attempt.phase == "finishing" or attempt.checkpointer.trouble or attempt.is_controller_away(now)
+        if attempt.held_at == rounds.iteration:
+            watchdog.rests(self._reconfig.layout.members)
+            attempt.tell_members(peer.Probe(watchdog.probe_id, rounds.iteration, serving=False))
+        elif rounds.current is None and awaits_others:
+            watchdog.next_round()  # a new attempt would not end a wait for the store or the controller
+        if attempt.phase == "starting" and attempt.directive and attempt.directive.loading:
+            watchdog.awaits_store(now)
+
+    def _guaranteed_share(self, now: float) -> float:
+        """The part of a core that each worker is guaranteed, scaled to the fixed size, for which `stall_s` is meant."""
+        attempt, current = self._attempt, self._attempt.rounds.current
+        share = attempt.claim.share(len(current.layout.members)) if current else 1.0
+        if current and attempt.directive:
+            share /= math.ceil(attempt.directive.limits.workers / len(current.layout.members))
+        return 0.0 if attempt.claim.eligible_s(now) else share
+
+    def _on_deadlock(self, deadlock: Deadlock) -> None:
+        attempt, waits = self._attempt, "\n  ".join(deadlock.waits)
+        if attempt.is_program:
+            cause = f"deadlock: every rank waits, and no message is on its way\n  {waits}"
+            attempt.halt(attempt.program.early_end() or Ending(DEADLOCK_STATUS, cause))
+        else:
+            attempt.failed = f"deadlock in {when(attempt.rounds.iteration)}: the blocks' calls do not match\n  {waits}"
+
+    def _explain(self, stall: Stall) -> Broken:
+        attempt, reconfig = self._attempt, self._reconfig
+        if attempt.held_at == attempt.rounds.iteration:
+            return Broken(f"its blocks were not copied in {attempt.spec.stall_s:g} s (the job's stall_s)", blame="job")
+        if ending := attempt.program.early_end():
+            # A message may have been sent to that rank, or its own last one may be lost. Only a repeat can tell.
+            return Broken(f"{stall.cause}: {ending.cause}", blame="job")
+        if attempt.phase == "starting" and reconfig.assignment:
+            reconfig.unreachable = sorted(reconfig.assignment.workers.keys() - reconfig.places.keys())
+        return Broken(stall.cause, blame=stall.blame)
