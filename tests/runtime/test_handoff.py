@@ -6,6 +6,7 @@ import pytest
 
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Commit, Send, SendPayload
+from ebbtide.runtime.coordinator import waves
 from tests.runtime.stage import Stage
 from tests.sim.ring import Ring
 
@@ -38,7 +39,8 @@ def test_each_block_is_computed_once_through_any_resizes(seed):
     assert computed == {(iteration, block): 1 for iteration in range(-1, 80) for block in range(12)}
 
 
-def test_large_state_moves_in_waves():
+def test_state_that_takes_seconds_to_send_moves_in_waves(monkeypatch):
+    monkeypatch.setattr(waves, "REMOTE_BYTES_PER_S", 1e7)
     stage = Stage(Ring(padding=8 << 20, iterations=30), 2)
     stage.run_to(1)
     stage.resize(4)

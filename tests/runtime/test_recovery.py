@@ -4,6 +4,7 @@ import pytest
 
 from ebbtide.protocol.agent_settings import Timeouts
 from ebbtide.runtime.coordinator import checkpointer
+from ebbtide.runtime.coordinator.failures import CAUSE_S
 from ebbtide.runtime.coordinator.watchdog import Watchdog
 from tests.runtime.stage import Stage
 from tests.sim.ring import Ring
@@ -27,8 +28,18 @@ def test_a_reset_link_between_members_starts_a_new_attempt():
     stage = Stage(Ring(), 3)
     stage.run_to(5)
     one, other, _ = stage.report.members
+    stage.tasks[one].link(other)  # as after a move between them
     stage.tasks[one].reset_link(other)
     assert stage.run(2, until=lambda: stage.term == 2), "it must not be left to the watchdog"
+    stage.finish_right()
+    assert stage.term == 2
+
+
+def test_a_reset_link_between_ranks_starts_a_new_attempt_once_no_crash_explains_it():
+    stage = Stage(Ring(), 3)
+    stage.run_to(5)
+    stage.members[0].ranks.break_link()
+    assert stage.run(CAUSE_S + 2, until=lambda: stage.term == 2), "it must not be left to the watchdog"
     stage.finish_right()
     assert stage.term == 2
 
@@ -41,16 +52,16 @@ def test_messages_that_never_arrive_start_a_new_attempt():
     stage.finish_right()
 
 
-@pytest.mark.parametrize("victim", ["manifest", "state"])
+@pytest.mark.parametrize("victim", ["manifest", "state", "image"])
 @pytest.mark.parametrize("inline_bytes", [0, checkpointer.INLINE_BYTES])
 def test_a_damaged_checkpoint_is_never_restored(victim, inline_bytes, monkeypatch):
     """Whether the workers read it, or the coordinator does for them."""
     monkeypatch.setattr(checkpointer, "INLINE_BYTES", inline_bytes)
-    stage = Stage(Ring(iterations=200), 3)
+    stage = Stage(Ring(iterations=200, model="state only" if victim == "state" else "python"), 3)
     assert stage.run(until=lambda: len(stage.saves) == 2)
     good, bad = stage.saves
-    state = next(extent for extent in stage.checkpoints.manifest(bad).extents if extent.kind == "state")
-    key = bad.key if victim == "manifest" else state.key
+    extents = stage.checkpoints.manifest(bad).extents
+    key = bad.key if victim == "manifest" else next(extent.key for extent in extents if extent.kind == victim)
     for copy in stage.ground.blobs.keys(key):  # a manifest has two
         data = bytearray(stage.ground.blobs.objects[copy])
         data[len(data) // 2] ^= 1

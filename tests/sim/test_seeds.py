@@ -8,9 +8,11 @@ from pathlib import Path
 
 import pytest
 
+import ebbtide
 from tests.sim.aims import AIMS, CROSSING, CROSSING_PARTIES, STEPS, mark
 from tests.sim.faults import KINDS
 from tests.sim.owners import STORIES
+from tests.sim.ring import Ring
 from tests.sim.storm import play
 
 MOST_TRIES = 30
@@ -75,3 +77,10 @@ def test_a_seed_fixes_the_whole_run_whatever_the_hash_order_and_whatever_ran_bef
     environment = {**os.environ, "PYTHONHASHSEED": "1"}
     there = subprocess.check_output([sys.executable, "-c", code], cwd=Path(__file__).parents[2], env=environment)
     assert there.decode().strip() == str([play(seed, story=True).fingerprint for seed in seeds])
+
+
+@pytest.mark.parametrize("chatty", [False, True])
+def test_the_judges_answer_is_that_of_real_ranks(chatty):
+    job = Ring(5, 12, padding=10, chatty=chatty)
+    run = ebbtide.run(job)
+    assert job.answer() == (run.result, [(one.iteration, one.block, one.value) for one in run.outputs], run.digest)

@@ -202,7 +202,7 @@ async def test_a_cut_cable_holds_everything_in_order_except_within_the_machine(h
 
 @pytest.mark.parametrize("cut_end", ["dialler", "listener"])
 @on_uvloop
-async def test_a_cable_that_is_cut_at_one_end_holds_both_directions_even_from_pull(host, authority, simulated, cut_end):
+async def test_a_cable_that_is_cut_at_one_end_holds_both_directions(host, authority, simulated, cut_end):
     server = await controller(host, authority, simulated if cut_end == "listener" else None)
     client = End(simulated if cut_end == "dialler" else None).dial(server.address, authority.issue("job-1"))
     await until(lambda: server.link)
@@ -210,12 +210,12 @@ async def test_a_cable_that_is_cut_at_one_end_holds_both_directions_even_from_pu
     simulated.cut(True)
     isolated.link.send(b"out")
     other.link.send(b"in")
-    assert not isolated.link.pull() and not isolated.link.has_room
+    assert isolated.link.backlog
     await asyncio.sleep(0.2)
     assert isolated.frames == other.frames == []
     simulated.cut(False)
     await until(lambda: isolated.frames and other.frames)
-    assert (isolated.frames, other.frames, isolated.link.has_room) == ([b"in"], [b"out"], True)
+    assert (isolated.frames, other.frames, isolated.link.backlog) == ([b"in"], [b"out"], 0)
 
 
 def test_a_busy_listener_accepts_many_connections_in_each_turn() -> None:

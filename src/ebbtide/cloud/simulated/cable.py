@@ -137,9 +137,6 @@ class _HeldConnection(asyncio.Protocol):
     def abort(self) -> None:
         self._pass_on(self._transport.abort)
 
-    def is_reading(self) -> bool:
-        return not (self._held or self._is_cut()) and self._transport.is_reading()
-
     def get_write_buffer_size(self) -> int:
         return self._held_bytes + self._transport.get_write_buffer_size()
 

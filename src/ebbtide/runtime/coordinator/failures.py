@@ -130,8 +130,8 @@ class Failures:
         elif finding and rounds.current:
             probe = peer.Probe(self.watchdog.probe_id, rounds.iteration, self.is_serving)
             attempt.out.append(Send(rounds.current.layout.members, probe))
-        if attempt.live and rounds.current:
-            self._file_checks.review_round(now, rounds.age_s(now), rounds.current.layout.members)
+        if attempt.live and (current := rounds.current or attempt.holds.current):
+            self._file_checks.review_round(now, rounds.age_s(now), current.layout.members)
 
     @property
     def is_serving(self) -> bool:

@@ -10,7 +10,7 @@ from ebbtide.directory.sharing import find_clash
 from ebbtide.protocol.peer import AskFileUses, FileUses, KeepOutput
 from ebbtide.runtime.actions import CoordinatorAction, Send
 
-ANSWER_S = 10.0  # a failure is reported after this long, whether or not every worker has answered
+ANSWER_S = 10.0  # a failure is reported without the answer of a worker that has been silent for this long
 LONG_ROUND_S = 2.0
 
 
@@ -21,6 +21,7 @@ class FileChecks:
         self._out = out
         self._number = 0
         self._awaited: set[int] = set()
+        self._silent_since: dict[int, float] = {}  # by worker, when it was first asked since it last answered
         self._answers: list[bytes] = []
         self._asked_at = -math.inf
         self._is_for_failure = False
@@ -35,12 +36,13 @@ class FileChecks:
             self._is_for_failure = True
             self._out.append(Send(members, KeepOutput()))
             self._ask(now, members)
-        if now > self._asked_at + ANSWER_S:
+        if all(now > self._silent_since.get(task, self._asked_at) + ANSWER_S for task in self._awaited):
             self._awaited.clear()
         return bool(self._awaited)
 
     def add(self, task: int, answer: FileUses | None) -> str | None:
         """With no answer, the task is lost. Returns the clash, if this was the last answer and there is one."""
+        self._silent_since.pop(task, None)
         if task not in self._awaited or (answer and answer.number != self._number):
             return None
         self._awaited.remove(task)
@@ -49,4 +51,5 @@ class FileChecks:
 
     def _ask(self, now: float, members: list[int]) -> None:
         self._number, self._asked_at, self._awaited, self._answers = self._number + 1, now, set(members), []
+        self._silent_since = {task: self._silent_since.get(task, now) for task in members}
         self._out.append(Send(members, AskFileUses(self._number)))
