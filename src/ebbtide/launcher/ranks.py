@@ -42,7 +42,6 @@ class ProcessRanks:
         self._household = Household(settings, self._background, self._core, self._follow_ranks)
         self._departures, self._arrivals = Departures(self._household), Arrivals(self._household)
         self._hold: Hold | None = None
-        self._template: Template | None = None  # it ends with the worker
         self._reserving: asyncio.Task[None] | None = None
 
     def order(self, order: interface.Order) -> None:
@@ -165,12 +164,14 @@ class ProcessRanks:
 
     def _start(self, founders: list[Resident]) -> None:
         settings = self._settings
-        is_untraced = settings.host.mode is Mode.UNTRACED
-        forks = settings.spec.program is None and len(founders) > 1 and not is_untraced
-        self._template = python_template(settings) if forks else None
+        # Even one rank is forked, since the tracer would stop each look for a module if the rank did the imports.
+        forks = founders and settings.spec.program is None and settings.host.mode is not Mode.UNTRACED
+        template = python_template(settings) if forks else None
+        starts = [resident.then(partial(resident.start, template)) for resident in founders]
         for resident in founders:
-            resident.then(partial(resident.start, self._template))
             self._seat(resident)
+        if template:
+            self._background.run(_close_after(template, starts))
 
     def _restore(self, order: interface.Restore) -> None:
         records = {copy.rank: Record.decode(copy.saved.record) if copy.saved else Record() for copy in order.copies}
@@ -241,3 +242,8 @@ class ProcessRanks:
         waiting = Waiting(spin_s, crowded=len(self._residents) > 1 or not is_own)
         for resident in self._residents.values():
             resident.ports.fabric.set_waiting(waiting)
+
+
+async def _close_after(template: Template, starts: list[asyncio.Task[None]]) -> None:
+    await asyncio.wait(starts)
+    await asyncio.to_thread(template.close)

@@ -36,6 +36,7 @@ from ebbtide.store.redundancy import DamagedError, read_document, undoing_writes
 # A stream stays in the store while any image uses one page of it. So a worker stores pages again, rather than keep
 # more than this many earlier streams, or streams that are this many times as large as its images.
 MOST_STREAMS, MOST_KEPT = 16, 2
+EMPTY_PROGRAM_BYTES = 32 << 20  # with room for an interpreter
 BASE_WAIT_S = 60.0  # a worker that has no base by then stores all its pages and files itself, which costs only space
 
 _ZEROS = xxhash.xxh3_128_digest(bytes(PAGE_BYTES))
@@ -50,6 +51,13 @@ class SavedRank(Struct, frozen=True):
     # A Python block's encoded state, part by part: the bytes themselves, or their offset and length in `image.pages`.
     state: Sequence[bytes | tuple[int, int]] | None = None
     record: bytes = b""  # what its worker knows of it. A rank that has ended has only this, and an empty image.
+
+    @property
+    def state_bytes(self) -> int:
+        """A program's state is taken to be all its memory, beyond what any MPI rank has."""
+        if self.state is None:
+            return max(len(self.image.pages) - EMPTY_PROGRAM_BYTES, 0)
+        return sum(len(part) if isinstance(part, bytes) else part[1] for part in self.state)
 
 
 class ChangedFileError(Exception):

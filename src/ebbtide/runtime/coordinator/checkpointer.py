@@ -33,10 +33,10 @@ from ebbtide.store.checkpoint import Draft, Extent, Manifest, Piece
 from ebbtide.store.trees import SavedTree
 from ebbtide.transport.pacing import UploadPriority
 
-COPY_SHARE = 0.005  # the share of a worker's core that copying and storing may take
-# Saving ranks whole costs tens of milliseconds however small they are. Where `COPY_SHARE` would stretch the gap beyond
-# this many times the interval that was asked for, saving may take up to the larger share.
-MOST_INTERVALS, MOST_COPY_SHARE = 30, 0.02
+COPY_SHARE = 0.005  # the share of a worker's core that copying and storing its ranks' states may take
+# The share for saving its ranks whole, which costs milliseconds however small their states are. A cluster that is sped
+# up cannot shorten that cost, so there the share grows with the speed, as far as the second figure.
+IMAGES_SHARE, MOST_IMAGES_SHARE = 0.02, 0.1
 STORE_SHARE = 1 / 3  # the share of the time for which a job may keep the store busy
 NOTICE_SHARE = 0.4  # workers are warned this share of the interval ahead, to get memory for their copies
 LONGEST_WAIT_S = 120.0  # the longest that a checkpoint waits for a lengthy handoff to end
@@ -58,7 +58,7 @@ class _Save:
     began: float
     unused_libraries: tuple[str, ...] = tuple(OPTIONAL)
     is_given_up: bool = False
-    cpu_s: float = 0.0
+    paid_off_s: float = 0.0  # after this long, the processor time that it took is within every worker's shares
     priority: UploadPriority | None = None  # as the workers were last told
     priority_since: float = 0.0
     crawled_s: float = 0.0
@@ -248,7 +248,8 @@ class Checkpointer:
         save.extents += part.extents
         save.trees += part.trees
         save.digests += part.digests
-        save.cpu_s = max(save.cpu_s, part.cpu_s)
+        images_share = min(IMAGES_SHARE * self._speed, MOST_IMAGES_SHARE)
+        save.paid_off_s = max(save.paid_off_s, part.cpu_s * part.state_share / COPY_SHARE, part.cpu_s / images_share)
         save.files_s = max(save.files_s, part.files_s)
         save.unused_libraries = unused_by_both(save.unused_libraries, part.unused_libraries)
         return None if save.unstored else self._draft(save)
@@ -284,8 +285,7 @@ class Checkpointer:
         # After an outage the time taken says nothing about the store's load, and much work is unsaved.
         # Nor does the time for new files count: a longer gap would only bring more of them.
         store_s = 0.0 if self.trouble else now - save.began - save.crawled_s - save.files_s
-        longest_s = max(MOST_INTERVALS * self.interval_s, save.cpu_s / MOST_COPY_SHARE)
-        self._gap_s = max(self.interval_s, min(save.cpu_s / COPY_SHARE, longest_s), store_s / STORE_SHARE)
+        self._gap_s = max(self.interval_s, save.paid_off_s, store_s / STORE_SHARE)
         self.due_at, self.copied_at, self.store_s = save.began + self._gap_s, save.began, store_s
         self._save, self.base, self.trouble, self.has_final_states = None, manifest, None, ref.stopped
         if (replaced := self.unrecorded.newest) and not ref.final:

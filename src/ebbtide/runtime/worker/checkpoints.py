@@ -2,7 +2,7 @@
 
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 
 import msgspec
@@ -48,7 +48,15 @@ class PartWriter:
         if part.printed is not None:
             digests = [f"output {rank} {checksum}" for rank, checksum in part.printed.items()]
             digests += [f"tree {one.rank} {_digest(one, checkpoints.chunks)}" for one in trees if one.rank != ELSEWHERE]
-        return peer.Part(part.iteration, extents, pieces, cpu_s, files_s=files_s, trees=trees, digests=digests)
+        share = _state_share(whole.values())
+        return peer.Part(
+            part.iteration, extents, pieces, cpu_s, files_s=files_s, trees=trees, digests=digests, state_share=share
+        )
+
+
+def _state_share(ranks: Collection[SavedRank]) -> float:
+    whole_bytes = sum(len(rank.image.pages) for rank in ranks)
+    return min(sum(rank.state_bytes for rank in ranks) / whole_bytes, 1.0) if whole_bytes else 1.0
 
 
 def _digest(tree: SavedTree, reader: ChunkReader) -> str:
