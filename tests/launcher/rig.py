@@ -35,13 +35,13 @@ def build(source: Path, program: Path, compiler: Path | str = BIN / "mpicc") -> 
 
 def program_spec(command: list[str], ranks: int, workers: int = 2, stdin: str | None = None) -> JobSpec:
     limits = Limits(min(workers, ranks), 1, min(ranks, max(workers, 3)))
-    return JobSpec("program", "", {}, ranks, limits, "fixed", program=Program(command, stdin), runtime="processes")
+    return JobSpec("program", "", {}, ranks, limits, "fixed", program=Program(command, stdin))
 
 
 def python_spec(entry: str, blocks: int, /, workers: int = 2, **given: Any) -> JobSpec:
     shown, exact = params.pack(given)
     limits = Limits(min(workers, blocks), 1, min(blocks, max(workers, 3)))
-    return JobSpec("job", entry, shown, blocks, limits, "fixed", exact_params=exact, runtime="processes")
+    return JobSpec("job", entry, shown, blocks, limits, "fixed", exact_params=exact)
 
 
 def run(

@@ -23,7 +23,7 @@ MIB = 1 << 20
 class Machine(SharedMachine):
     def _order(self, more):
         for name, launch in self.launch_specs.items():
-            self.launch_specs[name] = structs.replace(launch, spec=structs.replace(launch.spec, runtime="processes"))
+            self.launch_specs[name] = structs.replace(launch, spec=structs.replace(launch.spec))
         super()._order(more)
 
 

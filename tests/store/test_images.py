@@ -12,7 +12,8 @@ from ebbtide.store import images
 from ebbtide.store.blobs import DirectorySpec
 from ebbtide.store.checkpoint import CheckpointStore, Draft, is_all_there
 from ebbtide.store.directory import DirectoryBlobs
-from ebbtide.store.images import ChangedFileError, ImageWriter, SavedRank, StoredImage
+from ebbtide.store.images import ImageWriter, SavedRank, StoredImage
+from ebbtide.store.mapped_files import ChangedFileError
 from ebbtide.store.published import Published
 from ebbtide.store.redundancy import DamagedError
 
@@ -101,7 +102,8 @@ def test_what_ranks_have_in_common_is_stored_once_and_then_only_what_changes(sav
     memory = {block: np.vstack([noise(0, 100), noise(block + 1, 3), noise(0, 50) * 0]) for block in range(8)}
     owners = {block: block // 2 for block in memory}
     saves.save({block: rank_of(pages, files) for block, pages in memory.items()}, owners)
-    assert saves.stream_bytes() == (10 + 100 + 8 * 3) * PAGE_BYTES
+    assert saves.stream_bytes() == (100 + 8 * 3) * PAGE_BYTES
+    assert [path.stat().st_size for path in saves.folder.glob("mapped/*/*.[0-9]*")] == [10 * PAGE_BYTES]
     memory[5][7, 0] ^= 1
     files.append(library(tmp_path / "liblate.so", noise(98, 4).tobytes()))
     moved = {block: 4 + block % 3 for block in memory}

@@ -10,7 +10,7 @@ from ebbtide.control.archive.catalogue import Catalogue, is_stored_job
 from ebbtide.control.core import store_requests as requests
 from ebbtide.control.core.outbox import Adopt, Discard, StoreRequest
 from ebbtide.control.core.store_reach import ProbeStore
-from ebbtide.store import markers
+from ebbtide.store import mapped_files, markers
 from ebbtide.store.blobs import Blobs, BlobsError, DeniedError
 from ebbtide.store.bundle import check_bundle, delete_bundle, explain_damage, means_missing
 from ebbtide.store.checkpoint import CheckpointStore, is_all_there
@@ -53,6 +53,7 @@ def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool
         case requests.Measure(job):
             return requests.Usage(sum(blobs.sizes(f"jobs/{job}/").values()))
         case requests.ListUnneeded(job, None):
+            mapped_files.release(blobs, job)
             return requests.Unneeded(blobs.keys(f"jobs/{job}/"), 0)
         case requests.ListUnneeded(job, int(keep_from)):
             sizes = blobs.sizes(f"jobs/{job}/")

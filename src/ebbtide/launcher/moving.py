@@ -4,7 +4,9 @@ Such files are sent while the job still runs. Only one that a rank has mapped si
 """
 
 import asyncio
+import hashlib
 import os
+import shutil
 import struct
 import tempfile
 from collections.abc import Callable, Iterable, Sequence
@@ -146,7 +148,21 @@ class Arrivals:
         for sha256, contents in shipment.enclosed.items():
             self._keep(sha256, partial(Path.write_bytes, data=contents))
         lacking = (file.sha256 for file in lacking_files(shipment.image.head))
-        return [sha256 for sha256 in lacking if not (self._folder / sha256).exists()]
+        return [sha256 for sha256 in lacking if not ((self._folder / sha256).exists() or self._borrow(sha256))]
+
+    def _borrow(self, sha256: str) -> bool:
+        """Copies the file from another job on this machine. A hard link would change it under that job's snapshots."""
+
+        def copy_checked(source: Path, copy: Path) -> None:
+            with open(shutil.copyfile(source, copy), "rb") as file:
+                if hashlib.file_digest(file, "sha256").hexdigest() != sha256:
+                    raise OSError(f"{source} is damaged")
+
+        for source in self._folder.parents[1].glob(f"*/{self._folder.name}/{sha256}"):
+            with suppress(OSError):  # that job may have just ended
+                self._keep(sha256, partial(copy_checked, source))
+                return True
+        return False
 
     def _keep(self, sha256: str, write: Callable[[Path], object]) -> None:
         """The copy appears whole, and never takes the place of one that another worker's ranks may have mapped."""

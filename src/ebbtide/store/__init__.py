@@ -14,6 +14,7 @@ The checkpoint store holds large objects, which are never overwritten:
     redundancy, chunks  checksums and repair: by a second copy, or by parity; `scrub` writes lost copies again
     checkpoint          a job's checkpoints; `markers` names those that no controller has recorded
     images              ranks' images, as changed pages and mapped files; `image_index` is their stored description
+    mapped_files        the libraries that images need, which jobs share
     published           a checkpoint's result and output, as clients read them
     bundle, files       a job's large input files, and the files that its workers wrote
     stamps              merges the workers' versions of a memory map

@@ -302,7 +302,7 @@ class CheckpointStore(CheckpointReader):
 
     def __init__(self, blobs: Blobs, job: str, folder: str = "") -> None:
         super().__init__(blobs)
-        self.blobs = blobs
+        self.blobs, self.job = blobs, job
         self._root = f"jobs/{job}/{folder}"
 
     def new_key(self, kind: Kind, iteration: int, attempt: int) -> str:

@@ -5,13 +5,13 @@
 
 A page is known by the hash of its contents, and a mapped file by its SHA-256. An image refers only to streams of its
 own checkpoint, and to those that the checkpoint before it refers to. So once a manifest omits a stream, no later one
-needs it, which is the rule by which `CheckpointStore.sweep_files` deletes streams.
+needs it, which is the rule by which `CheckpointStore.sweep_files` deletes streams. The files of a job's first base are
+the exception: all jobs share those, as `mapped_files.py` says.
 
 A Python block's `state` is stored as a piece of its own, which clients read like any other. The image leaves those
 bytes out, and a restore puts them back.
 """
 
-import hashlib
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
@@ -26,11 +26,12 @@ from numpy.typing import NDArray
 
 from ebbtide.base.memory import fresh_bytes
 from ebbtide.job import values
-from ebbtide.snapshot.image import PAGE_BYTES, Image, MappedFile
+from ebbtide.snapshot.image import PAGE_BYTES, Image
 from ebbtide.store.blobs import Blobs, Buffer, StoreFullError
 from ebbtide.store.checkpoint import CheckpointReader, CheckpointStore, Extent, Piece
-from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, Span, in_background, put_chunked
+from ebbtide.store.chunks import CHUNK_BYTES, Span, in_background, put_chunked
 from ebbtide.store.image_index import FORMAT, NOT_STORED, PAGE_ROW, ImageIndex, decode_index
+from ebbtide.store.mapped_files import PACKS, store_for_all_jobs, store_for_one_job
 from ebbtide.store.redundancy import DamagedError, read_document, undoing_writes, write_document
 
 # A stream stays in the store while any image uses one page of it. So a worker stores pages again, rather than keep
@@ -60,10 +61,6 @@ class SavedRank(Struct, frozen=True):
         return sum(len(part) if isinstance(part, bytes) else part[1] for part in self.state)
 
 
-class ChangedFileError(Exception):
-    """A mapped file was overwritten between a rank's capture and its upload, so the image cannot be stored."""
-
-
 class ImageWriter:
     """Stores one worker's images, checkpoint after checkpoint. A call blocks, and may be repeated after an error."""
 
@@ -91,9 +88,11 @@ class ImageWriter:
         base_key = checkpoints.base_key(iteration, self._attempt)
         if has_loaded and not makes_base:
             known += _await_base(checkpoints.blobs, base_key)
+        new_key, files = partial(checkpoints.new_files_key, iteration, self._attempt), _files_of(known)
+        if makes_base and not known:  # files that are mapped later may come and go, so they stay the job's own
+            files = store_for_all_jobs(checkpoints.blobs, checkpoints.job, mapped.values())
         with undoing_writes(checkpoints.blobs, on=StoreFullError) as blobs:
-            new_key, files = partial(checkpoints.new_files_key, iteration, self._attempt), _files_of(known)
-            files |= _store_files(blobs, new_key(), [file for file in mapped.values() if file.sha256 not in files])
+            files |= store_for_one_job(blobs, new_key(), [one for one in mapped.values() if one.sha256 not in files])
             tables, streams = _store_pages(blobs, new_key(), list(ranks.values()), known)
             indexes = {
                 block: _index_of(ranks[block], rows, streams, files) for block, rows in zip(ranks, tables, strict=True)
@@ -133,7 +132,8 @@ class ImageWriter:
                 extents.append(Extent("state", block, span.key, 0, span.length, values.checksum(parts), span))
         for extent in checkpoints.store(iteration, self._attempt, pieces):
             spans = indexes[extent.block].spans if extent.kind == "image" else []
-            extents.append(structs.replace(extent, streams=tuple({(span.key, span.stream_bytes) for span in spans})))
+            own = {(span.key, span.stream_bytes) for span in spans if not span.key.startswith(PACKS)}
+            extents.append(structs.replace(extent, streams=tuple(own)))
         return extents
 
 
@@ -148,23 +148,6 @@ def _await_base(blobs: Blobs, key: str) -> list[ImageIndex]:
 
 def _files_of(indexes: Iterable[ImageIndex]) -> dict[str, Span]:
     return {file.sha256: span for index in indexes for file, span in index.files}
-
-
-def _store_files(blobs: Blobs, key: str, files: Sequence[MappedFile]) -> dict[str, Span]:
-    if not files:
-        return {}
-    offsets = []
-    with ChunkWriter(blobs, key) as writer:
-        for file in files:
-            offsets.append(writer.written)
-            hasher = hashlib.sha256()
-            with open(file.path, "rb") as source:
-                while data := source.read(CHUNK_BYTES):
-                    hasher.update(data)
-                    writer.write(data)
-            if hasher.hexdigest() != file.sha256:
-                raise ChangedFileError(f"{file.path}, which a rank has mapped, changed while the rank was being saved")
-    return {file.sha256: writer.span.part(offset, file.size) for file, offset in zip(files, offsets, strict=True)}
 
 
 def _state_ranges(rank: SavedRank) -> Iterator[tuple[int, int, int]]:

@@ -23,7 +23,7 @@ from ebbtide.store.blobs import (
 def check_mark(blobs: Blobs, owner: str) -> None:
     """Raises `UnmarkedError` unless a store that was opened for `owner` has its mark. Replaces a copy that is lost."""
     for key in mark_keys(owner):
-        if not _holds(blobs, key):
+        if not holds(blobs, key):
             blobs.put(key, [key.encode()])
 
 
@@ -36,7 +36,7 @@ def mark_if_ours(spec: BlobsSpec, owner: str, named: Sequence[str]) -> None:
         if not any(Path(spec.path, key).exists() for key in (*named, *copies)):
             raise UnmarkedError(spec.path, owner)
         mark_regardless(spec, owner)
-    elif any(_holds(unmarked, key) for key in (*named, *copies)):
+    elif any(holds(unmarked, key) for key in (*named, *copies)):
         mark_regardless(spec, owner)
     else:
         raise UnmarkedError(f"the bucket {spec.bucket}", owner)
@@ -60,7 +60,7 @@ def _write_mark(blobs: Blobs, owner: str) -> None:
         blobs.put(key, [key.encode()])
 
 
-def _holds(blobs: Blobs, key: str) -> bool:
+def holds(blobs: Blobs, key: str) -> bool:
     try:
         blobs.get(key, 0, 1)
     except MissingBlobError:

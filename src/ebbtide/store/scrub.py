@@ -42,7 +42,7 @@ class Scrub:
 
     def bundle(self, key: str, checksum: str) -> None:
         with self._noting_loss():
-            self._add_spans(large_files_of(self._blobs, key, checksum))
+            self.streams(large_files_of(self._blobs, key, checksum))
             self._mend_copies(key, lambda data: values.checksum([data]) == checksum)
 
     def checkpoint(self, ref: CheckpointRef) -> None:
@@ -53,10 +53,10 @@ class Scrub:
             self._add_pieces(extent for extent in manifest.extents if extent not in stored_once)
             self.output(manifest.output_links)
             self._add_shelves(manifest.printed)
-            self._add_spans(span for file in (*manifest.files, *manifest.files_of_states) for span in file.spans)
+            self.streams(span for file in (*manifest.files, *manifest.files_of_states) for span in file.spans)
             trees = [*manifest.trees, *manifest.trees_of_states]
-            self._add_spans(tree.listing for tree in trees if isinstance(tree.listing, Span))
-            self._add_spans(spans_of(self._reader.chunks, trees))
+            self.streams(tree.listing for tree in trees if isinstance(tree.listing, Span))
+            self.streams(spans_of(self._reader.chunks, trees))
 
     def output(self, output_links: bytes) -> None:
         links = msgpack.decode(output_links, type=list[Extent]) if output_links else []
@@ -66,6 +66,10 @@ class Scrub:
                 index = msgpack.decode(self._read_index(link), type=OutputIndex)
                 links = [index.earlier, *index.spares] if index.earlier else []
                 self._add_pieces(index.extents)
+
+    def streams(self, spans: Iterable[Span | None]) -> None:
+        for span in filter(None, spans):
+            self._pages[span.key, span.stream_bytes] |= span.checksums_by_page()
 
     def finish(self) -> None:
         for key, extents in self._extents.items():
@@ -102,22 +106,18 @@ class Scrub:
             self._rest()
             with self._noting_loss():
                 if extent.kind == "image":
-                    self._add_spans(decode_index(self._reader.piece(extent)).spans)
+                    self.streams(decode_index(self._reader.piece(extent)).spans)
                 elif extent.kind == "output":
-                    self._add_spans(referenced(record.value) for record in self._reader.records(extent))
+                    self.streams(referenced(record.value) for record in self._reader.records(extent))
                 elif extent.kind == "result" and extent.length <= READ_BYTES:
-                    self._add_spans([referenced(self._reader.piece(extent))])
+                    self.streams([referenced(self._reader.piece(extent))])
                 self._add(extent)
 
     def _add(self, extent: Extent) -> None:
         if extent.span:
-            self._add_spans([extent.span])
+            self.streams([extent.span])
         else:
             self._extents[extent.key].add(extent)
-
-    def _add_spans(self, spans: Iterable[Span | None]) -> None:
-        for span in filter(None, spans):
-            self._pages[span.key, span.stream_bytes] |= span.checksums_by_page()
 
     def _get(self, key: str) -> memoryview | None:
         self._rest()

@@ -16,6 +16,7 @@ from ebbtide.control.core.controller import Controller
 from ebbtide.control.shell.health import Health
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.store.blobs import Blobs, BlobsError
+from ebbtide.store.mapped_files import PACKS
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.store.scrub import Scrub
 
@@ -81,7 +82,8 @@ class Scrubber:
             if stored_now != stored:  # what seemed lost was deleted on purpose
                 scrub.losses.clear()
             if scrub.mended and stored_now is None:
-                await asyncio.to_thread(self._blobs.delete, scrub.mended)
+                own = [key for key in scrub.mended if not key.startswith(PACKS)]
+                await asyncio.to_thread(self._blobs.delete, own)
             elif scrub.mended:
                 log.warning("job %s: wrote %d lost or damaged objects again", job, len(scrub.mended))
         except DamagedError as error:

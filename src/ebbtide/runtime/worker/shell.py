@@ -20,7 +20,7 @@ from ebbtide.runtime.worker.lease_renewal import LeaseRenewal
 from ebbtide.runtime.worker.rank_setup import make_ranks
 from ebbtide.runtime.worker.spool import Spool
 from ebbtide.store.checkpoint import CheckpointStore
-from ebbtide.store.images import ChangedFileError
+from ebbtide.store.mapped_files import ChangedFileError
 from ebbtide.store.printed import store_unsaved
 
 WATCH_EVERY_S = HEARTBEAT_S / 2

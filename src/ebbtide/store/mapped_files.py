@@ -1,0 +1,119 @@
+"""Stores the files that ranks map, once for all the jobs that map the same ones. See journal/storing-images.md.
+
+    mapped/<set>/<nonce>.0, .p0, ...     a pack: a stream with one set of files, which is named by their hashes
+    mapped/<set>/<nonce>.index           its span, written last
+    mapped/<set>/<nonce>.open            new users may join. It is written once, before the stream
+    mapped/users/<set>/<nonce>/<job>     a job that uses the pack
+    jobs/<job>/mapped/<set>/<nonce>      the same, for the job's deletion to find
+
+The store has no transactions. A job therefore first enters itself as a user, and then checks that the pack is open.
+A deletion first closes the pack, and then checks that it has no user. However they interleave, one sees the other.
+"""
+
+import hashlib
+import secrets
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from itertools import accumulate
+
+from ebbtide.snapshot.image import MappedFile
+from ebbtide.store.blobs import COPY_SUFFIX, Blobs
+from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, Span
+from ebbtide.store.marks import holds
+from ebbtide.store.redundancy import DamagedError, put_twice, read_document, undoing_writes, write_document
+from ebbtide.store.scrub import Scrub
+
+PACKS = "mapped/"
+_INDEX, _OPEN = ".index", ".open"
+
+
+class ChangedFileError(Exception):
+    """A mapped file was overwritten between a rank's capture and its upload, so the image cannot be stored."""
+
+
+def store_for_one_job(blobs: Blobs, key: str, files: Sequence[MappedFile]) -> dict[str, Span]:
+    """Returns where each file is, by its hash."""
+    return _spans(_write(blobs, key, files), files) if files else {}
+
+
+def store_for_all_jobs(blobs: Blobs, job: str, files: Iterable[MappedFile]) -> dict[str, Span]:
+    """The files stay until `release` has been called for this job, and for every other that maps them.
+
+    A job uses only packs of which it needs all, so no file outlives the jobs that map it. A large one has its own pack.
+    """
+    ordered, spans = sorted(files, key=lambda file: file.sha256), dict[str, Span]()
+    small = [file for file in ordered if file.size < CHUNK_BYTES]
+    for group in filter(None, [small, *([file] for file in ordered if file.size >= CHUNK_BYTES)]):
+        name = hashlib.sha256("".join(file.sha256 for file in group).encode()).hexdigest()
+        packs = (key.removesuffix(_INDEX) for key in sorted(blobs.keys(f"{PACKS}{name}/")) if key.endswith(_INDEX))
+        joined = next(filter(None, (_join(blobs, job, pack) for pack in packs)), None)
+        spans |= _spans(joined or _create(blobs, job, f"{PACKS}{name}/{secrets.token_hex(8)}", group), group)
+    return spans
+
+
+def release(blobs: Blobs, job: str) -> None:
+    """For a job that is being deleted. It may be repeated, or pause anywhere for any time."""
+    for key in blobs.keys(f"jobs/{job}/{PACKS}"):
+        pack = key.removeprefix(f"jobs/{job}/")
+        # Only what is listed before the pack is closed is deleted, since its writer might not have opened it yet.
+        objects = [one for one in blobs.keys(f"{pack.rpartition('/')[0]}/") if one.startswith(f"{pack}.")]
+        blobs.delete([entry := _users(pack) + job, entry + COPY_SUFFIX])
+        if not _has_user(blobs, pack):
+            blobs.delete([pack + _OPEN])
+            if not _has_user(blobs, pack):
+                blobs.delete(objects)
+
+
+def _has_user(blobs: Blobs, pack: str) -> bool:
+    return any(holds(blobs, key) for key in blobs.keys(_users(pack)))  # a listing may still show a deleted key
+
+
+def _users(pack: str) -> str:
+    return f"{PACKS}users/{pack.removeprefix(PACKS)}/"
+
+
+def _enter(blobs: Blobs, job: str, pack: str) -> None:
+    blobs.put(f"jobs/{job}/{pack}", [pack.encode()])
+    put_twice(blobs, _users(pack) + job, [job.encode()])
+
+
+def _join(blobs: Blobs, job: str, pack: str) -> Span | None:
+    """The pack is read and mended, so that the job is as safe as if it had just written the files itself."""
+    _enter(blobs, job, pack)
+    if not holds(blobs, pack + _OPEN):
+        return None
+    with suppress(DamagedError):
+        span, scrub = read_document(blobs, pack + _INDEX, Span), Scrub(blobs)
+        scrub.streams([span])
+        scrub.finish()
+        if not scrub.losses:
+            return span
+        blobs.delete([pack + _OPEN])
+    return None
+
+
+def _create(blobs: Blobs, job: str, pack: str, files: Sequence[MappedFile]) -> Span:
+    with undoing_writes(blobs) as undoable:  # but not once there may be an index, by which other jobs join
+        _enter(undoable, job, pack)
+        undoable.put(pack + _OPEN, [pack.encode()])
+        span = _write(undoable, pack, files)
+    write_document(blobs, pack + _INDEX, span)
+    return span
+
+
+def _write(blobs: Blobs, key: str, files: Sequence[MappedFile]) -> Span:
+    with ChunkWriter(blobs, key) as writer:
+        for file in files:
+            hasher = hashlib.sha256()
+            with open(file.path, "rb") as source:
+                while data := source.read(1 << 20):
+                    hasher.update(data)
+                    writer.write(data)
+            if hasher.hexdigest() != file.sha256:
+                raise ChangedFileError(f"{file.path}, which a rank has mapped, changed while the rank was being saved")
+    return writer.span
+
+
+def _spans(stream: Span, files: Sequence[MappedFile]) -> dict[str, Span]:
+    offsets = accumulate((file.size for file in files), initial=0)
+    return {file.sha256: stream.part(offset, file.size) for file, offset in zip(files, offsets, strict=False)}

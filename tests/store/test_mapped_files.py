@@ -1,0 +1,186 @@
+"""Jobs share the files that their ranks map. No job ever loses one, and none outlives the jobs that map it."""
+
+import random
+import threading
+from contextlib import suppress
+
+import pytest
+
+from ebbtide.control import store_io
+from ebbtide.control.core.store_requests import DeleteKeys, ListUnneeded, Unneeded
+from ebbtide.store import directory
+from ebbtide.store.blobs import BlobsError, MissingBlobError, StoreFullError, open_blobs
+from ebbtide.store.checkpoint import CheckpointStore, Draft, is_all_there
+from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader
+from ebbtide.store.images import ImageWriter
+from ebbtide.store.mapped_files import store_for_all_jobs
+from ebbtide.store.origin import copy_states
+from ebbtide.store.scrub import Scrub
+from tests.store.test_images import library, noise, rank_of
+
+
+@pytest.fixture
+def blobs(tmp_path):
+    return open_blobs(directory.create(tmp_path / "store"))
+
+
+@pytest.fixture
+def libraries(tmp_path):
+    return [library(tmp_path / name, name.encode()) for name in ("libc.so", "libmpi.so")]
+
+
+def save(blobs, job, files):
+    store = CheckpointStore(blobs, job)
+    extents = ImageWriter(1).store(store, 1, {0: rank_of(noise(1, 2), files, [b"state"])}, [], makes_base=True)
+    return store.commit(Draft(1, 1, [], extents, None, b"", False))[0]
+
+
+def erase(blobs, job):
+    """As the controller does."""
+    if isinstance(listed := store_io.perform(blobs, ListUnneeded(job, None, 1)), Unneeded):
+        store_io.perform(blobs, DeleteKeys(listed.keys))
+
+
+def contents(blobs, spans):
+    return sorted(bytes(ChunkReader(blobs).read(span)) for span in spans.values())
+
+
+def streams(blobs):
+    return [key for key in blobs.keys("mapped/") if key.endswith(".0")]
+
+
+def test_files_are_stored_once_and_go_with_the_last_job_that_maps_them(blobs, libraries, tmp_path):
+    libraries.append(library(tmp_path / "libblas.so", bytes(CHUNK_BYTES)))
+    save(blobs, "private", [*libraries, library(tmp_path / "patients.npy", b"confidential")])
+    refs = {job: save(blobs, job, libraries) for job in ("a", "b", "c")}
+    assert len(streams(blobs)) == 3  # the large file, and two sets of small ones
+    erase(blobs, "private")
+    assert not any(b"confidential" in bytes(blobs.get(key)) for key in blobs.keys("mapped/"))
+    for job in list(refs):
+        assert all(is_all_there(blobs, ref) for ref in refs.values())
+        erase(blobs, job)
+        del refs[job]
+    assert not blobs.keys("mapped/") and not blobs.keys("jobs/")
+
+
+def test_a_job_that_starts_from_another_needs_none_of_its_files(blobs, libraries):
+    origin = copy_states(blobs, save(blobs, "a", libraries), "b", "1", stopped=False)
+    erase(blobs, "a")
+    assert not blobs.keys("mapped/") and is_all_there(blobs, origin)
+
+
+@pytest.mark.parametrize("damaged", [["0"], ["p0"], ["0", "p0"], ["index", "index.copy"]], ids="+".join)
+def test_a_new_job_never_relies_on_a_damaged_copy(blobs, libraries, damaged):
+    save(blobs, "a", libraries)
+    [pack] = (key.removesuffix("0") for key in streams(blobs))
+    for name in damaged:
+        blobs.put(pack + name, [bytes(len(blobs.get(pack + name)))])
+    ref = save(blobs, "b", libraries)
+    blobs.delete(streams(blobs))  # so only the parity is left
+    (scrub := Scrub(blobs)).checkpoint(ref)
+    scrub.finish()
+    assert scrub.mended and not scrub.losses and is_all_there(blobs, ref)
+
+
+def test_a_job_that_finds_the_store_full_takes_back_nothing_that_another_has_joined(blobs, libraries):
+    joined = []
+
+    class Filling:
+        def __getattr__(self, name):
+            return getattr(blobs, name)
+
+        def put(self, key, parts):
+            if "/written/" not in key:
+                return blobs.put(key, parts)
+            if key.endswith(".0"):
+                joined.append(save(blobs, "b", libraries))
+            raise StoreFullError("no room")
+
+    with pytest.raises(StoreFullError):
+        save(Filling(), "a", libraries)
+    assert len(streams(blobs)) == 1 and is_all_there(blobs, *joined)
+
+
+class Interleaving:
+    """A store in memory, whose users take turns at random. One may pause for long, and a call may fail half done."""
+
+    def __init__(self, seed):
+        self.objects, self._random, self._turn = {}, random.Random(seed), threading.Condition()
+        self._users, self._running, self._fails = [], None, seed % 2
+
+    def run(self, *acts):
+        def play(user, act):
+            try:
+                with suppress(BlobsError):
+                    act(View(self, user))
+            finally:
+                with self._turn:
+                    self._turn.wait_for(lambda: self._running == user)
+                    self._users.remove(user)
+                    self._pass_turn()
+
+        self._users = list(range(len(acts)))
+        self._running = self._random.choice(self._users)
+        threads = [threading.Thread(target=play, args=each) for each in enumerate(acts)]
+        for step in threading.Thread.start, threading.Thread.join:
+            list(map(step, threads))
+
+    def call(self, user, action):
+        with self._turn:
+            self._turn.wait_for(lambda: self._running == user)
+            answer = action()
+            if user is not None and self._random.random() < 0.2:
+                self._pass_turn()
+            if user is not None and self._fails and self._random.random() < 0.01:
+                raise BlobsError("the answer was lost")
+            return answer
+
+    def _pass_turn(self):
+        self._running = self._random.choice(self._users or [None])
+        self._turn.notify_all()
+
+
+class View:
+    def __init__(self, store, user=None):
+        self._objects, self._call = store.objects, lambda action: store.call(user, action)
+
+    def put(self, key, parts):
+        self._call(lambda: self._objects.update({key: b"".join(parts)}))
+
+    def get(self, key, offset=0, length=None):
+        if (data := self._call(lambda: self._objects.get(key))) is None:
+            raise MissingBlobError(key)
+        return data[offset:][:length]
+
+    def keys(self, prefix):
+        return self._call(lambda: [key for key in self._objects if key.startswith(prefix)])
+
+    def delete(self, keys):
+        for key in keys:
+            self._call(lambda key=key: self._objects.pop(key, None))
+
+
+def race(seed, libraries):
+    store, saved, right = Interleaving(seed), {}, [b"libc.so", b"libmpi.so"]
+    if seed % 3:
+        store_for_all_jobs(View(store), "old", libraries)
+    store.run(
+        lambda blobs: erase(blobs, "old"),
+        lambda blobs: erase(blobs, "old"),  # by a leader that has been deposed
+        lambda blobs: seed % 3 == 2 or store_for_all_jobs(blobs, "old", libraries),  # by a worker that was cut off
+        lambda blobs: saved.update(a=store_for_all_jobs(blobs, "a", libraries)),
+        lambda blobs: seed % 5 or saved.update(b=store_for_all_jobs(blobs, "b", libraries)),
+    )
+    assert all(contents(View(store), spans) == right for spans in saved.values())
+    erase(View(store), "old")
+    assert all(contents(View(store), spans) == right for spans in saved.values())
+    store.run(lambda blobs: erase(blobs, "a"), lambda blobs: erase(blobs, "b"))
+    for job in "ab":
+        erase(View(store), job)
+    return len(saved), store.objects
+
+
+def test_no_order_of_saves_deletions_and_failures_loses_a_file(libraries):
+    outcomes = {seed: race(seed, libraries) for seed in range(1500)}
+    assert sum(saves for saves, _ in outcomes.values()) > 1500
+    assert not any(left for seed, (_, left) in outcomes.items() if seed % 6 == 2), "with no fault, nothing is left"
