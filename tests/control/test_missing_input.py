@@ -3,13 +3,13 @@
 from types import SimpleNamespace
 
 import pytest
-from ebbtide.runtime.loading import InputsByPath
 from msgspec import structs
 
 from ebbtide.job.api import JobError
 from ebbtide.job.inputs import anchored, portable_names
 from ebbtide.job.values import checksum
 from ebbtide.runtime import store_io
+from ebbtide.runtime.loading import InputsByPath
 from ebbtide.store.bundle import StoredInput
 from ebbtide.store.chunks import put_chunked
 from ebbtide.transport.network import Network

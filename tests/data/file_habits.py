@@ -15,9 +15,9 @@ from pathlib import Path
 
 import h5py
 import numpy as np
-from ebbtide.runtime.worker.workdir import CODE_FOLDER
 
 import ebbtide
+from ebbtide.runtime.worker.workdir import CODE_FOLDER
 
 MOST_STEPS = 20_000
 

@@ -6,9 +6,9 @@ import signal
 
 import numpy as np
 import pytest
-from ebbtide.runtime.worker.file_copies import FileCopier, Source, version_of
 
 from ebbtide.runtime.worker import file_copies
+from ebbtide.runtime.worker.file_copies import FileCopier, Source, version_of
 from ebbtide.store.files import StoredFile
 from tests.conftest import copy_of, eventually
 from tests.data import file_habits, writers

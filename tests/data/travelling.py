@@ -12,9 +12,9 @@ import subprocess
 from pathlib import Path
 
 import h5py
-from ebbtide.runtime.worker.workdir import CODE_FOLDER
 
 import ebbtide
+from ebbtide.runtime.worker.workdir import CODE_FOLDER
 from tests.data.file_habits import MOST_STEPS, Habit
 
 LARGE = 9 << 20

@@ -11,9 +11,9 @@ from pathlib import Path
 
 import h5py
 import numpy as np
-from ebbtide.runtime.worker.workdir import CODE_FOLDER
 
 import ebbtide
+from ebbtide.runtime.worker.workdir import CODE_FOLDER
 
 LARGE_BYTES = 20 << 20
 
