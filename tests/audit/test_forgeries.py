@@ -438,6 +438,62 @@ def one_worker_too_many_computes_at_once(h):
         event["spans"].append([1e9, 1e9 + 1])
 
 
+def start_again_before_the_first_attempt(h):
+    """As if the job had set its checkpoints aside long ago. That must excuse nothing that comes later."""
+    request = h.first("controller", "request")
+    line = {"e": "set_aside", "t": request["t"], "job": request["job"], "why": "file_in_parts", "key": "old"}
+    h.put_after(request, line)
+    return line
+
+
+@caught_by("rollback")
+def a_job_starts_again_twice_for_one_cause(h):
+    line = start_again_before_the_first_attempt(h)
+    h.put_after(line, line | {"key": "newer"})
+
+
+@caught_by("inherited")
+def the_record_store_loses_a_checkpoint_after_a_new_start(h):
+    start_again_before_the_first_attempt(h)
+    h.first("controller", "inherited")["checkpoints"].pop()
+
+
+@caught_by("kept")
+def a_needed_checkpoint_is_deleted_after_a_new_start(h):
+    start_again_before_the_first_attempt(h)
+    restore = h.first("controller", "term", term=3)["restore"]
+    h.first("coordinator", "sweep", term=2)["keep_from"] = restore["iteration"] + 1
+
+
+@caught_by("told")
+def a_save_is_taken_back_after_a_new_start(h):
+    start_again_before_the_first_attempt(h)
+    h.all("client", "status")[-1]["saved"] = None
+
+
+def make_stateless(h):
+    for offer in h.all("coordinator", "offer"):
+        offer["stateless"] = True
+
+
+@caught_by("right-answer")
+def only_the_digest_of_a_job_with_no_state_is_compared(h):
+    make_stateless(h)
+
+
+@caught_by("same-bits")
+def two_clients_are_given_different_results(h):
+    result = next(event for event in h.all("client", "result") if "value" in event)
+    h.put_after(result, result | {"value": "0" * 64})
+
+
+def test_the_digests_of_a_job_with_no_state_are_no_evidence(forgery):
+    make_stateless(forgery)
+    for result in forgery.all("client", "result"):
+        result.pop("value", None)
+    assert [check.name for check in audit(forgery.write()).checks if not check.facts] == ["same-bits"]
+
+
 def test_the_real_history_is_clean_and_tries_every_check(forgery):
     verdict = audit(forgery.write())
     assert verdict.ok, verdict.complaints

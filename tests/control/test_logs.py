@@ -190,3 +190,14 @@ def test_a_full_log_keeps_its_remarks_and_says_where_lines_are_missing(world: Wo
     texts = [line.text for _, line in log.lines]
     assert "attempt 1 begins" in texts[0] and "lines are missing here" in texts[1]
     assert texts[2:] == (LINES * 6)[2 - len(texts) :]
+
+
+def test_lines_that_a_crash_of_the_leader_loses_on_a_full_disk_are_marked_as_missing():
+    job = (world := World()).start()
+    send(world, world.agents[world.tasks(job)[0].machine], job, range(100))
+    world.core.outbox.spare_bytes = 0
+    world.core.jobs[job].log.save_lines()
+    world.flush()
+    assert not any("missing" in line.text for _, line in world.core.jobs[job].log.lines)
+    world.take_over()
+    assert sum("had no room" in line.text for _, line in world.core.jobs[job].log.lines) == 1

@@ -3,7 +3,7 @@
 import pytest
 
 from ebbtide.control.core.backoff import PROMPT_RETRIES
-from ebbtide.protocol.control import Broken, Loss
+from ebbtide.protocol.control import Broken
 from tests.control.world import SLOTS, World
 
 
@@ -53,18 +53,6 @@ def test_a_granted_pin_stays_reserved_while_its_job_recovers_on_fewer_workers() 
     assert world.status(younger).state == "queued"
 
 
-@pytest.mark.parametrize(("cap", "workers"), [(2, 2 * SLOTS), (1, SLOTS)])
-def test_a_job_that_will_never_grow_waits_for_its_fixed_size_if_that_can_come(cap: int, workers: int) -> None:
-    world = World(max_machines=2)
-    job = world.start(2 * SLOTS)
-    world.core.jobs[job].record.lost_variable = "a generator"
-    world.core.machines.set_limits(cap, None)
-    world.kill_machine(world.tasks(job)[-1].machine)
-    world.until(lambda: world.status(job).rollbacks)
-    world.until(lambda: world.status(job).state == "running", 100)
-    assert world.status(job).workers == workers
-
-
 @pytest.mark.parametrize("is_granted", [True, False])
 def test_a_pinned_job_that_has_lost_machines_takes_those_that_can_be_replaced(is_granted: bool) -> None:
     world = World(max_machines=3)
@@ -80,16 +68,6 @@ def test_a_pinned_job_that_has_lost_machines_takes_those_that_can_be_replaced(is
     world.until(lambda: world.status(job).workers == SLOTS)
     world.until(lambda: world.status(job).workers == 2 * SLOTS, 100)
     assert (world.status(job).request.state == "granted") == is_granted
-
-
-def test_a_waiting_request_is_refused_once_its_job_has_to_keep_another_size() -> None:
-    world = World(max_machines=2)
-    job, _ = world.start(SLOTS), world.start(SLOTS, name="neighbour")
-    world.scale(job, 2 * SLOTS)
-    world.run(5)
-    world.core.jobs[job].report_failure(world.now, "lost", Loss("a generator"))
-    world.until(lambda: world.status(job).request.state == "refused")
-    assert "a generator" in world.status(job).request.reason
 
 
 def test_no_machine_is_kept_empty_for_a_broken_job_while_it_waits_for_the_store() -> None:

@@ -1,8 +1,10 @@
-"""A job that needs a variable which a move has lost starts again, and from then on never moves."""
+"""A job starts again if its checkpoint, which an older release saved, lacks what it needs."""
 
+import msgspec
 import pytest
 from msgspec import structs
 
+from ebbtide.control.core.records import JobRecord
 from ebbtide.protocol.control import Loss
 from tests.control.world import World
 
@@ -26,8 +28,9 @@ def job(world: World) -> str:
 
 def test_the_job_begins_from_setup_says_why_and_shows_nothing_as_saved(world: World, job: str) -> None:
     directive, status = world.coordinator(job).directive, world.status(job)
-    assert directive.restore is None and not directive.rebalance and directive.keeps_output
-    assert (status.workers, status.saved, status.rollbacks) == (6, None, 1) and "self.rows is lost" in status.reason
+    assert directive.restore is None and directive.rebalance and directive.keeps_output
+    assert (status.workers, status.saved, status.rollbacks) == (6, None, 1)
+    assert any("self.rows is lost" in line.text for _, line in world.core.jobs[job].log.lines)
     assert world.core.jobs[job].record.kept_output == {10: b"links"}
 
 
@@ -35,6 +38,7 @@ def test_its_old_checkpoint_can_be_read_until_it_has_passed_it_even_under_a_new_
     world.take_over()
     world.until(lambda: world.status(job).iteration == 7)
     assert [(ref.term, ref.iteration) for ref in world.core.jobs[job].restorable] == [(1, 10), (2, 5)]
+    assert world.status(job).saved == 5
     world.until(lambda: world.status(job).iteration == 12)
     assert [(ref.term, ref.iteration) for ref in world.core.jobs[job].restorable] == [(2, 10), (2, 5)]
     world.coordinator(job).ends_at = 14
@@ -42,26 +46,20 @@ def test_its_old_checkpoint_can_be_read_until_it_has_passed_it_even_under_a_new_
     assert world.status(job).saved == 14
 
 
-def test_nothing_moves_it(world: World, job: str) -> None:
-    tasks = world.tasks(job)
-    refused = world.scale(job, 3)
-    assert refused.state == "refused" and "self.rows" in refused.reason
-    world.commands.drain(world.now, world.key(), tasks[-1].machine)
-    world.coordinator(job).busy = 0.99
-    world.run(100)
-    assert world.tasks(job) == tasks and world.status(job).resizes == 0
+def test_it_can_still_be_resized(world: World, job: str) -> None:
+    world.scale(job, 3)
+    world.until(lambda: world.status(job).workers == 3)
 
 
-def test_each_crash_may_cost_another_replay_but_a_job_that_was_never_disturbed_fails(world: World, job: str) -> None:
-    for _ in range(3):
-        world.until(lambda: world.status(job).iteration == 7)
-        attempt = world.status(job).term
-        world.kill_task(job, world.tasks(job)[0])
-        world.until(lambda attempt=attempt: (now := world.status(job)).term > attempt and now.state == "running")
-        lose(world, job)
-        assert world.status(job).state == "running" and world.coordinator(job).directive.restore is None
+def test_a_job_that_fails_so_from_its_very_start_is_failed(world: World, job: str) -> None:
     lose(world, job)
     assert world.status(job).state == "failed" and "self.rows" in world.status(job).error
+
+
+def test_the_record_of_a_job_that_had_lost_a_variable_still_decodes(world: World, job: str) -> None:
+    record = world.core.jobs[job].record
+    older = msgspec.msgpack.decode(msgspec.msgpack.encode(record)) | {"lost_variable": "a generator", "replays": 1}
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(older), type=JobRecord) == record
 
 
 def test_a_job_that_an_older_release_failed_for_hidden_state_is_resumed_from_setup(world: World) -> None:

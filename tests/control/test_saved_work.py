@@ -378,16 +378,6 @@ def test_a_resumed_job_does_not_wait_for_a_new_pin_that_the_cloud_cannot_serve(w
     world.until(lambda: world.status(job).request.state == "granted")
 
 
-def test_limits_that_exclude_the_size_that_a_job_must_keep_are_refused(world: World) -> None:
-    job = world.start(4)
-    world.scale(job, 8)
-    world.until(lambda: world.status(job).request.state == "granted")
-    world.core.jobs[job].record.lost_variable = "a generator cannot move"
-    world.commands.unpin(world.now, world.key(), job)
-    with pytest.raises(ConflictError, match="keeps one size"):
-        world.commands.change_limits(world.now, world.key(), job, api.LimitsChange(max_workers=4))
-
-
 @pytest.mark.parametrize("final", [False, True])
 @pytest.mark.parametrize("cause", ["shutdown", "cancel"])
 def test_a_resume_finds_what_a_stop_in_a_store_outage_could_not(world: World, monkeypatch, cause, final) -> None:
@@ -409,16 +399,3 @@ def test_a_resume_finds_what_a_stop_in_a_store_outage_could_not(world: World, mo
     reach(world, job, "completed" if final else "running")
     assert world.status(job).saved == 40
     assert final or world.coordinator(job).directive.restore == unrecorded
-
-
-def test_a_resumed_job_that_must_keep_one_size_waits_out_a_brief_shortage_for_its_new_pin(world: World) -> None:
-    job = world.start(2)
-    world.cloud.capacity, world.core.jobs[job].record.lost_variable = 1, "a generator cannot move"
-    world.commands.suspend(world.now, world.key(), job)
-    reach(world, job, "suspended")
-    world.scale(job, 8)
-    world.commands.resume(world.now, world.key(), job)
-    world.run(3)
-    world.cloud.capacity = 2
-    reach(world, job, "running")
-    assert world.status(job).workers == 8

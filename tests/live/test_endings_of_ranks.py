@@ -6,11 +6,11 @@ import sys
 
 import numpy as np
 import pytest
+from ebbtide.job.selection import using
 
 import ebbtide
 from ebbtide.client import RefusedError
 from ebbtide.cluster import shutdown
-from ebbtide.job.selection import using
 from tests.conftest import eventually
 from tests.live import swell
 

@@ -9,10 +9,10 @@ import sys
 from pathlib import Path
 
 import pytest
+from ebbtide.job.selection import using
 
 import ebbtide
 from ebbtide.base.history import History
-from ebbtide.job.selection import using
 from ebbtide.lab.audit import audit
 from tests.conftest import copy_of, eventually
 from tests.live import swell

@@ -1,10 +1,10 @@
 """The replayed job: its answer, its messages and its pace."""
 
 import pytest
+from ebbtide.job.engine.point_to_point import PointToPoint
 
 import ebbtide
 from ebbtide.cloud.simulated import slowdown
-from ebbtide.job.engine.point_to_point import PointToPoint
 from ebbtide.lab.workload import synthetic
 from ebbtide.lab.workload.compute import MAX_CARRIED_S
 from ebbtide.lab.workload.costs import Costs

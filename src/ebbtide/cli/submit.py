@@ -90,9 +90,8 @@ def running_user_code() -> Iterator[None]:
 )
 @click.option(
     "--variables",
-    type=click.Choice(["changed", "saved", "new"]),
-    help="With --from: take the variables that JOB had changed, but not its cache; take all that it had changed, even "
-    "where the new job starts them otherwise; or take none. [default: changed]",
+    metavar="new",
+    help="With --from: start from JOB's states and files, even if JOB had also changed variables outside its states.",
 )
 @click.option("--wait", is_flag=True, help="Follow the job, print its result, and exit with 0 only if it completed.")
 @click.option("--parsable", is_flag=True, help="Print only the job's id.")

@@ -22,7 +22,6 @@ from ebbtide.client.errors import ClientError, RefusedError
 from ebbtide.client.logs import LogReader
 from ebbtide.client.transport import POLL_S, Transport, job_path, parse, plain_value
 from ebbtide.job.packages import Packages, differences
-from ebbtide.job.spec import Variables
 from ebbtide.protocol import api
 
 if TYPE_CHECKING:
@@ -85,7 +84,7 @@ class Client(DataCalls):
         keep_iterating: bool | None = None,
         include: Sequence[str] = (),
         submission_id: str | None = None,
-        variables: Variables = "changed",
+        variables: str | None = None,
         env: Mapping[str, str | int | float] | None = None,
     ) -> api.JobStatus:
         """Ships `target`: a class, "FILE.py:Class" or "package.module:Class". One `submission_id` makes one job."""

@@ -49,7 +49,7 @@ class JobConfig(Struct, frozen=True):
     max_cost: Annotated[float, Meta(ge=0)] | None = None  # or has used this many machine-minutes
     from_job: str | None = None  # start from this job's saved state
     keep_iterating: bool | None = None  # with `from_job`; False computes only the result
-    variables: Variables = "changed"  # with `from_job`: which of that job's variables to take
+    variables: str | None = None  # with `from_job`: "new" starts even if that job kept more than its state
     include: list[str] = []  # further files to ship, within the folder of the target
     params: dict[str, Any] = {}
     policy_options: dict[str, float] = {}
@@ -118,8 +118,11 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
         return structs.replace(_prepare_program(config, config.command, variables), environment=environment)
     if config.keep_iterating is not None and config.from_job is None:
         raise ConfigError("--keep-iterating and --result-only (`keep_iterating`) need --from (`from_job`)")
-    if config.variables == "saved":
-        raise ConfigError("--variables saved is impossible, since --from gives new processes only states and files")
+    if config.variables not in (None, "new"):
+        raise ConfigError(
+            f"--variables {config.variables} is impossible, since --from gives new processes only states and files. "
+            "Its one value is `new`; keep in `state` whatever the new job needs"
+        )
     params = (saved_params or {}) | check_params(config.params)
     chosen, built = first_build.build(
         as_file(config.target), config.include, params, params.keys() - config.params.keys(), given
@@ -129,7 +132,8 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
         raise ConfigError(f"the job has {blocks} blocks, but each is a process, and a job may have {MAX_RANKS}")
     shown, exact = pack({key: params[key] for key in built.params})
     spec = _spec(config, entry.rpartition(":")[2].lower(), blocks)
-    spec = structs.replace(spec, entry=entry, params=shown, exact_params=exact, variables=config.variables)
+    inherits: Variables = "new" if config.variables else "changed"
+    spec = structs.replace(spec, entry=entry, params=shown, exact_params=exact, variables=inherits)
     environment = structs.replace(environment, packages=packages.providing(outside_imports(chosen, built.seen)))
     submission = api.Submission(spec, b"", config.from_job, config.keep_iterating, environment=environment)
     return with_files(submission, chosen, built.inputs)

@@ -175,6 +175,12 @@ class Manifest(Struct, frozen=True):
         return self.program_digest or values.digest([extent.checksum for extent in self.states])
 
     @property
+    def is_stateless(self) -> bool:
+        """Whether a Python job keeps nothing in `state`, so that its digest says nothing of its answer."""
+        empty = {values.checksum(values.dump_state(nothing)) for nothing in (None, {}, [], ())}
+        return bool(states := self.states) and all(extent.checksum in empty for extent in states)
+
+    @property
     def output_links(self) -> bytes:
         """All that is needed to read the checkpoint's output once the rest of it is gone."""
         return msgspec.msgpack.encode([self.output, *self.spares]) if self.output else b""

@@ -15,7 +15,7 @@ from msgspec import structs
 
 from ebbtide.autoscale.registry import make_policy
 from ebbtide.control.archive.formats import Entry
-from ebbtide.control.core import summaries, views
+from ebbtide.control.core import views
 from ebbtide.control.core.callers import NO_OWNER, OPERATOR, Caller
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
@@ -214,10 +214,6 @@ class Commands:
             limits, pinned = _changed_limits(job, change), job.record.pinned
             if pinned is not None and not limits.min_workers <= pinned <= limits.max_workers:
                 raise ConflictError(f"the job is pinned at {pinned} workers, outside these limits; unpin it first")
-            changes_sizes = change.min_workers is not None or change.max_workers is not None
-            if changes_sizes and job.is_immovable and not limits.min_workers <= job.size <= limits.max_workers:
-                why = summaries.fixed_size_reason(job)
-                raise ConflictError(f"the job has {job.size} workers, outside these limits; {why}. Suspend it first")
             with self._carrying_out(key, record, job):
                 job.set_limits(now, limits)
 
@@ -442,8 +438,6 @@ class Commands:
             return f"the job has ended ({job.record.state})"
         if not limits.min_workers <= workers <= limits.max_workers:
             return f"{workers} is outside the job's limits of {limits.min_workers} to {limits.max_workers}"
-        if job.is_immovable and workers != job.size:
-            return summaries.fixed_size_reason(job)
         return self._misfit(workers)
 
     def _misfit(self, workers: int) -> str | None:

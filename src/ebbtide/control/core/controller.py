@@ -416,6 +416,7 @@ class Controller:
                 saved=record.saved,
                 checkpoints=list(record.checkpoints),
                 restore=record.restore,
+                set_aside=record.set_aside,
                 origin=job.submitted.origin,
                 assignment=assignment and assignment.number,
                 seats={number: task.machine for number, task in job.tasks.by_number.items()},

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from copy import copy
 from dataclasses import dataclass
+from typing import Literal
 
 from msgspec import structs
 
@@ -45,7 +46,6 @@ _ENDING_CHARS = 2000
 _REF_CHARS = 1000
 _MOST_RETURNS = 3  # a checkpoint that is all there may yet be damaged
 _LINKS_BYTES = 2000
-_BOOTS_FOR_FULL_SIZE = 4  # enough for a failed boot and its replacement
 # A stop waits this many times `suspend_s` for a checkpoint that is being stored. A store that is a folder can hang
 # without an error, so the wait must still end.
 _STORING_FACTOR = 20
@@ -108,7 +108,6 @@ class Job:
         )
         self.awaits_code = False  # which the store lacks. Under a new leader, one more attempt finds that out.
         self._retry_at = 0.0  # the restart back-off: the job asks for no machines until then
-        self._asks_since = math.inf  # for the workers of its next attempt
         self._run_s_before_attempt = tasks.run_s
         self.room_wait: str | None = None  # why the checkpoint store's room keeps it queued
         self._ignores_room = False  # its owner has ended that wait
@@ -151,26 +150,15 @@ class Job:
 
     @property
     def wanted(self) -> int:
-        if self.is_immovable:
-            return self.size
-        limits, advice = self.record.limits, None if self.record.lost_variable else self.sizing.recommendation
+        limits, advice = self.record.limits, self.sizing.recommendation
         size = self.record.pinned or (advice.size if advice else self.size or limits.workers)
         return min(max(size, limits.min_workers), limits.max_workers)
-
-    @property
-    def is_immovable(self) -> bool:
-        """Whether its blocks must stay on the workers that they have, since a move would lose a variable."""
-        return self.record.lost_variable is not None and self.has_tasks
 
     @property
     def exit_status(self) -> int | None:
         """That of a program which has ended."""
         ending = self.record.checkpoints[-1].ending if self.record.checkpoints else None
         return ending.status if ending else None
-
-    @property
-    def rebalances(self) -> bool:
-        return self.sizing.policy.rebalances and self.record.lost_variable is None
 
     @property
     def keeps_later_data(self) -> bool:
@@ -222,6 +210,14 @@ class Job:
     @property
     def saved_iteration(self) -> int:
         return self.resume_point.iteration if self.resume_point else 0
+
+    @property
+    def saved(self) -> int | None:
+        """The saved iteration that its owner is shown. It goes back only if the job has to start again."""
+        record = self.record
+        if record.set_aside is None:
+            return record.saved
+        return record.checkpoints[-1].iteration if record.checkpoints else None
 
     @property
     def checkpoint_bytes(self) -> int:
@@ -315,30 +311,27 @@ class Job:
             coordinator = tasks.by_number[in_charge].machine
             others = [tasks.by_number[number].machine for number in tasks.coordinators if number != in_charge]
             unsteady = record.state != "running" or self.phase != "running" or self.broken is not None
-            busy = unsteady or tasks.in_flight or bool(others) or now < self.sizing.retry_at or self.is_immovable
+            busy = unsteady or tasks.in_flight or bool(others) or now < self.sizing.retry_at
         demand = demand_of(
             self.id,
             record.limits,
             stage,
             self.submitted.submitted_at * self.context.speed,
-            None if record.lost_variable else self.sizing.recommendation,
+            self.sizing.recommendation,
             members,
             tasks.held,
             coordinator,
             other_coordinators=others,
             busy=busy,
-            size=self.size if self.is_immovable else pinned,
-            anchored=not self.rebalances,
+            size=pinned,
+            anchored=not self.sizing.policy.rebalances,
             memory_floor=record.memory_floor,
-            claim=None if record.lost_variable and not self.has_tasks else tasks.record.claim,
+            claim=tasks.record.claim,
         )
-        demand.granted_pin, demand.immovable = record.granted_pin or 0, self.is_immovable
+        demand.granted_pin = record.granted_pin or 0
         demand.awaits_store = self.awaits_store(now)
         advised = self.sizing.recommendation.size if self.sizing.recommendation else record.limits.workers
         demand.regains = min(record.granted_pin or min(advised, record.limits.workers), demand.size)
-        if self._awaits_full_size(now):
-            least = max(record.limits.min_workers, record.granted_pin or record.limits.workers, record.memory_floor)
-            demand.limits = structs.replace(demand.limits, min_workers=min(least, demand.size))
         if self.sizing.resize_reason and not record.pinned:
             demand.reason = self.sizing.resize_reason
         if pinned != record.granted_pin:
@@ -352,13 +345,6 @@ class Job:
         if not self.has_tasks:  # its workers must all be alike, since they may import a library at any time
             demand.unused_libraries = self.unused_libraries
         return demand.backing_off() if now < self._retry_at or self.awaits_code else demand
-
-    def _awaits_full_size(self, now: float) -> bool:
-        """A job that will never grow again waits for all its workers, for as long as they are likely to come."""
-        if self.record.lost_variable is None or self.has_tasks:
-            return False
-        self._asks_since = max(min(self._asks_since, now), self._retry_at)
-        return now - self._asks_since < _BOOTS_FOR_FULL_SIZE * self.context.boot_s() / self.context.speed
 
     def grant(self, now: float, grant: Grant) -> None:
         """Assigns tasks for a grant. For a job with tasks that begins a resize, and for one with none an attempt."""
@@ -387,7 +373,6 @@ class Job:
             self.log.decision(now, "grant", grant.reason)
             return
         self._move(Event.GRANT)
-        self._asks_since = math.inf
         self._expect_report(now + self.context.tuning.start_s)
         self.search.begin_attempt()
         self._run_s_before_attempt = self.tasks.record.run_s
@@ -409,7 +394,7 @@ class Job:
         self.sizing.set_wait(wait)
         if wait is not None:
             self.log.decision(now, f"wait: {wait.cause.value}", wait.reason)
-        cannot_start = wait and wait.refused and not self.has_tasks and not self._awaits_full_size(now)
+        cannot_start = wait and wait.refused and not self.has_tasks
         if cannot_start and self._asks_to_grow and not self.record.pin_waits:
             self.record.pin_waits = True  # so it starts at its own size
             self.save()
@@ -559,7 +544,7 @@ class Job:
             record.set_aside = None
         if record.missing and (ref.final or ref.iteration >= record.missing.iteration):
             record.missing = None
-        # After a damaged checkpoint or a lost variable, the job saves iterations again that it had saved before.
+        # After a damaged checkpoint or a new start, the job saves iterations again that it had saved before.
         again = record.saved is not None and ref.iteration < record.saved
         if record.saved is None or ref.iteration > record.saved:
             record.saved = ref.iteration
@@ -599,27 +584,18 @@ class Job:
             self._run_policy(now, load)
 
     def report_failure(self, now: float, error: str, loss: Loss | None) -> None:
-        """Fails the job, unless a move or a restore may be to blame. Then the job starts again, and never moves."""
+        """Fails the job, unless the `loss` is that of an older release's checkpoint. Then the job starts again."""
         record = self.record
         if means_missing(error):
             self._await_code(now, error)
             return
-        was_undisturbed = record.lost_variable is not None and record.restore == self.submitted.origin
-        if loss is None or was_undisturbed or record.replays >= self.context.tuning.max_rollbacks:
+        if loss is None or record.restore == self.submitted.origin:
             self.fail(now, error)
             return
-        what, record.replays = loss.what[:_REF_CHARS], record.replays + 1
-        # Processes lose nothing in a move. They start again only over a checkpoint of an earlier release.
-        record.lost_variable = None
         record.rollbacks += 1
         self._keep_output(loss.iteration, loss.output)
-        self._set_checkpoints_aside()
-        cause = f"it starts again{' and will keep one size' if record.lost_variable else ''}, because {what}"
-        self.log.event(now, "rollback", f"attempt {record.term} broke near iteration {record.iteration}: {cause}")
-        if record.state == "suspending":
-            self._finish_stop(now, cause)
-        else:
-            self._next_attempt(now, Event.ROLL_BACK, cause)
+        self._set_checkpoints_aside("older_release")
+        self._try_again(now, f"it starts again, because {loss.what[:_REF_CHARS]}")
 
     def _await_code(self, now: float, cause: str) -> None:
         """The store may be being copied back, so the job waits with no machines until `GivenUpSearch` finds it."""
@@ -634,14 +610,14 @@ class Job:
         if 0 < len(links) <= _LINKS_BYTES and iteration > max(self.record.kept_output, default=0):
             self.record.kept_output[iteration] = links
 
-    def _set_checkpoints_aside(self) -> None:
+    def _set_checkpoints_aside(self, why: Literal["older_release", "file_in_parts"]) -> None:
         """The job cannot go on from them. The newest can still be read, and can start another job."""
         record = self.record
         refs = filter(None, (record.set_aside, *record.checkpoints))
         record.set_aside, record.checkpoints = max(refs, key=lambda ref: ref.rank, default=None), []
         record.missing = None
         self.search.forget()  # nor can it go on from any that are unrecorded
-        self._outbox.note("set_aside", job=self.id)
+        self._outbox.note("set_aside", job=self.id, why=why, key=record.set_aside and record.set_aside.key)
 
     def fail(self, now: float, error: str) -> None:
         if len(error) > _ERROR_CHARS:
@@ -792,7 +768,7 @@ class Job:
         else:
             if record.shares_files:
                 self._keep_output(self.saved_iteration, broken.output)
-                self._set_checkpoints_aside()
+                self._set_checkpoints_aside("file_in_parts")
             what = "starts again, to write it whole" if record.shares_files else "goes on in one shared directory"
             record.shares_files = True
             record.rollbacks += record.term_began_at is not None
@@ -925,7 +901,7 @@ class Job:
             self._outbox.note("reopened", job=self.id, was=record.state, why=why)
             record.suspended_at = record.suspended_at or record.ended_at
             if (record.error or "").startswith(_HIDDEN_STATE):
-                self._set_checkpoints_aside()
+                self._set_checkpoints_aside("older_release")
                 why += ", from its start, since its checkpoints lack its variables"
             record.error = record.ended_at = record.finished_at = None
             record.replays = 0

@@ -30,6 +30,7 @@ _LINE_OVERHEAD = 64
 _TRIMMED_CHARS = LOG_CHARS * 7 // 8
 _REMARK_CHARS = LOG_CHARS // 4
 _CUT = f"lines are missing here, since only the last {LOG_CHARS >> 10} KiB of this log are kept\n"
+_LOST = "lines are missing here, since the record store had no room for them\n"
 _MESSAGE_CHARS = 500
 _SAVE_EVERY_S = 60.0
 
@@ -239,7 +240,8 @@ class JobLog:
             if self._outbox.take_spare(self._chars):
                 self._save_whole_log()
             else:
-                self._saved_to = self._whole_to
+                self._saved_to, (number, line) = self._whole_to, self.lines[-count - 1]
+                self._notes.tail.insert(0, (number, LogLine(line.at, None, _LOST)))  # only a new leader sees this
         # The record is encoded later. Copy `sources`, or it would count chunks as received that its tail lacks.
         notes = structs.replace(self._notes, sources=dict(self._notes.sources))
         self._outbox.write(self._job, f"notes/{self._job}", notes)

@@ -70,8 +70,6 @@ class Keys:
             self.conclude(now, job, "refused", f"the job ended first ({job.record.state})")
         elif len(tasks.members) == request.workers and tasks.record.claim is None and not tasks.in_flight:
             self.conclude(now, job, "granted", f"running on {request.workers} workers")
-        elif job.is_immovable and job.size != request.workers:
-            self.conclude(now, job, "refused", f"it keeps {job.size} workers, because {job.record.lost_variable}")
 
     def conclude(self, now: float, job: Job, state: Literal["granted", "refused"], reason: str) -> None:
         """Does nothing unless the job has a queued request."""

@@ -114,9 +114,7 @@ class JobRecord(Record):
     unsearched: int | None = None  # an attempt that was stopped while the store could not be searched for its work
     returns: int = 0  # how often it has gone forward again to such a checkpoint
     kept_output: dict[int, bytes] = {}  # by iteration: the `output_links` of checkpoints that were given up as damaged
-    lost_variable: str | None = None  # what a move or a restore has lost. From then on the job's blocks never move
-    replays: int = 0  # how often it has gone back to its start for that reason
-    set_aside: CheckpointRef | None = None  # its newest checkpoint before that, until the replay passes it
+    set_aside: CheckpointRef | None = None  # its newest checkpoint when it had to start again, until it passes that
     shares_files: bool = False  # a rank has needed another's file, so its ranks have one directory from then on
     saved: int | None = None  # the highest iteration ever saved
     iteration: int = 0

@@ -84,7 +84,7 @@ class BlockRuntime:
             keep_from=record.keep_from,
             held=self._job.readers.held,
             limits=record.limits,
-            rebalance=job.rebalances,
+            rebalance=job.sizing.policy.rebalances,
             save_every_s=backoff.save_every_s(record, job.context.save_every_s),
             save_now=record.state == "suspending",
             keeps_output=job.keeps_later_data,

@@ -11,8 +11,7 @@ from ebbtide.protocol import api
 
 def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.JobSummary:
     record, advice = job.record, None if job.is_stopped else job.sizing.recommendation
-    is_replaying = record.state != "completed" and bool(record.lost_variable or record.set_aside)
-    resumes_from = job.saved_iteration if job.resume_point and not is_replaying else None
+    resumes_from = job.saved_iteration if job.resume_point else None
     at_limit = job.is_stopped and job.limit_reached(now) is not None
     summary = api.JobSummary(
         id=job.id,
@@ -26,7 +25,7 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
         wanted=0 if job.is_stopped else job.wanted,
         pinned=record.pinned,
         iteration=record.iteration,
-        saved=None if is_replaying else record.saved,
+        saved=job.saved,
         load=advice.load if advice else None,
         upper=advice.upper if advice else None,
         lower=advice.lower if advice else None,
@@ -85,15 +84,9 @@ def _reason(job: Job) -> str:
         return waiting
     if job.stale_files:
         return job.stale_files
-    if record.lost_variable:
-        return fixed_size_reason(job)
     if record.pinned:
         return f"pinned at {record.pinned} workers"
     return advice.reason if advice else job.tasks.record.reason
-
-
-def fixed_size_reason(job: Job) -> str:
-    return f"it has started again and keeps one size, because {job.record.lost_variable}"
 
 
 def obstacle(job: Job) -> str | None:

@@ -156,8 +156,6 @@ def _why_not(job: Job, grow: bool) -> str:
         return summaries.obstacle(job) or "it has not started"
     if job.wanted > size if grow else job.wanted < size:
         return f"it wants {job.wanted} workers: {summaries.obstacle(job) or 'the allocator has yet to answer'}"
-    if record.lost_variable:
-        return summaries.fixed_size_reason(job)
     if record.pinned:
         return f"it is pinned at {record.pinned} workers"
     if size >= record.limits.max_workers if grow else size <= record.limits.min_workers:

@@ -63,21 +63,26 @@ def _stopping_s(record: JobRecord, since: float, until: float) -> float:
 
 
 def judge_attempt(
-    checks: Checks, attempt: Attempt, record: JobRecord, refused: list[float], injected: list[Event], end: float
+    checks: Checks, attempt: Attempt, record: JobRecord, refused: list[float], faults: list[Event], end: float
 ) -> None:
-    """Checks that the attempt kept iterating whenever the cloud refused machines, unless a fault explains a stall."""
+    """Checks that the attempt kept iterating whenever the cloud refused machines, unless a fault explains a stall.
+
+    `faults` are the lines of the injector, and those of the cloud, of which only faults of the job's machines count.
+    """
     iterations = attempt.lines_of["iteration"]
     if not iterations or not refused:
         return
     ends = [event["t"] for event in iterations]
-    final = any(event["final"] for event in attempt.lines_of["offer"])
-    ends.append(ends[-1] if final else max(ends[-1], record.closed.get(attempt.number, end)))
+    is_done = iterations[-1].get("last") or any(event["final"] for event in attempt.lines_of["offer"])
+    ends.append(ends[-1] if is_done else max(ends[-1], record.closed.get(attempt.number, end)))
     allowed_s = max(STALL_S, STALL_ITERATIONS * median(event["wall_s"] for event in iterations))
+    machines = {worker.machine for worker in attempt.workers.values()}
+    struck = [fault.get("at", fault["t"]) for fault in faults if "at" in fault or fault.get("machine") in machines]
     for at in refused[bisect_right(refused, ends[0]) : bisect_left(refused, ends[-1])]:
         place = bisect_left(ends, at)
         since, until = ends[place - 1], ends[place]
         stalled = (over_s := until - since - allowed_s) > 0 and over_s > _stopping_s(record, since, until)
-        if not (stalled and any(since - allowed_s <= fault["at"] <= until for fault in injected)):
+        if not (stalled and any(since - allowed_s <= moment <= until for moment in struck)):
             checks["keeps-running"].expect(
                 not stalled, "%s stood still for %.0f s while the cloud had no machines", attempt, until - since
             )

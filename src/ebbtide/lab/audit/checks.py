@@ -37,7 +37,7 @@ CHECKS = {
     "on-a-core": (5, "A worker's blocks compute only while it has a core"),
     "cores-fit": (5, "No more workers have a core at once than their machine has cores"),
     "same-bits": (6, "A checkpoint of an iteration has the same digest in every attempt, and so has the answer"),
-    "right-answer": (6, "The answer equals that of a run in one process"),
+    "right-answer": (6, "The answer equals that of an undisturbed run"),
 }
 
 

@@ -39,7 +39,8 @@ class JobRecord:
         self.endings: dict[int, str] = {}  # by attempt, since a job that is resumed ends again
         self.origin: Event | None = None  # the checkpoint copied from the job that this one started from
         self.damaged = False  # an attempt could not read its checkpoint
-        self.replayed = False  # it has set its checkpoints aside, since they lacked a variable
+        self.restarts: set[int] = set()  # the attempts before which the job's checkpoints were set aside
+        self._set_aside: str | None = None  # the key of the newest of those checkpoints
 
     def add(self, event: Event) -> None:
         self.events.append(event)
@@ -57,7 +58,8 @@ class JobRecord:
             case "damaged":
                 self.damaged = True
             case "set_aside":
-                self.replayed = True
+                self.restarts.add(self.attempt + 1)
+                self._set_aside = event.get("key")
             case "term":
                 self._enter(event)
                 self._drop(list(self.held), event["t"])
@@ -66,6 +68,9 @@ class JobRecord:
                 self._drop(list(self.held), event["t"])
             case "inherited":
                 tasks = {int(task): machine for task, machine in event["seats"].items()}
+                if (aside := event.get("set_aside")) and aside["key"] != self._set_aside:
+                    self.restarts.add(event["term"])  # a leader died before it could say so
+                    self._set_aside = aside["key"]
                 self._enter(event)
                 self._drop(self.held.keys() - tasks.keys(), event["t"])
                 self._hold(tasks)
@@ -74,6 +79,10 @@ class JobRecord:
                 self.saved |= {ref["key"]: ref for ref in event["checkpoints"]}
                 if event["state"] in ENDED:
                     self._end(event)
+
+    def run_of(self, attempt: int) -> int:
+        """How often the job had started again, when this attempt began."""
+        return sum(first <= attempt for first in self.restarts)
 
     def _enter(self, event: Event) -> None:
         for attempt in range(self.attempt, event["term"]):

@@ -106,13 +106,14 @@ class _Audit:
         deaths: dict[object, float] = {event["machine"]: event["t"] for event in cloud_lines if event["e"] == "ended"}
         deaths |= {(job, event["seat"]): event["t"] for job, events in ends.items() for event in events}
         refused, end = capacity.refusals(cloud_lines), history.last_t
+        struck = [*self._injected, *(event for event in cloud_lines if event["e"] == "fault")]
         for job in sorted({*files, *self._jobs}):
             with self._parsing(f"job {job}"):
                 record, attempts = self._jobs[job], self._read_attempts(job, files[job])
                 for attempt in attempts.values():
                     membership.judge_attempt(checks, attempt)
                     handoff.judge_attempt(checks, attempt, record)
-                    capacity.judge_attempt(checks, attempt, record, refused, self._injected, end)
+                    capacity.judge_attempt(checks, attempt, record, refused, struck, end)
                     self._handoffs[job] += faults.handoffs(attempt, record, deaths)
                     for machine, since, until in attempt.service():
                         self._used[machine].append((since, until))

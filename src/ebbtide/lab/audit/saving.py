@@ -21,6 +21,7 @@ def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool, res
     last_to_run = 1  # the newest attempt that has had tasks
     stopped = None  # the same, if a stop may have ended it. Only then may a resume find one of its checkpoints.
     last: Event | None = record.origin
+    causes = {"older_release", "file_in_parts"}  # for which the job may yet start again
     for event in record.events:
         match event["e"]:
             case "saved" | "resaved":
@@ -34,6 +35,10 @@ def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool, res
                 checks["rollback"].expect(event["key"] in record.saved, "job %s found what it never saved", job)
                 last = event
             case "set_aside":
+                # Neither cause can recur, since the checkpoints of the new run are whole, and of this release.
+                is_due = event.get("why") in causes
+                checks["rollback"].expect(is_due, "job %s started again, with no new cause", job)
+                causes.discard(event.get("why"))
                 last = record.origin
             case "term":
                 expect, restore = checks["rollback"].expect, event["restore"]
@@ -64,7 +69,9 @@ def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool, res
                     # A leader has reopened the job, and died before it could say so.
                     ended, resumes = None, resumes - 1
                 whole = event["term"] >= attempt and (event["assignment"] or 0) >= assignment
-                is_current = _rank(newest) >= _rank(last) or damaged or record.replayed
+                has_restarted = event["term"] > attempt and event["term"] in record.restarts
+                aside = event.get("set_aside") if has_restarted else None
+                is_current = max(_rank(newest), _rank(aside)) >= _rank(last) or damaged
                 checks["inherited"].expect(
                     whole and is_current and ended in (None, event["state"]),
                     "job %s: leader %d found it %s in attempt %d, assignment %s, at %s; it had been in %d, %d, at %s",
@@ -104,12 +111,14 @@ def judge_attempts(checks: Checks, job: str, record: JobRecord, attempts: Mappin
         ):
             refs = [ref for ref in record.saved.values() if ref["term"] == number]
             _checkpoints(checks, attempts[number], refs, record.restores.get(number))
-    deleted_before = 0
+    deleted_before = run = 0
     for number, attempt in sorted(attempts.items()):
+        if record.run_of(number) > run:
+            deleted_before, run = 0, record.run_of(number)
         if checks["complete"].expect(number in record.restores, "%s is in no controller's record", attempt):
             restore = record.restores[number]
             _beginning(checks, attempt, restore)
-            if restore and restore != record.origin and not (damaged or record.replayed):
+            if restore and restore != record.origin and not damaged:
                 checks["kept"].expect(
                     restore["iteration"] >= deleted_before, "%s began from a deleted checkpoint", attempt
                 )
@@ -136,8 +145,12 @@ def judge_client(checks: Checks, events: list[Event], records: Mapping[str, JobR
         answers.sort(key=lambda answer: answer["t"])
         times = [answer["t"] for answer in answers]
         # A job that has ended goes on only in a higher attempt.
-        positions = [((answer["term"], answer["state"] in ENDED), answer["saved"] or 0) for answer in answers]
-        highest = list(accumulate([((0, False), 0), *positions], lambda a, b: (max(a[0], b[0]), max(a[1], b[1]))))
+        positions = [
+            ((answer["term"], answer["state"] in ENDED), (record.run_of(answer["term"]), answer["saved"] or 0))
+            for answer in answers
+        ]
+        lowest = (0, False), (0, 0)
+        highest = list(accumulate([lowest, *positions], lambda a, b: (max(a[0], b[0]), max(a[1], b[1]))))
         for answer, position in zip(answers, positions, strict=True):
             true = answer["saved"] in recorded and answer["term"] <= record.attempt
             checks["told"].expect(
@@ -147,8 +160,8 @@ def judge_client(checks: Checks, events: list[Event], records: Mapping[str, JobR
             )
             before = highest[bisect_left(times, answer["asked"])]
             checks["told"].expect(
-                position[0] >= before[0] and (position[1] >= before[1] or record.replayed),
-                "job %s: a client that knew of ((attempt, ended), saved) = %s was then told %s",
+                position[0] >= before[0] and position[1] >= before[1],
+                "job %s: a client that knew of ((attempt, ended), (restarts, saved)) = %s was then told %s",
                 *(job, before, position),
             )
 

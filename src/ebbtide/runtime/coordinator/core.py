@@ -143,7 +143,7 @@ class Coordinator:
         # A program's round ends at another place in each attempt, so only its last checkpoint can be compared.
         digest = manifest.digest if ref.final or not attempt.is_program else None
         facts = {"iteration": ref.iteration, "key": ref.key, "final": ref.final, "digest": digest}
-        self._out.append(Note("offer", facts))
+        self._out.append(Note("offer", facts | {"stateless": manifest.is_stateless}))
         ending = attempt.program.ending if attempt.is_program and ref.final else None
         ref = structs.replace(ref, running_s=self._reporter.running_s(now), ending=ending)
         self._out += attempt.checkpointer.committed(now, ref, manifest)
@@ -296,7 +296,7 @@ class Coordinator:
     def _measure_iteration(self, now: float, iteration: int, ended: Round, wall_s: float) -> None:
         reconfig, meter = self.attempt.reconfig, self.attempt.meter
         facts = {"iteration": iteration, "epoch": ended.layout.epoch.number, "wall_s": wall_s}
-        self._out.append(Note("iteration", facts))
+        self._out.append(Note("iteration", facts if ended.goes_on else facts | {"last": True}))
         reconfig.iteration_ended(iteration, meter.observe(ended, wall_s, reconfig.places), meter)
         meter.model.waits_s = (wall_s, *self._failures.watchdog.longest_gaps_s)
         # The first iteration shows the job's size, which the controller should know before the job saves.
