@@ -16,62 +16,24 @@ import os
 import statistics
 import subprocess
 import sys
-import time
+import tempfile
 from pathlib import Path
-
-import msgspec
 
 from benchmarks import yardstick
 from ebbtide.job.process.environment import ENVIRONMENT
-from ebbtide.lab.workload import synthetic
-from ebbtide.lab.workload.compute import ComputeSpender
-from ebbtide.lab.workload.costs import Costs
-from ebbtide.lab.workload.format import Job
 
 RUNS = 3
-
-
-def run_rank(job: Job, seed: int, speed: float) -> None:
-    """The replayed job as an MPI program: the same costs and mixing, and one message for each neighbouring rank."""
-    from mpi4py import MPI
-
-    comm = MPI.COMM_WORLD
-    spans = [range(rank * job.blocks // comm.size, (rank + 1) * job.blocks // comm.size) for rank in range(comm.size)]
-    owner = {block: rank for rank, span in enumerate(spans) for block in span}
-    partners, costs, computer = synthetic.partners_of(job, seed), Costs(job, seed), ComputeSpender(speed, job.kind)
-    states = {block: synthetic.first_state(job, seed, block) for block in spans[comm.rank]}
-    ranks = {owner[partner] for block in states for partner in partners[block]} - {comm.rank}
-    borders = {rank: [block for block in states if rank in map(owner.get, partners[block])] for rank in ranks}
-    comm.Barrier()
-    began = time.perf_counter()
-    for iteration in range(job.iterations):
-        for block in states:
-            computer.spend(float(costs.blocks(iteration)[block]), 0.0)
-        for _ in range(synthetic.EXCHANGES[job.kind] or 1):
-            rows = {block: state["rows"][state["turn"]].tobytes() for block, state in states.items()}
-            sends = [comm.isend({block: rows[block] for block in blocks}, rank) for rank, blocks in borders.items()]
-            for rank in borders:
-                rows |= comm.recv(source=rank)
-            MPI.Request.waitall(sends)
-            for block, state in states.items():
-                synthetic.mix(state, [rows[partner] for partner in partners[block]])
-        total = comm.allreduce(sum(state["hash"] / 2**64 for state in states.values()))
-        if job.serial_s:
-            computer.spend(job.serial_s * (comm.rank == 0), 0.0)
-            comm.bcast(total)
-    if comm.rank == 0:
-        print((time.perf_counter() - began) * speed)
 
 
 def time_mpi(job: dict, seed: int, speed: float) -> float:
     """In the workload's seconds, from the start of the first iteration to the end of the last."""
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))))
     command = [Path(sys.executable).with_name("mpiexec"), "-n", str(job["workers"]), "-bind-to", f"user:{cores}"]
-    command += [sys.executable, "-m", "benchmarks.real_replay", "--rank", json.dumps([job, seed, speed])]
-    root = Path(__file__).parents[1]
-    return float(
-        subprocess.run(command, cwd=root, env=os.environ | ENVIRONMENT, stdout=subprocess.PIPE, check=True).stdout
-    )
+    with tempfile.NamedTemporaryFile("w") as parameters:
+        print(json.dumps({"job": job, "seed": seed, "speed": speed}), file=parameters, flush=True)
+        command += [sys.executable, "-m", "ebbtide.lab.workload.program", parameters.name]
+        done = subprocess.run(command, env=os.environ | ENVIRONMENT, capture_output=True, check=True)
+    return float(done.stderr) * speed
 
 
 def times_s(report: dict) -> dict[str, float]:
@@ -121,8 +83,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    if sys.argv[1:2] == ["--rank"]:
-        entry, *settings = json.loads(sys.argv[2])
-        run_rank(msgspec.convert(entry, Job), *settings)
-    else:
-        main()
+    main()

@@ -6,7 +6,6 @@ import sys
 
 import numpy as np
 import pytest
-from ebbtide.job.selection import using
 
 import ebbtide
 from ebbtide.client import RefusedError
@@ -38,8 +37,7 @@ def run(client, folder, on_rank_1):
 
 
 def submit(client, name, workers=2, **params):
-    with using("processes"):
-        return client.submit(f"{swell.__file__}:{name}", params, workers=workers, policy="fixed").id
+    return client.submit(f"{swell.__file__}:{name}", params, workers=workers, policy="fixed").id
 
 
 def printed(client, job):

@@ -9,7 +9,6 @@ import sys
 from pathlib import Path
 
 import pytest
-from ebbtide.job.selection import using
 
 import ebbtide
 from ebbtide.base.history import History
@@ -75,8 +74,7 @@ def assert_audited(cluster, job, digest):
 
 def test_a_python_job(cluster, client, pace, tmp_path):
     entry, params = f"{copy_of(swell, tmp_path)}:Swell", {"steps": 2000, "pace": str(pace)}
-    with using("processes"):
-        job = client.submit(entry, params, workers=4, **SIZING).id
+    job = client.submit(entry, params, workers=4, **SIZING).id
     disturb(client, job, pace)
     expected = ebbtide.run(swell.Swell(2000))
     assert client.result(job) == expected.result

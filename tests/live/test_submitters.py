@@ -8,7 +8,6 @@ import pytest
 
 import ebbtide
 from ebbtide.client import RefusedError
-from ebbtide.job import selection
 from tests.conftest import eventually, quick_cluster, run_command
 
 
@@ -34,12 +33,10 @@ class Reader(ebbtide.Job):
         return [os.environ.get(name) for name in ("OF_UP", "REYNOLDS", "SITE_TOKEN", "LICENCE_KEY")]
 
 
-@pytest.mark.parametrize("runtime", ["greenlets", "processes"])
-def test_a_job_gets_its_submitters_variables_but_for_credentials(client, monkeypatch, caplog, runtime):
+def test_a_job_gets_its_submitters_variables_but_for_credentials(client, monkeypatch, caplog):
     monkeypatch.setenv("REYNOLDS", "five thousand")
     monkeypatch.setenv("SITE_TOKEN", "private")
-    with selection.using(runtime):
-        job = client.submit(Reader, workers=np.int64(1), env={"LICENCE_KEY": "chosen"})
+    job = client.submit(Reader, workers=np.int64(1), env={"LICENCE_KEY": "chosen"})
     assert "five thousand" not in repr(client.wait(job.id, 120))
     assert client.result(job.id) == [None, "five thousand", None, "chosen"]
     assert "SITE_TOKEN" in caplog.text and "private" not in caplog.text
@@ -102,8 +99,7 @@ def burst(rank, number):
 
 
 def test_each_line_is_kept_once_through_a_move_a_crash_and_a_failure(client, tmp_path):
-    with selection.using("processes"):
-        job = client.submit(Table, {"gate": str(tmp_path / "gate")}, workers=2).id
+    job = client.submit(Table, {"gate": str(tmp_path / "gate")}, workers=2).id
     eventually(lambda: (client.job(job).saved or 0) > 2, 120)
     assert client.wait_scaled(job, client.scale(job, np.int64(1)).key, 120).state == "granted"
     readers = [client.logs(job, follow=True), client.logs(job, follow=True, saved=True)]

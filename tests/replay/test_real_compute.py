@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+from collections import Counter
 from pathlib import Path
 
 import msgspec
@@ -13,6 +14,7 @@ import ebbtide
 from benchmarks import real_replay
 from ebbtide.cluster import CloudConfig, ClusterConfig, up
 from ebbtide.lab.replay.context import ReplayError
+from ebbtide.lab.replay.reference import reference_answer
 from ebbtide.lab.replay.run import replay
 from ebbtide.lab.workload import compute
 from ebbtide.lab.workload import report as reports
@@ -32,13 +34,41 @@ def workload(machines, slots=1):
     return parse({"name": "real", "seed": 3, "cloud": cloud, "jobs": [job()]})
 
 
+class Counted(Synthetic):
+    """Counts the units of work, in place of doing them."""
+
+    def setup(self, block):
+        self.done = Counter()
+        for unit in "stream_memory", "do_arithmetic":
+            setattr(compute, unit, lambda unit=unit: self.done.update([unit]))
+        return super().setup(block)
+
+    def result(self, block, states):
+        return super().result(block, states), block.allreduce(dict(self.done))
+
+
 @pytest.mark.parametrize(("kind", "unit"), [("stencil", "stream_memory"), ("sweep", "do_arithmetic")])
-def test_the_amount_of_work_follows_from_the_costs_alone(monkeypatch, kind, unit):
-    done = []
-    monkeypatch.setattr(compute, unit, lambda: done.append(unit))
-    answer = ebbtide.run(Synthetic(job(kind), 1, speed=100, real=True)).result
-    assert len(done) == 5 * 2.5 / 100 * compute.UNITS_A_SECOND
-    assert answer == ebbtide.run(Synthetic(job(kind), 1)).result
+def test_the_amount_of_work_follows_from_the_costs_alone(kind, unit):
+    answer, done = ebbtide.run(Counted(job(kind), 1, speed=100, real=True)).result
+    assert done == {unit: 5 * 2.5 / 100 * compute.UNITS_A_SECOND}
+    assert answer == reference_answer(job(kind), 1, 4)
+
+
+@pytest.mark.skipif(CORES < 2, reason="it needs two cores")
+def test_an_mpi_program_is_replayed_through_a_kill_beside_a_python_job(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    stated = msgspec.to_builtins(workload(2))
+    stated |= {"jobs": [job("relaxation") | {"iterations": 40}, job()], "faults": [{"at_s": 0, "what": "kill_worker"}]}
+    stated["jobs"][1]["submit_s"] = 30
+    report = replay(parse(stated), "fixed", speed=10, real=True, programs=0.5, directory=tmp_path)
+    assert report.audit_ok, report.details["audit"]["complaints"]
+    assert [(one.answer_ok, one.details["program"]) for one in report.jobs] == [(True, True), (True, False)]
+    assert report.faults_fired == 1
+
+
+def test_programs_cannot_sleep_for_their_costs(tmp_path):
+    with pytest.raises(ReplayError, match="needs --compute real"):
+        replay(workload(2), "fixed", programs=1, directory=tmp_path)
 
 
 def test_a_host_with_too_few_cores_is_refused_before_anything_starts(tmp_path):

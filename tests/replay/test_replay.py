@@ -11,7 +11,7 @@ import pytest
 from ebbtide.cluster import CloudConfig, ClusterConfig, up
 from ebbtide.cluster.processes import marked
 from ebbtide.lab.replay.answers import Answers
-from ebbtide.lab.replay.context import ReplayError
+from ebbtide.lab.replay.context import JobForms, ReplayError
 from ebbtide.lab.replay.run import replay
 from ebbtide.lab.workload import report as reports
 from ebbtide.lab.workload.format import parse, save
@@ -92,12 +92,12 @@ def test_a_fault_during_a_handoff_lands_inside_one(tmp_path):
 
 
 async def test_answers_are_cached_by_job(tmp_path):
-    first = Answers(workload(job("a")))
+    first = Answers(workload(job("a")), JobForms())
     await first.find_all()
     (kept,) = (tmp_path / "cache").glob("*/*/*")
     assert kept.read_text() == first.found["a"]
     kept.write_text("0" * 32)
-    second = Answers(workload(job("a"), job("b")))
+    second = Answers(workload(job("a"), job("b")), JobForms())
     await second.find_all()
     assert second.found["a"] == "0" * 32 and second.found["b"] not in ("0" * 32, first.found["a"])
 

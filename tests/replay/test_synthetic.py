@@ -1,12 +1,13 @@
 """The replayed job: its answer, its messages and its pace."""
 
+import time
+from types import SimpleNamespace
+
 import pytest
-from ebbtide.job.engine.point_to_point import PointToPoint
 
 import ebbtide
-from ebbtide.cloud.simulated import slowdown
-from ebbtide.lab.workload import synthetic
-from ebbtide.lab.workload.compute import MAX_CARRIED_S
+from ebbtide.lab.replay.reference import reference_answer
+from ebbtide.lab.workload import compute, synthetic
 from ebbtide.lab.workload.costs import Costs
 from ebbtide.lab.workload.format import parse
 from ebbtide.lab.workload.synthetic import Synthetic, neighbours
@@ -20,29 +21,13 @@ def job(kind="stencil", **changes):
     return {"name": "j", "kind": kind, "submit_s": 0, **sizes, **costs, **changes}
 
 
-def answer(spec, seed=1, speed=None, kind=Synthetic):
-    return ebbtide.run(kind(spec, seed, speed)).result
+def parsed(spec):
+    cloud = {"slots_per_machine": 4096, "boot_s": [0, 0], "capacity": [[0, 1]]}
+    return parse({"name": "w", "seed": 1, "cloud": cloud, "jobs": [spec]}).jobs[0]
 
 
-class Oversleeper:
-    """Stands for the `time` module. Every sleep runs over."""
-
-    def __init__(self, over_s):
-        self.now, self.over_s = 0.0, over_s
-
-    def perf_counter(self):
-        return self.now
-
-    def sleep(self, seconds):
-        self.now += seconds + self.over_s
-
-
-@pytest.fixture
-def clock(monkeypatch):
-    time = Oversleeper(0.002)
-    monkeypatch.setattr("ebbtide.lab.workload.compute.time", time)
-    monkeypatch.setattr(synthetic.tracker, "clock", time.perf_counter)
-    return time
+def answer(spec, speed=None, kind=Synthetic):
+    return ebbtide.run(kind(spec, 1, speed, ranks=5)).result
 
 
 @pytest.mark.parametrize("kind", ["stencil", "relaxation"])
@@ -56,71 +41,83 @@ def test_neighbours_are_mutual_few_and_join_all_blocks(kind, blocks):
 
 
 @pytest.mark.parametrize("kind", KINDS)
-def test_the_answer_depends_on_the_work_and_not_on_timing(kind, clock):
-    right = answer(job(kind))
-    assert answer(job(kind), speed=3) == answer(job(kind, serial_s=0, work_s=[[0, 9]])) == right
-    others = [answer(job(kind, iterations=6)), answer(job(kind, blocks=12)), answer(job(kind), seed=2)]
-    assert len({right, *others}) == 4
+def test_the_answer_depends_on_the_work_and_not_on_timing(kind):
+    right = reference_answer(job(kind), 1, 5)
+    assert answer(job(kind), speed=100) == answer(job(kind, serial_s=0, work_s=[[0, 9]])) == right
+    others = [(job(kind, iterations=6), 1), (job(kind, blocks=12), 1), (job(kind), 2)]
+    assert len({right, *(reference_answer(spec, seed, 5) for spec, seed in others)}) == 4
+
+
+def test_the_answer_depends_on_the_order_of_the_reduction(monkeypatch):
+    right = reference_answer(job(iterations=40), 1, 11)
+    monkeypatch.setattr(synthetic, "sum_in_pairs", sum)
+    assert reference_answer(job(iterations=40), 1, 11) != right
 
 
 @pytest.mark.parametrize(("kind", "exchanges"), [("stencil", 1), ("relaxation", 2), ("sweep", 0)])
 def test_one_wrong_bit_in_any_message_changes_the_answer(kind, exchanges, monkeypatch):
-    exchange, seen, victim = PointToPoint.exchange, [], None
+    mix, seen, victim = synthetic.mix, [], None
 
-    def faulty(block, outgoing):
-        arrived = exchange(block, outgoing)
-        for source, message in arrived.items():
+    def faulty(state, arrived):
+        for place, message in enumerate(arrived):
             seen.append(len(message))
             if len(seen) == victim:
-                arrived[source] = message[:-1] + bytes([message[-1] ^ 1])
-        return arrived
+                arrived[place] = message[:-1] + bytes([message[-1] ^ 1])
+        mix(state, arrived)
 
-    monkeypatch.setattr(PointToPoint, "exchange", faulty)
+    monkeypatch.setattr(synthetic, "mix", faulty)
     spec = job(kind, blocks=4, iterations=3)
-    answers = {answer(spec)}
+    answers = {reference_answer(spec, 1, 2)}
     count = len(seen)
-    assert set(seen) <= {4096 // 64} and count == 3 * exchanges * sum(map(len, Synthetic(spec, 1)._partners))
+    assert set(seen) <= {4096 // 64} and count == 3 * exchanges * sum(map(len, synthetic.partners_of(parsed(spec), 1)))
     for victim in range(1, count + 1):  # noqa: B007
         seen.clear()
-        answers.add(answer(spec))
+        answers.add(reference_answer(spec, 1, 2))
     assert len(answers) == count + 1
+
+
+class Damaged(Synthetic):
+    def __init__(self, row):
+        super().__init__(job("sweep"), 1, ranks=5)
+        self.row = row
+
+    def step(self, block, states):
+        if (block.index, block.iteration) == (3, 2):
+            states[1]["rows"][self.row, 5] ^= 1 << 63
+        return super().step(block, states)
 
 
 @pytest.mark.parametrize("row", [0, 3, 63])
 def test_one_wrong_bit_in_a_block_changes_the_answer(row):
-    class Damaged(Synthetic):
-        def step(self, block, state):
-            if (block.index, block.iteration) == (7, 2):
-                state["rows"][row, 5] ^= 1 << 63
-            return super().step(block, state)
-
-    assert answer(job("sweep"), kind=Damaged) != answer(job("sweep"))
+    assert ebbtide.run(Damaged(row)).result != reference_answer(job("sweep"), 1, 5)
 
 
-def stated_s(spec):
-    cloud = {"slots_per_machine": 4, "boot_s": [0, 0], "capacity": [[0, 1]]}
-    (parsed,) = parse({"name": "w", "seed": 1, "cloud": cloud, "jobs": [spec]}).jobs
-    return sum(Costs(parsed, 1).blocks(k).sum() + parsed.serial_s for k in range(parsed.iterations))
+@pytest.mark.parametrize(("workers", "blocks", "ranks"), [(2, 11, 11), (24, 288, 192), (300, 9000, 1800)])
+def test_blocks_are_grouped_into_at_most_eight_ranks_a_worker(workers, blocks, ranks):
+    assert parsed(job(workers=workers, max_workers=workers, blocks=blocks)).ranks() == ranks
 
 
-def test_oversleep_is_carried_forward_so_that_the_total_is_exact(clock):
-    answer(job(), speed=2)
-    assert clock.now == pytest.approx(stated_s(job()) / 2 + clock.over_s, abs=1e-5)
+class Counted(Synthetic):
+    spent_s = 0.0
+
+    def _spend(self, cost_s, since):
+        self.spent_s += cost_s
+
+    def result(self, block, states):
+        return block.allreduce(self.spent_s)
 
 
-def test_a_freeze_is_not_caught_up_on(clock):
-    spender = synthetic.SleepSpender(1.0)
-    clock.over_s = 30.0
-    spender.spend(1.0, clock.now)
-    clock.over_s = 0.0
-    spender.spend(1.0, clock.now)
-    assert clock.now == 32 - MAX_CARRIED_S
+def test_grouped_blocks_spend_all_of_the_stated_costs():
+    spec = parsed(job())
+    stated_s = sum(Costs(spec, 1).blocks(k).sum() + spec.serial_s for k in range(spec.iterations))
+    assert answer(job(), kind=Counted) == pytest.approx(stated_s)
 
 
-def test_a_slow_machine_slows_a_job_that_is_already_running(clock, tmp_path, monkeypatch):
-    monkeypatch.setenv(slowdown.VARIABLE, str(tmp_path / "slowdown"))
-    slowdown.set_factor(tmp_path / "slowdown", 1.0)
-    loaded = Synthetic(job(), 1, 1.0)
-    slowdown.set_factor(tmp_path / "slowdown", 3.0)
-    ebbtide.run(loaded)
-    assert clock.now == pytest.approx(3 * stated_s(job()), abs=0.01)
+def test_arithmetic_is_taken_off_the_next_sleep(monkeypatch):
+    asked = []
+    monkeypatch.setattr(compute.channel, "current", lambda: SimpleNamespace(spend=asked.append))
+    spender = compute.SleepSpender(2.0)
+    spender.spend(0.0, time.thread_time() - 0.125)
+    spender.spend(1.0, time.thread_time())
+    spender.spend(1.0, time.thread_time())
+    assert asked == pytest.approx([0.375, 0.5], abs=0.02)

@@ -163,6 +163,20 @@ def simulate(policy_options: dict[str, float], processes: int | None, trace: boo
     show_default=True,
     help="Whether jobs sleep or compute for their stated costs. Computing needs a core for each slot of each machine.",
 )
+@click.option(
+    "--programs",
+    type=Number(min=0, max=1),
+    default=0,
+    metavar="SHARE",
+    help="With --compute real: run this share of the jobs as unchanged MPI programs, with one rank a worker.",
+)
+@click.option(
+    "--ranks-per-worker",
+    type=click.IntRange(min=1),
+    default=workloads.RANKS_PER_WORKER,
+    show_default=True,
+    help="Group a job's blocks into at most this many processes for each worker of its fixed size.",
+)
 @replicated_option
 @click.option(
     "--directory",
@@ -180,6 +194,8 @@ def replay(
     policy_options: dict[str, float],
     speed: float | None,
     compute: str,
+    programs: float,
+    ranks_per_worker: int,
     replicated: bool,
     directory: Path | None,
     place: Path | None,
@@ -214,6 +230,8 @@ def replay(
                 options=policy_options,
                 speed=cluster.config.speed if cluster else speed or 1.0,
                 real=compute == "real",
+                programs=programs,
+                ranks_per_worker=ranks_per_worker,
                 directory=folder / policy if len(common["policies"]) > 1 else folder,
                 replicated=replicated,
                 cluster=cluster,

@@ -177,7 +177,8 @@ class Manifest(Struct, frozen=True):
     @property
     def is_stateless(self) -> bool:
         """Whether a Python job keeps nothing in `state`, so that its digest says nothing of its answer."""
-        empty = {values.checksum(values.dump_state(nothing)) for nothing in (None, {}, [], ())}
+        nothings: list[object] = [None, {}, [], ()]
+        empty = {values.checksum(values.dump_state(nothing)) for nothing in nothings}
         return bool(states := self.states) and all(extent.checksum in empty for extent in states)
 
     @property

@@ -904,7 +904,6 @@ class Job:
                 self._set_checkpoints_aside("older_release")
                 why += ", from its start, since its checkpoints lack its variables"
             record.error = record.ended_at = record.finished_at = None
-            record.replays = 0
             self._reset_backoff()
             self._next_attempt(now, Event.REOPEN, why)
             record.furthest = record.iteration

@@ -13,28 +13,28 @@ from pathlib import Path
 
 import msgspec
 
-from ebbtide.job import reductions
-from ebbtide.lab.replay.context import ReplayError
+from ebbtide.lab.replay import reference
+from ebbtide.lab.replay.context import JobForms, ReplayError
 from ebbtide.lab.workload import synthetic
 from ebbtide.lab.workload.format import Job, Workload, WorkloadError, load
 
 STATE_COPIES = 2.5  # the most that a run in one process holds
 
 
-def parameters(job: Job, seed: int, speed: float | None = None) -> dict[str, object]:
-    return {"job": msgspec.to_builtins(job), "seed": seed, "speed": speed}
+def parameters(job: Job, seed: int, **more: object) -> dict[str, object]:
+    return {"job": msgspec.to_builtins(job), "seed": seed, **more}
 
 
 class Answers:
     """Computes each job's reference answer in a subprocess, or reads it from the cache, into `found`."""
 
-    def __init__(self, workload: Workload, processes: int | None = None) -> None:
+    def __init__(self, workload: Workload, forms: JobForms, processes: int | None = None) -> None:
         """By default it uses half of the cores, or fewer if their states would take over half of the memory."""
         self.found: dict[str, str] = {}
-        self._workload = workload
+        self._workload, self._forms = workload, forms
         self._cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "ebbtide", "answers-1")
-        # All the code that can rightly change an answer: the job, and the order in which reductions combine.
-        self._code = b"".join(Path(str(module.__file__)).read_bytes() for module in (synthetic, reductions))
+        # All the code that can rightly change an answer.
+        self._code = b"".join(Path(str(module.__file__)).read_bytes() for module in (synthetic, reference))
         memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
         largest_bytes = max(1, *(job.blocks * job.block_bytes for job in workload.jobs))
         fitting = int(memory_bytes / 2 / (STATE_COPIES * largest_bytes))
@@ -48,7 +48,7 @@ class Answers:
                     tasks.create_task(self._find(job))
 
     async def _find(self, job: Job) -> None:
-        params = msgspec.json.encode(parameters(job, self._workload.seed))
+        params = msgspec.json.encode(parameters(job, self._workload.seed, ranks=self._forms.ranks(job)))
         path = self._cache / hashlib.sha256(self._code + params).hexdigest()
         with contextlib.suppress(OSError):
             if re.fullmatch(rb"[0-9a-f]{32}", kept := path.read_bytes()):
@@ -64,7 +64,7 @@ class Answers:
 async def _run_alone(name: str, params: bytes) -> str:
     pipe = asyncio.subprocess.PIPE
     process = await asyncio.create_subprocess_exec(
-        *(sys.executable, "-m", "ebbtide.lab.replay.reference"),
+        *(sys.executable, "-m", reference.__name__),
         stdin=pipe,
         stdout=pipe,
         stderr=pipe,
@@ -88,6 +88,6 @@ if __name__ == "__main__":
     if len(sys.argv) != 2:
         sys.exit("expected one argument: WORKLOAD.json")
     try:
-        asyncio.run(Answers(load(sys.argv[1]), len(os.sched_getaffinity(0))).find_all())
+        asyncio.run(Answers(load(sys.argv[1]), JobForms(), len(os.sched_getaffinity(0))).find_all())
     except* (WorkloadError, ReplayError) as errors:
         sys.exit(str(errors.exceptions[0]))

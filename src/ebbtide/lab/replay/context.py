@@ -8,11 +8,23 @@ from ebbtide.base.history import History
 from ebbtide.client import Client
 from ebbtide.cloud.simulated.client import SimulatedProvider
 from ebbtide.cluster import Cluster, ClusterError
-from ebbtide.lab.workload.format import Workload
+from ebbtide.lab.workload.format import RANKS_PER_WORKER, Job, Workload
 
 
 class ReplayError(ClusterError):
     """The replay could not be run. The message is fit to show to a user."""
+
+
+@dataclass(frozen=True)
+class JobForms:
+    """What a replay runs for each of a workload's jobs."""
+
+    real: bool = False  # whether jobs spend their costs on computing, instead of sleep
+    ranks_per_worker: int = RANKS_PER_WORKER  # of a Python job at its fixed size
+    programs: frozenset[str] = frozenset()  # the names of the jobs that run as MPI programs
+
+    def ranks(self, job: Job) -> int:
+        return job.workers if job.name in self.programs else job.ranks(self.ranks_per_worker)
 
 
 @dataclass(frozen=True)
@@ -46,7 +58,7 @@ class ReplayContext:
     client: Client  # tries each controller only once, so that no thread outlives the replay
     clock: Clock
     history: History
-    real: bool = False  # whether jobs spend their costs on computing, instead of sleep
+    forms: JobForms
     names: dict[str, str] = field(default_factory=dict)  # of the jobs submitted so far, by id
 
     @property

@@ -4,13 +4,18 @@ import asyncio
 import contextlib
 import functools
 import secrets
+import sys
+import tempfile
 import time
 from collections.abc import Callable, Mapping
-from typing import TypeVar
+from pathlib import Path
+from typing import Any, TypeVar
 
+import msgspec
 from msgspec import Struct
 
 from ebbtide.client import ClientError, RefusedError, UnreachableError
+from ebbtide.job.printed import STDOUT
 from ebbtide.lab.replay.answers import parameters
 from ebbtide.lab.replay.context import ReplayContext, ReplayError
 from ebbtide.lab.replay.figures import TrackedMachines
@@ -20,6 +25,7 @@ from ebbtide.protocol.api import ENDED, JobSummary
 T = TypeVar("T")
 
 TARGET = "ebbtide.lab.workload.synthetic:Synthetic"
+PROGRAM = (sys.executable, "-m", "ebbtide.lab.workload.program", "parameters.json")
 CALLS_AT_ONCE = 4
 STANDSTILL_S = 900.0  # the workload's seconds without any progress, after which the replay gives up
 MIN_STANDSTILL_S = 90.0  # real
@@ -59,25 +65,29 @@ class Driver:
                 tasks.create_task(self._submit(number, job))
 
     async def _submit(self, number: int, job: Job) -> None:
-        context, limits = self._context, job.limits
+        context = self._context
         await context.clock.sleep_until(job.submit_s)
         self.submitted_s[job.name] = context.clock.now_s
-        submit = functools.partial(
-            context.client.submit,
-            TARGET,
-            parameters(job, context.workload.seed, context.clock.speed) | {"real": context.real},
-            name=job.name,
-            workers=limits.workers,
-            min_workers=limits.min_workers,
-            max_workers=limits.max_workers,
-            policy=self._policy,
-            policy_options=self._options,
-            submission_id=f"replay-{self._run_id}-{number}",
-        )
-        try:
-            context.names[(await self._retry(submit)).id] = job.name
-        except ClientError as error:
-            raise ReplayError(f"job {job.name} was refused: {error}") from None
+        ranks, params = context.forms.ranks(job), parameters(job, context.workload.seed, speed=context.clock.speed)
+        options: dict[str, Any] = {
+            "name": job.name,
+            "min_workers": job.min_workers,
+            "max_workers": min(job.max_workers, ranks),
+            "policy": self._policy,
+            "policy_options": self._options,
+            "submission_id": f"replay-{self._run_id}-{number}",
+        }
+        with tempfile.TemporaryDirectory() as folder:
+            if job.name in context.forms.programs:
+                Path(folder, PROGRAM[-1]).write_bytes(msgspec.json.encode(params))
+                submit = functools.partial(context.client.run, PROGRAM, ranks, directory=folder, **options)
+            else:
+                params |= {"real": context.forms.real, "ranks": ranks}
+                submit = functools.partial(context.client.submit, TARGET, params, workers=job.workers, **options)
+            try:
+                context.names[(await self._retry(submit)).id] = job.name
+            except ClientError as error:
+                raise ReplayError(f"job {job.name} was refused: {error}") from None
 
     async def _retry(self, call: Callable[[], T]) -> T:
         """Retries without limit, since a fault may keep the only controller down for any length of time."""
@@ -124,9 +134,16 @@ class Driver:
         for name, job in self.summaries.items():
             if job.state == "completed" and name not in self.results:
                 try:
-                    self.results[name] = await asyncio.to_thread(context.client.result, job.id)
+                    self.results[name] = await asyncio.to_thread(self._answer, name, job.id)
                 except RefusedError:
                     self.results[name] = None
+
+    def _answer(self, name: str, id: str) -> object:
+        client = self._context.client
+        if name not in self._context.forms.programs:
+            return client.result(id)
+        lines = (line for line in client.logs(id, saved=True) if line.rank is not None)
+        return "".join(line.text for line in lines if line.printout.stream == STDOUT).strip()
 
     def cancel_unfinished(self) -> None:
         for id, name in list(self._context.names.items()):
@@ -143,9 +160,16 @@ class Driver:
             jobs=len(jobs),
             running=len(running),
             finished=sum(job.state in ENDED for job in seen),
-            done=sum(job.iteration for job in seen) / sum(job.iterations for job in jobs),
+            done=sum(map(self._iterations_done, jobs)) / sum(job.iterations for job in jobs),
             workers=sum(job.workers for job in running),
             machines=self.machines,
             faults_fired=faults_fired,
             checked=checked,
         )
+
+    def _iterations_done(self, job: Job) -> int:
+        """A program reports rounds, which say nothing of how far it has to go."""
+        summary = self.summaries.get(job.name)
+        if summary and summary.state == "completed":
+            return job.iterations
+        return summary.iteration if summary and job.name not in self._context.forms.programs else 0

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import hashlib
+import math
 import os
 import signal
 import tempfile
@@ -26,12 +27,12 @@ from ebbtide.lab.audit import audit
 from ebbtide.lab.replay import figures
 from ebbtide.lab.replay.answers import Answers
 from ebbtide.lab.replay.collect import collect_history
-from ebbtide.lab.replay.context import Clock, ReplayContext, ReplayError
+from ebbtide.lab.replay.context import Clock, JobForms, ReplayContext, ReplayError
 from ebbtide.lab.replay.driver import Driver, Progress
 from ebbtide.lab.replay.injector import Injector
 from ebbtide.lab.replay.timeline import Timeline, read_timelines
 from ebbtide.lab.workload.costs import Costs
-from ebbtide.lab.workload.format import Job, Workload
+from ebbtide.lab.workload.format import RANKS_PER_WORKER, Job, Workload
 from ebbtide.lab.workload.report import JobOutcome, WorkloadReport
 
 MAX_SPEED = 1000.0
@@ -47,6 +48,8 @@ def replay(
     options: Mapping[str, float] | None = None,
     speed: float = 1.0,
     real: bool = False,
+    programs: float = 0.0,
+    ranks_per_worker: int = RANKS_PER_WORKER,
     directory: Path | None = None,
     replicated: bool = False,
     cluster: Cluster | None = None,
@@ -56,13 +59,16 @@ def replay(
 
     A cluster of its own keeps history and logs in `directory`: by default, a new temporary one. One that is up has its
     own speed, stores and history. With `real`, jobs spend their costs on computing instead of sleep, and each machine
-    must have cores of its own.
+    must have cores of its own. Then `programs` is the share of the jobs that run as MPI programs.
     """
     options = dict(options or {})
     try:
         make_policy(policy, options)
     except ValueError as error:
         raise ReplayError(str(error)) from None
+    if programs and not real:
+        raise ReplayError("--programs needs --compute real, since an unchanged program's sleeps would hold no core")
+    forms = JobForms(real, ranks_per_worker, _spread_evenly(workload.jobs, programs))
     with contextlib.ExitStack() as stack:
         stack.enter_context(on_termination(_interrupt))
         if cluster is None:
@@ -70,13 +76,18 @@ def replay(
             stack.callback(_take_down, cluster)
         try:
             show = on_progress or (lambda _: None)
-            return asyncio.run(_run_on_cluster(workload, cluster, policy, options, real, Answers(workload), show))
+            return asyncio.run(_run_on_cluster(workload, cluster, policy, options, forms, show))
         except* (ReplayError, CloudError) as errors:
             cause: BaseException = errors
             while isinstance(cause, BaseExceptionGroup):
                 cause = cause.exceptions[0]
             error_text = str(cause)
         raise ReplayError(error_text)
+
+
+def _spread_evenly(jobs: list[Job], share: float) -> frozenset[str]:
+    """The names of this share of the jobs, beginning with the first."""
+    return frozenset(job.name for at, job in enumerate(jobs) if math.ceil((at + 1) * share) > math.ceil(at * share))
 
 
 def _interrupt(number: int, frame: FrameType | None) -> None:
@@ -126,11 +137,11 @@ async def _run_on_cluster(
     cluster: Cluster,
     policy: str,
     options: Mapping[str, float],
-    real: bool,
-    answers: Answers,
+    forms: JobForms,
     on_progress: Callable[[Progress], None],
 ) -> WorkloadReport:
     spec, config, terms = cluster.provider, cluster.config, workload.cloud
+    real, answers = forms.real, Answers(workload, forms)
     if not isinstance(spec, SimulatedSpec):
         raise ReplayError("a replay needs the simulated cloud, whose bill it reads and into which it injects faults")
     if cluster.history is None:
@@ -158,7 +169,7 @@ async def _run_on_cluster(
         clock = Clock(time.time(), status.speed)
         who = {"workload": workload.name, "policy": policy, "speed": clock.speed, "origin": clock.origin}
         with cluster.client(0.0) as client, contextlib.closing(History("injector", cluster.history, **who)) as history:
-            context = ReplayContext(workload, cluster, cloud, client, clock, history, real)
+            context = ReplayContext(workload, cluster, cloud, client, clock, history, forms)
             run = _Run(context, Driver(context, policy, options), answers, cluster.history)
             await run.run(on_progress)
             return run.report(policy, before, status.now_s)
@@ -254,7 +265,7 @@ class _Run:
             ],
             details={
                 "speed": clock.speed,
-                "compute": "real" if context.real else "sleep",
+                "compute": "real" if context.forms.real else "sleep",
                 "history": str(self._history),
                 "hosts_without_history": self._hosts_without_history,
                 "faults": struck,
@@ -265,13 +276,16 @@ class _Run:
         )
 
     def _outcome(self, job: Job, timeline: Timeline, faults_hit: int) -> JobOutcome:
-        clock, driver = self._context.clock, self._driver
+        clock, forms, driver = self._context.clock, self._context.forms, self._driver
         outcome = JobOutcome(job.name, round(driver.submitted_s.get(job.name, job.submit_s), 3), faults_hit=faults_hit)
         if summary := driver.summaries.get(job.name):
             outcome.rollbacks = summary.rollbacks
-            outcome.resizes = timeline.resizes(Costs(job, self._context.workload.seed), clock.speed, clock.seconds)
+            is_program = job.name in forms.programs
+            costs = None if is_program else Costs(job, self._context.workload.seed)
+            outcome.resizes = timeline.resizes(costs, clock.speed, clock.seconds)
             outages = [round((until - since) * clock.speed, 3) for since, until in timeline.outages()]
             outcome.details = {"id": summary.id, "state": summary.state, "reason": summary.reason, "outages_s": outages}
+            outcome.details |= {"ranks": forms.ranks(job), "program": is_program}
             if summary.started_at is not None:
                 outcome.started_s = round(clock.seconds(summary.started_at), 3)
             if summary.state == "completed" and summary.finished_at is not None:

@@ -43,13 +43,20 @@ class Attempt:
             elif kind == "change":
                 self.changes.append(event)
 
-    def pause_s(self, change: Event, costs: Costs, speed: float) -> float:
-        """The time that a resize cost, in the workload's seconds: its iterations' overhead above the usual."""
+    def pause_s(self, change: Event, costs: Costs | None, speed: float) -> float:
+        """The time that a resize cost, in the workload's seconds: its iterations' overhead above the usual.
+
+        A program's rounds have no stated `costs`, so its pause is the one that its coordinator measured.
+        """
+        if costs is None:
+            return float(change["pause_s"] * speed)
 
         def overheads(first: int, stop: int) -> Iterator[float]:
             for number in range(first, stop):
                 if (seen := self.iterations.get(number)) and (epoch := self.epochs.get(seen["epoch"])):
-                    busiest_s = float(np.bincount(epoch["owners"], costs.blocks(number)).max())
+                    edges = np.arange(len(epoch["owners"]) + 1) * costs.job.blocks // len(epoch["owners"])
+                    owners = np.repeat(epoch["owners"], np.diff(edges))  # of the workload's blocks, and not of ranks
+                    busiest_s = float(np.bincount(owners, costs.blocks(number)).max())
                     yield seen["wall_s"] * speed - costs.job.serial_s - busiest_s
 
         began = change["began"]
@@ -74,7 +81,7 @@ class Timeline:
 
     attempts: list[Attempt] = field(default_factory=list)
 
-    def resizes(self, costs: Costs, speed: float, seconds: Callable[[float], float]) -> list[Resize]:
+    def resizes(self, costs: Costs | None, speed: float, seconds: Callable[[float], float]) -> list[Resize]:
         return [
             Resize(
                 round(seconds(change["t"]), 3),

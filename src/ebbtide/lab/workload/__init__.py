@@ -1,5 +1,6 @@
 """Workloads: descriptions of a cloud, its jobs and its faults, which `simulate` and `replay` both run.
 
 `format` and `report` define the input and output files. `costs` turns a job's description into seconds for each block
-and iteration. `synthetic` is the real job that a replay submits, and `generate` makes new workloads from a seed.
+and iteration. `synthetic` is the real job that a replay submits, and `program` is the same as an MPI program.
+`generate` makes new workloads from a seed.
 """

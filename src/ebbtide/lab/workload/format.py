@@ -11,11 +11,12 @@ from msgspec import Meta, Struct
 
 from ebbtide.base import userfiles
 from ebbtide.base.text import explain_syntax_error
-from ebbtide.job.spec import Limits
+from ebbtide.job.spec import MAX_RANKS, Limits
 
 MAX_BYTES = 256 * 2**20
 MAX_ITERATIONS = 10_000_000
 MAX_BLOCKS = 1_000_000
+RANKS_PER_WORKER = 8
 _SYNTAX = "JSON has double quotes, no comments, and no comma before a closing bracket"
 
 Seconds = Annotated[float, Meta(ge=0, le=1e9)]
@@ -116,6 +117,10 @@ class Job(_Strict, frozen=True):
     @property
     def limits(self) -> Limits:
         return Limits(self.workers, self.min_workers, min(self.max_workers, self.blocks))
+
+    def ranks(self, per_worker: int = RANKS_PER_WORKER) -> int:
+        """Into how many ranks a replay groups its blocks. Each worker of the fixed size gets its stated blocks."""
+        return min(self.blocks, self.workers * max(1, min(per_worker, MAX_RANKS // self.workers)))
 
 
 class Fault(_Strict, frozen=True):

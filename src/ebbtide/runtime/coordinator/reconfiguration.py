@@ -259,7 +259,8 @@ class Reconfiguration:
         epoch = self.layout.epoch.number
         self.changes.append(Change(epoch, number, handoff.first, *sizes, handoff.moved_blocks, pause_s))
         facts = {"assignment": number, "began": handoff.began, "iteration": handoff.first, "last": iteration}
-        self._out.append(Note("change", {**facts, "from_workers": sizes[0], "to_workers": sizes[1]}))
+        facts |= {"from_workers": sizes[0], "to_workers": sizes[1]}
+        self._out.append(Note("change", {**facts, "pause_s": pause_s}))
         if handoff.assignment:
             self._resized_at = iteration
         meter.moved(pause_s, handoff.moved_blocks)
