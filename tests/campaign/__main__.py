@@ -19,7 +19,7 @@ from pathlib import Path
 import msgspec
 
 from ebbtide.lab.audit import audit
-from tests.campaign.large_state import faults_by_phase
+from tests.campaign.phases import LARGE_PHASES, PHASES, faults_by_phase
 from tests.campaign.run import GAP_S, campaign, crashes, run_on_cluster, shortfalls, start
 from tests.campaign.saved_work import REQUIRED_ACTIONS
 from tests.campaign.sharing import (
@@ -77,9 +77,11 @@ def main() -> None:
             f"no client {action}" for action in REQUIRED_ACTIONS + SHARING_ACTIONS * given.sharing if not tried[action]
         ]
         problems += ["no checkpoint was adopted"] * (bool(given.outages) and not adopted)
-        for phase, struck in faults_by_phase(cluster.history).items() if given.large else ():
-            print(f"{struck:5} struck while {phase}")
-            problems += [f"no fault struck while {phase}"] * (not struck)
+        for jobs, phases in ("a Python job", PHASES + LARGE_PHASES * given.large), ("a program", PHASES):
+            struck = faults_by_phase(cluster.history, programs=jobs == "a program")
+            for phase in phases:
+                print(f"{struck[phase]:5} struck {jobs} while {phase}")
+                problems += [f"no fault struck {jobs} while {phase}"] * (not struck[phase])
     print("\n".join(problems) or "Nothing was wrong.")
     sys.exit(bool(problems))
 

@@ -47,6 +47,8 @@ class JobPlan:
     def reference(self, max_iterations: int | None = None):
         return ebbtide.run(self.kind(**self.params, block_s=0), max_iterations)
 
+    differences = staticmethod(differences)
+
 
 DrawPlan = Callable[[random.Random, int], JobPlan]
 
@@ -135,7 +137,7 @@ class Clients:
 
     def _run(self, plan: JobPlan, draw: random.Random) -> None:
         job, expected = self._submit(plan), plan.reference()
-        self._history.note("expected", job=job, digest=expected.digest)
+        self._history.note("expected", job=job, digest=expected.digest, program=not isinstance(plan, JobPlan))
         if status := self._follow(job, plan, expected, draw):
             self._conclude(status, plan, expected, draw)
 
@@ -214,7 +216,7 @@ class Clients:
         self._retry(self._client.cancel, job)
 
     def _verify(self, job: str, plan: JobPlan, expected) -> None:
-        self._record_check("read a completed job", job, self._retry(differences, self._client, job, expected))
+        self._record_check("read a completed job", job, self._retry(plan.differences, self._client, job, expected))
         if self._retry(plan.submit, self._client) != job or self._retry(self._client.job, job).state != "completed":
             self.problems.append(f"repeating the submission of job {job} made a new one")
 

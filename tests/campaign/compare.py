@@ -1,4 +1,4 @@
-"""Reads what a job has saved, in each way that a user can, and compares it with a run of the job in one process.
+"""Reads what a job has saved, in each way that a user can, and compares it with an undisturbed run.
 
 Each function returns the names of the parts that differ, by their encoded bytes. `expected` is an `ebbtide.Outcome`.
 """

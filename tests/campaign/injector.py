@@ -14,6 +14,7 @@ from pathlib import Path
 
 import msgspec
 
+from ebbtide.base import linux
 from ebbtide.base.history import History
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.cloud.simulated.client import SimulatedProvider
@@ -63,6 +64,8 @@ class Injector:
             if landed := process is not None and self._owns(process):
                 process.send(signal.SIGSTOP)
                 threading.Timer(for_s, process.send, [signal.SIGCONT]).start()
+        elif what == "kill_rank":
+            landed = self._kill_rank(task.pid)
         else:
             faults = {
                 "kill_machine": m.KillMachine(task.machine),
@@ -184,6 +187,17 @@ class Injector:
             with contextlib.suppress(msgspec.DecodeError):  # it has only just been made
                 found += [path] * (who.items() <= head(path).items())
         return found
+
+    def _kill_rank(self, worker_pid: int) -> bool:
+        """Kills one of the processes that this worker traces."""
+        if not ((worker := identify(worker_pid)) and self._owns(worker)):
+            return False
+        for pid in linux.with_descendants(worker_pid):
+            with contextlib.suppress(OSError):  # it has ended meanwhile
+                if (rank := identify(pid)) and f"TracerPid:\t{worker_pid}\n" in Path(f"/proc/{pid}/status").read_text():
+                    rank.send(signal.SIGKILL)
+                    return True
+        return False
 
     def _spoil_disk(self, member: Service, how: str) -> None:
         disk = member.folder / "data"

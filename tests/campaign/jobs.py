@@ -10,8 +10,15 @@ from pathlib import Path
 import numpy as np
 
 import ebbtide
+from ebbtide.rank import channel
 
 RECENT = deque(maxlen=5)
+
+
+def spend(seconds):
+    """Sleeps on the worker's core, as a replay does. Plain sleeps of a worker's blocks would overlap."""
+    if seconds:
+        channel.current().spend(seconds)
 
 
 class Paced(ebbtide.Job):
@@ -27,8 +34,7 @@ class Paced(ebbtide.Job):
         return self.inner.setup(block)
 
     def step(self, block, state):
-        if self.block_s:
-            time.sleep(self.block_s)
+        spend(self.block_s)
         return self.inner.step(block, state)
 
 
@@ -52,7 +58,7 @@ class Churn(ebbtide.Job):
     def step(self, block, state):
         if self.block_s and os.path.exists(self.brake):
             heavy = (block.index + block.iteration // 25) % self.blocks < self.blocks // 4  # so that blocks rebalance
-            time.sleep(self.block_s * (2 if heavy else 0.7))
+            spend(self.block_s * (2 if heavy else 0.7))
         words, hop = state["words"], 1 + block.iteration % 3
         heard = block.exchange({(block.index + side) % self.blocks: words[:4].copy() for side in (-hop, hop)})
         words *= block.cache
@@ -78,15 +84,15 @@ class SerialChurn(Churn):
     def step(self, block, state):
         self.calls += 1
         state["words"][5] += np.uint64(self.calls)
-        time.sleep(self.block_s * (1 + 2 * ((block.iteration + self.seed) // 15 % 2)))
+        spend(self.block_s * (1 + 2 * ((block.iteration + self.seed) // 15 % 2)))
         done = super().step(block, state)
         if block.index == 0:
-            time.sleep(20 * self.block_s)
+            spend(20 * self.block_s)
         if self.block_s:
             with open("trace.txt", "a") as trace:
-                trace.write(f"{os.getpid()} {block.iteration}\n")
+                trace.write(f"{block.index} {block.iteration}\n")
             if (block.iteration + block.index) % self.blocks == 0:
-                print(os.getpid(), block.iteration, "printed", flush=True)
+                print(block.index, block.iteration, "printed", flush=True)
         block.Barrier()
         return done
 
@@ -113,7 +119,7 @@ class Slabs(ebbtide.Job):
     def step(self, block, state):
         if self.block_s:
             heavy = (block.index + block.iteration // 25) % self.blocks < self.blocks // 4
-            time.sleep(self.block_s * (2 if heavy else 0.7))
+            spend(self.block_s * (2 if heavy else 0.7))
         slab = state["slab"]
         edge = np.resize(slab[:8], (self.edge_pages, 512))
         heard = block.exchange({(block.index + side) % self.blocks: edge for side in (-1, 1)})
@@ -169,7 +175,7 @@ class Ported(ebbtide.Job):
         requests = [block.Irecv(heard, (rank - hop) % size, tag=hop), block.Isend(u, (rank + hop) % size, tag=hop)]
         if self.block_s:
             heavy = (rank + block.iteration // 25) % size < size // 4
-            time.sleep(self.block_s * (2 if heavy else 0.7))
+            spend(self.block_s * (2 if heavy else 0.7))
         ebbtide.Request.Waitall(requests)
         block.Alltoall(u.reshape(size, -1), turned.reshape(size, -1))
         u *= np.uint64(6364136223846793005)

@@ -4,9 +4,7 @@ import contextlib
 import random
 import secrets
 import time
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
-from pathlib import Path
+from collections.abc import Callable
 
 import msgspec
 from msgspec import structs
@@ -24,10 +22,6 @@ from tests.campaign.storm import Storm
 # its waves are planned for a network, and uploads over it are paced.
 MACHINE_HOSTS = ["127.0.0.1", "127.0.0.5", "127.0.0.6"]
 STORE_HOSTS = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
-PHASES = ("preparing", "sending within a host", "sending between hosts", "in a later wave", "uploading", "restoring")
-
-Event = dict
-Interval = tuple[str, float, float]
 
 
 def draw_large_plan(draw: random.Random, iterations: int) -> JobPlan:
@@ -93,59 +87,3 @@ class MigrationStorm(Storm):
                             return task, msgspec.json.decode(line)["to"][-1]
                 time.sleep(0.001)
         return None
-
-
-def faults_by_phase(history: Path) -> dict[str, int]:
-    """Counts the faults that hit a job or the checkpoint store in each of `PHASES`, by the tasks' own histories."""
-    hosts = {line["machine"]: line["host"] for file in _read(history, "cloud") for line in file if line["e"] == "up"}
-    terms: defaultdict[tuple[str, int], list[list[Event]]] = defaultdict(list)
-    for file in [*_read(history, "worker"), *_read(history, "coordinator")]:
-        terms[file[0]["job"], file[0]["term"]].append(file)
-    intervals = [(job, *interval) for (job, _), files in terms.items() for interval in _intervals(files, hosts)]
-    struck: Counter[str] = Counter()
-    for fault in (line for file in _read(history, "injector") for line in file if line["e"] == "fault"):
-        on_all = fault["what"].endswith(("garage", "cluster"))
-        hit = [interval for interval in intervals if on_all or interval[0] in fault.get("jobs", ())]
-        struck.update({phase for _, phase, began, ended in hit if began <= fault["at"] <= ended})
-    return {phase: struck[phase] for phase in PHASES}
-
-
-def _intervals(files: list[list[Event]], hosts: dict[str, str]) -> Iterator[Interval]:
-    """The phases of one attempt. A phase that was cut short is taken to end with the attempt's last line."""
-    host_of = {file[0]["seat"]: hosts.get(file[0]["machine"]) for file in files}
-    lines = sorted(((file[0]["seat"], line) for file in files for line in file), key=lambda pair: pair[1]["t"])
-    under_way: dict[object, tuple[str, float]] = {}
-    waves = 0
-    for task, line in lines:
-        ends: list[object] = []
-        begins: dict[object, str] = {}
-        match line["e"]:
-            case "prepare":
-                ends, begins, waves = ["handoff"], {"handoff": "preparing"}, 0
-            case "epoch":
-                waves += 1
-                ends, begins = ["handoff"], {"handoff": "in a later wave"} if waves > 1 else {}
-            case "change" | "declined" | "succeeded":
-                ends, waves = ["handoff"], 0
-            case "gave":
-                for block, taker in zip(line["blocks"], line["to"], strict=True):
-                    where = "within a host" if host_of.get(taker) == host_of[task] else "between hosts"
-                    begins["block", block] = f"sending {where}"
-            case "took":
-                ends = [("block", line["block"])]
-            case "copied":
-                begins = {("part", task): "uploading"}
-            case "part":
-                ends = [("part", line["seat"])]
-            case "restoring":
-                begins = {("restore", task): "restoring"}
-            case "computed":
-                ends = [("restore", task)]
-        yield from ((*under_way.pop(key), line["t"]) for key in ends if key in under_way)
-        under_way |= {key: (phase, line["t"]) for key, phase in begins.items()}
-    yield from ((*interval, lines[-1][1]["t"]) for interval in under_way.values())
-
-
-def _read(history: Path, role: str) -> list[list[Event]]:
-    texts = (path.read_bytes().rpartition(b"\n")[0] for path in history.glob(f"{role}-*.jsonl"))
-    return [msgspec.json.Decoder().decode_lines(text) for text in texts if text]

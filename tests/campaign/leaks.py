@@ -12,7 +12,16 @@ from ebbtide.cluster.processes import Process, marked
 
 LOOK_S = 3.0
 GRACE_S = 30.0  # longer than any pause that the campaign injects
-MAX_RINGS = 2 * 2 * 13  # one each way to 12 workers and a coordinator, and as many again to those that are leaving
+MAX_SEGMENTS = 3  # a worker has that of the present placement, of the last, and of the next
+
+
+def segments_of(pid: int | str) -> set[str]:
+    """The names of the message library's segments that a process has mapped or open."""
+    text = ""
+    with contextlib.suppress(OSError):  # it has ended meanwhile
+        text = Path(f"/proc/{pid}/maps").read_text()
+        text += " ".join(map(os.path.realpath, Path(f"/proc/{pid}/fd").iterdir()))
+    return set(re.findall(r"memfd:ebbtide-[0-9a-f]{32}", text))
 
 
 class LeakWatch:
@@ -57,8 +66,8 @@ class LeakWatch:
     def _look_at(self, process: Process) -> None:
         maps = Path(f"/proc/{process.pid}/maps").read_text()
         self._segments.update(re.findall(r"/dev/shm/\S+", maps))
-        if (rings := len(set(re.findall(r"ebbtide-ring-\w+", maps)))) > MAX_RINGS:
-            self.problems[process] = f"{process.describe()} has {rings} queues of shared memory mapped"
+        if (count := len(segments_of(process.pid))) > MAX_SEGMENTS:
+            self.problems[process] = f"{process.describe()} has {count} segments of shared memory"
         # A job's processes work in its folder, which goes when their task or their machine does.
         if (folder := os.readlink(f"/proc/{process.pid}/cwd")).endswith(" (deleted)"):
             since = self._folder_gone_since.setdefault(process, time.monotonic())

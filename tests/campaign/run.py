@@ -20,6 +20,7 @@ from tests.campaign.clients import Clients, draw_plan
 from tests.campaign.injector import SLOTS, Injector
 from tests.campaign.large_state import MigrationStorm, draw_large_plan, up_on_several_addresses
 from tests.campaign.leaks import LeakWatch
+from tests.campaign.programs import with_programs
 from tests.campaign.saved_work import SavedWorkClients, with_ported_jobs
 from tests.campaign.sharing import (
     AIMED_AT_SHARING,
@@ -28,7 +29,7 @@ from tests.campaign.sharing import (
     sharing_counts,
     with_sharing_jobs,
 )
-from tests.campaign.storm import Storm
+from tests.campaign.storm import AIMED_AT_RANKS, Storm
 
 GAP_S = 0.3
 TRACEBACK = b"Traceback (most recent call last):\n"  # a job's own is logged too, but quoted, on one line
@@ -66,17 +67,13 @@ def campaign(
     with contextlib.closing(History("injector", cluster.history, seed=seed)) as history, cluster.client() as client:
         draw_next, storm_class = (draw_large_plan, MigrationStorm) if large else (draw_plan, Storm)
         injector = Injector(cluster, history)
-        if tried is None:
-            load = Clients(client, history, seed, jobs, iterations, draw_next)
-        else:
+        clients_class = Clients
+        if tried is not None:
+            clients_class = SavedWorkClients
             draw_next = with_ported_jobs(draw_next, cluster.history.with_name("inputs"), large=large)
             if sharing:
-                load, storm_class = (
-                    SharingClients(injector, client, history, seed, jobs, iterations, with_sharing_jobs(draw_next)),
-                    CoreStorm,
-                )
-            else:
-                load = SavedWorkClients(client, history, seed, jobs, iterations, draw_next)
+                clients_class, storm_class, draw_next = SharingClients, CoreStorm, with_sharing_jobs(draw_next)
+        load = clients_class(client, history, seed, jobs, iterations, with_programs(draw_next))
         storm = storm_class(
             injector, seed, faults, local=True, blackout_every=blackout_every, gap_s=gap_s, outages_s=outages_s
         )
@@ -128,7 +125,7 @@ def _run_under_faults(
                 storm.heal()
         say("no more faults; the jobs must now end, and the machines go")
         load.finish()
-    say(f"{len(load.completed)} jobs checked against one process in {time.monotonic() - began:.0f} s")
+    say(f"{len(load.completed)} jobs checked against undisturbed runs in {time.monotonic() - began:.0f} s")
     return load.problems
 
 
@@ -173,6 +170,6 @@ def shortfalls(verdict: Verdict) -> list[str]:
     """Names what the campaign failed to exercise, since a clean run proves nothing about that."""
     untried = [f"the check {check.name} found nothing to examine" for check in verdict.checks if not check.facts]
     faults = verdict.faults
-    # Faults aimed at the core scheduler or at a claim are counted by `sharing_counts`.
-    others = faults.struck - sum(faults.by_kind.get(what, (0, 0))[0] for what in AIMED_AT_SHARING)
+    # Faults aimed at cores or claims are counted by `sharing_counts`, and those aimed at ranks by phase.
+    others = faults.struck - sum(faults.by_kind.get(what, (0, 0))[0] for what in AIMED_AT_SHARING + AIMED_AT_RANKS)
     return untried + [f"only {faults.in_handoff} faults struck in mid-handoff"] * (2 * faults.in_handoff < others)

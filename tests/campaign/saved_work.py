@@ -14,6 +14,7 @@ from ebbtide.protocol.api import JobStatus
 from tests.campaign.clients import BLOCKS, SIZES, Clients, DrawPlan, JobPlan
 from tests.campaign.compare import differences_in_states, differences_so_far, published_from
 from tests.campaign.jobs import Ported, SerialChurn
+from tests.campaign.programs import ProgramPlan
 
 VARIANTS = {"tidy": 3, "scratch": 5, "daemon": 2, "typo": 2, "rank": 2}
 ARCHIVED_S = 10.0  # twice the time after which an ended job leaves for the archive
@@ -22,6 +23,7 @@ REQUIRED_ACTIONS = (  # a campaign in which one of these never happened has not 
     "read a stopped job",
     "read a completed job",
     "read a job whose variables had been restored",
+    "read a program that had been moved and restored",
     "read an archived job",
     "started from a job",
     "deleted a job",
@@ -62,8 +64,10 @@ class SavedWorkClients(Clients):
         super().__init__(*arguments)
 
     def _run(self, plan: JobPlan, draw: random.Random) -> None:
-        job = self._submit(plan)
-        self._run_to_end(job, plan, _without_typo(plan).reference(), draw)
+        if isinstance(plan, ProgramPlan):
+            super()._run(plan, draw)
+        else:
+            self._run_to_end(self._submit(plan), plan, _without_typo(plan).reference(), draw)
         self._revisit(draw)
 
     def _run_to_end(self, job: str, plan: JobPlan, expected, draw: random.Random) -> None:
@@ -82,7 +86,7 @@ class SavedWorkClients(Clients):
             self._conclude(status, plan, expected, draw)
 
     def _on_status(self, status: JobStatus, plan: JobPlan, expected, draw: random.Random) -> bool:
-        if status.saved is None:
+        if status.saved is None or isinstance(plan, ProgramPlan):
             return True
         if status.state in ("suspended", "cancelled"):
             self._read_stopped(status, plan, expected, draw)
@@ -105,13 +109,13 @@ class SavedWorkClients(Clients):
         super()._conclude(status, plan, expected, draw)
         if (job := status.id) not in self.completed:
             return
-        log = self._retry(lambda: [line.text for line in self._client.logs(job)])
-        losses = [text for text in log if "job will stop" in text and "self.daemon" not in text]
-        self._record_check("read a log", job, [f"loss of a variable: {text}" for text in losses])
-        if plan.kind is SerialChurn or plan.params.get("variant") in ("scratch", "rank"):
+        if isinstance(plan, ProgramPlan):
+            self.tried["read a program that had been moved and restored"] += bool(status.resizes and status.term > 1)
+        elif _has_variables(plan):
             self.tried["read a job whose variables had been restored"] += status.term > 1
         self._ended.add(job)
-        if "iterations" in plan.params and draw.random() < 0.3 and not self._closing.is_set():
+        may_extend = isinstance(plan, JobPlan) and "iterations" in plan.params
+        if may_extend and draw.random() < 0.3 and not self._closing.is_set():
             longer = replace(plan, params={**plan.params, "iterations": plan.params["iterations"] + 20})
             self._start_from(status, longer, draw, delete=draw.random() < 0.5)
         elif draw.random() < 0.15:
@@ -129,13 +133,24 @@ class SavedWorkClients(Clients):
 
     def _start_from(self, source: JobStatus, plan: JobPlan, draw: random.Random, *, delete: bool) -> None:
         """Runs `plan` from the state of `source`, which is deleted at once if `delete` is set."""
-        plan = replace(plan, key=secrets.token_hex(8), workers=draw.choice(SIZES), options={"from_job": source.id})
+        options = {"from_job": source.id, "variables": "new" if plan.params.get("variant") == "daemon" else None}
+        plan = replace(plan, key=secrets.token_hex(8), workers=draw.choice(SIZES), options=options)
         job = self._submit(plan)
         if delete:
             self._delete(source.id)
         began = self._retry(self._client.job, job).origin.iteration
         self._record_check("started from a job", job, [f"first iteration: {began}"] * (began != source.saved))
-        self._run_to_end(job, plan, published_from(_without_typo(plan).reference(), began), draw)
+        if _has_variables(plan):
+            self._await_refusal(job)
+        else:
+            self._run_to_end(job, plan, published_from(_without_typo(plan).reference(), began), draw)
+
+    def _await_refusal(self, job: str) -> None:
+        """A job takes only states and files from another. If that one had more, it must fail before any step."""
+        while not (status := self._retry(self._client.job, job, 1.0)).has_stopped and time.monotonic() < self._deadline:
+            pass
+        is_refused = status.state == "failed" and "kept more than its state" in status.error and status.saved is None
+        self._record_check("started from a job with variables", job, [f"end: {status.reason}"] * (not is_refused))
 
     def _revisit(self, draw: random.Random) -> None:
         """Reads again a job that has had time to reach the archive, and perhaps deletes it."""
@@ -180,6 +195,11 @@ class SavedWorkClients(Clients):
         except RefusedError as error:
             return error.status
         return None
+
+
+def _has_variables(plan: JobPlan) -> bool:
+    """Whether its answer depends on more than its states."""
+    return plan.kind is SerialChurn or plan.params.get("variant") in ("scratch", "rank")
 
 
 def _without_typo(plan: JobPlan) -> JobPlan:

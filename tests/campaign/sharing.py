@@ -9,7 +9,6 @@ import random
 import secrets
 import tempfile
 import time
-from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
@@ -52,8 +51,7 @@ def with_sharing_jobs(others: DrawPlan) -> DrawPlan:
 class SharingClients(SavedWorkClients):
     """Clients that leave a `SerialChurn`'s size to its policy most of the time, and check its files and its log."""
 
-    def __init__(self, injector: Injector, *arguments: object) -> None:
-        self._injector = injector
+    def __init__(self, *arguments: object) -> None:
         self._sharing_jobs: set[str] = set()
         super().__init__(*arguments)
 
@@ -75,33 +73,21 @@ class SharingClients(SavedWorkClients):
     def _conclude(self, status: JobStatus, plan: JobPlan, expected, draw: random.Random) -> None:
         if status.state == "completed" and plan.kind is SerialChurn:
             self._record_check("read a job's files", status.id, self._retry(self._wrong_in_files, status, expected))
-            log = self._retry(lambda: [line.text for line in self._client.logs(status.id) if line.seat is not None])
-            lines = Counter(line for text in log for line in text.splitlines() if line.endswith(" printed"))
-            doubled = [f"second copy of {line!r}" for line, copies in lines.items() if copies > 1]
-            self._record_check("read a job's printed lines", status.id, doubled + ["empty log"] * (not lines))
+            log = self._retry(lambda: list(self._client.logs(status.id, saved=True)))
+            lines = "".join(line.text for line in log if line.rank is not None).splitlines()
+            due = [f"{-step % BLOCKS} {step} printed" for step in range(expected.iterations)]
+            self._record_check("read a job's printed lines", status.id, ["log"] * (sorted(lines) != sorted(due)))
         super()._conclude(status, plan, expected, draw)
 
     def _wrong_in_files(self, status: JobStatus, expected) -> list[str]:
-        """Every block's result must be there, and every line of each unharmed worker of the last attempt."""
+        """Every block's result must be there, and each line of the common log exactly once."""
         with tempfile.TemporaryDirectory() as folder:
             files = {path.name: path.read_text() for path in self._client.save_files(status.id, folder)}
         names = [f"result-{block}.txt" for block in range(BLOCKS)]
         wrong = [name for name, right in zip(names, expected.result, strict=True) if files.get(name) != str(right)]
-        lines = {line for name, text in files.items() if name.startswith("trace") for line in text.splitlines()}
-        recorded, term = self._injector.recorded, {"job": status.id, "term": status.term}
-        faults = recorded("injector", "fault")
-        spared = {
-            worker["seat"]: worker["pid"]
-            for worker in recorded("worker", "shares_cores", **term)
-            if not any(fault["victim"] == worker["machine"] and fault["t"] > worker["t"] for fault in faults)
-        }
-        due = {
-            f"{spared[event['seat']]} {event['iteration']}"
-            for event in recorded("worker", "computed", **term)
-            if event["seat"] in spared and 0 <= event["iteration"] < expected.iterations
-        }
-        self.tried["found a line in a job's files"] += len(due & lines)
-        return wrong + [f"absence of the line {line!r}" for line in sorted(due - lines)[:3]]
+        lines = [line for name, text in files.items() if name.startswith("trace") for line in text.splitlines()]
+        due = [f"{block} {step}" for block in range(BLOCKS) for step in range(expected.iterations)]
+        return wrong + ["trace.txt"] * (sorted(lines) != sorted(due))
 
 
 class CoreStorm(Storm):

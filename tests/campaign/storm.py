@@ -16,7 +16,7 @@ from ebbtide.cloud.simulated import messages as m
 from ebbtide.cloud.simulated.client import SimulatedProvider
 from ebbtide.cluster import ClusterError
 from ebbtide.protocol.api import HandoffView
-from tests.campaign.injector import Injector
+from tests.campaign.injector import Injector, head
 
 ON_TASKS = {
     "kill_worker": 30,
@@ -28,6 +28,8 @@ ON_TASKS = {
     "isolate_machine": 8,
     "preempt": 3,
 }
+ON_RANKS = ("kill_worker", "kill_rank", "pause_worker", "kill_coordinator", "kill_machine", "isolate_machine")
+AIMED_AT_RANKS = tuple(f"{what}_in_{phase}" for phase in ("drain", "restore") for what in ON_RANKS)
 ON_CONTROLLERS = ("kill_controller", "pause_controller")
 ON_STORES = ("kill", "pause", "empty", "old", "empty", "old", "outage")
 HANDOFF_STEPS = ("prepare", "change", "declined", "succeeded", "broken")  # the first begins a handoff; the rest end it
@@ -61,6 +63,7 @@ class Storm:
         if local:
             lanes += [self._on_controllers, self._on_everything] + [self._on_stores] * self._cluster.config.replicated
         lanes += self._extra_lanes() + [self._on_all_controllers] * bool(outages_s)
+        lanes += [self._on_drains, self._on_restores] * local
         self._threads = ThreadPoolExecutor(len(lanes))
         self._lanes = [
             self._threads.submit(self._repeat, lane, random.Random(f"{seed}/faults/{number}"))
@@ -143,6 +146,33 @@ class Storm:
             ):
                 self._over.wait(draw.uniform(0.0, 2 * self._gap_s))
 
+    def _on_drains(self, draw: random.Random) -> None:
+        self._on_ranks(draw, "drain", ["running"], "coordinator", ("hold", "resumed", "hold_refused", "broken"))
+
+    def _on_restores(self, draw: random.Random) -> None:
+        self._on_ranks(draw, "restore", ["starting", "recovering"], "worker", ("restoring", "thawed"))
+
+    def _on_ranks(self, draw: random.Random, phase: str, states: list[str], role: str, steps: Sequence[str]) -> None:
+        """Watches a job's histories until the first of `steps`, since the phase is too short to hit through the API."""
+        what, for_s = draw.choice(ON_RANKS), draw.choice([0.3, 2.0, 6.0])
+        with self._skip_if_down():
+            if not (jobs := [job.id for job in self._client.jobs(states)]):
+                self._over.wait(0.1)
+                return
+            job, deadline = self._client.job(draw.choice(jobs)), time.monotonic() + FIRST_ORDER_S
+            tasks = [task for task in self._client.seats(job.id) if task.state != "lost"]
+            files = self._injector.files(role, job=job.id, term=job.term)
+            while steps[0] not in latest_steps(files, steps):
+                if self._over.wait(0.005 if files else 0.1) or not files or time.monotonic() > deadline:
+                    return
+            victims = "coordinator" if what.endswith("coordinator") else "worker"
+            heads = map(head, files if victims == role else self._injector.files(victims, job=job.id, term=job.term))
+            # A task's own history has its process id sooner than the controller does.
+            pids = {one["seat"]: one["pid"] for one in heads}
+            found = [msgspec.structs.replace(task, pid=pids[task.seat]) for task in tasks if task.seat in pids]
+            if found and self._injector.task(what, job.id, draw.choice(found), for_s, name=f"{what}_in_{phase}"):
+                self._over.wait(draw.uniform(0.0, 40 * self._gap_s))
+
     def _on_controllers(self, draw: random.Random) -> None:
         if self._over.wait(draw.uniform(8.0, 25.0)):
             return
@@ -214,8 +244,8 @@ class Storm:
             self._injector.blackout(handoff and handoff.job, disks)
 
 
-def latest_steps(files: Sequence[Path]) -> set[str]:
-    """The last of `HANDOFF_STEPS` in each coordinator's history. "prepare" means that a handoff is under way."""
+def latest_steps(files: Sequence[Path], steps: Sequence[str] = HANDOFF_STEPS) -> set[str]:
+    """The last of `steps` in each history. The first of them begins a phase, and the others end it."""
     texts = [path.read_bytes() for path in files]
-    last = [max((text.rfind(b'{"e":"%s"' % step.encode()), step) for step in HANDOFF_STEPS) for text in texts]
+    last = [max((text.rfind(b'{"e":"%s"' % step.encode()), step) for step in steps) for text in texts]
     return {step for at, step in last if at >= 0}

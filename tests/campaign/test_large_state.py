@@ -5,7 +5,7 @@ import pytest
 
 import ebbtide
 from tests.campaign.jobs import Slabs
-from tests.campaign.large_state import PHASES, faults_by_phase
+from tests.campaign.phases import faults_by_phase
 
 PARAMS = {"blocks": 8, "iterations": 12, "pages": 20, "edge_pages": 16, "swells": True, "seed": 1, "block_s": 0}
 
@@ -31,6 +31,9 @@ def test_one_wrong_word_reaches_every_blocks_result(page):
         (3.5, "a", ["sending between hosts"]),
         (5.5, "a", ["in a later wave", "uploading"]),
         (7.0, "a", []),
+        (8.5, "a", ["draining for a save"]),
+        (0.3, "a", ["restoring a rank"]),
+        (0.7, "a", []),
     ],
 )
 def test_a_fault_counts_only_where_it_fell(tmp_path, at, job, phases):
@@ -44,6 +47,9 @@ def test_a_fault_counts_only_where_it_fell(tmp_path, at, job, phases):
         "worker-2": [opening(2, "n"), {"e": "took", "t": 4, "block": 7}, {"e": "computed", "t": 6}],
         "injector-0": [{"e": "fault", "what": "kill_worker", "at": at, "jobs": [job]}],
     }
+    files["coordinator-0"] += [{"e": "hold", "t": 8, "purpose": "save"}, {"e": "resumed", "t": 9}]
+    files["worker-1"] += [{"e": "restoring", "t": 0.1, "blocks": [7]}, {"e": "thawed", "t": 0.5, "block": 7}]
     for name, lines in files.items():
         (tmp_path / f"{name}.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(lines))
-    assert faults_by_phase(tmp_path) == {phase: int(phase in phases) for phase in PHASES}
+    assert faults_by_phase(tmp_path) == dict.fromkeys(phases, 1)
+    assert not faults_by_phase(tmp_path, programs=True)

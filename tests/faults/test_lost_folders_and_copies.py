@@ -7,7 +7,6 @@ import sys
 
 import pytest
 
-from ebbtide.job import selection
 from tests.conftest import eventually, globbed, run_command
 
 JOB = """
@@ -45,15 +44,14 @@ runpy.run_module("ebbtide.control", run_name="__main__")
 """
 
 
-def start(client, folder, runtime):
+def start(client, folder):
     (project := folder / "project").mkdir()
     (project / "rows.py").write_text(JOB)
     (project / "input.txt").write_text("3")
     (folder / "brake").touch()
     params = {"brake": str(folder / "brake")}
     options = {"workers": 2, "policy": "fixed", "include": [str(project / "input.txt")]}
-    with selection.using(runtime):
-        job = client.submit(f"{project}/rows.py:Rows", params, **options).id
+    job = client.submit(f"{project}/rows.py:Rows", params, **options).id
     eventually(lambda: client.job(job).saved, 90)
     return job
 
@@ -69,21 +67,11 @@ def assert_ends_right(cluster, client, job, folder):
     return status.iteration
 
 
-@pytest.mark.parametrize(
-    ("removed", "runtime"),
-    [
-        ("jobs", "greenlets"),
-        ("jobs", "processes"),
-        ("jobs/*/code", "processes"),
-        ("jobs/*/process-*[0-9]", "processes"),
-    ],
-)
-def test_a_job_whose_folders_a_cleaner_has_removed_goes_back_to_its_checkpoint(
-    start_cluster, tmp_path, removed, runtime
-):
+@pytest.mark.parametrize("removed", ["jobs", "jobs/*/code", "jobs/*/process-*[0-9]"])
+def test_a_job_whose_folders_a_cleaner_has_removed_goes_back_to_its_checkpoint(start_cluster, tmp_path, removed):
     cluster = start_cluster(tuning={"save_every_s": 1})
     with cluster.client() as client:
-        job = start(client, tmp_path, runtime)
+        job = start(client, tmp_path)
         for folder in globbed(cluster.directory, f"services/cloud/data/machines/*/disk/{removed}"):
             shutil.rmtree(folder, ignore_errors=True)
         assert_ends_right(cluster, client, job, tmp_path)
@@ -107,7 +95,7 @@ def scrubbing_at_once(cluster, log):
 def test_the_leader_replaces_an_ended_jobs_lost_copies_and_names_what_is_lost_for_good(start_cluster, tmp_path):
     cluster = start_cluster(tuning={"save_every_s": 1})
     with cluster.client() as client:
-        job = start(client, tmp_path, "processes")
+        job = start(client, tmp_path)
         assert_ends_right(cluster, client, job, tmp_path)
         (stored,) = cluster.directory.glob("checkpoints/jobs/*")
         eventually(lambda: len(globbed(stored, "ended-*")) == 2 and '"archived"' in history_of(cluster), 90)

@@ -1,20 +1,13 @@
-"""Kills, stops and resizes, under a job whose workers read each other's memory all the time."""
+"""Kills, stops and resizes, under a job whose ranks pass messages through shared memory all the time."""
 
 import os
 import signal
 import time
-from pathlib import Path
 
 from tests.campaign import clients
+from tests.campaign.leaks import segments_of
 from tests.conftest import eventually
 from tests.job import calls
-
-
-def rings_of(pid):
-    try:
-        return {word for word in Path(f"/proc/{pid}/maps").read_text().split() if "ebbtide-ring" in word}
-    except OSError:
-        return set()
 
 
 def test_a_job_ends_right_and_leaves_no_shared_memory(start_scenario, monkeypatch):
@@ -23,13 +16,13 @@ def test_a_job_ends_right_and_leaves_no_shared_memory(start_scenario, monkeypatc
     scenario, seen = start_scenario(plan=clients.JobPlan(calls.Braked, params, 6, "fixed", "key")), set()
 
     def sharer():
-        """A worker that has rings. Also checks that no ring is in two machines."""
+        """A worker whose ranks have a segment. Also checks that no segment is in two machines."""
         machines = {}
         for member in scenario.members():
-            for name in rings_of(member.pid):
+            for name in segments_of(member.pid):
                 assert machines.setdefault(name, member.machine) == member.machine
         seen.update(machines)
-        return next(member for member in scenario.members() if rings_of(member.pid))
+        return next(member for member in scenario.members() if segments_of(member.pid))
 
     stopped = sharer()
     os.kill(stopped.pid, signal.SIGSTOP)
@@ -42,4 +35,4 @@ def test_a_job_ends_right_and_leaves_no_shared_memory(start_scenario, monkeypatc
         assert scenario.injector.task("kill_worker", scenario.job, sharer())
         scenario.await_recovery(rollbacks)
     scenario.assert_ends_right(rollbacks=2)
-    eventually(lambda: not any(seen & rings_of(pid) for pid in os.listdir("/proc") if pid.isdigit()))
+    eventually(lambda: not any(seen & segments_of(pid) for pid in os.listdir("/proc") if pid.isdigit()))

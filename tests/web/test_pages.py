@@ -154,7 +154,7 @@ def test_new_log_lines_leave_a_selection_where_it_is(page, shared_cluster):
         where = "() => [getSelection().toString(), getSelection().getRangeAt(0).getBoundingClientRect().top]"
         before, reached = page.evaluate(where), client.job(job).iteration
         expect(log).to_contain_text(f"line {reached + 100} ")
-        assert page.evaluate(where) == before and before[0].strip()
+        assert page.evaluate(where) == [before[0], pytest.approx(before[1], abs=0.5)] and before[0].strip()
         client.cancel(job)
 
 

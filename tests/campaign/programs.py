@@ -1,0 +1,69 @@
+"""The campaign's unchanged MPI programs, whose output and files must be those of a run under `mpiexec`."""
+
+import random
+import secrets
+import subprocess
+import sys
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+from ebbtide.client import Client
+from tests.campaign.clients import DrawPlan
+
+PROGRAM = Path(__file__).with_name("ring") / "ring.py"
+RANKS = 8
+NAP_S = 0.1
+SHARE = 0.3  # of the campaign's jobs
+
+
+@dataclass(frozen=True)
+class ProgramOutcome:
+    lines: list[bytes]  # by rank, and within a rank as printed
+    files: dict[str, bytes]
+    digest = None  # `mpiexec` gives none
+
+
+@dataclass(frozen=True)
+class ProgramPlan:
+    """Stands in the place of a `JobPlan`."""
+
+    arguments: list[str]
+    policy: str
+    key: str
+
+    def submit(self, client: Client) -> str:
+        command = [sys.executable, PROGRAM.name, *self.arguments, str(NAP_S)]
+        return client.run(command, RANKS, directory=PROGRAM.parent, policy=self.policy, submission_id=self.key).id
+
+    def reference(self) -> ProgramOutcome:
+        mpiexec = [Path(sys.executable).with_name("mpiexec"), "-n", str(RANKS)]
+        with tempfile.TemporaryDirectory() as folder:
+            command = [*mpiexec, sys.executable, PROGRAM, *self.arguments, "0"]
+            printed = subprocess.check_output(command, cwd=folder, stdin=subprocess.DEVNULL)
+            return _outcome(printed, list(Path(folder).iterdir()))
+
+    def differences(self, client: Client, job: str, expected: ProgramOutcome) -> list[str]:
+        printed = b"".join(line.data for line in client.logs(job, saved=True) if line.rank is not None)
+        with tempfile.TemporaryDirectory() as folder:
+            found = _outcome(printed, client.save_files(job, folder))
+        names = sorted(found.files.keys() | expected.files.keys())
+        wrong = [name for name in names if found.files.get(name) != expected.files.get(name)]
+        return wrong + ["output"] * (found.lines != expected.lines) + ["status"] * (client.job(job).exit_status != 0)
+
+
+def _outcome(printed: bytes, files: list[Path]) -> ProgramOutcome:
+    lines = sorted(printed.splitlines(), key=lambda line: line.split()[:1])
+    return ProgramOutcome(lines, {path.name: path.read_bytes() for path in files})
+
+
+def with_programs(others: DrawPlan) -> DrawPlan:
+    def draw_plan(draw: random.Random, iterations: int):
+        if draw.random() > SHARE:
+            return others(draw, iterations)
+        # The larger messages do not fit a ring of the message library, so a drain finds them half sent.
+        numbers = draw.randint(iterations // 2, iterations), draw.choice([64, 64, 100_000]), draw.getrandbits(32)
+        policy = draw.choice(["adaptive", "balanced", "fixed"])
+        return ProgramPlan(list(map(str, numbers)), policy, secrets.token_hex(8))
+
+    return draw_plan
