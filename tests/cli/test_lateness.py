@@ -4,14 +4,15 @@ from ebbtide.cli.output import duration
 from tests.conftest import eventually, run_command
 
 SLOW = """
-import time, ebbtide
+import ebbtide
+from ebbtide.rank import channel
 
 class Slow(ebbtide.Job):
     blocks = 8
     def setup(self, block):
         return {}
     def step(self, block, state):
-        time.sleep(0.02)
+        channel.current().spend(0.02)  # a sleep that holds the worker's core
         return block.iteration >= 60
 """
 

@@ -62,6 +62,8 @@ def tasks(core: Controller, job: Job) -> list[api.TaskView]:
     present = {*job.tasks.members, job.tasks.record.in_charge}
     newest = job.tasks.record.assignment
     named = {*newest.workers, newest.coordinator} if newest and job.tasks.in_flight else present
+    if job.phase == "switching":  # the new map is reported before the newcomers have their ranks
+        present -= _newcomers(job)
     for number, task in job.tasks.by_number.items():
         state: TaskState = "leaving" if number not in named else "member" if number in present else "joining"
         found = core.agents.status(task.machine, job.full_id, number)
@@ -70,15 +72,23 @@ def tasks(core: Controller, job: Job) -> list[api.TaskView]:
     return views
 
 
+def _newcomers(job: Job) -> set[int]:
+    """The workers that the assignment in flight has added."""
+    tasks, newest = job.tasks, job.tasks.record.assignment
+    if newest is None or not tasks.in_flight:
+        return set()
+    return {number for number in newest.workers if tasks.by_number[number].named_by == newest.number}
+
+
 def handoff(core: Controller, job: Job) -> api.HandoffView | None:
     assignment = job.tasks.record.assignment
     if assignment is None or job.phase not in ("preparing", "switching"):
         return None
     parties = sorted((task for task in tasks(core, job) if task.state != "lost"), key=lambda s: s.state == "member")
-    to_workers = len(assignment.workers) if job.tasks.in_flight else job.size
-    return api.HandoffView(
-        job.id, job.spec.name, job.record.term, assignment.number, job.phase, job.size, to_workers, parties
-    )
+    sizes = job.size, job.size
+    if job.tasks.in_flight:
+        sizes = job.tasks.held.total() - len(_newcomers(job)), len(assignment.workers)
+    return api.HandoffView(job.id, job.spec.name, job.record.term, assignment.number, job.phase, *sizes, parties)
 
 
 def log_ended(core: Controller, now: float, job: Job) -> bool:
