@@ -2,11 +2,11 @@
 
 import os
 import sys
-import time
 
 import numpy as np
 
 import ebbtide
+from ebbtide.rank import channel
 
 print("tally is being imported")
 
@@ -27,7 +27,7 @@ class Tally(ebbtide.Job):
             raise ArithmeticError("the matrix is singular")
         state["sum"] += block.allreduce(block.index)
         if self.until:
-            time.sleep(0.02)
+            channel.current().spend(0.02)  # a sleep that counts as work
             return os.path.exists(self.until)
         if block.index == 1:
             block.emit(block.iteration)
@@ -38,9 +38,11 @@ class Tally(ebbtide.Job):
 
 
 class Forgetful(Tally):
-    """Keeps a count in an installed module."""
+    """Keeps a count in an installed module, though it declares that it has only its state."""
+
+    state_only = True
 
     def step(self, block, state):
-        vars(sys)["calls"] = getattr(sys, "calls", 0) + 1  # an assignment would be the block's own, and would move
+        sys.calls = getattr(sys, "calls", 0) + 1
         state["sum"] += sys.calls
         return False

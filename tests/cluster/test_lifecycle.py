@@ -5,6 +5,7 @@ import signal
 import socket
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import msgspec
@@ -18,7 +19,7 @@ from ebbtide.cluster import ClusterConfig, ClusterError, attach, configure, shut
 from ebbtide.cluster.config import CloudConfig, ControllersConfig
 from ebbtide.cluster.processes import identify, marked
 from ebbtide.cluster.services import Service
-from tests.conftest import eventually, run_command
+from tests.conftest import eventually, found_under, run_command
 
 TALLY = f"{Path(__file__).parents[1] / 'cli' / 'tally.py'}:Tally"
 LEAKY = """
@@ -96,11 +97,17 @@ def test_down_with_a_dead_controller_leaves_no_shared_memory(cluster, client, tm
     segment = Path("/dev/shm", cluster.name)
     (tmp_path / "leaky.py").write_text(LEAKY)
     job = client.submit(f"{tmp_path}/leaky.py:Leaky", {"name": segment.name}, workers=1, policy="fixed").id
+
+    def copies():
+        """In namespaces, a rank's /dev/shm is a folder of its machine's."""
+        folders = cluster.directory, Path(tempfile.gettempdir()), segment.parent
+        return [path for folder in folders for path in found_under(folder, f"shm/{segment.name}")]
+
     try:
-        eventually(lambda: segment.exists() and client.job(job).iteration > 1)
+        eventually(lambda: copies() and client.job(job).iteration > 1)
         cluster.service("controller-0").kill()
         cluster.down()
-        assert not segment.exists()
+        assert not copies()
     finally:
         segment.unlink(missing_ok=True)
 

@@ -1,0 +1,72 @@
+"""A job that starts again to write a common log whole, and is then disturbed again."""
+
+from ebbtide.base.history import History
+from ebbtide.lab.audit import audit
+from tests.campaign.injector import Injector
+from tests.campaign.run import crashes
+from tests.conftest import eventually
+
+JOB = """
+import os, time
+import ebbtide
+
+class Counts(ebbtide.Job):
+    blocks = 2
+    def __init__(self, brake, cue):
+        self.brake, self.cue = brake, cue
+    def setup(self, block):
+        self.numbers = (n for n in range(10**6))
+        return {"total": 0}
+    def step(self, block, state):
+        state["total"] += next(self.numbers)
+        block.emit([state["total"], os.getpid()])
+        time.sleep(0.02 * os.path.exists(self.brake))
+        with open("log.txt", "a") as log:
+            print(block.index, block.iteration, file=log)
+        block.Barrier()
+        if block.iteration % 20 == 0 and os.path.exists(self.cue):
+            with open("log.txt") as log:
+                log.read()
+        return block.iteration == 3999
+    def result(self, block, state):
+        return state["total"]
+"""
+
+
+def test_a_kill_during_a_replay_neither_doubles_nor_replaces_published_output(start_cluster, tmp_path):
+    (tmp_path / "counts.py").write_text(JOB)
+    (brake := tmp_path / "brake").touch()
+    cluster = start_cluster(speed=10)
+    injector = Injector(cluster, History("injector", cluster.history))
+    with cluster.client() as client:
+        params = {"brake": str(brake), "cue": str(cue := tmp_path / "cue")}
+        job = client.submit(f"{tmp_path}/counts.py:Counts", params, workers=2, policy="fixed").id
+        eventually(lambda: (client.job(job).saved or 0) > 100)
+        published = client.outputs(job)
+        cue.touch()
+        eventually(lambda: injector.recorded("controller", "set_aside"))
+        attempt = (status := client.job(job)).term
+        assert (status.saved or 0) < 100 and client.state(job, 0)["total"] > sum(range(100))
+
+        eventually(
+            lambda: [
+                one
+                for kind in ("saved", "resaved")
+                for one in injector.recorded("controller", kind)
+                if one["term"] == attempt
+            ]
+        )
+        worker = next(task for task in client.seats(job) if task.role == "worker")
+        assert injector.task("kill_worker", job, worker)
+        eventually(lambda: client.job(job).term > attempt)
+        assert client.outputs(job)[: len(published)] == published
+
+        brake.unlink()
+        assert client.wait(job, 120).state == "completed" and client.result(job) == sum(range(4000))
+        outputs = client.outputs(job)
+        (log,) = client.save_files(job, tmp_path / "fetched")
+    assert sorted(log.read_text().splitlines()) == sorted(f"{block} {n}" for n in range(4000) for block in range(2))
+    assert outputs[: len(published)] == published
+    assert [value[0] for _, _, value in outputs] == [n * (n + 1) // 2 for n in range(4000) for _ in range(2)]
+    cluster.down()
+    assert audit(cluster.history).complaints + crashes(cluster) == []
