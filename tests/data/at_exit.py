@@ -28,7 +28,7 @@ class WritesAtExit(Writes):
         return Recorder(f"built-{block.index}")
 
     def setup(self, block):
-        self.recorder = Recorder(f"set-up-{block.index}")
+        self.recorder, self.farewell = Recorder(f"set-up-{block.index}"), Farewell(f"end-{block.index}")
         atexit.register(note, self.name, text="first")
         atexit.register(block.Barrier)
         atexit.register(next, (number for number in range(3)))
@@ -37,6 +37,8 @@ class WritesAtExit(Writes):
 
     def write(self, block, state):
         self.steps = self.recorder.rows = block.cache.rows = block.iteration + 1
+        if block.index == 0:
+            gc.collect()
 
     def save(self):
         note(self.name, self.steps)
@@ -48,13 +50,3 @@ class Farewell:
 
     def __del__(self):
         note(self.name, "end")
-
-
-class OpensAFileAtItsEnd(Writes):
-    def setup(self, block):
-        self.farewell = Farewell(f"end-{block.index}")
-        return {}
-
-    def write(self, block, state):
-        if block.index == 0:
-            gc.collect()

@@ -365,7 +365,7 @@ class LinksASymbolicLink(Writes):
 
 
 class RenamesToAUsedName(Writes):
-    """Renames the build's open file once the file `how` exists. Until then, a scratch file has had the new name."""
+    """Renames the build's open file in iteration 12. Until then, a scratch file has had the new name."""
 
     def cache(self, block):
         print("heading", file=(log := open(f"first-{block.index}", "w")), flush=True)  # noqa: SIM115
@@ -376,7 +376,7 @@ class RenamesToAUsedName(Writes):
         print(block.iteration, file=block.cache, flush=True)
         if os.path.exists(first):
             open(second, "w").close()
-            os.rename(first, second) if os.path.exists(self.how) else os.remove(second)
+            os.rename(first, second) if block.iteration == 12 else os.remove(second)
 
 
 class HasANamedPipe(Writes):
@@ -442,3 +442,25 @@ class WritesWithinItsFile(Writes):
     def write(self, block, state):
         assert self.rows.tell() == block.iteration
         self.rows.write(b"x")
+
+
+class MapsOfAProgram(Writes):
+    def cache(self, block):
+        names = [os.urandom(8).hex() for _ in range(2)]
+        subprocess.run(["truncate", "-s", "8", *names], check=True)
+        return [np.memmap(name, int, "r+") for name in names]
+
+    def write(self, block, state):
+        block.cache[0][0] += 1
+        assert [one[0] for one in block.cache] == [block.iteration + 1, 0]
+
+
+class KeepsHdf5OpenElsewhere(Writes):
+    """This format marks a file for as long as it is open."""
+
+    def cache(self, block):
+        return h5py.File(f"{self.until}-{block.index}.h5", "a", libver="latest")
+
+    def write(self, block, state):
+        block.cache[str(block.iteration)] = block.iteration
+        block.cache.flush()

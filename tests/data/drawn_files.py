@@ -316,7 +316,6 @@ PREPARATIONS = {
 
 
 def draw_keeper(draw):
-    """Outside the working directory nothing is rolled back or set aside, so only some ways are promised there."""
     name = draw.choice(sorted(kinds()))
     stage = draw.choice([one for one in kinds()[name].stages if one != "once"])  # whose file is all the blocks'
     if name in ("Text", "Snapshots", "Log") and draw.random() < 0.4:

@@ -4,12 +4,12 @@ import ctypes
 import glob
 import gzip
 import logging
-import mmap
 import os
 import shutil
 import sqlite3
 import subprocess
 import sys
+import tempfile
 import time
 from pathlib import Path
 
@@ -17,7 +17,6 @@ import h5py
 import numpy as np
 
 import ebbtide
-from ebbtide.runtime.worker.workdir import CODE_FOLDER
 
 MOST_STEPS = 20_000
 
@@ -101,8 +100,7 @@ class Linked(Habit):
 
 class EmptiedByEachBuild(Habit):
     def build(self):
-        if CODE_FOLDER in os.getcwd():  # submitting runs the constructor too, in the tests' own folder
-            Path("log.txt").write_text("")
+        Path("log.txt").write_text("")
 
     def write(self, block, index, iteration):
         with open("log.txt" if index else "0.txt", "a") as file:
@@ -162,6 +160,8 @@ class OpenTransaction(Database):
 
 
 class OneMapForAll(Habit):
+    blocks = 4
+
     def build(self):
         self.marks = np.lib.format.open_memmap("marks.npy", "w+", np.uint8, (self.blocks, MOST_STEPS))
 
@@ -172,10 +172,14 @@ class OneMapForAll(Habit):
         return int(self.marks[index].sum())
 
 
-def map_as_c_does(path, size):
-    """Returns the address of a map whose descriptor is closed."""
-    libc = ctypes.CDLL(None)
-    libc.mmap.restype = ctypes.c_void_p
-    with open(path, "w+b") as file:
-        file.truncate(size)
-        return libc.mmap(None, size, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), 0)
+class FromTheTemporaryFolder(Habit):
+    """Each step takes its folder into TMPDIR, adds a line there, and brings the folder and a copy of the file back."""
+
+    def write(self, block, index, iteration):
+        os.makedirs(str(index), exist_ok=True)
+        os.rename(str(index), away := f"{tempfile.mkdtemp()}/folder")
+        with open(f"{away}/lines", "a") as file:
+            print(iteration, file=file)
+        os.replace(shutil.copy(file.name, f"{away}.txt"), f"{index}.txt")
+        os.rename(away, str(index))
+        os.rmdir(os.path.dirname(away))

@@ -1,8 +1,10 @@
 """Jobs in which all blocks come across a file at the start, and one goes on with it."""
 
 import ctypes
+import fcntl
 import os
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from tests.data.common_files import BLOCKS, Writes
@@ -55,7 +57,7 @@ class OneRemoves(Writes):
 
 
 class PutsBack(Writes):
-    """Its files have other names while the file `how` exists."""
+    """Its files have other names for five iterations in every ten."""
 
     def setup(self, block):
         os.makedirs("folder", exist_ok=True)
@@ -64,7 +66,7 @@ class PutsBack(Writes):
         return {"is_away": False}
 
     def write(self, block, state):
-        if block.index == LAST and os.path.exists(self.how) != state["is_away"]:
+        if block.index == LAST and block.iteration // 5 % 2 != state["is_away"]:
             state["is_away"] = not state["is_away"]
             for name in ("mesh", "folder"):
                 os.rename(name, f"{name}.off") if state["is_away"] else os.rename(f"{name}.off", name)
@@ -111,3 +113,33 @@ class CallsFortran(Writes):
     def write(self, block, state):
         total = ctypes.CFUNCTYPE(ctypes.c_double)(lambda: block.allreduce(1.0))
         block.cache.go_(total, ctypes.byref(ctypes.c_int(block.index)))
+
+
+class HeadsAnEmptyLog(Writes):
+    def write(self, block, state):
+        with open("log", "a") as file:
+            print("row" if file.tell() else "heading", file=file)
+
+
+class TakesTheLead(Writes):
+    """In each iteration, the block that makes a folder first has the lead. Three come some iterations late."""
+
+    leads = 0
+
+    def write(self, block, state):
+        with suppress(FileExistsError):
+            os.mkdir(str(max(block.iteration - 2 * max(block.index - 2, 0), 0)))
+            self.leads += 1
+
+    def result(self, block, state):
+        return block.allreduce(self.leads)
+
+
+class LocksToLead(TakesTheLead):
+    def cache(self, block):
+        return open("lock", "w")
+
+    def write(self, block, state):
+        with suppress(BlockingIOError):
+            getattr(fcntl, self.how)(block.cache, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            self.leads += 1

@@ -308,8 +308,6 @@ class Linked(Habit):
 
 
 class Elsewhere(Habit):
-    """Outside the working directory nothing is rolled back, so these are right only through moves."""
-
     folder = property(lambda _: OUTSIDE)
 
     def build(self):

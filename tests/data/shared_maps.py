@@ -81,14 +81,7 @@ class ClearsInItsBuild(ClearsItsCell):
 
 class TwoDrawnMaps(ClearsInItsBuild):
     def cache(self, block):
-        maps, is_again = [], os.path.exists(built := f"{self.until}-{block.index}")
-        open(built, "a").close()
-        for _ in range(2):  # a rebuild gives the first map the higher descriptor
-            spare = [os.dup(2) for _ in range(4 * (is_again and not maps))]
-            maps.append(np.memmap(os.urandom(8).hex(), int, "w+", shape=1))
-            for descriptor in spare:
-                os.close(descriptor)
-        return maps
+        return [np.memmap(os.urandom(8).hex(), int, "w+", shape=1) for _ in range(2)]
 
     def step(self, block, state):
         for stride, count in enumerate(block.cache, 1):

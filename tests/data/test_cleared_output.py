@@ -1,14 +1,12 @@
-"""A constructor that clears the output folder does not take the output of the blocks that its worker has."""
+"""A constructor that clears the output folder takes no output when blocks move."""
 
-import glob
 import os
 import time
 
 import pytest
 
 import ebbtide
-from tests.data import drawn_files
-from tests.data.test_drawn_files import disturb
+from tests.data.rig import complete
 
 
 class Clears(ebbtide.Job):
@@ -16,7 +14,12 @@ class Clears(ebbtide.Job):
 
     def __init__(self, until, how):
         self.until = until
-        drawn_files.PREPARATIONS[how]("out")
+        from mpi4py import MPI
+
+        from tests.data.drawn_files import PREPARATIONS
+
+        if MPI.COMM_WORLD.size > 1:  # submitting runs the constructor too
+            PREPARATIONS[how]("out")
 
     def setup(self, block):
         self.log = open(f"out/log-{block.index}", "w")  # noqa: SIM115
@@ -32,18 +35,15 @@ class Clears(ebbtide.Job):
     def result(self, block, state):
         self.log.close()
         with open(f"out/log-{block.index}") as log:
-            return block.gather((len(glob.glob(f"out/{block.index}-*")), len(log.readlines())))
+            found = sum(os.path.exists(f"out/{block.index}-{step}") for step in range(block.iteration))
+            return block.gather((found, len(log.readlines())))
 
 
+@pytest.mark.parametrize("mode", ["private"], indirect=True)
 @pytest.mark.parametrize("how", ["files", "folder", "shell"])
-def test_arriving_blocks_leave_the_output_of_the_others(shared_cluster, tmp_path, how):
-    with shared_cluster.client() as client:
-        job = client.submit(Clears, {"until": str(tmp_path / "until"), "how": how}, workers=2, policy="fixed").id
-        try:
-            disturb(client, job, (1, 3, 2))
-        finally:
-            (tmp_path / "until").touch()
-        status = client.wait(job, 100)
-        assert (status.state, status.rollbacks) == ("completed", 0), status.error
-        assert client.result(job) == [(status.iteration, status.iteration)] * 4
-        assert len(client.files(job)) == 4 * status.iteration + 4
+def test_arriving_blocks_leave_the_output_of_the_others(in_mode, mode, tmp_path, how):
+    params = {"until": str(tmp_path / "until"), "how": how}
+    job = in_mode.submit(Clears, params, workers=2, policy="fixed").id
+    steps = complete(in_mode, job, tmp_path / "until", (1, 3, 2), mode).iteration
+    assert in_mode.result(job) == [(steps, steps)] * 4
+    assert len(in_mode.files(job)) == 4 * steps + 4

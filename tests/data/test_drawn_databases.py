@@ -2,8 +2,7 @@
 
 import pytest
 
-from tests.conftest import eventually
-from tests.data.test_drawn_files import SUSPEND, disturb
+from tests.data.rig import SUSPEND, complete
 
 JOB = """
 import os, sqlite3, time, ebbtide
@@ -11,7 +10,7 @@ class Job(ebbtide.Job):
     blocks = 3
     def __init__(self, until):
         self.until = until
-        self.database = sqlite3.connect(f"{os.urandom(4).hex()}.db", isolation_level=None, %s)
+        self.database = sqlite3.connect(f"{os.urandom(4).hex()}.db", isolation_level=None, factory=sqlite3.Connection)
         self.database.executescript("pragma synchronous=off; create table steps(i)")
     def setup(self, block): return {}
     def step(self, block, state):
@@ -21,18 +20,8 @@ class Job(ebbtide.Job):
 """
 
 
-@pytest.mark.parametrize(("option", "rollbacks"), [("", 0), ("factory=sqlite3.Connection", 1)])
-def test_a_move_starts_the_job_again_only_if_it_has_a_factory(shared_cluster, tmp_path, option, rollbacks):
-    (tmp_path / "job.py").write_text(JOB % option)
-    with shared_cluster.client() as client:
-        job = client.submit(f"{tmp_path}/job.py:Job", {"until": f"{tmp_path}/until"}, workers=2, policy="fixed").id
-        try:
-            disturb(client, job, () if rollbacks else (3, 1, SUSPEND, 2))
-            if rollbacks:
-                client.scale(job, 3)
-                eventually(lambda: client.job(job).rollbacks, 100)
-        finally:
-            (tmp_path / "until").touch()
-        status = client.wait(job, 100)
-        assert (status.state, status.rollbacks) == ("completed", rollbacks), status.error
-        assert any("database of another name" in line.text for line in client.logs(job)) == bool(rollbacks)
+@pytest.mark.parametrize("mode", ["private"], indirect=True)
+def test_it_moves_even_with_a_factory(in_mode, tmp_path):
+    (tmp_path / "job.py").write_text(JOB)
+    job = in_mode.submit(f"{tmp_path}/job.py:Job", {"until": f"{tmp_path}/until"}, workers=2, policy="fixed").id
+    complete(in_mode, job, tmp_path / "until", (3, 1, SUSPEND, 2))

@@ -11,24 +11,21 @@ import random
 import shutil
 import subprocess
 import sys
-import tempfile
 from pathlib import Path
 
 import pytest
 
-from tests.conftest import found_under, quick_cluster
+from tests.conftest import found_under
 from tests.data import drawn_operations
-from tests.data.test_drawn_files import KILL, SUSPEND, disturb
-
-TUNING = {"save_every_s": 0.3}
+from tests.data.rig import KILL, SUSPEND, complete, preamble, sweep
 
 
-def write_job(folder, seed):
+def write_job(folder, mode, seed):
     places = itertools.product(range(drawn_operations.BLOCKS), range(drawn_operations.FOLDERS))
     for (rank, number), name in itertools.product(places, drawn_operations.SHIPPED):
         (path := folder / f"local-{rank}-{number}" / name).parent.mkdir(parents=True, exist_ok=True)
         path.write_text(f"shipped {name}\n")
-    source = Path(drawn_operations.__file__).read_text()
+    source = preamble(mode) + Path(drawn_operations.__file__).read_text()
     (folder / "drawn.py").write_text(source.replace("# SEED is set here.", f"SEED = {seed}\nBUNDLE = ['local-*']"))
 
 
@@ -44,22 +41,15 @@ def regular_files(folder):
     return {str(path.relative_to(folder)): path.read_bytes() for path in paths}
 
 
-def differences(cluster, folder, seed):
-    write_job(folder / "shipped", seed)
+def differences(client, mode, folder, seed):
+    write_job(folder / "shipped", mode, seed)
     for copy in ("job", "plain"):
         shutil.copytree(folder / "shipped", folder / copy)
     (folder / "job" / "not-shipped").touch()
     events = random.Random(seed).sample([4, 1, 3, 2, 4, 1, SUSPEND, KILL], 6)
-    with cluster.client() as client, contextlib.chdir(folder / "job"):
+    with contextlib.chdir(folder / "job"):
         job = client.submit("drawn.py:Drawn", {"until": str(folder / "until")}, workers=2, policy="fixed").id
-        try:
-            disturb(client, job, events)
-        finally:
-            (folder / "until").touch()
-        status = client.wait(job, 100)
-        assert (status.state, status.rollbacks) == ("completed", events.count(KILL)), status.error or [
-            line.text for line in client.logs(job)
-        ]
+        status = complete(client, job, folder / "until", events, mode)
         seen = client.result(job)
         client.save_files(job, folder / "fetched")
     found = []
@@ -73,22 +63,10 @@ def differences(cluster, folder, seed):
     return found or [f"{name} was fetched as {fetched.get(name)}, not {left.get(name)}" for name in unlike]
 
 
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    with quick_cluster(tmp_path_factory.mktemp("cluster"), tuning=TUNING) as started:
-        yield started
-
-
 @pytest.mark.parametrize("seed", range(3))
-def test_drawn_operations(cluster, tmp_path, seed):
-    assert not (found := differences(cluster, tmp_path, seed)), "\n".join(found)
+def test_drawn_operations(in_mode, mode, tmp_path, seed):
+    assert not (found := differences(in_mode, mode, tmp_path, seed)), "\n".join(found)
 
 
 if __name__ == "__main__":
-    first, count = map(int, sys.argv[1:])
-    with tempfile.TemporaryDirectory() as top, quick_cluster(Path(top), tuning=TUNING) as started:
-        for drawn in range(first, first + count):
-            try:
-                print(drawn, *differences(started, Path(top, str(drawn)), drawn), sep="\n", flush=True)
-            except Exception as error:
-                print(drawn, error, flush=True)
+    sweep(differences)

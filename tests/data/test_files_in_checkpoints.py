@@ -1,17 +1,13 @@
 """Whatever befalls a job, its files are those of an undisturbed run up to the saved iteration."""
 
-import ctypes
 import os
-import signal
 
 import numpy as np
 import pytest
 
-from ebbtide.runtime.worker import file_copies
-from ebbtide.runtime.worker.file_copies import FileCopier, Source, version_of
-from ebbtide.store.files import StoredFile
-from tests.conftest import copy_of, eventually
+from tests.conftest import eventually
 from tests.data import file_habits, writers
+from tests.data.rig import kill_a_worker, save_again
 
 
 @pytest.fixture
@@ -19,17 +15,6 @@ def saving_often(start_cluster):
     cluster = start_cluster(tuning={"save_every_s": 0.05})
     with cluster.client() as client:
         yield cluster, client
-
-
-def save_again(client, job):
-    reached = eventually(lambda: (status := client.job(job)).state == "running" and status).iteration
-    eventually(lambda: (client.job(job).saved or 0) > reached + 3, 100)
-
-
-def kill_a_worker(client, job):
-    rollbacks = client.job(job).rollbacks
-    os.kill(next(task.pid for task in client.seats(job) if task.role == "worker"), signal.SIGKILL)
-    eventually(lambda: client.job(job).rollbacks > rollbacks)
 
 
 def check_books(client, job, folder, iterations, ended):
@@ -83,7 +68,7 @@ def test_replaced_contents_leave_the_store(saving_often, tmp_path):
 
 
 @pytest.mark.parametrize("lists", [True, False])
-def test_a_block_that_looks_for_files_that_stayed_behind_still_gives_the_right_answer(saving_often, tmp_path, lists):
+def test_a_block_finds_its_large_files_after_a_move(saving_often, tmp_path, lists):
     _, client = saving_often
     params = {"until": str(tmp_path / "until"), "lists": lists}
     job = client.submit(writers.Collector, params, workers=1, policy="fixed").id
@@ -110,45 +95,6 @@ def test_a_file_that_only_a_program_or_a_thread_opens_goes_with_its_block(saving
     assert client.files(job) == {f"made/for/it/lines-{block}": status.iteration for block in range(2)}
 
 
-KEPT = [
-    "Logger",
-    "CStream",
-    "Printer",
-    "RenamedFolders",
-    "Linked",
-    "EmptiedByEachBuild",
-    "ClearsAProgramsOutput",
-    "Hdf5",
-    "CompressedInANewFolder",
-    "Database",
-    "OneMapForAll",
-]
-
-
-@pytest.mark.parametrize("habit", [*KEPT, "OpenTransaction"])
-def test_a_block_finds_its_files_again_or_else_the_job_starts_again(client, tmp_path, habit):
-    def run_on():
-        reached = eventually(lambda: (status := client.job(job)).state == "running" and status, 100).iteration
-        eventually(lambda: client.job(job).iteration > reached + 2, 100)
-
-    target = f"{copy_of(file_habits, tmp_path)}:{habit}"
-    job = client.submit(target, {"until": str(tmp_path / "until")}, workers=2, policy="fixed").id
-    try:
-        run_on()
-        client.suspend(job)
-        eventually(lambda: client.job(job).state == "suspended", 100)
-        client.resume(job)
-        run_on()
-        if habit != "OpenTransaction":
-            client.wait_scaled(job, client.scale(job, 1).key, 60)
-            run_on()
-    finally:
-        (tmp_path / "until").touch()
-    status = client.wait(job, 100)
-    assert (status.state, status.rollbacks) == ("completed", 0 if habit in KEPT else 1), status.error
-    assert client.result(job) == [status.iteration] * 2
-
-
 def test_a_job_that_starts_from_another_has_its_files(client, tmp_path):
     (tmp_path / "until").touch()
     params = {"until": str(tmp_path / "until")}
@@ -157,20 +103,6 @@ def test_a_job_that_starts_from_another_has_its_files(client, tmp_path):
     client.delete(first.id)
     assert client.result(second.id) == [second.iteration] * 2
     assert len(client.save_files(second.id, tmp_path / "got")) == 2 * second.iteration
-
-
-def test_stores_through_a_map_are_copied_though_they_change_no_time(tmp_path, monkeypatch):
-    def checksums():
-        source = Source(str(path), StoredFile("m", 0, 0, 0, "", []), version_of(os.stat(path)))
-        return [segment.checksum for segment in copier.copy([source]).files[0][1]]
-
-    monkeypatch.setattr(file_copies, "CLOCK_TICK_NS", -(10**10))
-    copier, path = FileCopier(tmp_path), tmp_path / "m"
-    address = file_habits.map_as_c_does(path, 100)
-    ctypes.memset(address, 1, 1)
-    before = checksums()
-    ctypes.memset(address, 2, 1)
-    assert checksums() != before
 
 
 def test_a_checkpoint_is_not_restored_without_its_files(cluster, client, tmp_path):

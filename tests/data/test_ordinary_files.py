@@ -4,46 +4,40 @@ import contextlib
 from pathlib import Path
 
 from tests.data import ordinary_files
-from tests.data.test_drawn_files import KILL, SUSPEND, disturb
-from tests.data.test_drawn_operations import cluster as cluster
+from tests.data.rig import KILL, SUSPEND, complete, preamble
 from tests.data.test_drawn_operations import play_plainly
 
 ELSEWHERE = ["Elsewhere", *ordinary_files.kinds(ordinary_files.Elsewhere)]
 
 
-def write_job(folder, chosen):
+def write_job(folder, mode, chosen):
     (folder / "code" / "inbox").mkdir(parents=True)
     (outside := folder / "outside").mkdir()
     for rank in range(ordinary_files.BLOCKS):
         (folder / "code" / "inbox" / str(rank)).write_text("task")
     settings = f"CHOSEN, OUTSIDE = {chosen}, '{outside}'\nBUNDLE = ['inbox']"
     source = Path(ordinary_files.__file__).read_text().replace("# They are set here.", settings)
-    (folder / "code" / "drawn.py").write_text(source)
+    (folder / "code" / "drawn.py").write_text(preamble(mode) + source)
     return folder / "code"
 
 
-def differences(cluster, folder, chosen, events):
-    (write_job(folder / "job", chosen) / "not-shipped").touch()
-    with cluster.client() as client, contextlib.chdir(folder / "job" / "code"):
+def differences(client, mode, folder, chosen, events):
+    (write_job(folder / "job", mode, chosen) / "not-shipped").touch()
+    with contextlib.chdir(folder / "job" / "code"):
         job = client.submit("drawn.py:Ordinary", {"until": str(folder / "until")}, workers=2, policy="fixed").id
-        try:
-            disturb(client, job, events)
-        finally:
-            (folder / "until").touch()
-        status = client.wait(job, 100)
-        assert (status.state, status.rollbacks) == ("completed", events.count(KILL)), status.error
+        status = complete(client, job, folder / "until", events, mode)
         seen, fetched = client.result(job), client.files(job)
-    expected = play_plainly(plain := write_job(folder / "plain", chosen), status.iteration)
+    expected = play_plainly(plain := write_job(folder / "plain", mode, chosen), status.iteration)
     pairs = ((name, pair) for name in expected for pair in zip(seen[name], expected[name], strict=True))
     found = {name: pair for name, pair in reversed(list(pairs)) if pair[0] != pair[1]}
     extra = (name for name in fetched if "-drawn-" not in name and not (plain / name.replace("_parent", "..")).exists())
     return found | dict.fromkeys(extra, "was fetched")
 
 
-def test_habits_in_the_working_directory_and_the_temporary_folder(cluster, tmp_path):
+def test_habits_in_the_working_directory_and_the_temporary_folder(in_mode, mode, tmp_path):
     chosen = [name for name in ordinary_files.kinds() if name not in ELSEWHERE]
-    assert differences(cluster, tmp_path, chosen, [4, 1, SUSPEND, 3, KILL]) == {}
+    assert differences(in_mode, mode, tmp_path, chosen, [4, 1, SUSPEND, 3, KILL]) == {}
 
 
-def test_habits_elsewhere(cluster, tmp_path):
-    assert differences(cluster, tmp_path, ELSEWHERE, [4, 1, 3]) == {}
+def test_habits_elsewhere(in_mode, mode, tmp_path):
+    assert differences(in_mode, mode, tmp_path, ELSEWHERE, [4, 1, SUSPEND, 3, KILL]) == {}

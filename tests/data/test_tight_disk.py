@@ -1,11 +1,7 @@
 """A worker's own disk is full, or has no room for a copy of the job's files."""
 
-import logging
-from contextlib import suppress
-
 import numpy as np
 
-from ebbtide.job.ranks import dropped_records, writers
 from tests.conftest import eventually, found_under
 from tests.data.common_files import (
     BLOCKS,
@@ -17,8 +13,7 @@ from tests.data.common_files import (
     RewritesFields,
     TemporaryTable,
 )
-from tests.data.test_drawn_files import disturb
-from tests.data.test_files_in_checkpoints import save_again
+from tests.data.rig import disturb, save_again
 from tests.small_disk import SmallDisk, may_mount
 
 
@@ -131,21 +126,3 @@ def test_a_job_waits_for_room_for_its_temporary_files_at_a_restore(start_cluster
         (tmp_path / "until").touch()
         status = client.wait(job, 100)
         assert status.state == "completed", status.error
-
-
-@may_mount
-def test_a_record_counts_as_dropped_only_if_no_buffer_has_kept_it(tmp_path):
-    dropped_records.watch(str((disk := SmallDisk(tmp_path / "disk", 1)).folder))
-    for count, size, closes in ((3, 100, False), (300, 100, False), (1, 30_000, False), (3, 100, True)):
-        writers.failures.clear()
-        handler = logging.FileHandler(log := disk.folder / "log", "w")
-        disk.fill()
-        for _ in range(count):
-            handler.emit(logging.makeLogRecord({"msg": "x" * (size - 1)}))
-        if closes:
-            with suppress(OSError):
-                handler.close()
-        disk.clear()
-        handler.flush()
-        dropped_records.settle()
-        assert bool(writers.failures) == (log.stat().st_size < count * size) == (closes or count * size > 300)

@@ -7,14 +7,12 @@ import csv
 import ctypes
 import glob
 import os
-import sqlite3
 import subprocess
 from pathlib import Path
 
 import h5py
 
 import ebbtide
-from ebbtide.runtime.worker.workdir import CODE_FOLDER
 from tests.data.file_habits import MOST_STEPS, Habit
 
 LARGE = 9 << 20
@@ -25,8 +23,10 @@ class Four(Habit):
     steps = 0
 
     def __init__(self, until):
+        from mpi4py import MPI
+
         self.until = until
-        if CODE_FOLDER in os.getcwd():  # submitting runs the constructor too, in the tests' own folder
+        if MPI.COMM_WORLD.size > 1:  # submitting runs the constructor too, in the tests' own folder
             self.build()
 
     def write(self, block, index, iteration):
@@ -160,49 +160,6 @@ class OwnPartOfOneFile(Four):
         return sum(os.pread(self.file.fileno(), MOST_STEPS, index * MOST_STEPS))
 
 
-class OneHdf5ForAll(Four):
-    def build(self):
-        self.file = h5py.File("marks.h5", "a")
-        self.marks = self.file.require_dataset("marks", (self.blocks, MOST_STEPS), "u1")
-
-    def write(self, block, index, iteration):
-        self.marks[index, iteration] = 1
-        self.steps += 1
-
-    def count(self, block, index):
-        return self.steps
-
-
-class ReadsTheHdf5OfAll(OneHdf5ForAll):
-    def count(self, block, index):
-        return int(self.marks[index].sum())
-
-
-class GrowsInTheHdf5OfAll(OneHdf5ForAll):
-    def cache(self, block):
-        return self.file.require_dataset(str(block.index), (0,), "u1", maxshape=(None,))
-
-    def write(self, block, index, iteration):
-        block.cache.resize((block.cache.shape[0] + 1,))
-
-    def count(self, block, index):
-        return len(block.cache)
-
-
-class GrowsADatasetThatAllBuild(Four):
-    """Every worker's file has every dataset, so only their lengths differ."""
-
-    def build(self):
-        file = h5py.File("rows.h5", "a")
-        self.rows = [file.require_dataset(str(one), (0,), "u1", maxshape=(None,)) for one in range(self.blocks)]
-
-    def write(self, block, index, iteration):
-        self.rows[index].resize((self.rows[index].shape[0] + 1,))
-
-    def count(self, block, index):
-        return len(self.rows[index])
-
-
 class ScriptEmptiesLogElsewhere(Four):
     def cache(self, block):
         Path("begin.sh").write_text(f": > {self.until}.$1")
@@ -232,20 +189,6 @@ class SearchesTheHdf5OfAll(AddsToTheHdf5OfAll):
             return sum(f"{index}/{step}" in file for step in range(self.steps))
 
 
-class TablesFromTheBuild(Four):
-    def build(self):
-        self.file = h5py.File("table.h5", "a")
-        self.file.require_dataset("one", (1,), "u1")[0] = 1
-        self.database = sqlite3.connect("table.db")
-        self.database.executescript("create table if not exists one(i); delete from one; insert into one values(1)")
-
-    def write(self, block, index, iteration):
-        self.steps += int(self.file["one"][0]) * self.database.execute("select i from one").fetchone()[0]
-
-    def count(self, block, index):
-        return self.steps
-
-
 class CDescriptor(Four):
     flags = os.O_WRONLY
 
@@ -273,3 +216,16 @@ class CDescriptorFromSetup(CDescriptor):
     def setup(self, block):
         super().cache(block)
         return {}
+
+
+class BuildsItsLibrary(Four):
+    def build(self):
+        Path("one.c").write_text("int one(void) { return 1; }")
+        shell("gcc -shared -o one.so one.c")
+        self.library = ctypes.CDLL("./one.so")
+
+    def write(self, block, index, iteration):
+        self.steps += self.library.one()
+
+    def count(self, block, index):
+        return self.steps

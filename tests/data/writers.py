@@ -13,7 +13,6 @@ import h5py
 import numpy as np
 
 import ebbtide
-from ebbtide.runtime.worker.workdir import CODE_FOLDER
 
 LARGE_BYTES = 20 << 20
 
@@ -80,8 +79,10 @@ class Bookkeeper(ebbtide.Job):
     blocks = 4
 
     def __init__(self, until):
+        from mpi4py import MPI
+
         self.until = until
-        if CODE_FOLDER in os.getcwd():  # submitting runs the constructor too, in the tests' own folder
+        if MPI.COMM_WORLD.size > 1:  # submitting runs the constructor too, in the tests' own folder
             Path("settings.txt").write_text("the same on every worker")
 
     def setup(self, block):
@@ -125,7 +126,7 @@ class Rewriter(ebbtide.Job):
 
 
 class Collector(ebbtide.Job):
-    """Reads back at the end what is too large to have come along."""
+    """Looks for its large files at the end."""
 
     blocks = 2
 

@@ -1,0 +1,221 @@
+"""However jobs use files, their answers and files are those of `mpiexec`, through moves, a kill and suspensions."""
+
+import json
+import os
+import re
+import subprocess
+import sys
+from collections import defaultdict
+from pathlib import Path
+
+import pytest
+
+from tests.conftest import found_under
+from tests.data import at_exit, common_files, one_changes, shared_maps, travelling
+from tests.data.rig import KILL, SUSPEND, cluster_for, complete, contents, preamble
+from tests.data.together import kind_of
+
+EVENTS = 4, 1, SUSPEND, 3, KILL, 2
+MODULES = "together common_files file_habits one_changes shared_maps travelling"
+WAL, ALONE = "pragma journal_mode=wal", "pragma locking_mode=exclusive"
+COMMON_LOGS = ("appended", "log", "log.txt", "rows.csv")
+FORTRAN = "subroutine go(f, k)\nreal(8), external :: f\nwrite(20 + k, *) f()\nend"
+
+# These need no shared file system.
+APART = {
+    "databases": [
+        "DrawnDatabase",
+        *(f"ReadsDrawnDatabase:{how}" for how in ("", "wal", "elsewhere")),
+        *(f"LocksItsDatabase:{how}" for how in (WAL, ALONE, f"{ALONE}; {WAL}")),
+    ],
+    "names and links": [
+        "ProgramWritesInConstructor",
+        "ClosesTheFolderOfAll:0",
+        "ClosesTheFolderOfAll:5",
+        "DrawnSettings",
+        "DrawnInConstructor",
+        "MapUnderItsOtherName",
+        "LinksASymbolicLink",
+        "LinksASymbolicLink:TMPDIR",
+        "RenamesToAUsedName",
+        "HasANamedPipe",
+        "WritesWithinItsFile",
+        "CallsFortran:LIBRARY",
+        "MapsOfAProgram",
+    ],
+    "files of one name": [
+        "OneLog",
+        "OneLogAndAProgram",
+        "OneLogAndProgramsInSteps",
+        "OneLogAndALibrary",
+        "AppendsAlike",
+        "OneAppends",
+        "MakesItsMeshOnce",
+        "ShortensAList:a",
+        "ShortensAList",
+        "WritesEarly",
+        "TakesTheLead",
+    ],
+    "files elsewhere": [
+        *(f"ConsumesElsewhere:{how}" for how in ("", "a program looks")),
+        *(f"RemakesElsewhere:{how}" for how in ("a program", "h5py", "another block")),
+        *("RotatesElsewhere", "RotatesALogElsewhere", "CountsElsewhere", "KeepsHdf5OpenElsewhere"),
+    ],
+    "libraries": [
+        "Logger",
+        "CStream",
+        "Printer",
+        "RenamedFolders",
+        "Linked",
+        "EmptiedByEachBuild",
+        "ClearsAProgramsOutput",
+        "Hdf5",
+        "CompressedInANewFolder",
+        "Database",
+        "OpenTransaction",
+        "FromTheTemporaryFolder",
+    ],
+    "programs and compiled code": [
+        "InputOfOneName",
+        "ProgramsInputOfOneName",
+        "WrittenUnseen",
+        "OneWritesWhatAllOpen",
+        "OneLogForAll",
+        "ScriptEmptiesLogElsewhere",
+        "CDescriptor",
+        "CDescriptorToReadToo",
+        "CDescriptorFromSetup",
+        "BuildsItsLibrary",
+        "TwoDrawnMaps:",
+    ],
+    "large files": ["LargeOutput"],
+}
+# In these, a rank needs another's file.
+JOINED = {
+    "files of one name": [
+        *(f"OneMap:{how}" for how in ("emptied", "filled", "one writer")),
+        *("OneWritesTheDatabase", "CopiesTheBest:copy2", "CopiesTheBest:move", "OneRemoves", "PutsBack"),
+        *("MergesParts", "MakesAStampedTable", "HeadsAnEmptyLog"),
+    ],
+    "logs and HDF5": ["ReadsTheLogOfAll", "ProgramReadsTheLogOfAll", "OwnPartOfOneFile", "SearchesTheHdf5OfAll"],
+    "one map": [
+        *(f"Columns:cache, {how}" for how in ("dropped", "filled", "one column", "first fills")),
+        *(f"Columns:{how}" for how in ("cache", "setup", "setup, filled", "setup, first fills", "step")),
+        *(f"{name}:filled, all cleared" for name in ("ClearsItsCell", "ReadsItsCells", "ClearsInItsBuild")),
+        *("ClearsItsCell:filled", "Columns:setup, large, filled", "OneMapForAll"),
+    ],
+}
+
+
+def described(folder):
+    """The files in the folder, without what is drawn in their names. The parts of a common log count as one file."""
+    found = defaultdict(list)
+    for path in found_under(folder, "*"):
+        if path.is_file() and not path.is_symlink() and not path.name.endswith(("-wal", "-shm", "-journal")):
+            name = re.sub("[0-9a-f]{16,}", "DRAWN", str(path.relative_to(folder)))
+            if os.path.basename(whole := re.sub(r"\.rank-\d+", "", name)) in COMMON_LOGS:
+                found[whole] += path.read_text().splitlines()
+            else:
+                found[name].append("timed" if path.name.startswith(("began-", "table")) else contents(path))
+    return {name: sorted(versions) for name, versions in found.items()}
+
+
+def check_against_mpiexec(client, folder, cases, turns, mode, start=""):
+    def params(name):
+        (folder / name / "work").mkdir(parents=True)
+        return {"until": f"{folder}/until", "outside": f"{folder}/{name}/outside", "cases": cases, "turns": turns}
+
+    if "CallsFortran:LIBRARY" in cases:
+        (folder / "go.f95").write_text(FORTRAN)
+        subprocess.run(["gfortran", "-shared", "-fPIC", "go.f95", "-o", "go.so"], cwd=folder, check=True)
+        cases = [case.replace("LIBRARY", f"{folder}/go.so") for case in cases]
+    (project := folder / "project").mkdir()
+    for name in MODULES.split():
+        text = Path(__file__).with_stem(name).read_text()
+        (project / f"{name}.py").write_text(text.replace("from tests.data import", "import").replace("tests.data.", ""))
+    (project / "job.py").write_text(f"{start}\nimport together\nclass Job(together.Together): pass")
+
+    blocks = kind_of(cases[0]).blocks
+    job = client.submit(f"{project}/job.py:Job", params("found"), workers=2, policy="fixed")
+    status = complete(client, job.id, folder / "until", [min(event, blocks) for event in EVENTS], mode)
+    client.save_files(job.id, folder / "found/work")
+
+    command = [
+        Path(sys.executable).with_name("mpiexec"),
+        "-n",
+        str(blocks),
+        sys.executable,
+        project / "together.py",
+    ]
+    command += [str(status.iteration), json.dumps(params("plain") | {"turns": ["build", *turns]})]
+    assert client.result(job.id) == subprocess.check_output(command, cwd=folder / "plain/work", text=True).strip()
+    found, plain = described(folder / "found"), described(folder / "plain")
+    unlike = sorted(name for name in found.keys() | plain.keys() if found.get(name) != plain.get(name))
+    assert not unlike, [(name, str(found.get(name))[:200], str(plain.get(name))[:200]) for name in unlike]
+
+
+@pytest.mark.parametrize("group", APART)
+def test_jobs_that_need_no_shared_file_system(in_mode, mode, tmp_path, group):
+    check_against_mpiexec(in_mode, tmp_path, APART[group], ["build"] * (mode == "shared"), mode, preamble(mode))
+
+
+@pytest.mark.parametrize("mode", ["shared"], indirect=True)
+@pytest.mark.parametrize("group", JOINED)
+def test_jobs_whose_ranks_need_each_others_files(in_mode, mode, tmp_path, group):
+    check_against_mpiexec(in_mode, tmp_path, JOINED[group], ["build", "step"], mode)
+
+
+def submit(client, folder, kind, **params):
+    return client.submit(kind, {"until": str(folder / "until"), **params}, workers=2, policy="fixed").id
+
+
+NEEDED = [
+    (shared_maps.Columns, {"how": "cache"}, "map.npy"),
+    (common_files.OneHdf5File, {}, "out.h5"),
+    (common_files.OwnDatasets, {}, "out.h5"),
+    (common_files.OneWritesTheDatabase, {}, "rows.db"),
+    (one_changes.MakesAStampedTable, {}, "table"),
+    (one_changes.HeadsAnEmptyLog, {}, "log"),
+    (one_changes.LocksToLead, {"how": "flock"}, "lock"),
+    (one_changes.LocksToLead, {"how": "lockf"}, "lock"),
+]
+
+
+@pytest.mark.parametrize("mode", ["private"], indirect=True)
+def test_with_no_shared_file_system_such_a_job_stops_and_names_the_file(in_mode, tmp_path):
+    for kind, params, name in NEEDED:
+        status = in_mode.wait(submit(in_mode, tmp_path, kind, **params), 100)
+        assert status.state == "failed" and re.search(f"needs '{name}.*no shared file system", status.error), kind
+
+
+@pytest.mark.parametrize("mode", ["private"], indirect=True)
+@pytest.mark.parametrize("kind", [common_files.OnceInSteps, travelling.OneStreamForAll, travelling.OneStreamFromSetup])
+def test_no_line_is_lost_of_a_file_that_every_block_has_opened_anew(in_mode, tmp_path, kind):
+    status = complete(in_mode, submit(in_mode, tmp_path, kind), tmp_path / "until", (3, SUSPEND, 1))
+    lines = [line for path in in_mode.save_files(status.id, tmp_path / "got") for line in path.read_text().split()]
+    assert len(lines) == len(set(lines)) == kind.blocks * status.iteration
+
+
+@pytest.mark.parametrize("mode", ["private"], indirect=True)
+def test_blocks_may_use_one_name_for_scratch(in_mode, tmp_path):
+    job = submit(in_mode, tmp_path, travelling.ScratchOfOneName)
+    status = complete(in_mode, job, tmp_path / "until", (SUSPEND, 1, 3))
+    assert in_mode.result(job) == [status.iteration] * 4
+
+
+@pytest.mark.parametrize("mode", ["private"], indirect=True)
+def test_each_handler_and_finalizer_writes_once_though_its_block_has_moved(in_mode, tmp_path):
+    status = complete(in_mode, submit(in_mode, tmp_path, at_exit.WritesAtExit), tmp_path / "until", (3, 1))
+    steps = f"{status.iteration}\n"
+    texts = {"handlers": f"first\n{steps}", "built": steps, "set-up": steps, "end": "end\n"}
+    expected = {f"{name}-{block}": text for name, text in texts.items() for block in range(common_files.BLOCKS)}
+    assert {path.name: path.read_text() for path in in_mode.save_files(status.id, tmp_path / "got")} == expected
+
+
+def test_another_program_may_read_a_running_jobs_log(tmp_path):
+    def read_logs():
+        assert [path.read_text() for path in found_under(cluster.directory, "appended")]
+
+    with cluster_for("private", tmp_path) as cluster, cluster.client() as client:
+        job = submit(client, tmp_path, common_files.OneLogAndProgramsInSteps)
+        complete(client, job, tmp_path / "until", (*[read_logs] * 5, 3))
