@@ -13,14 +13,14 @@ from ebbtide.client.errors import DamagedDataError
 from ebbtide.cluster import up
 from ebbtide.store.chunks import Span
 from ebbtide.store.directory import DirectoryBlobs, DirectorySpec
-from ebbtide.store.files import INDEX_SUFFIX, StoredFile, with_distinct_names
+from ebbtide.store.legacy.files import INDEX_SUFFIX, Version, with_distinct_names
 from ebbtide.store.redundancy import write_document
 from tests.conftest import eventually, found_under, run_command
 from tests.data import writers
 
 
 def stored(name, task, term=1, modified_ns=0, size=1):
-    return StoredFile(name, task, term, modified_ns, f"{task}-{size}", [Span("key", size, 0, size, b"")])
+    return Version(name, task, term, modified_ns, f"{task}-{size}", [Span("key", size, 0, size, b"")])
 
 
 def test_the_last_written_keeps_a_name_and_no_other_is_overwritten():
@@ -109,13 +109,13 @@ def test_no_line_is_lost_to_a_shrink_a_suspension_down_a_cancellation_or_a_typo(
 
 
 def test_what_a_hook_wrote_keeps_its_name_against_a_later_builds_version():
-    written, built = StoredFile("a", 0, 1, 1, "lines", []), StoredFile("a", 1, 1, 2, "header", [], writing="built")
+    written, built = Version("a", 0, 1, 1, "lines", []), Version("a", 1, 1, 2, "header", [], writing="built")
     assert [(file.name, file.seat) for file in with_distinct_names([written, built])] == [("a", 0), ("a.seat-1", 1)]
 
 
 def test_of_files_that_builds_left_open_the_longest_keeps_the_name():
     rows, header = (
-        StoredFile("a", task, 1, task, str(size), [Span("key", size, 0, size, b"")], by_build=True, writing="in_place")
+        Version("a", task, 1, task, str(size), [Span("key", size, 0, size, b"")], by_build=True, writing="in_place")
         for task, size in enumerate((20, 7))
     )
     assert [(file.name, file.size) for file in with_distinct_names([rows, header])] == [("a", 20), ("a.seat-1", 7)]

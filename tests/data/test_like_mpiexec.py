@@ -38,7 +38,6 @@ APART = {
         "LinksASymbolicLink",
         "LinksASymbolicLink:TMPDIR",
         "RenamesToAUsedName",
-        "HasANamedPipe",
         "WritesWithinItsFile",
         "CallsFortran:LIBRARY",
         "MapsOfAProgram",
@@ -116,7 +115,9 @@ def described(folder):
             if os.path.basename(whole := re.sub(r"\.rank-\d+", "", name)) in COMMON_LOGS:
                 found[whole] += path.read_text().splitlines()
             else:
-                found[name].append("timed" if path.name.startswith(("began-", "table")) else contents(path))
+                found[name].append(
+                    "has a time or a path" if path.name.startswith(("began-", "table", "begin.sh")) else contents(path)
+                )
     return {name: sorted(versions) for name, versions in found.items()}
 
 

@@ -1,14 +1,16 @@
 """The copy of another job's states is whole, takes bounded memory, survives damage, and leaves nothing if it fails."""
 
+import stat
+
 import numpy as np
 import pytest
 
 from ebbtide.store.blobs import StoreFullError
 from ebbtide.store.checkpoint import CheckpointStore, Draft, Piece
 from ebbtide.store.chunks import CHUNK_BYTES, put_chunked
-from ebbtide.store.files import StoredFile
 from ebbtide.store.origin import copy_states, size_of_copy
 from ebbtide.store.redundancy import DamagedError
+from ebbtide.store.trees import Entry, SavedTree, spans_of
 from tests.sim.tasks import MemoryBlobs
 
 SIZES = [5, 2 * CHUNK_BYTES + 3, 300_000, 1]
@@ -77,11 +79,12 @@ def test_a_copy_that_fills_the_store_takes_back_what_it_wrote(blobs, source, mon
 
 def stored_file(blobs, iteration):
     key = CheckpointStore(blobs, "old").new_files_key(iteration, 1)
-    return StoredFile("tally", 0, 1, 0, str(iteration), [put_chunked(blobs, key, [b"%d" % iteration])], blocks=[0])
+    entry = Entry(b"tally", stat.S_IFREG, 1, spans=[put_chunked(blobs, key, [b"%d" % iteration])])
+    return SavedTree(0, 1, iteration, ".").with_entries([entry], blobs, f"{key}-listing")
 
 
 def test_a_damaged_file_that_a_block_would_get_back_is_not_left_out(blobs):
-    ref, _ = CheckpointStore(blobs, "old").commit(Draft(7, 1, [], [], None, b"", False, files=[stored_file(blobs, 7)]))
+    ref, _ = CheckpointStore(blobs, "old").commit(Draft(7, 1, [], [], None, b"", False, trees=[stored_file(blobs, 7)]))
     blobs.delete(blobs.keys("jobs/old/written/"))
     with pytest.raises(DamagedError):
         copy_states(blobs, ref, "new", "1", False)
@@ -89,8 +92,10 @@ def test_a_damaged_file_that_a_block_would_get_back_is_not_left_out(blobs):
 
 def test_the_files_from_before_the_result_outlast_a_sweep(blobs):
     store = CheckpointStore(blobs, "old")
-    _, stopped = store.commit(Draft(7, 1, [], [], None, b"", False, True, files=[stored_file(blobs, 5)]))
-    ref, final = store.commit(Draft(7, 2, [], [], stopped, b"", True, files=[stored_file(blobs, 7)]))
+    _, stopped = store.commit(
+        Draft(7, 1, [Piece("state", 0, memoryview(b"x"))], [], None, b"", False, True, trees=[stored_file(blobs, 5)])
+    )
+    ref, final = store.commit(Draft(7, 2, [], [], stopped, b"", True, trees=[stored_file(blobs, 7)]))
     store.sweep_files(final)
-    (file,) = store.manifest(copy_states(blobs, ref, "new", "1", False)).files
-    assert store.chunks.read(*file.spans) == b"5"
+    trees = store.manifest(copy_states(blobs, ref, "new", "1", False)).trees
+    assert store.chunks.read(*spans_of(store.chunks, trees)) == b"5"

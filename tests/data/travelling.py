@@ -185,7 +185,7 @@ class AddsToTheHdf5OfAll(Four):
 
 class SearchesTheHdf5OfAll(AddsToTheHdf5OfAll):
     def count(self, block, index):
-        with h5py.File("marks.h5", "a") as file:
+        with h5py.File("marks.h5") as file:
             return sum(f"{index}/{step}" in file for step in range(self.steps))
 
 

@@ -8,7 +8,7 @@ import pytest
 from ebbtide.store import markers
 from ebbtide.store.checkpoint import CheckpointStore, Draft, Piece
 from ebbtide.store.chunks import ChunkWriter
-from ebbtide.store.files import StoredFile, streams_of
+from ebbtide.store.trees import SavedTree, streams_of_trees
 from tests.sim.tasks import MemoryBlobs
 
 
@@ -113,12 +113,12 @@ def test_a_replaced_checkpoint_takes_along_the_files_that_no_other_lists():
     def write(iteration):
         with ChunkWriter(blobs, store.new_files_key(iteration, 1)) as writer:
             writer.write(b"contents")
-        return StoredFile(str(iteration), 0, 1, 0, "", [writer.span])
+        return SavedTree(0, 1, iteration, ".", streams=[writer.span.key])
 
     of_the_offer, rewritten, unchanged, newest = map(write, (1, 2, 2, 3))
     listed = {1: [of_the_offer], 2: [of_the_offer, rewritten, unchanged], 3: [unchanged, newest]}
-    offer, replaced, ref = (save(blobs, iteration, files=files) for iteration, files in listed.items())
+    offer, replaced, ref = (save(blobs, iteration, trees=files) for iteration, files in listed.items())
     for _ in range(2):
         markers.announce(blobs, "j", ref, replaced, offer)
     left = {key.rpartition(".")[0] for key in blobs.keys("jobs/j/written/")}
-    assert left == streams_of([of_the_offer, unchanged, newest])
+    assert left == streams_of_trees([of_the_offer, unchanged, newest])

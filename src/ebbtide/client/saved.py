@@ -20,11 +20,12 @@ from ebbtide.client.transport import Transport, job_path
 from ebbtide.job.api import JobError
 from ebbtide.job.tiles import TiledArray
 from ebbtide.protocol.data import SavedCheckpoint
-from ebbtide.store import stamps
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.checkpoint import CheckpointReader
 from ebbtide.store.chunks import ChunkReader, in_background
-from ebbtide.store.files import StoredFile, StoredFiles
+from ebbtide.store.files import StoredFile
+from ebbtide.store.legacy import maps
+from ebbtide.store.legacy.files import StoredFiles
 from ebbtide.store.published import ALL_ITERATIONS, Published, Record, StoredValue
 from ebbtide.store.redundancy import DamagedError
 
@@ -156,11 +157,8 @@ class SavedData:
                     raise ClientError(f"job {self._job} lists a file that would lie outside {folder}: {name!r}")
             try:
                 if parts:
-                    with suppress(stamps.ClashError):
-                        merge = partial(_merged_piece, reader, stored.maps[file.name])
-                        saved.append(
-                            _save(folder / file.name, (partial(merge, *at) for at in stamps.pieces(file.size)))
-                        )
+                    with suppress(maps.ClashError):
+                        saved.append(_save(folder / file.name, maps.merged_reads(reader, stored.maps[file.name])))
                         continue
                 for one in parts or [file]:
                     saved.append(_save(folder / one.name, (partial(reader.read, span) for span in one.chunks())))
@@ -260,14 +258,6 @@ def _save(path: Path, reads: Iterable[Callable[[], Buffer]]) -> Path:
     with userfiles.replacing(path) as draft, open(draft, "wb") as destination:
         destination.writelines(in_background(reads))
     return path
-
-
-def _merged_piece(reader: ChunkReader, versions: list[tuple[StoredFile, StoredFile]], at: int, size: int) -> Buffer:
-    def read(file: StoredFile, its_stamps: StoredFile) -> stamps.Piece:
-        piece = stamps.read_piece(partial(file.read, reader), partial(its_stamps.read, reader), file.has_base, at, size)
-        return piece._replace(origins=frozenset(its_stamps.origins), by_build=its_stamps.by_build)
-
-    return stamps.merged(read(*version) for version in versions).contents.data
 
 
 def _result_to_save(path: Path, published: Published) -> Any:

@@ -1,7 +1,7 @@
 """The part of the HTTP API through which a client reads a job's saved data and uploads its large files.
 
     GET  /v1/jobs/{job}/checkpoint?back=0                       -> SavedCheckpoint   back=1 is the one before
-    GET  /v1/jobs/{job}/files                                   -> StoredFiles       see `ebbtide.store.files`
+    GET  /v1/jobs/{job}/files                                   -> StoredFiles       see `ebbtide.store.legacy.files`
     GET  /v1/jobs/{job}/printed?unsaved=1                       -> SavedPrintouts    see `ebbtide.store.printed`
     GET  /v1/objects/{key}?offset=N&length=N                    -> those bytes of an object that one of them names
     POST /v1/jobs/{job}/hold?iteration=N                        -> null              keeps that checkpoint for `HOLD_S`

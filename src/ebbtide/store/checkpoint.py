@@ -39,8 +39,8 @@ from ebbtide.job.spec import CheckpointRef
 from ebbtide.job.tiles import ReadBytes, bytes_reader
 from ebbtide.store.blobs import COPY_SUFFIX, Blobs, BlobsError, Buffer, MissingBlobError, Objects, StoreFullError
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, Span, covering, in_background, put_chunked, with_parity
-from ebbtide.store.files import StoredFile, streams_of
 from ebbtide.store.image_index import decode_index
+from ebbtide.store.legacy.files import Version
 from ebbtide.store.redundancy import (
     DamagedError,
     from_either_copy,
@@ -127,9 +127,9 @@ class Manifest(Struct, frozen=True):
     gauge: bytes  # the performance model's state, so that after a rollback no work is counted twice
     spares: list[Extent] = []  # the few indexes before `output`, newest first, in case that one is lost
     unused_libraries: tuple[str, ...] = ()  # optional libraries that had no part in this state or any earlier one
-    files: list[StoredFile] = []  # all that the job had written in its workers' working directories
-    files_before_result: list[StoredFile] | None = None  # of a final checkpoint, unless they are the same
-    trees: list[SavedTree] = []  # in place of `files`, if its ranks are processes
+    files: list[Version] = []  # up to 0.5.0, all that the job had written in its workers' directories
+    files_before_result: list[Version] | None = None  # of a final checkpoint, unless they are the same
+    trees: list[SavedTree] = []  # the job's files
     trees_before_result: list[SavedTree] | None = None  # of a final checkpoint
     printed: list[Shelf] = []  # all that its ranks had printed, oldest first
     program_digest: str = ""  # in a program's final checkpoint: of its files and its standard output
@@ -139,7 +139,7 @@ class Manifest(Struct, frozen=True):
         return self.trees if self.trees_before_result is None else self.trees_before_result
 
     @property
-    def files_of_states(self) -> list[StoredFile]:
+    def files_of_states(self) -> list[Version]:
         """The files as they were when the states were saved, which is before the job's `result` runs."""
         return self.files if self.files_before_result is None else self.files_before_result
 
@@ -158,7 +158,7 @@ class Manifest(Struct, frozen=True):
         """The keys of the shared streams that it needs. The next checkpoint needs no earlier ones but these."""
         of_images = {key for extent in self.extents for key, _ in extent.streams}
         of_trees = streams_of_trees([*self.trees, *self.trees_of_states])
-        return of_images | of_trees | streams_of([*self.files, *self.files_of_states])
+        return of_images | of_trees | {span.key for file in self.files + self.files_of_states for span in file.spans}
 
     @property
     def size_bytes(self) -> int:
@@ -205,7 +205,6 @@ class Draft(Struct, frozen=True):
     final: bool
     stopped: bool = False  # every block has voted to stop, and only the result is still to be computed
     unused_libraries: tuple[str, ...] = ()  # by the workers of this attempt
-    files: list[StoredFile] = []
     trees: list[SavedTree] = []
     program_digest: str = ""
 
@@ -335,8 +334,7 @@ class CheckpointStore(CheckpointReader):
                 spares = [output, *spares][:SPARE_LINKS] if output else []
                 # What the job's `result` wrote counts as the output of one more iteration.
                 output = self._put_index(blobs, draft.iteration + draft.final, draft.term, "output", index)
-            before = draft.base.files if draft.final and draft.base and draft.base.files != draft.files else None
-            contents = extents, output, draft.gauge, spares, unused, draft.files, before
+            contents = extents, output, draft.gauge, spares, unused
             manifest = Manifest(FORMAT, draft.iteration, draft.term, *contents)
             earlier = draft.base.trees if draft.final and draft.base and draft.base.states else None
             shelves = self._shelve(blobs, draft, [extent for extent in stored if extent.kind == "printed"])

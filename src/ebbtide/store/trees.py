@@ -38,6 +38,8 @@ class Entry(Struct, frozen=True, array_like=True):
     checksums: bytes = b""  # eight bytes for each piece
     spans: list[Span] = []  # the contents, in order
     written_in: int = 0  # in a rank's own tree, the last iteration in which the rank changed this name
+    is_appended: bool = False  # there too: the rank has added to its end, so another rank's equal version is no copy
+    set_up: bytes | None = None  # there too: the checksums with which the rank set it up; see `directory/sharing.py`
 
     def part(self, start: int, length: int) -> Iterator[Span]:
         """The spans that hold this range of the contents."""
@@ -104,9 +106,22 @@ def versions_by_path(listings: Mapping[int, list[Entry]]) -> dict[bytes, list[tu
     for rank, entries in listings.items():
         for entry in entries:
             versions[entry.path].append((rank, entry))
-    for found in versions.values():
-        found.sort(key=lambda one: (not one[1].mode, one[0] != SHARED, -one[1].written_in, one[0]))
-    return dict(sorted(versions.items()))
+    return {path: _distinct(sorted(found, key=_claim)) for path, found in sorted(versions.items())}
+
+
+def _claim(version: tuple[int, Entry]) -> tuple[int, ...]:
+    rank, entry = version
+    return not entry.mode, rank != SHARED, -entry.written_in, entry.checksums == entry.set_up, not entry.size, rank
+
+
+def _distinct(versions: list[tuple[int, Entry]]) -> list[tuple[int, Entry]]:
+    """Leaves out those that would add nothing to a common file: the empty, and copies of another, or of its start."""
+    kept, known = list[tuple[int, Entry]](), set[bytes | None]([b""])
+    for rank, entry in versions:
+        if not (kept and stat.S_ISREG(entry.mode) and entry.checksums in known and not entry.is_appended):
+            kept.append((rank, entry))
+            known.update((entry.checksums, entry.set_up))
+    return kept
 
 
 def files_to_fetch(reader: ChunkReader, trees: Sequence[SavedTree]) -> list[StoredFile]:
@@ -119,7 +134,7 @@ def files_to_fetch(reader: ChunkReader, trees: Sequence[SavedTree]) -> list[Stor
             path = PurePosixPath(name)
             while str(path) in files or (str(path) != name and str(path) in reserved):
                 path = path.with_stem(f"{path.stem}.rank-{rank}")
-            files[str(path)] = StoredFile(str(path), rank, 0, entry.modified_ns, "", entry.spans, mode=entry.mode)
+            files[str(path)] = StoredFile(str(path), rank, 0, entry.modified_ns, "", entry.spans)
     return list(files.values())
 
 

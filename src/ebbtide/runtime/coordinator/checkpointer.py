@@ -265,9 +265,7 @@ class Checkpointer:
         self.unpublished = Unpublished()
         if self.base and self.has_final_states:
             save.extents += (extent for extent in self.base.blocks if extent.kind != "image")
-        # Up to 0.5.0, the files of a worker that had left belonged to no block, and stayed listed for good.
-        files = [file for file in self.base.files if file.is_unfinished or not file.blocks] if self.base else []
-        facts = save.final, save.stopped, save.unused_libraries, files
+        facts = save.final, save.stopped, save.unused_libraries
         draft = Draft(save.iteration, self._attempt, pieces, save.extents, self.base, save.model, *facts)
         return replace(
             draft, trees=save.trees, program_digest=values.digest(sorted(save.digests)) if save.digests else ""

@@ -30,7 +30,7 @@ from ebbtide.runtime.store_io import BackgroundStore
 from ebbtide.store import markers
 from ebbtide.store.blobs import BlobsError
 from ebbtide.store.checkpoint import CheckpointStore, Manifest, Piece
-from ebbtide.store.older_files import with_older_files
+from ebbtide.store.legacy.manifests import with_older_files
 from ebbtide.transport.link import Link
 from ebbtide.transport.sockets import address_of
 from ebbtide.transport.uplink import Uplink

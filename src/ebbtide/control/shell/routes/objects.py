@@ -27,7 +27,7 @@ from ebbtide.protocol.data import (
 from ebbtide.store.blobs import BlobsError, Buffer, DirectorySpec, MissingBlobError, check_key
 from ebbtide.store.checkpoint import CheckpointReader
 from ebbtide.store.chunks import CHUNK_BYTES
-from ebbtide.store.files import StoredFiles, list_files
+from ebbtide.store.legacy.files import StoredFiles, list_files
 from ebbtide.store.marks import check_mark
 from ebbtide.store.printed import find_unsaved
 from ebbtide.store.redundancy import DamagedError
@@ -79,10 +79,10 @@ async def files(call: Call) -> web.Response:
                 manifest = (reader := CheckpointReader(blobs)).manifest(ref)
                 if manifest.trees:
                     return StoredFiles(files_to_fetch(reader.chunks, manifest.trees), losses)
-                return list_files(blobs, job, StoredFiles(manifest.files, losses))
+                return list_files(blobs, job, manifest.files, losses)
             except DamagedError as error:
                 losses.append(f"the list of files as of iteration {ref.iteration}: {error}")
-        return list_files(blobs, job, StoredFiles([], losses))
+        return list_files(blobs, job, [], losses)
 
     body = await call.stored(lambda: msgspec.json.encode(newest()))
     return web.Response(body=body, content_type="application/json")

@@ -1,4 +1,4 @@
-"""The stamps by which the workers' versions of one memory map are merged, for a move, a restore or a fetch.
+"""Makes one file of the versions of a memory map that the workers of 0.5.0 stored.
 
 Each byte has a *stamp*: twice the time on its worker's logical clock at which it was last found changed, plus one if it
 was not zero when the file was first mapped, or when `setup` ended. The higher stamp wins.
@@ -7,19 +7,20 @@ Until a version is copied or merged, its stamps follow from its *base*, which is
 is mostly zeros, so it is stored in their place. Both may lack the zeros at their end.
 """
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from ebbtide.store.chunks import ChunkReader
+from ebbtide.store.legacy.files import Version
+
 BYTE, STAMP = np.dtype("u1"), np.dtype("<u2")
-FIRST_TIME, LAST_TIME = 1, np.iinfo(STAMP).max // 2
 PIECE_BYTES = 4 << 20
 _HEADER_BYTES = 64  # so few, which workers have written alike, do not show that they have filled the map
 _CELL_BYTES = (1, 2, 3, 4, 8, 12, 16, 24, 32)
-
-Read = Callable[[int, int], bytes]  # takes an offset and a length, and returns less at the end
 
 
 class ClashError(Exception):
@@ -34,30 +35,25 @@ class Piece(NamedTuple):
     origins: frozenset[str] = frozenset()  # the names of the first versions from which it descends
     by_build: bool = True  # no hook has opened the file to write, as it would to make and fill it
 
-    @property
-    def time(self) -> int:
-        """Of its latest change, or 0."""
-        return int(self.stamps.max()) // 2
 
-    def changed_to(self, contents: NDArray[Any], time: int) -> "Piece":
-        return Piece(contents, np.where(contents == self.contents, self.stamps, self.stamps & 1 | 2 * time))
+def merged_reads(reader: ChunkReader, versions: list[tuple[Version, Version]]) -> list[Callable[[], memoryview]]:
+    """A call for each piece of the whole file, which may raise `ClashError`. Each version comes with its stamps."""
+    size = versions[0][0].size
 
+    def read_array(file: Version, at: int, dtype: np.dtype[Any] = BYTE) -> NDArray[Any]:
+        length = min(PIECE_BYTES, size - at) * dtype.itemsize
+        return np.frombuffer(file.read(reader, at * dtype.itemsize, length).ljust(length, b"\0"), dtype)
 
-def pieces(size: int) -> Iterator[tuple[int, int]]:
-    """The offset and length of each."""
-    return ((at, min(PIECE_BYTES, size - at)) for at in range(0, size, PIECE_BYTES))
+    def read_piece(file: Version, stored: Version, at: int) -> Piece:
+        contents, stamps = read_array(file, at), read_array(stored, at, BYTE if stored.has_base else STAMP)
+        if stored.has_base:
+            stamps = (stamps != 0).astype(STAMP) + 2 * (contents != stamps).astype(STAMP)
+        return Piece(contents, stamps, frozenset(stored.origins), stored.by_build)
 
+    def read(at: int) -> memoryview:
+        return merged(read_piece(*version, at) for version in versions).contents.data
 
-def read_array(read: Read, at: int, count: int, dtype: np.dtype[Any] = BYTE) -> NDArray[Any]:
-    size = count * dtype.itemsize
-    return np.frombuffer(read(at * dtype.itemsize, size).ljust(size, b"\0"), dtype)
-
-
-def read_piece(contents: Read, stamps: Read, is_base: bool, at: int, size: int) -> Piece:
-    if not is_base:
-        return Piece(read_array(contents, at, size), read_array(stamps, at, size, STAMP))
-    base = read_array(stamps, at, size)
-    return Piece(base, (base != 0).astype(STAMP)).changed_to(read_array(contents, at, size), FIRST_TIME)
+    return [partial(read, at) for at in range(0, size, PIECE_BYTES)]
 
 
 def merged(versions: Iterable[Piece]) -> Piece:
