@@ -83,6 +83,10 @@ class _MakingFolders(Calls):
         return super().open(name, flags)
 
 
+class _Apart(Job):
+    settles_mkdir = False  # since each rank's own tree is compared with that of a process by itself
+
+
 def undisturbed(top, seed, mode):
     ranks = {}
     for rank in range(RANKS):
@@ -131,7 +135,7 @@ def roll_back(job, rng, how, done):
 
 
 def run(top, seed, mode):
-    job, rng, done = Job(top, mode, RANKS, SHIPPED), random.Random(seed), Counter()
+    job, rng, done = _Apart(top, mode, RANKS, SHIPPED), random.Random(seed), Counter()
     expected, step, saved_steps, finish = undisturbed(top, seed, mode), 0, {}, None
     while step < STEPS:
         trees, outcomes = expected[step]

@@ -1,5 +1,6 @@
 """A job's workers, with their real directories and store. The test itself makes the ranks' calls, as a tracer would."""
 
+import fcntl
 import hashlib
 import io
 import itertools
@@ -7,6 +8,7 @@ import os
 import stat
 from pathlib import Path
 
+from ebbtide.directory.first_makers import first_makers_in
 from ebbtide.directory.job_directory import JobDirectory, Site
 from ebbtide.directory.shared_folder import SharedFolder
 from ebbtide.directory.sharing import find_clash
@@ -57,7 +59,8 @@ class Calls:
 
     def change(self, descriptor, start, end, run):
         path = os.readlink(handle := f"/proc/self/fd/{descriptor}")
-        event = Write(path.removesuffix(" (deleted)"), handle, start, end, unlinked=path.endswith(" (deleted)"))
+        append = bool(fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_APPEND)
+        event = Write(path.removesuffix(" (deleted)"), handle, start, end, append, path.endswith(" (deleted)"))
         owner = io.FileIO(descriptor, "w")
         self._call(event, lambda: (run(), owner.close()))
 
@@ -133,6 +136,8 @@ def contents(root):
 class Job:
     """Does the coordinator's part. It starts with two workers, and keeps two checkpoints."""
 
+    settles_mkdir = True  # or else every rank is told that it is the first
+
     def __init__(self, top, mode="shared", ranks=3, shipped=None, has_shared=True, **site):
         self.top, self.size, self._site = top, ranks, {"mode": mode, **site}
         for folder in ("code", "shared", "store"):
@@ -155,6 +160,8 @@ class Job:
         self.workers.append(
             JobDirectory(Site(job="job", attempt=self.attempt, **where, **self._site), self.store.blobs)
         )
+        asked, firsts = self.workers[-1].first_makers, self.first_makers
+        asked.ask = lambda rank, name: asked.answer(name, rank if firsts is None else firsts.setdefault(name, rank))
         return self.workers[-1]
 
     def _add(self, rank, worker, parcel=None):
@@ -167,6 +174,8 @@ class Job:
         self.kept = self.kept[: len(self.kept) - back + 1]
         self.attempt, self.iteration = self.attempt + 1, self.kept[-1].iteration if self.kept else 0
         self.workers, self.owners, self.ranks = [], {}, {}
+        saved = (tree.uses for tree in trees or (self.kept[-1].trees if self.kept else []))
+        self.first_makers = first_makers_in(saved) if self.settles_mkdir else None
         for _ in range(2):
             self._new_worker().begin(trees or (self.kept[-1].trees if self.kept else []), shares_files)
         for rank in range(self.size):

@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 
 from ebbtide.base.cluster_files import JOB_DIRECTORIES
-from ebbtide.job.selection import using
 from tests.conftest import copy_of, eventually, globbed
 from tests.directory import jobs
 
@@ -34,9 +33,8 @@ def pace(tmp_path):
 
 
 def submit(client, name, pace):
-    with using("processes"):
-        entry = f"{copy_of(jobs, pace.parent)}:{name}"
-        return client.submit(entry, {"pace": str(pace)}, workers=2, min_workers=1, policy="fixed").id
+    entry = f"{copy_of(jobs, pace.parent)}:{name}"
+    return client.submit(entry, {"pace": str(pace)}, workers=2, min_workers=1, policy="fixed").id
 
 
 def once(client, job, holds):
@@ -115,8 +113,7 @@ def test_with_no_shared_file_system(client, pace):
     assert (status.state, status.saved) == ("failed", 1)
     assert "rank 0 needs 'part-1', which rank 1 wrote, but the cluster has no shared file system" in status.error
 
-    with using("processes"):
-        heir = client.submit(f"{copy_of(jobs, pace.parent)}:Paced", from_job=status.id).id
+    heir = client.submit(f"{copy_of(jobs, pace.parent)}:Paced", from_job=status.id).id
     assert client.wait(heir, PATIENCE_S).state == "completed"
     assert client.files(heir) == client.files(status.id)
 

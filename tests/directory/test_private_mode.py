@@ -120,7 +120,7 @@ def test_ranks_borrow_a_large_shipped_file_until_they_change_it(job):
 
 def test_a_job_goes_on_in_one_directory_and_keeps_the_parts_of_its_common_log(job):
     for rank, calls in job.ranks.items():
-        calls.mkdir("out")
+        calls.exists("out") or calls.mkdir("out")
         calls.write(f"out/{rank}", b"%d" % rank)
         calls.append("log", b"early %d\n" % rank)
     job.save()
@@ -137,3 +137,73 @@ def test_a_job_goes_on_in_one_directory_and_keeps_the_parts_of_its_common_log(jo
     assert job.clash() is None
     job.ranks[0].read("log")
     assert job.clash() == "rank 0 needs 'log', which rank 1 wrote"
+
+
+def test_only_one_rank_gets_a_folder_that_serves_as_a_lock(job):
+    job.ranks[2].mkdir("lock")
+    for rank in range(2):
+        with pytest.raises(FileExistsError):
+            job.ranks[rank].mkdir("lock")
+        job.save()
+        job.restart()
+    assert job.clash() is None
+    job.ranks[2].rmdir("lock")
+    with pytest.raises(FileExistsError):
+        job.ranks[0].mkdir("lock")
+    assert "'lock', which rank 2 removed" in job.clash()
+
+
+def test_two_ranks_that_are_both_told_that_they_came_first_clash(job):
+    job.ranks[0].mkdir("lock")
+    job.first_makers.clear()
+    job.ranks[1].mkdir("lock")
+    assert job.clash() == "rank 0 needs 'lock', which rank 1 made first"
+
+
+def set_up(job, write):
+    """Every rank writes before its first step. `write` gets a call that stands for a message's arrival."""
+    received = []
+    for calls in job.ranks.values():
+        calls.files.step(-1, lambda: len(received))
+        write(calls, lambda: received.append(1))
+    job.save()
+    job.restart()
+    job.step()
+
+
+def test_a_file_that_all_ranks_set_up_alike_is_one_file_which_one_of_them_may_change(job):
+    set_up(job, lambda calls, hear: (calls.exists("deck"), calls.write("deck", b"a"), hear(), calls.read("deck")))
+    assert [calls.read("deck") for calls in job.ranks.values()] == [b"a"] * 3
+    assert (job.clash(), job.fetch()) == (None, {"deck": b"a"})
+    job.step()
+    job.ranks[2].append("deck", b"b")
+    job.move(2)
+    job.ranks[2].read("deck")
+    job.save()
+    assert (job.clash(), job.fetch()) == (None, {"deck": b"ab"})
+    job.ranks[0].read("deck")
+    assert job.clash() == "rank 0 needs 'deck', which rank 2 wrote"
+    job.restart(shares_files=True)
+    assert (job.ranks[0].read("deck"), job.clash()) == (b"ab", None)
+
+
+NOT_ALIKE = {
+    "other contents": lambda calls, hear: calls.write("input", b"%d" % calls.files.rank),
+    "appended": lambda calls, hear: calls.append("input", b"a"),
+    "read first": lambda calls, hear: (calls.read("input"), calls.write("input", b"a")),
+    "read before a message": lambda calls, hear: (calls.read("input"), hear(), calls.write("input", b"a")),
+    "in two goes": lambda calls, hear: (calls.write("input", b"b"), hear(), calls.write("input", b"a")),
+}
+
+
+@pytest.mark.parametrize("how", NOT_ALIKE)
+def test_a_file_that_ranks_have_set_up_in_any_other_way_is_still_needed(job, how):
+    set_up(job, NOT_ALIKE[how])
+    job.ranks[1].read("input")
+    assert "needs 'input'" in job.clash()
+
+
+def test_removing_a_file_that_all_ranks_have_set_up_is_a_need(job):
+    set_up(job, lambda calls, hear: calls.write("deck", b"a"))
+    job.ranks[1].remove("deck")
+    assert "needs 'deck'" in job.clash()

@@ -27,6 +27,7 @@ from ebbtide.directory.attempts import FENCED, JOURNAL, remove_attempts, taking_
 from ebbtide.directory.building import Fill, Restorer, build_tree, write_file
 from ebbtide.directory.elsewhere import Carried, Elsewhere, Point
 from ebbtide.directory.errors import CannotKeepFiles, Fenced, naming_trouble
+from ebbtide.directory.first_makers import FirstMakers
 from ebbtide.directory.journal import Journal, Past, interval_after, iteration_before, pieces_between
 from ebbtide.directory.merging import Parts, merged, parts_of
 from ebbtide.directory.notices import give_notice, noticed
@@ -97,6 +98,7 @@ class JobDirectory:
         self._shipped, self._start = Shipped(site.code), os.path.normpath(SHIPPED_AT / site.start)
         self._lock = threading.Lock()  # over all that the tracer's threads use
         self._journals_lock = threading.Lock()  # held by blocking calls that must not run at once
+        self.first_makers = FirstMakers()
         self._elsewhere: Elsewhere | None = None
         self._common: Journal | None = None  # that of the shared tree
         self._interval = 0
@@ -169,13 +171,13 @@ class JobDirectory:
             empty = SavedTree(SHARED, attempt, self._interval, self._start)
             parts: list[Callable[[Blobs, Callable[[], str]], SavedTree]] = []
             if self._common and 0 in self._ranks:
-                parts.append(partial(self._store, self._common, empty, {}))
+                parts.append(partial(self._store, self._common, empty))
             for rank, files in self._ranks.items():
                 if files.noter:
+                    files.noter.note_set_up()
                     own = structs.replace(empty, rank=rank, uses=encode_uses([files.noter.uses]))
-                    written = {path: last for path, (_, last) in files.noter.uses.of("wrote").items()}
                     if files.is_private:
-                        parts.append(partial(self._store, files.journal, own, written))
+                        parts.append(partial(self._store, files.journal, own))
                     else:
                         parts.append(partial(_only_listed, own, self._parts[rank].entries))
             if self._elsewhere and (states := self._elsewhere.states()):
@@ -186,7 +188,10 @@ class JobDirectory:
     def uses(self) -> bytes:
         """How the ranks here have used their files so far, for `sharing.find_clash`."""
         with self._lock:
-            return encode_uses(files.noter.uses for files in self._ranks.values() if files.noter)
+            noters = [files.noter for files in self._ranks.values() if files.noter]
+            for noter in noters:
+                noter.note_set_up()
+            return encode_uses(noter.uses for noter in noters)
 
     def stale_files(self) -> list[str]:
         """The files outside the job's directory that have not followed a move or a rollback."""
@@ -323,7 +328,18 @@ class JobDirectory:
         noter = Noter(journal.tree, uses, iteration, only_reads=not is_private) if uses else None
         room = Room(journal.folder.parent)
         with self._lock:
-            files = RankFiles(rank, cwd, is_private, journal, noter, self._elsewhere, self._shipped, room, self._lock)
+            files = RankFiles(
+                rank,
+                cwd,
+                is_private,
+                journal,
+                noter,
+                self._elsewhere,
+                self._shipped,
+                room,
+                self.first_makers,
+                self._lock,
+            )
             self._ranks[rank] = files
         return files
 
@@ -333,12 +349,10 @@ class JobDirectory:
             if journal:
                 journal.turn(self._interval)
 
-    def _store(
-        self, journal: Journal, empty: SavedTree, written: dict[bytes, int], blobs: Blobs, new_key: Callable[[], str]
-    ) -> SavedTree:
+    def _store(self, journal: Journal, empty: SavedTree, blobs: Blobs, new_key: Callable[[], str]) -> SavedTree:
         past = journal.past(empty.interval)
         survey = Survey(past, [] if self._site.watched else self._shipped.differences(past.tree))
-        saved = store_tree(survey, self._shipped, empty, blobs, new_key, written)
+        saved = store_tree(survey, self._shipped, empty, blobs, new_key)
         _check_whole(journal)
         with self._lock:
             if empty.interval == self._interval:

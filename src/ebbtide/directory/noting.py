@@ -3,17 +3,21 @@
 import fcntl
 import os
 import signal
+import stat
 from collections import Counter
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 
-from ebbtide.directory.journal import TOP, names_below
+from ebbtide.directory.journal import TOP, names_below, pieces_between, read_piece
+from ebbtide.directory.saving import checksum_of
 from ebbtide.directory.sharing import Use, Uses
 from ebbtide.rank.listings import IMPORT_FLAG
-from ebbtide.snapshot.file_events import Create, FileEvent, List, Open, Read, Remove, Rename, SetAttributes, Write
+from ebbtide.snapshot.file_events import Create, FileEvent, List, Lock, Open, Read, Remove, Rename, SetAttributes, Write
 from ebbtide.snapshot.setup import is_within
 
 _POLLING_LOOKS = 8
+_LARGEST_SET_UP_BYTES = 256 << 20  # since the rank waits while the file is hashed
 
 
 @dataclass
@@ -25,6 +29,7 @@ class _Recent:
     is_own: bool = False  # it has written the file anew, so no other rank's version can matter any more
     needs_other: bool = False  # before that, it depended on what was there
     is_updating: bool = False  # it did so by a descriptor that reads too, and may still be open
+    has_written: bool = False
 
 
 class Noter:
@@ -38,8 +43,14 @@ class Noter:
         self._recent: dict[str, _Recent] = {}
         self._looks = Counter[str]()  # in this iteration
         self._maybe_open: set[str] = set()  # to be read, which the rank may do in any later iteration
+        self._is_setting_up = False  # its process has taken no step
+        self._inherited = (
+            uses.set_up.keys() - uses.of("altered") if iteration >= 0 else set()
+        )  # a new process may set these up again
 
     def step(self, iteration: int, count_received: Callable[[], int] | None) -> None:
+        self.note_set_up()
+        self._is_setting_up = iteration < 0
         self.iteration, self._count_received = max(iteration, self.iteration), count_received
         self._received = self._received_before_step = count_received() if count_received else 0
         self._recent.clear()
@@ -54,13 +65,36 @@ class Noter:
             spans, name = self.uses.of(use), self._relative(path)
             first, last = spans.get(name, (self.iteration, self.iteration))
             spans[name] = min(first, self.iteration), max(last, self.iteration)
-            if use in ("read", "listed"):
-                self._looks[path] += 1
-                self.uses.is_polling |= self._looks[path] >= _POLLING_LOOKS
+            if use in ("removed", "discarded"):  # the other ranks' copies would outlast that
+                self.uses.set_up.pop(name, None)
+            elif use in ("read", "listed"):
+                self._count_look(path)
+            elif use == "wrote":
+                if path in self._recent:
+                    self._recent[path].has_written = True
+                if name in self.uses.set_up:
+                    self.note("altered", path)
+
+    def note_set_up(self) -> None:
+        """Comes before the recent uses are forgotten, and before the notes are read."""
+        for path, recent in self._recent.items() if self._is_setting_up else ():
+            name, read = self._relative(path), recent.earlier["read"]
+            is_first = not recent.earlier["wrote"] and not (read and read[1] >= self.iteration)
+            is_fresh = is_first or (recent.is_own and name in self._inherited)
+            if recent.has_written and is_fresh and not (recent.needs_other or name in self.uses.of("appended")):
+                recent.has_written = False
+                self._inherited.discard(name)
+                if (checksums := _checksums(path)) is not None:
+                    self.uses.set_up[name] = checksums
+                    self.uses.of("altered").pop(name, None)
+
+    def has_looked_for(self, path: str) -> bool:
+        return self._relative(path) in self.uses.of("read")
 
     def before(self, event: FileEvent) -> None:
         if (received := self._count_received() if self._count_received else self._received + 1) != self._received:
             self._received = received
+            self.note_set_up()
             self._recent.clear()
         match event:
             case Open(path, flags, restored):
@@ -71,7 +105,13 @@ class Noter:
                 self.note("imported" if flags & IMPORT_FLAG else "listed", path)
             case Create(path, folder, link_to):
                 self._create(path, folder, link_to)
-            case Write(path, handle, start, end, _, unlinked) if start < end and not unlinked:
+            case Lock(path):
+                self.note("locked", path)
+            case Write(path, handle, start, end, append, unlinked, mapped) if start < end and not unlinked:
+                if append:
+                    self.note("appended", path)
+                if mapped:  # so its contents may change unseen
+                    self._recent_of(path).needs_other = True
                 if start > os.stat(handle).st_size:  # the hole is probably for other ranks' parts
                     self.note("read", path)
                 self.note("wrote", path)
@@ -122,12 +162,19 @@ class Noter:
         if opened:
             self._maybe_open.add(path)
 
+    def _count_look(self, path: str) -> None:
+        self._looks[path] += 1
+        self.uses.is_polling |= self._looks[path] >= _POLLING_LOOKS
+
     def _create(self, path: str, folder: bool, link_to: str | None) -> None:
         self._enter_parents(path)
         if link_to:  # which also serves as a lock, since it fails if the name is taken
             self.note("read", link_to)
             self.note("read", path)
-        if not os.path.lexists(path) and os.path.isdir(os.path.dirname(path)):
+        if os.path.lexists(path):  # the call fails, and the rank may be waiting for another to remove the name
+            self._look(path)
+            self._count_look(path)
+        elif os.path.isdir(os.path.dirname(path)):
             self.note("made" if folder else "wrote", path)
 
     def _remove(self, path: str) -> None:
@@ -149,6 +196,8 @@ class Noter:
                 is_folder = os.path.isdir(old + below) and not os.path.islink(old + below)
                 self._recent_of(new + below).is_own = self._recent_of(old + below).is_own
                 self.note("made" if is_folder else "wrote", new + below)
+                if self._relative(old + below) in self.uses.of("appended"):
+                    self.note("appended", new + below)
             self._remove(old + below)
             if old + below in self._maybe_open:
                 self._maybe_open.add(new + below)
@@ -173,6 +222,14 @@ class Noter:
 
     def _relative(self, path: str) -> bytes:
         return os.fsencode(path[len(self._tree) + 1 :]) or TOP
+
+
+def _checksums(path: str) -> bytes | None:
+    """As in a tree's listing."""
+    with suppress(OSError):
+        if stat.S_ISREG((status := os.lstat(path)).st_mode) and status.st_size <= _LARGEST_SET_UP_BYTES:
+            return b"".join(checksum_of(read_piece(path, number)) for number in pieces_between(0, status.st_size))
+    return None
 
 
 def is_open(path: str) -> bool:

@@ -10,11 +10,24 @@ from functools import partial
 
 from ebbtide.directory.elsewhere import Elsewhere
 from ebbtide.directory.errors import Fenced, naming_trouble
+from ebbtide.directory.first_makers import FirstMakers
 from ebbtide.directory.journal import Journal, names_below
 from ebbtide.directory.noting import Noter, is_open
 from ebbtide.directory.room import Room, check_result
 from ebbtide.directory.shipped import Shipped
-from ebbtide.snapshot.file_events import END, Create, FileEvent, List, Open, Read, Remove, Rename, SetAttributes, Write
+from ebbtide.snapshot.file_events import (
+    END,
+    Create,
+    FileEvent,
+    List,
+    Lock,
+    Open,
+    Read,
+    Remove,
+    Rename,
+    SetAttributes,
+    Write,
+)
 from ebbtide.snapshot.setup import is_within
 
 After = Callable[[], None]
@@ -32,6 +45,7 @@ class RankFiles:
     elsewhere: Elsewhere
     shipped: Shipped
     room: Room
+    first_makers: FirstMakers
     lock: threading.Lock  # the worker's, since the tracer has threads of its own
 
     @property
@@ -54,20 +68,35 @@ class RankFiles:
     def before(self, event: FileEvent) -> Callable[[int], None] | None:
         path = event.new if isinstance(event, Rename) else event.path
         is_inside = is_within(path, self.job_folder)
-        if isinstance(event, Read | List) and not (is_inside or self.elsewhere.stale):
+        if isinstance(event, Read | List | Lock) and not (is_inside or self.elsewhere.stale):
             return None
+        is_first = self._ask_who_is_first(event) if is_inside else None
         with self.lock, naming_trouble(path):
             if self.noter and is_inside:
                 if self.is_private:
                     self._prepare(event, self.noter)
                 self.noter.before(event)
+                if is_first:
+                    self.noter.note("made first", path)
+                elif is_first is not None:
+                    self.journal.keep_name(path)
+                    with suppress(OSError):  # either way, the rank's own call now fails
+                        os.mkdir(path)
             if not is_inside:
                 self._check_fresh(event)
-            if isinstance(event, Open | Read | List):
+            if isinstance(event, Open | Read | List | Lock):
                 return None
             afters = self._keep(event)
             size = event.end - event.start if isinstance(event, Write) and event.end != END else 0
             return partial(self._after, path, afters) if afters or self.room.is_tight(size) else None
+
+    def _ask_who_is_first(self, event: FileEvent) -> bool | None:
+        """Blocks, so the lock must be free. A rank that has been told that there is no such folder may make it."""
+        if isinstance(event, Create) and event.folder and self.is_private and self.noter:
+            would_succeed = not os.path.lexists(event.path) and os.path.isdir(os.path.dirname(event.path))
+            if would_succeed and not self.noter.has_looked_for(event.path):
+                return self.first_makers.is_first(self.rank, self.journal.relative(event.path))
+        return None
 
     def _after(self, path: str, afters: list[After], result: int) -> None:
         with self.lock, naming_trouble(path):

@@ -19,6 +19,7 @@ from msgspec import Struct, structs
 from ebbtide.base.folders import remove_tree
 from ebbtide.directory.errors import DirectoryError, Fenced
 from ebbtide.directory.journal import Past, Version, changes_between, intervals_in, pieces_between, publish
+from ebbtide.directory.sharing import Uses, decode_uses
 from ebbtide.directory.shipped import Shipped
 from ebbtide.store.blobs import Blobs, Buffer
 from ebbtide.store.chunks import ChunkWriter, Span, covering
@@ -83,18 +84,13 @@ class Survey:
 
 
 def store_tree(
-    survey: Survey,
-    shipped: Shipped,
-    empty: SavedTree,
-    blobs: Blobs,
-    new_key: Callable[[], str],
-    written: dict[bytes, int],
+    survey: Survey, shipped: Shipped, empty: SavedTree, blobs: Blobs, new_key: Callable[[], str]
 ) -> SavedTree:
-    """Fills in `empty`. `written` has `Entry.written_in` for each path."""
+    """Fills in `empty`, which has the rank's notes if the tree is its own."""
     past, entries, saved = survey.past, list(survey.unchanged), survey.base.saved
     if survey.changed or saved is None:
         with undoing_writes(blobs) as undoable:
-            added = []
+            added, uses = [], next(iter(decode_uses(empty.uses)), Uses(empty.rank, empty.start))
             with ChunkWriter(undoable, new_key()) as writer:
                 for path in survey.changed:
                     with past.version(path) as version:
@@ -102,7 +98,7 @@ def store_tree(
                             added.append(survey.add(version, writer))
             for entry, parts in added:
                 spans = [writer.span.part(one.start, len(one)) if isinstance(one, range) else one for one in parts]
-                entries.append(structs.replace(entry, spans=_joined(spans), written_in=written.get(entry.path, 0)))
+                entries.append(_with_history(structs.replace(entry, spans=_joined(spans)), uses))
             entries.sort(key=lambda entry: entry.path)
             saved = empty.with_entries(entries, undoable, new_key())
     write_base(past.journal / str(past.since), Base(entries, [], saved))
@@ -127,6 +123,12 @@ def checksum_of(piece: Buffer) -> bytes:
 
 def checksum_in(entry: Entry, number: int) -> bytes:
     return entry.checksums[number * _SUM_BYTES : (number + 1) * _SUM_BYTES]
+
+
+def _with_history(entry: Entry, uses: Uses) -> Entry:
+    _, last = uses.of("wrote").get(entry.path, (0, 0))
+    is_appended, set_up = entry.path in uses.of("appended"), uses.set_up.get(entry.path)
+    return structs.replace(entry, written_in=last, is_appended=is_appended, set_up=set_up)
 
 
 def _newest_base(journal: Path, at_most: int) -> int:

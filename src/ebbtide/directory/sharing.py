@@ -4,8 +4,10 @@ Each rank notes how it has used each name, and in which iterations. Two ranks *c
 that the other's change, in the same iteration or an earlier one, would have affected in a common directory.
 `find_clash` decides that from all ranks' notes, with no I/O.
 
-Three things are no clash: writing a name that others write too, as with a common log; making a folder that others make
-too; and reading back a file that the rank has just written anew, with no message received in between.
+Four things are no clash: writing a name that others write too, as with a common log; making a folder that others make
+too; reading back a file that the rank has just written anew, with no message received in between; and using a file
+that the others have only *set up*, with the same contents as this rank. A rank sets a file up if it writes it before
+its first step, in one go, and with no need of what was there.
 """
 
 import os
@@ -21,7 +23,11 @@ from ebbtide.directory.journal import TOP
 
 Use = Literal[
     "wrote",  # made or changed a file or link
+    "appended",  # which counts as "wrote" too
+    "altered",  # and so does this: wrote a file that it had set up
     "made",  # a folder
+    "made first",  # and was given to understand that no other rank had
+    "locked",
     "removed",
     "discarded",  # made a file and removed it again, with no message received in between
     "read",  # depended on a file's contents or attributes, or on there being nothing of that name
@@ -37,9 +43,11 @@ _AFFECTED_BY: dict[Use, tuple[Use, ...]] = {
     "entered": ("wrote", "removed"),
     "wrote": ("made", "removed"),
     "made": ("wrote", "removed"),
+    "made first": ("made first",),
+    "locked": ("locked",),
 }
 _CHANGES: tuple[Use, ...] = ("wrote", "made", "removed")
-_ALL_CHANGES: tuple[Use, ...] = (*_CHANGES, "discarded")
+_ALL_CHANGES: tuple[Use, ...] = (*_CHANGES, "discarded", "made first", "locked")
 _MODULES = (b".py", b".pyc", b".so")
 
 
@@ -50,6 +58,7 @@ class Uses(Struct, array_like=True):
     start: str  # the working directory, from which a clash names its file
     spans: dict[Use, dict[bytes, tuple[int, int]]] = {}  # for each use and path, the first and last iteration
     is_polling: bool = False  # in its present iteration it has looked for one name again and again
+    set_up: dict[bytes, bytes] = {}  # the checksums that each file had when the rank had set it up
 
     def of(self, use: Use) -> dict[bytes, tuple[int, int]]:
         return self.spans.setdefault(use, {})
@@ -74,21 +83,31 @@ def find_clash(encoded: Iterable[bytes], in_mid_step: bool = False) -> str | Non
     ranks = sorted((uses for data in encoded for uses in decode_uses(data)), key=lambda uses: uses.rank)
     if in_mid_step and not any(uses.is_polling for uses in ranks):
         return None
-    changers = defaultdict[tuple[Use, bytes], list[tuple[int, int]]](list)  # the two earliest, as (iteration, rank)
+    # The two earliest, as (iteration, rank). Ranks that have only set the file up are listed under its checksums.
+    changers = defaultdict[tuple[Use, bytes], dict[bytes | None, list[tuple[int, int]]]](dict)
     children = defaultdict[bytes, set[bytes]](set)
     for uses in ranks:
         for change in _ALL_CHANGES:
             for path, (first, _) in uses.of(change).items():
-                changers[change, path] = sorted([*changers[change, path], (first, uses.rank)])[:2]
+                firsts: dict[bytes | None, int] = {None: first}
+                if change == "wrote" and path in uses.set_up:
+                    firsts = {uses.set_up[path]: first}
+                    if altered := uses.of("altered").get(path):
+                        firsts[None] = altered[0]
+                for key, since in firsts.items():
+                    found = changers[change, path]
+                    found[key] = sorted([*found.get(key, ()), (since, uses.rank)])[:2]
                 children[os.path.dirname(path) or TOP].add(path)
     for uses in ranks:
         for path, last, changes in _needs(uses, children):
             for change in changes:
-                for first, other in changers.get((change, path), ()):
-                    if other != uses.rank and first <= last:
-                        return f"rank {uses.rank} needs {uses.shown(path)}, which rank {other} {change}"
+                for key, earliest in changers.get((change, path), {}).items():
+                    is_alike = key is not None and key == uses.set_up.get(path)
+                    for first, other in earliest:
+                        if other != uses.rank and first <= last and not is_alike:
+                            return f"rank {uses.rank} needs {uses.shown(path)}, which rank {other} {change}"
         for path, (first, _) in uses.of("assumed").items():
-            if not any(made <= first for made, _ in changers.get(("made", path), ())):
+            if not any(made <= first for made, _ in changers["made", path].get(None, ())):
                 return f"rank {uses.rank} needs to know whether another rank has made {uses.shown(path)}"
         for path in uses.of("detached"):
             return f"rank {uses.rank} changes {uses.shown(path)} while it is open"

@@ -22,6 +22,7 @@ from ebbtide.autoscale.priority import Priority
 from ebbtide.directory.job_directory import Boundary
 from ebbtide.job.output import Emitted
 from ebbtide.protocol.control import Blame
+from ebbtide.protocol.peer import FirstMaker, MakesFolder
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.images import SavedRank
 from ebbtide.store.trees import SavedTree
@@ -217,6 +218,7 @@ Order = (
     | Throttle
     | Halt
     | PassFence
+    | FirstMaker
     | Prioritise
 )
 
@@ -393,6 +395,7 @@ Event = (
     | Packed
     | Dropped
     | Fenced
+    | MakesFolder
     | Printed
     | Published
     | Ended

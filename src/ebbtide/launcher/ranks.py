@@ -19,6 +19,7 @@ from ebbtide.launcher.moving import Arrivals, Departures, Shipment
 from ebbtide.launcher.placements import Placements
 from ebbtide.launcher.resident import Household, Record, Resident
 from ebbtide.launcher.settings import Settings
+from ebbtide.protocol.peer import FirstMaker, MakesFolder
 from ebbtide.snapshot.errors import SnapshotError
 from ebbtide.snapshot.setup import Mode
 from ebbtide.snapshot.template import Template
@@ -43,6 +44,8 @@ class ProcessRanks:
         self._departures, self._arrivals = Departures(self._household), Arrivals(self._household)
         self._hold: Hold | None = None
         self._reserving: asyncio.Task[None] | None = None
+        soon, emit = asyncio.get_running_loop().call_soon_threadsafe, self._background.emit
+        settings.directory.first_makers.ask = lambda rank, name: soon(emit, MakesFolder(name, rank))
 
     def order(self, order: interface.Order) -> None:
         residents, run = self._residents, self._background.run
@@ -101,6 +104,8 @@ class ProcessRanks:
             case interface.PassFence(fence, values):
                 for resident in residents.values():
                     resident.ports.fabric.pass_fence(fence, values)
+            case FirstMaker(name, rank):
+                self._settings.directory.first_makers.answer(name, rank)
             case interface.Prioritise(priority, share):
                 self._core.prioritise(priority, share)
                 self._set_waiting()

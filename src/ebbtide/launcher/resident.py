@@ -24,6 +24,7 @@ from ebbtide.launcher.cores.worker_core import WorkerCore
 from ebbtide.launcher.hooks import Hooks
 from ebbtide.launcher.ports import Ports, SavedPorts
 from ebbtide.launcher.settings import Settings
+from ebbtide.protocol.peer import SETUP
 from ebbtide.rank import messages
 from ebbtide.snapshot.buffer import Buffer
 from ebbtide.snapshot.errors import RankGone, SnapshotError, Unsavable
@@ -177,6 +178,7 @@ class Resident:
             self._emit(interface.Failed(f"{settings.spec.program.command[0]} cannot be started: {error.strerror}"))
             raise asyncio.CancelledError from error
         if self.hooks:
+            self._tell_directory(SETUP)
             self.hooks.load(setup.inside(os.path.join(setup.job_folder, SHIPPED_AT)))
 
     async def restore(self, image: Image, parcel: memoryview | None, stored: Callable[[MappedFile], str]) -> None:

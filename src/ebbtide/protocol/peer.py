@@ -187,6 +187,13 @@ class AskFileUses(_Message, frozen=True):
     number: int
 
 
+class FirstMaker(_Message, frozen=True):
+    """The first rank that has sent `MakesFolder` for this name."""
+
+    name: bytes
+    rank: int
+
+
 class PaceUpload(_Message, frozen=True):
     """How much of the network the worker's part of a large checkpoint may take, from now on."""
 
@@ -256,6 +263,13 @@ class AtFence(_Message, frozen=True):
     block: int
     fence: int
     values: dict[str, str]
+
+
+class MakesFolder(_Message, frozen=True):
+    """A rank in private mode is about to make a folder. The coordinator answers with `FirstMaker`."""
+
+    name: bytes
+    rank: int
 
 
 class FileUses(_Message, frozen=True):
@@ -442,6 +456,7 @@ class Succeed(_Message, frozen=True):
     eligible_s: float = 0.0  # until the job is within its claim again
     placement: int = 0  # the highest number used
     fence: int = 0  # the first that has not been passed
+    first_makers: dict[bytes, int] = {}  # as in `FirstMaker`
     unpublished: Unpublished = field(default_factory=Unpublished)
 
 
@@ -461,6 +476,7 @@ PeerMessage = (
     | AllConcluded
     | KeepOutput
     | AskFileUses
+    | FirstMaker
     | PaceUpload
     | GiveUpSave
     | Probe
@@ -471,6 +487,7 @@ PeerMessage = (
     | AllStill
     | Held
     | AtFence
+    | MakesFolder
     | FileUses
     | Crashed
     | Done

@@ -30,6 +30,7 @@ from ebbtide.rank.hook import Hook, vote
 from ebbtide.rank.inputs import InputsFromWorker, RelayedInputs
 from ebbtide.rank.listings import mark_listings_by_imports
 from ebbtide.rank.messages import Failed, Finished, Reply, StateLocated, Waiting
+from ebbtide.rank.open_files import flush_open_files, watch_open_files
 from ebbtide.rank.variables import Variables, encode_names
 
 if TYPE_CHECKING:
@@ -124,6 +125,7 @@ class Rank:
                 self._block._conclude()
                 values.dump_state(state)  # which refuses what could not be fetched
                 self._state = thawed(state)
+                flush_open_files()
                 return self._hook.end(), ()
             case messages.Adopt():
                 return self._adopt(order, memoryview(payload)), ()
@@ -173,6 +175,7 @@ class Rank:
         self._block._begin(order.iteration)
         stop = self._job.step(self._block, self._state)
         self._block._conclude()
+        flush_open_files()
         finished = self._hook.end(vote(stop))
         return replace(finished, state_bytes=sum(map(len, self._encode_state()))) if order.describe else finished
 
@@ -241,6 +244,7 @@ def main(descriptor: int) -> None:
     np.random.set_bit_generator(np.random.MT19937())  # type: ignore[attr-defined]
     vars(np.random.bit_generator)["randbits"] = draw_entropy  # so that a state's digest leaves out unused seeds
     mark_listings_by_imports()
+    watch_open_files()
     print_by_line()
     faulthandler.enable(2)
     Rank(descriptor).serve()

@@ -81,7 +81,13 @@ class List(Struct, frozen=True):
     flags: int  # of the folder's descriptor
 
 
-FileEvent = Open | Create | Remove | Rename | Write | SetAttributes | Read | List
+class Lock(Struct, frozen=True):
+    """A file or folder is about to be locked against all others. This is told only where `Read` is."""
+
+    path: str
+
+
+FileEvent = Open | Create | Remove | Rename | Write | SetAttributes | Read | List | Lock
 
 
 class FileWatcher(Protocol):

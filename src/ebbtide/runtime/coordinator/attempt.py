@@ -33,6 +33,7 @@ class Attempt:
         self.failed: str | None = None  # the job's own error, which ends the job
         self.loss: str | None = None  # as in `peer.Failed`
         self.stale_files: list[str] = []  # as in `peer.Done`
+        self.first_makers: dict[bytes, int] = {}  # as in `peer.FirstMaker`
         self.directive: Directive | None = None
         self.created_at = self.directive_heard_at = now
         self.predecessor: int | None = None  # the old coordinator, while workers may still send to it

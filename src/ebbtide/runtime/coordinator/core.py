@@ -9,6 +9,7 @@ import math
 
 from msgspec import structs
 
+from ebbtide.directory.first_makers import first_makers_in
 from ebbtide.job.spec import CheckpointRef, JobSpec
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import Directive, TaskOrder
@@ -86,6 +87,9 @@ class Coordinator:
             case peer.Ready():
                 attempt.reconfig.ready(sender, message.handoff_id)
                 return
+            case peer.MakesFolder(name, rank):
+                self._out.append(Send([sender], peer.FirstMaker(name, attempt.first_makers.setdefault(name, rank))))
+                return
             case peer.AtFence():
                 attempt.fences.add(message)
                 self._review_fence()
@@ -129,6 +133,7 @@ class Coordinator:
         attempt = self.attempt
         attempt.checkpointer.fetched(manifest, pieces)
         attempt.meter.restore(manifest.gauge or None)  # states from another job come with no performance model
+        attempt.first_makers = first_makers_in(tree.uses for tree in manifest.trees)
         self._failures.refuse_older_files(manifest)
         if not attempt.failed:
             self._apply_directive(now)

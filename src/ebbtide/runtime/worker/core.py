@@ -145,6 +145,8 @@ class Worker:
             case peer.PassFence(fence, exchanged):
                 self._fenced, self._passed = {}, ranks.PassFence(fence, exchanged)
                 self._order(self._passed)
+            case peer.FirstMaker():
+                self._order(message)
             case peer.Halt(ending):
                 self._ending = ending
             case peer.Probe():
@@ -178,6 +180,8 @@ class Worker:
             case ranks.Fenced(rank, fence, put):
                 self._fenced[rank] = peer.AtFence(rank, fence, dict(put))
                 self._tell_coordinator(self._fenced[rank])
+            case peer.MakesFolder():
+                self._tell_coordinator(event)
             case ranks.Printed():
                 self._has_progressed = True
                 self._out.append(Show(self._unsaved.add_printed(event, self._clock())))

@@ -1,0 +1,41 @@
+"""In private mode, settles which rank's `mkdir` of a name came first, so that it fails for the others, as under MPI.
+
+Programs use that to choose one rank for a task, and the call does not show whether they do. So the worker asks the
+coordinator. Safety does not rest on the answer: two ranks that both take themselves for the first clash.
+"""
+
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future
+
+from ebbtide.directory.errors import DirectoryError
+from ebbtide.directory.sharing import decode_uses
+
+_ASK_EVERY_S, _MOST_ASKS = 2.0, 30
+
+
+class FirstMakers:
+    """A worker's side. `ask` sends a rank and a folder's name to the coordinator, from any thread."""
+
+    def __init__(self) -> None:
+        self.ask: Callable[[int, bytes], object] = lambda rank, name: self.answer(name, rank)
+        self._awaited: dict[bytes, Future[int]] = {}
+
+    def is_first(self, rank: int, name: bytes) -> bool:
+        """Blocks."""
+        answer = self._awaited.setdefault(name, Future())
+        for _ in range(_MOST_ASKS):
+            self.ask(rank, name)
+            try:
+                return answer.result(_ASK_EVERY_S) == rank
+            except TimeoutError:
+                continue
+        raise DirectoryError("the coordinator has not said whether another rank has made a folder")
+
+    def answer(self, name: bytes, first: int) -> None:
+        if awaited := self._awaited.pop(name, None):
+            awaited.set_result(first)
+
+
+def first_makers_in(encoded: Iterable[bytes]) -> dict[bytes, int]:
+    """The coordinator's table, from the ranks' notes in a checkpoint."""
+    return {name: uses.rank for data in encoded for uses in decode_uses(data) for name in uses.of("made first")}

@@ -1,0 +1,70 @@
+"""Takes the place of Python's `open`, for two things that the tracer cannot see.
+
+What lies in a buffer is in a rank's image, but not in the files that are fetched or that another job starts from. So
+buffers are flushed after every hook. A flush only at checkpoints would make the files depend on when those come.
+
+Python asks for the position of each file that it opens, so that call does not show that a job wants to know the length
+of a common log. The job's own questions are therefore put to the file's name too, which the tracer hears.
+"""
+
+import builtins
+import ctypes
+import functools
+import io
+import os
+import sys
+import weakref
+from collections.abc import Callable
+from contextlib import suppress
+from typing import IO, Any
+
+_written = weakref.WeakKeyDictionary[IO[Any], None]()  # unlike a set, it keeps the order
+_libc = ctypes.CDLL(None)
+
+
+class _Open:
+    """It is no function, since a function would become a method where a class keeps `open` as an attribute."""
+
+    __wrapped__: Callable[..., Any]
+
+    def __call__(self, file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
+        stream = self.__wrapped__(file, mode, *args, **options)
+        if ("r" not in mode or "+" in mode) and stream.seekable():  # a pipe's flush could wait for ever
+            _written[stream] = None
+            if "a" in mode:
+                buffer = getattr(stream, "buffer", stream)
+                raw = getattr(buffer, "raw", buffer)
+                raw.tell = functools.partial(_seek_aloud, weakref.ref(raw), 0, os.SEEK_CUR)
+                raw.seek = functools.partial(_seek_aloud, weakref.ref(raw))
+        return stream
+
+    def __reduce__(self) -> str:
+        return "open"
+
+
+def _seek_aloud(raw: Callable[[], Any], offset: int, whence: int = os.SEEK_SET) -> int:
+    os.access(f"/proc/self/fd/{raw().fileno()}", os.F_OK)
+    return io.FileIO.seek(raw(), offset, whence)
+
+
+def watch_open_files() -> None:
+    builtins.open = io.open = functools.update_wrapper(_Open(), io.open)
+
+
+def flush_open_files() -> None:
+    """Compressed streams are left alone, since a flush would change their bytes."""
+    for reference in _written.keyrefs():
+        with suppress(OSError, ValueError):  # it is closed; or the job's next write will meet the same error
+            if stream := reference():
+                stream.flush()
+    _libc.fflush(None)
+    if hasattr(h5py := sys.modules.get("h5py"), "File"):
+        _flush_hdf5(h5py)
+
+
+def _flush_hdf5(h5py: Any) -> None:
+    """A file stays open for as long as any of its members. With MPI's driver, all ranks would have to flush it."""
+    members = h5py.h5f.get_obj_ids(types=h5py.h5f.OBJ_FILE | h5py.h5f.OBJ_GROUP | h5py.h5f.OBJ_DATASET)
+    for file in map(h5py.h5i.get_file_id, {member.fileno: member for member in members}.values()):
+        if file.get_intent() & h5py.h5f.ACC_RDWR and file.get_access_plist().get_driver() == h5py.h5fd.SEC2:
+            h5py.h5f.flush(file)
