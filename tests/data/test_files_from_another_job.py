@@ -1,138 +1,59 @@
-"""A job that extends a completed one finds the files that the other's steps had written, and no others."""
+"""A job that starts from another is a new process among the files that the other's steps had written."""
 
-import shutil
-from pathlib import Path
-
-import numpy as np
 import pytest
 
-import ebbtide
+from tests.conftest import eventually
+from tests.data.rig import disturb, preamble
 
+KEEPER = """
+import ctypes, os, sqlite3, time
+from pathlib import Path
+import h5py, numpy as np, ebbtide
+
+libc = ctypes.CDLL(None)
+libc.fopen.restype = ctypes.c_void_p
 
 class Keeper(ebbtide.Job):
-    blocks = 1
-
-    def __init__(self, steps):
-        self.steps, self.log = steps, open("log.txt", "w")  # noqa: SIM115
-        self.marks = np.memmap("marks.bin", int, "w+", shape=4)
-        self.table = np.memmap("table.bin", int, "w+", shape=1)
-        self.table[0] = steps
-
-    def setup(self, block):
-        return {}
-
+    blocks = 2
+    def __init__(self, steps): self.steps = steps
+    def cache(self, block):
+        Path("deck").write_text(str(self.steps))
+        os.makedirs(own := Path(str(block.index)), exist_ok=True)
+        database = sqlite3.connect(own / "db", isolation_level=None)
+        database.executescript("pragma journal_mode=wal; pragma synchronous=off; create table if not exists rows(i)")
+        marks = np.memmap(own / "map", "u1", "r+" if (own / "map").exists() else "w+", shape=100_000)
+        logs = open(own / "kept", "a"), open(own / "emptied", "w"), open("common", "a")
+        return database, marks, h5py.File(own / "h5", "a"), ctypes.c_void_p(libc.fopen(bytes(own / "c"), b"a")), *logs
+    def setup(self, block): return {}
     def step(self, block, state):
-        self.marks[block.iteration] = 1
-        print(block.iteration, file=self.log, flush=True)
-        with open("rows.txt", "a") as file:
-            print(block.iteration, file=file)
-        return block.iteration + 1 >= self.steps
-
+        time.sleep(0.02)
+        database, marks, table, stream, *logs = block.cache
+        database.execute("insert into rows values(1)")
+        marks[block.iteration] = table[str(block.iteration)] = 1
+        libc.fputs(b"x", stream)
+        for log in logs: log.write("x")
+        return block.iteration + 1 >= int(Path("deck").read_text())
     def result(self, block, state):
-        lines = [Path(name).read_text().split() for name in ("log.txt", "rows.txt")]
-        Path("rows.txt").write_text("total")
-        return [*lines, self.marks.tolist(), self.table.tolist()]
+        database, marks, table, _, kept, *_ = block.cache
+        counts = [*database.execute("select count(*) from rows").fetchone(), int(marks.sum()), len(table)]
+        counts += [os.path.getsize(f"{block.index}/{name}") for name in ("c", "kept", "emptied")]
+        kept.write("of the result")
+        return block.gather(counts)
+"""
 
 
-def test_an_extended_job_has_the_answer_of_one_that_ran_straight_through(client, tmp_path):
-    target = f"{shutil.copy(__file__, tmp_path)}:Keeper"  # a submission runs the constructor beside the file
-    first = client.wait(client.submit(target, {"steps": 2}).id, 100)
-    second = client.wait(client.submit(target, {"steps": 4}, from_job=first.id).id, 100)
-    assert second.state == "completed", second.error
-    assert client.result(second.id) == [list("0123"), list("0123"), [1, 1, 1, 1], [4]]
-
-
-class Tables(ebbtide.Job):
-    blocks = 1
-
-    def __init__(self, steps=1, rows=3, rate=1, gain=1):
-        import h5py
-
-        self.steps, self.gain, self.marks = steps, gain, np.memmap("marks.bin", int, "w+", shape=rows)
-        self.file = h5py.File("run.h5", "w")
-        self.file["rate"] = rate
-
-    def constant(self, block):
-        Path("gain.txt").write_text(str(self.gain))
-
-    def setup(self, block):
-        return {}
-
-    def step(self, block, state):
-        self.marks[block.iteration] = self.file[str(block.iteration)] = 1
-        return block.iteration + 1 >= self.steps
-
-    def result(self, block, state):
-        return [int(self.marks.sum()), len(self.file), Path("gain.txt").read_text()]
-
-
-def test_a_file_that_new_parameters_build_differently_is_a_conflict(client, tmp_path):
-    def extend(variables="changed", **params):
-        return client.wait(client.submit(target, {"steps": 2, **params}, from_job=first, variables=variables).id, 100)
-
-    target = f"{shutil.copy(__file__, tmp_path)}:Tables"
-    first = client.wait(client.submit(target).id, 100).id
-    assert client.result(extend().id) == [2, 3, "1"]
-    assert "had written marks.bin" in str(extend(rows=5).error)
-    assert client.result(extend(rate=5, gain=5).id) == [2, 3, "5"]
-    assert client.result(extend("new", gain=5).id) == [2, 3, "5"]
-
-
-class ReadsRate(Tables):
-    def result(self, block, state):
-        return [*super().result(block, state), int(self.file["rate"][()])]
-
-
-def test_a_file_that_is_merged_holds_the_new_parameter(client, tmp_path):
-    target = f"{shutil.copy(__file__, tmp_path)}:ReadsRate"
-    first = client.wait(client.submit(target).id, 100).id
-    for param, right in ("rate", [2, 3, "1", 5]), ("gain", [2, 3, "5", 1]):
-        second = client.wait(client.submit(target, {"steps": 2, param: 5}, from_job=first).id, 100)
-        assert client.result(second.id) == right
-
-
-class Preallocates(Tables):
-    def __init__(self, steps):
-        import h5py
-
-        self.steps, self.gain, self.file = steps, 1, h5py.File("run.h5", "w")
-        self.rows = self.file.create_dataset("rows", (steps, 2), int)
-        self.columns = np.lib.format.open_memmap("columns.npy", "w+", int, (2, steps))
-
-    def step(self, block, state):
-        self.rows[block.iteration] = self.columns[:, block.iteration] = block.iteration + 1
-        return block.iteration + 1 >= self.steps
-
-    def result(self, block, state):
-        return [self.rows[:].T.tolist(), self.columns.tolist()]
-
-
-class CountsRows(Preallocates):
-    def __init__(self, steps, first):
-        super().__init__(steps)
-        self.rows.attrs["count"] = first
-
-    def step(self, block, state):
-        self.rows.attrs["count"] += 1
-        return super().step(block, state)
-
-    def result(self, block, state):
-        return int(self.rows.attrs["count"])
-
-
-@pytest.mark.parametrize("first", [0, 1])
-def test_an_attribute_that_the_steps_changed_in_a_larger_file_is_taken(client, tmp_path, first):
-    target = f"{shutil.copy(__file__, tmp_path)}:CountsRows"
-    job = client.wait(client.submit(target, {"steps": 2, "first": first}).id, 100).id
-    status = client.wait(client.submit(target, {"steps": 4, "first": first}, from_job=job).id, 100)
-    assert client.result(status.id) == first + 4
-
-
-def test_arrays_that_are_allocated_for_more_steps_get_the_earlier_ones(client, tmp_path):
-    target, job = f"{shutil.copy(__file__, tmp_path)}:Preallocates", None
-    for steps in 1, 2, 4:
-        job = client.wait(client.submit(target, {"steps": steps}, from_job=job).id, 100).id
-    assert client.result(job) == [[[1, 2, 3, 4]] * 2] * 2
+def test_a_job_goes_on_in_the_others_files_unless_it_empties_them(in_mode, mode, tmp_path):
+    (tmp_path / "job.py").write_text(preamble(mode) + KEEPER)
+    job = in_mode.submit(target := f"{tmp_path}/job.py:Keeper", {"steps": 100_000}).id
+    disturb(in_mode, job, (), mode)
+    in_mode.suspend(job)
+    done = eventually(lambda: (status := in_mode.job(job)).state == "suspended" and status.saved, 100)
+    for steps in done + 2, done + 4:
+        status = in_mode.wait(in_mode.submit(target, {"steps": steps}, from_job=job, variables="new").id, 100)
+        assert status.state == "completed", status.error
+        in_mode.delete(job)
+        assert in_mode.result(job := status.id) == [[steps] * 5 + [2]] * 2
+        assert sum(size for name, size in in_mode.files(job).items() if name.startswith("common")) == 2 * steps
 
 
 ONE_FOLDER = """

@@ -219,7 +219,7 @@ class CDescriptorFromSetup(CDescriptor):
 
 
 class BuildsItsLibrary(Four):
-    def build(self):
+    def cache(self, block):
         Path("one.c").write_text("int one(void) { return 1; }")
         shell("gcc -shared -o one.so one.c")
         self.library = ctypes.CDLL("./one.so")

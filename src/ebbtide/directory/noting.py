@@ -43,14 +43,14 @@ class Noter:
         self._recent: dict[str, _Recent] = {}
         self._looks = Counter[str]()  # in this iteration
         self._maybe_open: set[str] = set()  # to be read, which the rank may do in any later iteration
-        self._is_setting_up = False  # its process has taken no step
+        self._is_setting_up = False  # its process is in the iteration in which it began
         self._inherited = (
             uses.set_up.keys() - uses.of("altered") if iteration >= 0 else set()
         )  # a new process may set these up again
 
     def step(self, iteration: int, count_received: Callable[[], int] | None) -> None:
         self.note_set_up()
-        self._is_setting_up = iteration < 0
+        self._is_setting_up = iteration < 0 or (self._is_setting_up and iteration == self.iteration)
         self.iteration, self._count_received = max(iteration, self.iteration), count_received
         self._received = self._received_before_step = count_received() if count_received else 0
         self._recent.clear()

@@ -34,6 +34,7 @@ class Hooks:
         self.finished: messages.Finished | None = None  # the measurements of the last hook
         self.located: messages.StateLocated | None = None
         self.is_state_only = False
+        self.on_started: Callable[[], None] = lambda: None  # comes before the rank gets its next order
         self.is_sleeping = False  # it waits for its turn on the core
         self.has_slept = self.is_exiting = False
         self._payload = b""  # of the last reply that had one: the job's result, or the state
@@ -126,6 +127,7 @@ class Hooks:
                 self._payload = encoded
             case messages.Started(state_only):
                 self.is_state_only = state_only
+                self.on_started()
             case messages.StateLocated():
                 self.located = event
             case messages.Finished() if self._is_adopting:

@@ -179,6 +179,7 @@ class Resident:
             raise asyncio.CancelledError from error
         if self.hooks:
             self._tell_directory(SETUP)
+            self.hooks.on_started = partial(self._tell_directory, SETUP)  # MPI's first messages are not the job's
             self.hooks.load(setup.inside(os.path.join(setup.job_folder, SHIPPED_AT)))
 
     async def restore(self, image: Image, parcel: memoryview | None, stored: Callable[[MappedFile], str]) -> None:
