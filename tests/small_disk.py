@@ -24,7 +24,8 @@ def may_mount(test: Callable[..., object]) -> Callable[..., object]:
         unshare = ["unshare", "--mount", *([] if os.geteuid() == 0 else ["--map-root-user"])]
         if subprocess.run([*unshare, "true"]).returncode:
             pytest.skip("this host allows no mount namespace")
-        command = [*unshare, sys.executable, "-m", "pytest", "-q", f"--basetemp={tmp_path}/inner", request.node.nodeid]
+        command = [*unshare, sys.executable, "-m", "pytest", "-q", "--tb=short", f"--basetemp={tmp_path}/inner"]
+        command.append(request.node.nodeid)
         environment = {**os.environ, _INSIDE: "1"}
         done = subprocess.run(command, cwd=request.config.rootpath, env=environment, capture_output=True, text=True)
         assert done.returncode == 0 and "1 passed" in done.stdout, done.stdout + done.stderr

@@ -8,8 +8,8 @@ import scipy.sparse
 import ebbtide
 from ebbtide.client import ClientError, files
 from ebbtide.job import grid, tiles, values
-from ebbtide.job.check import check
 from ebbtide.job.tiles import Tile, TiledArray, as_slices, bytes_reader
+from ebbtide.local.check_job import check
 from ebbtide.store.published import StoredValue
 from tests.data import jobs
 

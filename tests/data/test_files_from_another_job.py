@@ -1,7 +1,5 @@
 """A job that starts from another is a new process among the files that the other's steps had written."""
 
-import pytest
-
 from tests.conftest import eventually
 from tests.data.rig import disturb, preamble
 
@@ -52,7 +50,8 @@ def test_a_job_goes_on_in_the_others_files_unless_it_empties_them(in_mode, mode,
         status = in_mode.wait(in_mode.submit(target, {"steps": steps}, from_job=job, variables="new").id, 100)
         assert status.state == "completed", status.error
         in_mode.delete(job)
-        assert in_mode.result(job := status.id) == [[steps] * 5 + [2]] * 2
+        job = status.id
+        assert in_mode.result(job) == [[steps] * 5 + [2]] * 2
         assert sum(size for name, size in in_mode.files(job).items() if name.startswith("common")) == 2 * steps
 
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from ebbtide import JobError
-from ebbtide.job.check import check
+from ebbtide.local.check_job import check
 from tests.job.test_shipping import write
 
 JOB = """
