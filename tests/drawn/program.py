@@ -1,13 +1,13 @@
-"""`program.py SEED STEPS [FAMILY...]` is a deterministic MPI program that the seed draws. It knows nothing of Ebbtide.
+"""`program.py SEED STEPS [FAMILY...]` is a deterministic program that the seed draws. It knows nothing of Ebbtide.
 
 Each rank does one drawn act in each step, and prints what the kernel answers, errors included. A seed uses only some
 of the acts and places, since a rare state is reached more often when fewer acts compete to destroy it.
+With the word `mpi` among the families, it is an MPI program.
 """
 
 import ctypes
 import errno
 import fcntl
-import io
 import mmap
 import os
 import random
@@ -16,6 +16,7 @@ import select
 import signal
 import socket
 import stat
+import struct
 import subprocess
 import sys
 import tempfile
@@ -26,6 +27,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 SIGNALS = [signal.SIGUSR2, signal.SIGHUP, signal.SIGRTMIN + 3, signal.SIGRTMIN + 4]
+TIMER_SIGNAL = signal.SIGRTMIN + 5
 NAMES = ["a", "b", "c", "a", "b", "d", "e", "d/a", "d/b", "e/a"]
 SIZES = [0, 1, 100, 4096, 5000, 70_000, 1_100_000]
 PAGE, MOST_HELD = mmap.PAGESIZE, 12
@@ -34,7 +36,8 @@ ACTS = {}
 libc = ctypes.CDLL(None, use_errno=True)
 libc.mmap.restype = libc.mremap.restype = ctypes.c_long
 draw = random.Random()
-places, kept_open, files, streams, maps, threads, children, said = {}, {}, [], [], [], [], [], []
+places, files, folders, streams, maps, timers, threads, children, filters, said = {}, [], [], [], [], [], [], [], [], []
+known_ids, readings = [os.getppid(), os.getpid()], threading.local()
 
 
 def act(family):
@@ -68,6 +71,15 @@ def two_paths():
 
 def data(most=SIZES[-1]):
     return draw.randbytes(min(pick(*SIZES), most))
+
+
+def who(pid):
+    """Ids differ from run to run, but not whose they are."""
+    return known_ids.index(pid) if pid in known_ids else min(pid, 0)
+
+
+def buffer(contents=b"", size=0):
+    return ctypes.create_string_buffer(contents, max(size, len(contents)))
 
 
 def attempt(function):
@@ -165,10 +177,68 @@ def lock():
 
 @act("files")
 def close_file():
-    file = one_of(files, remove=True)
-    if maps and "known" not in allowed:  # a lock that only a mapping holds is refused, or lost after a move
-        fcntl.flock(file, fcntl.LOCK_UN)
-    os.close(file)
+    os.close(one_of(files, remove=True))
+
+
+@act("files")
+def lock_range():
+    file, layout = one_of(files), struct.Struct("hhqqi4x")
+    wanted = layout.pack(pick(fcntl.F_RDLCK, fcntl.F_WRLCK, fcntl.F_UNLCK), 0, pick(0, 5, 100), pick(0, 10), 0)
+    fcntl.fcntl(file, pick(fcntl.F_SETLK, fcntl.F_OFD_SETLK), wanted)
+
+
+@act("files")
+def ask_who_locks():
+    """Of one byte, and only for a lock that excludes all others, so that there is one answer."""
+    layout = struct.Struct("hhqqi4x")
+    asked = layout.pack(fcntl.F_RDLCK, 0, pick(0, 7, 105), 1, 0)
+    *lock, pid = layout.unpack(fcntl.fcntl(one_of(files), fcntl.F_OFD_GETLK, asked))
+    return lock, who(pid)
+
+
+@act("files")
+def set_flags():
+    fcntl.fcntl(one_of(files), fcntl.F_SETFL, pick(0, os.O_APPEND, os.O_NONBLOCK))
+
+
+@act("files")
+def compare_files():
+    file = one_of(files)
+    return [os.path.sameopenfile(file, other) for other in files], os.path.samestat(os.fstat(file), os.stat(path()))
+
+
+@act("files")
+def set_attributes():
+    os.fchmod(one_of(files), pick(0o600, 0o755)), os.utime(one_of(files), (1, pick(3000, 4000)))
+
+
+@act("links")
+def name_open_file():
+    """Some libraries write a file with no name, and give it one when it is whole."""
+    file, name = one_of(files), path()
+    if "mpi" in allowed or len(places) > 1:  # a rank's folders are separate file systems, and ours may not be
+        return None
+    return call("linkat", -100, b"/proc/self/fd/%d" % file, -100, os.fsencode(name), 0x400)
+
+
+@act("names")
+def exchange():
+    old, new = map(os.fsencode, two_paths())
+    return call("renameat2", -100, old, -100, new, 2)
+
+
+@act("names")
+def open_folder():
+    folders.append(os.open(f"{places[pick(*places)]}/{pick('.', 'd', 'e')}", os.O_DIRECTORY | pick(0, os.O_PATH)))
+
+
+@act("names")
+def use_folder():
+    folder = one_of(folders, remove=True)
+    try:
+        files.append(os.open(pick("a", "b"), os.O_RDWR | os.O_CREAT, 0o666, dir_fd=folder))
+    finally:
+        os.close(folder)
 
 
 @act("names")
@@ -203,9 +273,9 @@ def set_time():
 
 @act("links")
 def hard_link():
-    """Not elsewhere, where a rollback would stop the job by name."""
+    """Not elsewhere in a whole job, which a rollback would then stop by name."""
     old, new = two_paths()
-    return "elsewhere" in said or os.link(old, new, follow_symlinks=False)
+    return ("elsewhere" in said and "mpi" in allowed) or os.link(old, new, follow_symlinks=False)
 
 
 @act("links")
@@ -230,11 +300,19 @@ def survey(place=None):
 
 @act("streams")
 def open_stream():
-    match pick("pipe", "socket", "eventfd", "semaphore"):
+    match pick("pipe", "socket", "accepted", "eventfd", "semaphore", "timerfd"):
         case "pipe":
             made = os.pipe()
         case "socket":
             made = [end.detach() for end in socket.socketpair()]
+        case "accepted":
+            with socket.socket(socket.AF_UNIX) as caller:
+                caller.connect(listener.getsockname())
+                made = [listener.accept()[0].detach(), caller.detach()]
+        case "timerfd":
+            made = [call("timerfd_create", time.CLOCK_MONOTONIC, 0)]
+            call("timerfd_settime", made[0], 1, buffer(struct.pack("16x2q", *divmod(time.monotonic_ns(), 10**9))), 0)
+            select.select(made, [], [])
         case kind:
             made = [os.eventfd(pick(0, 3), os.EFD_SEMAPHORE * (kind == "semaphore"))]
     for stream in made:
@@ -261,6 +339,32 @@ def poll():
 
 
 @act("streams")
+def watch():
+    stream, events = one_of(streams), pick(select.EPOLLIN, select.EPOLLOUT) | pick(0, select.EPOLLONESHOT)
+    event = buffer(struct.pack("<IQ", events, draw.randrange(1000)))
+    return call("epoll_ctl", kept_set.fileno(), pick(1, 1, 2, 3), stream, event)
+
+
+@act("streams")
+def poll_kept_set():
+    return sorted(kept_set.poll(0))
+
+
+@act("streams")
+def size_pipe():
+    stream = one_of(streams)
+    return fcntl.fcntl(stream, fcntl.F_GETPIPE_SZ), fcntl.fcntl(stream, fcntl.F_SETPIPE_SZ, pick(1 << 16, 1 << 17))
+
+
+@act("streams")
+def pass_file():
+    first, second = socket.socketpair()
+    with first, second:
+        socket.send_fds(first, [b"x"], [one_of(files)])
+        files.extend(socket.recv_fds(second, 1, 1)[1])
+
+
+@act("streams")
 def shut_down():
     return call("shutdown", one_of(streams), pick(0, 1, 2))
 
@@ -281,7 +385,8 @@ def duplicate_stream():
 
 @act("streams")
 def close_stream():
-    os.close(one_of(streams, remove=True))
+    libc.epoll_ctl(kept_set.fileno(), 2, stream := one_of(streams, remove=True), None)
+    os.close(stream)
 
 
 # Mappings. They are read and written through the kernel, so that a page that cannot be reached gives an error.
@@ -305,9 +410,7 @@ def some_page():
 def map_memory():
     pages, how = pick(1, 2, 5, 20), pick(mmap.MAP_SHARED, mmap.MAP_SHARED, mmap.MAP_PRIVATE)
     source = (how, one_of(files), PAGE * pick(0, 0, 1)) if pick(True, True, False) else (how | mmap.MAP_ANON, -1, 0)
-    maps.append((address := call("mmap", 0, pages * PAGE, pick(1, 3, 3), *source), pages))
-    if source[0] == mmap.MAP_PRIVATE and "known" not in allowed:  # if the file goes, a move makes plain memory of it
-        kept_open[address] = io.FileIO(os.dup(source[1]))
+    maps.append((call("mmap", 0, pages * PAGE, pick(1, 3, 3), *source), pages))
 
 
 @act("maps")
@@ -333,10 +436,26 @@ def discard():
 
 
 @act("maps")
+def advise():
+    return call("madvise", some_page(), PAGE, pick(18, 19))  # to wipe it at a fork, or keep it
+
+
+@act("maps")
+def lock_page():
+    return call(pick("mlock", "munlock"), some_page(), PAGE)
+
+
+@act("maps")
+def remap():
+    """Only one page, since the kernel joins neighbouring mappings in ways that a program cannot rely on."""
+    address, pages = one_of(maps)
+    if pages == 1:
+        maps[maps.index((address, 1))] = call("mremap", address, PAGE, 3 * PAGE, 1), 3
+
+
+@act("maps")
 def unmap():
     address, pages = one_of(maps, remove=True)
-    if file := kept_open.pop(address, None):
-        file.close()
     return call("munmap", address, pages * PAGE)
 
 
@@ -352,7 +471,42 @@ def send_signal():
 @act("signals")
 def take_signal():
     info = signal.sigtimedwait([pick(*SIGNALS)], 0)
-    return info and (info.si_signo, info.si_code), sorted(map(int, signal.sigpending() & set(SIGNALS)))
+    return info and (info.si_signo, info.si_code, who(info.si_pid)), sorted(
+        map(int, signal.sigpending() & set(SIGNALS))
+    )
+
+
+@act("signals")
+def signal_first_process():
+    number = int(pick(*SIGNALS))
+    return os.kill(known_ids[1], number) if pick(True, False) else call("sigqueue", known_ids[1], number, pick(1, 2))
+
+
+@act("signals")
+def read_signal():
+    number, _, code, sender, value = struct.unpack_from("4i28xi", os.read(signal_reader, 128))
+    return number, code, who(sender), value
+
+
+@act("signals")
+def make_timer():
+    event, timer = struct.pack("Qii48x", pick(1, 2), TIMER_SIGNAL, 0), ctypes.c_int()
+    call("syscall", 222, pick(time.CLOCK_REALTIME, time.CLOCK_MONOTONIC), buffer(event), ctypes.byref(timer))
+    timers.append(timer.value)
+
+
+@act("signals")
+def set_posix_timer():
+    timer, old = one_of(timers), buffer(size=32)
+    left = pick((0, 0), (5000, 0), (0, 5_000_000))
+    call("syscall", 223, timer, 0, buffer(struct.pack("4q", pick(0, 7000), 0, *left)), old)
+    interval, _, seconds, _ = struct.unpack("4q", old)
+    return seconds and interval, round(seconds, -3), left[1] and signal.sigwaitinfo([TIMER_SIGNAL]).si_code
+
+
+@act("signals")
+def delete_timer():
+    return call("syscall", 226, one_of(timers, remove=True))
 
 
 @act("signals")
@@ -387,6 +541,33 @@ def set_limit():
 @act("settings")
 def set_slack():
     return call("prctl", 30), call("prctl", 29, pick(40_000, 60_000))
+
+
+@act("settings")
+def set_name():
+    call("prctl", 16, old := buffer(size=16)), call("prctl", 15, pick(b"one", b"two) 3"))
+    return old.value
+
+
+@act("settings")
+def tell_ids():
+    own, _, rest = Path("/proc/self/stat").read_text().partition(" ")
+    shown = int(own), int(rest.rpartition(")")[2].split()[1]), int(os.readlink("/proc/self"))
+    is_listed = str(threading.get_native_id()) in os.listdir(f"/proc/{os.getpid()}/task")
+    is_as_it_began = threading.get_native_id() == threading.current_thread().native_id or os.getpid() != known_ids[1]
+    return list(map(who, (os.getpid(), os.getppid(), *shown))), is_listed, is_as_it_began
+
+
+@act("settings")
+def read_clocks():
+    """Whether any has gone back. They are read often enough to count as polled."""
+    for _ in range(pick(1, 150)):
+        usage = (resource.getrusage(which) for which in (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN))
+        now = [time.monotonic(), time.process_time(), time.thread_time(), *(round(sum(one[:2]), 6) for one in usage)]
+        now += [os.times().elapsed, time.clock_gettime(time.pthread_getcpuclockid(threading.get_ident()))]
+        before, vars(readings)[os.getpid()] = vars(readings).get(os.getpid(), now), now
+        if back := [index for index, then in enumerate(before) if now[index] < then - 2e-6]:
+            return back
 
 
 # Threads and children, which do the acts above when they are asked to.
@@ -429,6 +610,8 @@ def start_child():
     said.clear()
     if not (pid := os.fork()):
         leads()
+        known_ids.append(os.getpid()), timers.clear()
+        os.dup2(call("epoll_create1", 0), kept_set.fileno())
         theirs.sendall(b"\n")
         while (order := theirs.recv(1)[0]) > 3:
             draw.seed(order + draw.random())
@@ -436,7 +619,7 @@ def start_child():
         os._exit(order)
     theirs.close()
     ours.recv(1)
-    children.append((pid, ours))
+    children.append((pid, ours)), known_ids.append(pid)
 
 
 @act("children")
@@ -451,7 +634,8 @@ def end_child():
     """It is not waited for."""
     pid, channel = one_of(children)
     channel.send(bytes([pick(0, 3)])) if pick(True, False) else os.kill(pid, signal.SIGTERM)
-    return os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT).si_status
+    ended = os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
+    return ended.si_status, who(ended.si_pid)
 
 
 @act("children")
@@ -460,7 +644,8 @@ def reap_child():
     with channel:
         leads = os.getpgid(pid) == pid, os.getsid(pid) == pid
         os.kill(pid, signal.SIGKILL)
-        return leads, os.waitpid(pid, 0)[1]
+        ended, status = os.waitpid(-pid if leads[0] else pid, 0)
+        return leads, who(ended), status
 
 
 @act("commands")
@@ -468,6 +653,25 @@ def run_command():
     script = pick('cksum < "$0"', 'sleep 0.02; echo more >> "$0"', 'seq 30000 | sort -r | tee "$0" | cksum')
     done = subprocess.run(["sh", "-c", script, path()], capture_output=True)
     return done.returncode, done.stdout
+
+
+@act("commands")
+def start_filter():
+    script = pick("exec cat", "cat | cat", 'while read -r line; do echo "$line" | cat; done', "timeout 900 cat; exit 4")
+    filters.append(subprocess.Popen(["sh", "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0))
+
+
+@act("commands")
+def use_filter():
+    (running := one_of(filters)).stdin.write(b"%d\n" % pick(1, 22))
+    return running.stdout.readline(), running.poll()
+
+
+@act("commands")
+def end_filter():
+    with one_of(filters, remove=True) as running:
+        running.kill()
+    return running.returncode
 
 
 @act("commands")
@@ -479,7 +683,7 @@ def name_by_process_id():
 
 def choose_acts(families):
     some = [family for family in families if family == "files" or draw.random() < 0.7]
-    needed = open_file, open_stream, map_memory, load, start_thread, start_child, survey
+    needed = open_file, open_stream, map_memory, load, start_thread, start_child, survey, ask_child
     acts = [one for one, family in ACTS.items() if family in some and (one in needed or draw.random() < 0.75)]
     return [one for one in acts for _ in range(draw.choice([1, 1, 3]))]
 
@@ -488,9 +692,16 @@ def take_steps(world, steps):
     closers = (files, close_file), (streams, close_stream), (maps, unmap), (threads, end_thread)
     for step in range(steps):
         print(step, line := attempt(draw.choice(chosen)), flush=step % 7 == 0)
-        for held, closer in (*closers, (children * 4, reap_child)):
+        for held, closer in (
+            *closers,
+            (children * 4, reap_child),
+            (filters * 6, end_filter),
+            (folders * 6, use_folder),
+        ):
             if len(held) > MOST_HELD:
                 print(step, attempt(closer))
+        if not world:
+            continue
         time.sleep(float(os.environ["DRAWN_PACE_S"]))
         assert world.allgather((step, line))[world.rank - 1][0] == step
         while step == steps // 2 and not world.bcast(os.path.exists(os.environ["DRAWN_GATE"])):
@@ -501,16 +712,22 @@ def take_steps(world, steps):
 
 
 if __name__ == "__main__":
-    signal.pthread_sigmask(signal.SIG_BLOCK, [*SIGNALS, signal.SIGALRM])  # before MPI starts any thread
-    from mpi4py.MPI import COMM_WORLD
+    signal.pthread_sigmask(signal.SIG_BLOCK, [*SIGNALS, signal.SIGALRM, TIMER_SIGNAL])  # before MPI starts any thread
+    allowed, world = sys.argv[3:], None
+    if "mpi" in allowed:
+        from mpi4py.MPI import COMM_WORLD as world
 
     for number in SIGNALS:
         signal.signal(number, signal.SIG_DFL)
     os.umask(0o22)
-    draw.seed(f"{sys.argv[1]} {COMM_WORLD.rank}")
-    own, by_id, allowed = f"rank-{COMM_WORLD.rank}", tempfile.mkdtemp(), sys.argv[3:]
-    folders = {"job": own, "tmp": f"{tempfile.gettempdir()}/{own}", "elsewhere": f"{os.environ['DRAWN_OUT']}/{own}"}
-    for place in draw.choices([place for place in folders if place in allowed], k=draw.choice([1, 1, 2])):
-        os.makedirs(places.setdefault(place, folders[place]), exist_ok=True)
+    own, by_id = f"rank-{world.rank if world else 0}", tempfile.mkdtemp()
+    draw.seed(f"{sys.argv[1]} {own}")
+    tops = {"job": own, "tmp": f"{tempfile.gettempdir()}/{own}", "elsewhere": f"{os.environ['DRAWN_OUT']}/{own}"}
+    for place in draw.choices([place for place in tops if place in allowed], k=draw.choice([1, 1, 2])):
+        os.makedirs(places.setdefault(place, tops[place]), exist_ok=True)
+    kept_set, listener = select.epoll(), socket.create_server(f"{by_id}.socket", family=socket.AF_UNIX)
+    mask = struct.pack("Q120x", sum(1 << number - 1 for number in SIGNALS))
+    signal_reader = call("signalfd", -1, buffer(mask), os.O_NONBLOCK) if draw.random() < 0.5 else -1
     chosen = choose_acts(allowed)
-    take_steps(COMM_WORLD, int(sys.argv[2]))
+    print("ready", flush=True)
+    take_steps(world, int(sys.argv[2]))

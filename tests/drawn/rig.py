@@ -1,7 +1,10 @@
-"""Compares a drawn program under `mpiexec` with the same under checkpoints, moves and rollbacks."""
+"""Compares an undisturbed drawn program with the same under checkpoints, moves and rollbacks."""
 
+import asyncio
 import os
+import random
 import shutil
+import subprocess
 import sys
 import tempfile
 from itertools import zip_longest
@@ -10,12 +13,14 @@ from typing import NamedTuple
 
 from ebbtide.job.api import JobError
 from ebbtide.local.messages import Disturbance, Summary
+from ebbtide.snapshot.errors import RankGone, Unsavable
 from tests.drawn import program
 from tests.launcher.rig import program_spec, run, under_mpiexec
 from tests.launcher.test_hosts import AS_A_USER
-from tests.snapshot.hosts import DOCKER, Host
+from tests.snapshot.hosts import HOSTS
+from tests.snapshot.rig import Run, copy_folder
+from tests.snapshot.test_python import SYSTEM_PYTHON
 
-HOSTS = {"namespaces": Host(True, {}), "plain": Host(True, DOCKER, AS_A_USER)}
 EVERYTHING = [*dict.fromkeys(program.ACTS.values()), "job", "tmp", "elsewhere"]
 RANKS = 2
 
@@ -25,18 +30,63 @@ class Verdict(NamedTuple):
     summary: Summary
 
 
-def judge(seed: int, mode: str, steps: int, without=(), known=False) -> Verdict:
-    """Lasting children are left out in plain mode, where they would only have every snapshot refused."""
-    families = [one for one in EVERYTHING if one not in without and (one, mode) != ("children", "plain")]
-    return compare(Path(program.__file__), [str(seed), str(steps), *families, *["known"] * known], mode, seed)
+def judge(seed: int, host_name: str, steps: int, without=(), whole=False) -> Verdict:
+    """A `whole` job has MPI, workers and the files' journal. Otherwise one rank is traced alone, which is quicker."""
+    host, arguments = HOSTS[host_name], [str(seed), str(steps), *(one for one in EVERYTHING if one not in without)]
+    if whole:
+        host = host._replace(as_root=True, wrapper=() if host.as_root else AS_A_USER)
+        return host.run(_compare_jobs, Path(program.__file__), [*arguments, "mpi"], seed)
+    return host.run(_compare_ranks, Path(program.__file__).read_text(), arguments, seed)
 
 
-def compare(script: Path, arguments=(), mode="namespaces", seed=0) -> Verdict:
-    """The script should wait, somewhere, for the file `$DRAWN_GATE`. It may write in the folder `$DRAWN_OUT`."""
-    return HOSTS[mode].run(_compare, script, arguments, seed)
+async def _compare_ranks(source, arguments, seed):
+    with tempfile.TemporaryDirectory() as scratch:
+        top, summary = Path(scratch), Summary()
+        for name in "job", "tmp", "expected", "found":
+            (top / name).mkdir()
+        (top / "program.py").write_text(source)
+        command = [SYSTEM_PYTHON, "-I", f"{top}/program.py", *arguments]
+        environment = {"PATH": "/usr/bin:/bin", "TMPDIR": f"{top}/tmp", "DRAWN_OUT": f"{top}/expected"}
+        expected = subprocess.check_output(command, cwd=top / "job", env=environment)
+        async with Run(*command, env={"DRAWN_OUT": f"{top}/found"}) as run:
+            try:
+                await run.until_printed()
+                await asyncio.wait_for(_disturb(run, top / "found", random.Random(seed), summary), 240)
+            except TimeoutError:
+                return Verdict([f"it hangs after {run.output[-300:]}"], summary)
+            except RankGone:
+                pass
+            ending = await run.rank.ended
+            run.read()
+            differences = [f"{ending}: {run.output[-600:]}"] if ending.status else []
+            if run.output != expected:
+                differences.append(_difference("output", expected, run.output))
+            return Verdict(differences, summary)
 
 
-async def _compare(script, arguments, seed):
+async def _disturb(run, elsewhere, chance, summary):
+    """A copy of the folder elsewhere stands for its journal."""
+    saved, kept = None, elsewhere.with_name("kept")
+    while not (await asyncio.wait([run.rank.ended], timeout=chance.uniform(0, 0.04)))[0]:
+        try:
+            if not saved or chance.random() < 0.2:
+                checkpoint = await run.save()
+                shutil.rmtree(kept, ignore_errors=True), copy_folder(elsewhere, kept)
+                saved, summary.checkpoints = checkpoint, summary.checkpoints + 1
+                run.rank.thaw()
+            elif chance.random() < 0.8:
+                await run.move()
+                summary.moves += 1
+            else:
+                await run.kill()
+                shutil.rmtree(elsewhere), copy_folder(kept, elsewhere)
+                await run.restore(*saved)
+                saved, summary.rollbacks = None, summary.rollbacks + 1
+        except Unsavable as refusal:
+            summary.refusals.append(refusal.cause.name if refusal.cause.name != "UNREADABLE" else str(refusal))
+
+
+async def _compare_jobs(script, arguments, seed):
     with tempfile.TemporaryDirectory() as scratch:
         top, summaries = Path(scratch), [Summary()]
         for name in "code", "tmp", "expected", "found":

@@ -1,11 +1,18 @@
 import pytest
 
-from tests.drawn.rig import judge
+from tests.drawn.rig import HOSTS, judge
 
 
-@pytest.mark.parametrize(("seed", "mode"), [(0, "namespaces"), (2, "plain")])
-def test_a_drawn_program_gives_what_it_gives_under_mpiexec(seed, mode):
+@pytest.mark.parametrize(("seed", "host"), [(0, "root"), (2, "user_in_docker")])
+def test_a_drawn_program_gives_what_it_gives_under_mpiexec(seed, host):
     # A kill in the middle of a write elsewhere may rightly stop the job by name, if the old worker is slow to end.
-    differences, summary = judge(seed, mode, 120, without=["elsewhere"])
+    differences, summary = judge(seed, host, 120, without=["elsewhere"], whole=True)
     assert not differences
     assert summary.moves and summary.rollbacks
+
+
+@pytest.mark.parametrize(("seed", "host"), enumerate(HOSTS, 10))
+def test_a_drawn_rank_cannot_tell_that_it_is_moved(seed, host):
+    differences, summary = judge(seed, host, 400)
+    assert not differences
+    assert summary.moves

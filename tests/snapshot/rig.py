@@ -3,6 +3,7 @@
 import asyncio
 import os
 import shutil
+import subprocess
 import tempfile
 from contextlib import suppress
 from pathlib import Path
@@ -24,6 +25,12 @@ def edited(image, change):
 
 def from_another_kernel(image):
     return edited(image, lambda saved: setattr(saved, "vdso", saved.vdso[:-1] + b"\1"))
+
+
+def copy_folder(source, goal):
+    """With its hard links."""
+    subprocess.run(["cp", "-aT", source, goal], check=True)
+    return goal
 
 
 class Run:
@@ -52,20 +59,20 @@ class Run:
         (place / "job").mkdir()
         self.pipe = out, into = os.pipe()
         os.set_blocking(out, False)
-        asyncio.get_running_loop().add_reader(out, self._read)
+        asyncio.get_running_loop().add_reader(out, self.read)
         self.pipe += (null := os.open(os.devnull, os.O_RDONLY),)
         usual = {"number": 1, "mode": this_host().mode, "home": f"{place}/home", "job_folder": f"{place}/job"}
         self.setup = Setup(**usual | self.settings, given={0: null, 1: into, 2: into})
         return self.setup
 
-    def _read(self):
+    def read(self):
         with suppress(BlockingIOError):
             self.output += os.read(self.pipe[0], 1 << 20)
             self.printed.set()
 
     async def until_printed(self, word=b"ready\n"):
         self.rank.ended.add_done_callback(lambda _: self.printed.set())
-        while self._read() or word not in self.output:
+        while self.read() or word not in self.output:
             assert not self.rank.ended.done(), (self.rank.ended.result(), self.output.decode())
             self.printed.clear()
             await self.printed.wait()
@@ -88,14 +95,14 @@ class Run:
         except Unsavable:
             self.rank.thaw()
             raise
-        self._read()
-        files = shutil.copytree(self.setup.job_folder, Path(tempfile.mkdtemp(dir=self.folder), "saved"), symlinks=True)
+        self.read()
+        files = copy_folder(self.setup.job_folder, Path(tempfile.mkdtemp(dir=self.folder), "saved"))
         return image, files, self.output
 
     async def restore(self, image, files, output, stored=None):
         await self.kill()
         setup, self.output = self._new_setup(), output
-        shutil.copytree(files, setup.job_folder, symlinks=True, dirs_exist_ok=True)
+        copy_folder(files, setup.job_folder)
         self.rank = await Rank.restore(setup, image, stored)
         self.rank.thaw()
 
@@ -112,6 +119,6 @@ class Run:
         """Opens the gate. Returns what the program has printed, which must end well."""
         (self.folder / "gate").touch()
         ending = await self.rank.ended
-        self._read()
+        self.read()
         assert ending.status == 0, (ending, self.output.decode())
         return self.output.decode().replace("ready\n", "", 1).strip()

@@ -32,6 +32,7 @@
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/timerfd.h>
+#include <sys/times.h>
 #include <sys/uio.h>
 #include <sys/un.h>
 #include <sys/wait.h>
@@ -324,7 +325,7 @@ static struct sockaddr* listen_at(const char* path) {
   CHECK(!bind(ends[0], (struct sockaddr*)&address, sizeof address) && !listen(ends[0], 5));
   return (struct sockaddr*)&address;
 }
-CASE(listener, RESTORED, FOREIGN_SOCKET) {
+CASE(listener, RESTORED, RESTORED) {
   struct sockaddr* address = listen_at(temporary("socket"));
   gate();
   CHECK(!connect(socket(AF_UNIX, SOCK_STREAM, 0), address, sizeof(struct sockaddr_un)) && accept(ends[0], 0, 0) > 0);
@@ -411,6 +412,29 @@ CASE(cpu_clocks, RESTORED, RESTORED) {
   getrusage(RUSAGE_SELF, &used);
   CHECK(now(CLOCK_PROCESS_CPUTIME_ID) > .1 && now(CLOCK_THREAD_CPUTIME_ID) > .1);
   CHECK(used.ru_utime.tv_sec + used.ru_utime.tv_usec * 1e-6 > .1);
+}
+CASE(cpu_times_of_children, RESTORED, RESTORED) {
+  struct rusage used;
+  struct tms ticks;
+  clockid_t clock;
+  int child;
+  pipe(ends);
+  for (int lasts = 0; lasts < 2; lasts++) {
+    if (!(child = fork())) {
+      while (now(CLOCK_PROCESS_CPUTIME_ID) < .1) continue;
+      write(ends[1], "x", 1), lasts && idle(0), _exit(0);
+    }
+    read(ends[0], text, 1), lasts || status_of(child);
+  }
+  clock_t before = times(&ticks);
+  UNTIL_THE_GATE_OPENS {
+    struct timespec time;
+    CHECK(!clock_getcpuclockid(child, &clock) && !clock_gettime(clock, &time));
+    CHECK(time.tv_sec || time.tv_nsec >= 1e8 || !gate_is_shut()), usleep(5000);
+  }
+  status_of(child), getrusage(RUSAGE_CHILDREN, &used);
+  CHECK(used.ru_utime.tv_sec + used.ru_stime.tv_sec + (used.ru_utime.tv_usec + used.ru_stime.tv_usec) * 1e-6 > .2);
+  CHECK(times(&ticks) >= before && ticks.tms_cutime + ticks.tms_cstime >= 18);
 }
 CASE(spinning_on_a_cpu_clock, RESTORED, RESTORED) { /* the vdso makes a system call for it, at which a restored rank stops */
   clock_t before = clock(), after;
@@ -638,7 +662,7 @@ CASE(raised_limit, RESTORED, RESTORED) {
   CHECK(!write(limit.rlim_cur - 1, "", 0) && dup2(1, limit.rlim_cur - 2) > 0);
 }
 CASE(dlopen, RESTORED, RESTORED) { gate(), CHECK(dlopen("libresolv.so.2", RTLD_NOW) && backtrace((void**)text, 9) > 1); }
-CASE(children, RESTORED, PLAIN_CHILDREN) {
+CASE(children, RESTORED, RESTORED) {
   sem_t* semaphore = (sem_t*)map(PAGE, READ_WRITE, MAP_SHARED);
   int file = make_file("shared", "a"), parent = getpid(), child;
   sem_init(semaphore, 1, 0), pipe(ends);
@@ -652,12 +676,12 @@ CASE(children, RESTORED, PLAIN_CHILDREN) {
   sem_post(semaphore), write(ends[1], "x", 1);
   CHECK(!status_of(child) && lseek(file, 0, SEEK_CUR) == 2 && wait(0) < 0);
 }
-CASE(shell_commands, RESTORED, PLAIN_CHILDREN) {
+CASE(shell_commands, RESTORED, RESTORED) {
   int child = idle_child();
   UNTIL_THE_GATE_OPENS CHECK(system("exit 3") == 3 << 8);
   status_of(child);
 }
-CASE(ended_children, RESTORED, PLAIN_CHILDREN) {
+CASE(ended_children, RESTORED, RESTORED) {
   int exited, killed;
   if (!(exited = fork())) _exit(7);
   if (!(killed = fork())) raise(SIGPIPE);
@@ -666,7 +690,7 @@ CASE(ended_children, RESTORED, PLAIN_CHILDREN) {
   gate();
   CHECK(!signals_caught && status_of(exited) == 7 << 8 && status_of(killed) == SIGPIPE && wait(0) < 0);
 }
-CASE(ended_leader, RESTORED, PLAIN_CHILDREN) {
+CASE(ended_leader, RESTORED, RESTORED) {
   int child = fork();
   if (!child) _exit(setsid() < 0);
   waitid(P_PID, child, 0, WEXITED | WNOWAIT), gate();
@@ -698,7 +722,7 @@ CASE(open_file_with_a_second_name, RESTORED, RESTORED) {
   unlink("first"), gate();
   CHECK(write(file, "late", 4) == 4 && file_has("third", "earlylate"));
 }
-CASE(open_file_whose_names_keep_changing, RESTORED, RESTORED) { /* never two at once, since the rig's copy would part them */
+CASE(open_file_whose_names_keep_changing, RESTORED, RESTORED) {
   int file = make_file("first", "early");
   CHECK(!link("first", "second") && !unlink("first"));
   UNTIL_THE_GATE_OPENS rename("second", "first"), usleep(9000), rename("first", "second"), usleep(9000);
@@ -714,6 +738,12 @@ CASE(lock_of_a_mapping, MAPPING, MAPPING) {
   CHECK(!flock(file, LOCK_EX)), mmap(0, PAGE, PROT_READ, MAP_PRIVATE, file, 0), close(file), gate();
   CHECK(flock(open("a", O_RDONLY), LOCK_EX | LOCK_NB));
 }
+CASE(range_lock_of_a_mapping_from_an_ended_child, MAPPING, MAPPING) {
+  int file = make_file("a", "text"), child = fork();
+  if (!child) _exit(fcntl(file, F_OFD_SETLK, &(struct flock){F_WRLCK}));
+  CHECK(!status_of(child)), mmap(0, PAGE, PROT_READ, MAP_PRIVATE, file, 0), close(file), gate();
+  CHECK(fcntl(open("a", O_RDWR), F_OFD_SETLK, &(struct flock){F_WRLCK}));
+}
 CASE(lock_of_a_mapped_and_open_file, RESTORED, RESTORED) {
   int file = make_file("a", "text");
   CHECK(!flock(file, LOCK_EX)), mmap(0, PAGE, PROT_READ, MAP_PRIVATE, file, 0), dup(file), gate();
@@ -726,17 +756,17 @@ CASE(reset_socket, RESTORED, RESTORED) {
   CHECK(read(ends[0], text, 1) < 0 && errno == ECONNRESET);
   CHECK(!getsockopt(ends[0], SOL_SOCKET, SO_RCVBUF, &size, &(socklen_t){sizeof size}) && size == 100000);
 }
-CASE(stopped_child, STOPPED, PLAIN_CHILDREN) {
+CASE(stopped_child, STOPPED, STOPPED) {
   int child = idle_child();
   kill(child, SIGSTOP), waitpid(child, 0, WUNTRACED);
   gate();
   CHECK(!kill(child, SIGCONT) && !status_of(child));
 }
-CASE(joined_group, PROCESS_GROUP, PLAIN_CHILDREN) {
+CASE(joined_group, PROCESS_GROUP, PROCESS_GROUP) {
   int leader = idle_child(), member = idle_child();
   setpgid(leader, leader), setpgid(member, leader), gate(), status_of(leader), status_of(member);
 }
-CASE(shared_descriptor_table, CLONE_FLAGS, PLAIN_CHILDREN) {
+CASE(shared_descriptor_table, CLONE_FLAGS, CLONE_FLAGS) {
   int child = syscall(SYS_clone, CLONE_FILES | SIGCHLD, 0);
   if (!child) idle(0), _exit(0);
   gate(), status_of(child);

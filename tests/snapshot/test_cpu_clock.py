@@ -1,13 +1,13 @@
-"""A restored process that polls its CPU clock soon ceases to stop at the tracer, and still reads it rightly."""
+"""A restored process that polls its CPU time soon ceases to stop at the tracer, and still reads it rightly."""
 
 import asyncio
 import subprocess
-from contextlib import suppress
 
-from ebbtide.snapshot.errors import SnapshotError
-from tests.snapshot.rig import Run
+from tests.snapshot.rig import Run, from_another_kernel
 
 POLLER = r"""
+#define _GNU_SOURCE
+#include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/resource.h>
@@ -15,52 +15,69 @@ POLLER = r"""
 #include <time.h>
 #include <unistd.h>
 
-static long now(clockid_t which) {
+enum { PROCESS_USAGE, THREAD_USAGE, PROCESS_CLOCK, THREAD_CLOCK, RAW_CLOCK, WAYS };
+static volatile int is_over;
+
+static long now(int way) {
     struct timespec time;
-    clock_gettime(which, &time);
-    return time.tv_sec * 1000000000 + time.tv_nsec;
+    struct rusage used;
+    if (way >= PROCESS_CLOCK) return clock_gettime(way, &time), time.tv_sec * 1000000 + time.tv_nsec / 1000;
+    getrusage(way, &used);
+    return (used.ru_utime.tv_sec + used.ru_stime.tv_sec) * 1000000 + used.ru_utime.tv_usec + used.ru_stime.tv_usec;
 }
 
 static int polling_stops(void) {
-    static long cpu, monotonic;
+    static __thread long last[WAYS];
     struct rusage before, after;
-    getrusage(RUSAGE_SELF, &before);
-    for (int turn = 0; turn < 200; turn++) {
-        long next_cpu = now(CLOCK_PROCESS_CPUTIME_ID), next_monotonic = now(CLOCK_MONOTONIC);
-        if (next_cpu < cpu || next_monotonic < monotonic) puts("a clock went back"), exit(1);
-        cpu = next_cpu, monotonic = next_monotonic;
+    getrusage(RUSAGE_THREAD, &before);
+    for (int turn = 0; turn < 200 * WAYS; turn++) {
+        long reading = now(turn % WAYS);
+        if (reading < last[turn % WAYS]) printf("clock %d went back\n", turn % WAYS), exit(1);
+        last[turn % WAYS] = reading;
     }
-    getrusage(RUSAGE_SELF, &after);
+    getrusage(RUSAGE_THREAD, &after);
     return after.ru_nvcsw - before.ru_nvcsw > 100;
+}
+
+static void* is_young(void* unused) { return (void*)(long)(now(THREAD_CLOCK) + now(THREAD_USAGE) < 100000); }
+
+static void* keep_polling(void* unused) {
+    while (!is_over) polling_stops();
+    return (void*)now(THREAD_CLOCK);
 }
 
 int main(void) {
     int status;
+    long answer;
+    pthread_t other, late;
     while (clock() < CLOCKS_PER_SEC / 5) continue;
-    puts("ready"), fflush(stdout);
-    while (!polling_stops()) continue;
+    pthread_create(&other, 0, keep_polling, 0), puts("ready"), fflush(stdout);
+    while (access(getenv("GATE"), F_OK)) polling_stops();
     while (polling_stops()) continue;
-    if (!fork()) _exit(clock() > CLOCKS_PER_SEC / 10);
+    if (!fork()) _exit(now(PROCESS_CLOCK) + now(PROCESS_USAGE) > 100000 || !is_young(0));
     if (wait(&status), status) puts("a child has its parent's past"), exit(1);
+    pthread_create(&late, 0, is_young, 0), pthread_join(late, (void**)&answer);
+    if (!answer) puts("old thread"), exit(1);
     if (!vfork()) _exit(0);
-    wait(&status), polling_stops();
-    if (labs(now(CLOCK_PROCESS_CPUTIME_ID) - now(CLOCK_THREAD_CPUTIME_ID)) > 100000000) puts("added twice"), exit(1);
+    wait(&status), polling_stops(), is_over = 1, pthread_join(other, (void**)&answer);
+    if (labs(now(PROCESS_CLOCK) - now(THREAD_CLOCK) - answer) > 100000) puts("added twice"), exit(1);
+    if (labs(now(PROCESS_CLOCK) - now(PROCESS_USAGE)) > 100000 || getrusage(0, 0) != -1) puts("wrong usage"), exit(1);
     puts("right");
 }
 """
 
 
-async def moved_and_then_saved(program):
+async def moved_while_polling(program):
     async with Run(program) as run, asyncio.timeout(60):
         await run.until_printed()
-        await run.move()
-        while not run.rank.ended.done():
-            await asyncio.sleep(0.1)
-            with suppress(SnapshotError):  # it may be ending
-                await run.checkpoint()
+        for turn in range(8):
+            await (run.move(from_another_kernel) if turn == 4 else run.move())
+            await asyncio.sleep(0.01 * turn)
         return await run.finish()
 
 
-def test_a_polled_cpu_clock_is_no_longer_traced_after_the_next_freeze(host, public):
-    subprocess.run(["cc", "-O1", "-xc", "-", "-o", public / "poller"], input=POLLER, text=True, check=True)
-    assert host.run(moved_and_then_saved, str(public / "poller")) == "right"
+def test_polled_cpu_times_are_soon_no_longer_traced_and_never_go_back(host, public):
+    subprocess.run(
+        ["cc", "-O1", "-w", "-pthread", "-xc", "-", "-o", public / "poller"], input=POLLER, text=True, check=True
+    )
+    assert host.run(moved_while_polling, str(public / "poller")) == "right"

@@ -1,17 +1,20 @@
-"""Hard links that others have made, and the process ids of different ranks."""
+"""Files that have lost their names, the locks of mappings, and the process ids of different ranks."""
 
+import itertools
 import os
 import sys
+from contextlib import nullcontext
 
 import pytest
 
-from ebbtide.snapshot import limits
+from ebbtide.snapshot import limits, sources
 from ebbtide.snapshot.errors import Unfit, Unsavable
 from ebbtide.snapshot.fitness import check_fit
 from tests.snapshot.hosts import Host
 from tests.snapshot.rig import Run
 from tests.snapshot.test_starting import UNTIL_THE_GATE_OPENS
 
+LUSTRE = 0x0BD00BD0
 PRELUDE = """
 import ctypes, fcntl, mmap, os, time
 libc, file = ctypes.CDLL(None), open("f", "w+b", 0)
@@ -45,18 +48,67 @@ async def test_a_written_file_elsewhere_whose_only_name_is_unknown_is_refused(tm
         await across_a_move(f"kept = open('{tmp_path}/first', 'a'); os.unlink(kept.name)", "")
 
 
-async def ids_of_children(count):
-    """Of two ranks whose ids are as close as any."""
-    ids = []
-    for number in 0, 1024:
-        async with Run("/bin/sh", "-c", f"for i in $(seq {count}); do sh -c 'echo $$'; done", number=number) as run:
-            ids += (await run.finish()).split()
-    return set(ids)
+async def test_a_mapped_and_closed_file_keeps_the_name_that_another_rank_gave_it():
+    before = "page = libc.mmap(None, 1, 3, mmap.MAP_SHARED, file.fileno(), None); file.close()"
+    assert await across_a_move(before, "page[0] = b'b'; print(open('g').read())", relink) == "b"
 
 
-def test_the_children_of_two_ranks_have_different_ids():
-    count = min(100, limits.pid_max() // 2048 - 3)
-    assert len(Host(True, {}).run(ids_of_children, count)) == 2 * count
+@pytest.mark.parametrize("use", ["pass", "libc.mmap(None, 1, 1, mmap.MAP_SHARED, kept.fileno(), None); kept.close()"])
+async def test_a_file_elsewhere_that_is_read_is_refused_once_the_rank_removes_one_of_its_names(tmp_path, use):
+    (tmp_path / "first").write_text("a")
+    os.link(tmp_path / "first", tmp_path / "second")
+    with pytest.raises(Unsavable, match=r"first.*has another name"):
+        await across_a_move(f"kept = open('{tmp_path}/first'); {use}; os.unlink(kept.name)", "")
+
+
+async def test_a_discarded_page_of_a_deleted_file_is_read_again():
+    after = "print(page[0].decode()), libc.madvise(page, 1, mmap.MADV_DONTNEED), print(page[0].decode())"
+    assert await across_a_move(MAP_AND_CLOSE + "os.unlink('f')", after) == "b\na"
+
+
+@pytest.mark.parametrize(("mapped", "answer"), [("file", "-1"), ("(other := open('f', 'r+'))", "0")])
+@pytest.mark.parametrize("is_locked_first", [True, False])
+async def test_a_mapping_keeps_the_lock_of_its_own_open_file_and_no_other(mapped, answer, is_locked_first):
+    lock = "fcntl.flock(file, fcntl.LOCK_EX); "
+    before = lock * is_locked_first + f"libc.mmap(None, 1, 3, mmap.MAP_PRIVATE, {mapped}.fileno(), None)"
+    after = lock * (not is_locked_first) + "file.close(), print(libc.flock(os.open('f', 0), 6))"
+    assert await across_a_move(before, after) == answer
+
+
+@pytest.mark.parametrize("hears_from_another", [False, True])
+async def test_on_a_cluster_file_system_only_a_deleted_file_that_no_other_rank_can_have_opened_is_saved(
+    monkeypatch, hears_from_another
+):
+    monkeypatch.setattr(sources, "_file_system", lambda path: LUSTRE)
+    script = PRELUDE + "kept = open('scratch', 'x'); os.unlink('scratch')" + UNTIL_THE_GATE_OPENS
+    messages = itertools.count(step=hears_from_another)
+    async with Run(sys.executable, "-Ic", script, count_received=lambda: next(messages)) as run:
+        await run.until_printed()
+        with pytest.raises(Unsavable, match=r"another host may hold.*scratch") if hears_from_another else nullcontext():
+            await run.move()
+
+
+async def ids_of_children(count, pid_max=None):
+    """Of two ranks whose ids are as close as any, and which have been moved."""
+    found, script = [], 'echo ready; until [ -e "$GATE" ]; do :; done; for i in $(seq $0); do sh -c "echo \\$\\$"; done'
+    if pid_max:
+        limits.pid_max = lambda: pid_max
+    for number in 0, 1:
+        async with Run("/bin/sh", "-c", script, count, number=number) as run:
+            await run.until_printed()
+            await run.move()
+            found.append(set((await run.finish()).split()))
+    return found
+
+
+def test_the_children_of_two_ranks_have_different_ids(host):
+    count = min(100, limits.pid_max() // 2048 - 6)
+    assert len(set.union(*host.run(ids_of_children, count))) == 2 * count
+
+
+def test_ranks_that_outrun_their_shares_of_ids_still_have_different_ones(host):
+    first, second = host.run(ids_of_children, 60, 32768)
+    assert len(first) > 8 and len(second) > 8 and not first & second
 
 
 async def refusal_by_a_host_with_few_ids():

@@ -40,9 +40,9 @@ async def all_disturbed(python, script, names):
 def test_kept_pools_event_loops_and_databases_survive_random_disturbance(host, public):
     if not host.as_root and not os.path.exists(SYSTEM_PYTHON):
         pytest.skip(f"needs {SYSTEM_PYTHON}")
-    jobs = programs.STANDARD + programs.WITH_CHILDREN * (not host.denied)
+    jobs = programs.STANDARD + programs.WITH_CHILDREN
     if host.as_root:
-        jobs = jobs + programs.WITH_PACKAGES + [programs.joblib_pool] * (not host.denied)
+        jobs = jobs + programs.WITH_PACKAGES + [programs.joblib_pool]
     names, script = [job.__name__ for job in jobs], shutil.copy(programs.__file__, public)
     python = sys.executable if host.as_root else SYSTEM_PYTHON
     assert host.run(all_disturbed, python, script, names) == dict.fromkeys(names, "right")

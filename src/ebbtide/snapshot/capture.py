@@ -1,16 +1,30 @@
 """Reads a frozen rank into an image, or says by name why it cannot."""
 
-import ctypes
 import functools
 import os
+import resource
 import signal
+import struct
 import time
-from collections import Counter
 from contextlib import ExitStack, suppress
 
 import msgspec
 
-from ebbtide.snapshot import clocks, home, interrupted, limits, pages, plain, procfs, stub, table, vdso
+from ebbtide.snapshot import (
+    clocks,
+    cpu_time,
+    home,
+    interrupted,
+    limits,
+    map_origins,
+    pages,
+    plain,
+    plain_ids,
+    procfs,
+    stub,
+    table,
+    vdso,
+)
 from ebbtide.snapshot.buffer import Buffer
 from ebbtide.snapshot.errors import Unsavable
 from ebbtide.snapshot.head import (
@@ -35,8 +49,8 @@ from ebbtide.snapshot.tree import Tree
 
 # Fields of /proc/PID/stat, as proc(5) numbers them. The heap's start stands in for its end, which only `brk` tells.
 _LAYOUT_FIELDS, _HEAP_END = (26, 27, 45, 46, 47, 47, 28, 48, 49, 50, 51), 5
-_EXIT_STATUS_FIELD = 52
-_SIGEV_NONE, _SIGEV_THREAD_ID = 1, 4
+_CHILDRENS_FAULTS_FIELD, _EXIT_STATUS_FIELD = 11, 52
+_SIGEV_NONE = 1
 _MOST_READINGS = 50
 _LARGEST_SEARCH_BYTES = 4 << 30
 _AT_THE_STUB = "one lies at the addresses that a restore needs"
@@ -51,6 +65,9 @@ class Capture:
             processor=procfs.processor_class(),
             started_ns=tree.started_ns,
             clocks_ns={clock: tree.offsets.now_ns(clock) for clock in clocks.SHIFTED},
+            ticks=syscall("times") + tree.tick_offset,
+            last_id=tree.last_id,
+            id_share=(tree.id_share.start, tree.id_share.stop),
             inherited_limits=tree.inherited_limits,
             vdso=vdso.code(),
             main=0,
@@ -59,10 +76,11 @@ class Capture:
         )
         self._home_paths: dict[int, str] = {}
         self._sources = Sources(tree, self.head, self._plan, self._home_paths)
+        self._descriptors = DescriptorReader(tree, self.head, self._sources)
 
     def foresee(self, buffer: Buffer) -> Image:
         """What a running rank would need of a host, as an image with no pages. Any thread may call this."""
-        size, self.head.last_id = 0, self._tree.last_id
+        size = 0
         for pid in self._tree.pids():
             with suppress(OSError, KeyError):  # it has just ended
                 status = procfs.fields(f"/proc/{pid}/status")
@@ -82,7 +100,7 @@ class Capture:
         self._refuse_the_plainly_unsavable()
         self._statuses = {tid: task.status() for tid, task in tree.tasks.items()}
         head.main = self._inner_id(tree.main)
-        head.last_id = tree.last_id or head.main
+        head.outer_ids = tree.inner_id(tree.init.tid), tree.inner_id(os.getsid(tree.init.tid))
         head.hard_links = [os.fsencode(tree.view.inside(name)) for one in tree.linked for name in tree.links_to(one)]
         head.home, home_paths = home.save(tree.view.home, self._plan)
         self._home_paths.update(home_paths)
@@ -91,13 +109,11 @@ class Capture:
             order += [pid for pid in tree.pids() if int(self._statuses[pid]["PPid"]) == parent]
         if len(order := order[1:]) != len(tree.pids()):
             raise Unsavable("a process is ending", Refusal.BUSY)
-        descriptors = DescriptorReader(tree, head, self._sources)
-        head.processes = [self._process(pid, descriptors) for pid in order]
-        descriptors.check_peers()
-        if tree.may_hold_flock:
-            self._refuse_locks_of_mappings(descriptors.flocks)
+        head.processes = [self._process(pid) for pid in order]
+        self._descriptors.check_peers()
         for pid, process in zip(order, head.processes, strict=True):
             self._memory(pid, process)
+        self._sources.forget_other_removals()
         head.size, tree.may_have_rare_flags = self._plan.size, head.has_rare_flags
 
     def copy(self, buffer: Buffer) -> Image:
@@ -118,8 +134,6 @@ class Capture:
         tree = self._tree
         if tree.refusal:
             raise Unsavable(*tree.refusal)
-        if tree.plain and len(tree.pids()) > 1:
-            raise Unsavable(cause=Refusal.PLAIN_CHILDREN)
         for task in tree.tasks.values():
             if task.suspended:
                 raise Unsavable(cause=Refusal.STOPPED)
@@ -128,26 +142,15 @@ class Capture:
             if tree.plain and plain.holds_robust_mutex(task):
                 raise Unsavable(cause=Refusal.PLAIN_MUTEX)
 
-    def _refuse_locks_of_mappings(self, shown: list[tuple[int, procfs.Inode]]) -> None:
-        """A mapping keeps the `flock` of a closed descriptor. Only /proc/locks shows it, and that is slow to read."""
-        tree, pids = self._tree, self._tree.pids()
-        unseen = Counter(procfs.flocks(procfs.read("/proc/locks"))) - Counter(shown)
-        if locked := {inode for pid, inode in unseen if pid in pids}:
-            for area in (area for pid in pids for area in procfs.areas(pid) if area.inode in locked):
-                path = tree.view.inside(tree.view.from_kernel(area.name))
-                raise Unsavable(f"that of {path} holds the flock of a closed descriptor", Refusal.MAPPING)
-        tree.may_hold_flock = bool(shown)
-
     def _inner_id(self, tid: int) -> int:
-        return self._tree.old_ids.get(tid) or int(self._statuses[tid]["NSpid"].split()[-1])
+        return self._tree.inner_id(procfs.inner_id(self._statuses[tid]))
 
-    def _process(self, pid: int, descriptors: DescriptorReader) -> Process:
+    def _process(self, pid: int) -> Process:
         tree, status, leader = self._tree, self._statuses[pid], self._tree.tasks[pid]
-        tasks = [leader, *(task for task in tree.tasks.values() if task.pid == pid != task.tid)]
+        tasks = tree.threads(pid)
         if (cwd := tree.view.read_proc_link(f"/proc/{pid}/cwd")).endswith(procfs.DELETED):
             raise Unsavable(cwd, Refusal.DELETED_FOLDER)
         parent, stat = int(status["PPid"]), procfs.stat(pid)
-        syscall("clock_gettime", ~pid << 3 | 2, used := (ctypes.c_long * 2)())  # the process's CPU clock
         process = Process(
             id=self._inner_id(pid),
             parent=self._inner_id(parent) if parent in tree.tasks else 0,
@@ -158,7 +161,8 @@ class Capture:
             program=os.fsencode(tree.view.read_proc_link(f"/proc/{pid}/exe").removesuffix(procfs.DELETED)),
             umask=int(status["Umask"], 8),
             limits=limits.of(pid),
-            cpu_ns=used[0] * 10**9 + used[1] + tree.earlier_cpu_ns.get(pid, 0),
+            cpu_ns=cpu_time.used_ns(pid) + leader.process.earlier_cpu_ns,
+            children_cpu_ns=leader.process.earlier_children_cpu_ns,
             auxv=procfs.read_bytes(f"/proc/{pid}/auxv"),
             layout=[int(stat[field]) for field in _LAYOUT_FIELDS],
             threads=[self._thread(task) for task in tasks],
@@ -170,8 +174,11 @@ class Capture:
                 stub.plant(leader)
             except FileExistsError:
                 raise Unsavable(_AT_THE_STUB, Refusal.MAPPING) from None
-            process.descriptors = descriptors.read(leader)
+            process.descriptors = self._descriptors.read(leader)
             self._ask(process, tasks)
+            if int(stat[_CHILDRENS_FAULTS_FIELD]):  # so it has waited for a child
+                used = struct.unpack("4q", stub.ask(leader, 32, "getrusage", resource.RUSAGE_CHILDREN, DATA_AT))
+                process.children_cpu_ns += sum(used[::2]) * 10**9 + sum(used[1::2]) * 1000
         return process
 
     def _leads(self, pid: int, parent: int, field: str) -> bool:
@@ -187,8 +194,6 @@ class Capture:
         for task in tasks:
             for child in map(int, procfs.read(f"/proc/{task.pid}/task/{task.tid}/children").split()):
                 if child not in self._tree.tasks:
-                    if self._tree.plain:
-                        raise Unsavable("one has ended, and has not been waited for", Refusal.PLAIN_CHILDREN)
                     self._statuses[child] = procfs.fields(f"/proc/{child}/status")
                     if not self._statuses[child]["State"].startswith("Z"):
                         raise Unsavable("it is not traced", Refusal.CLONE_FLAGS)
@@ -258,17 +263,19 @@ class Capture:
                 break
         else:
             raise Unsavable("signals keep arriving", Refusal.BUSY)
-        process.pending_signals = before[0]
-        for thread, signals in zip(process.threads, before[1:], strict=True):
-            thread.pending_signals = signals
+        receivers: list[Process | Thread] = [process, *process.threads]
+        for receiver, signals in zip(receivers, before, strict=True):
+            receiver.pending_signals = [plain_ids.with_sender(info, self._tree.inner_id) for info in signals]
 
     def _timer(self, leader: Task, timer: procfs.Timer) -> PosixTimer:
         if timer.clock not in (time.CLOCK_REALTIME, clocks.MONOTONIC, clocks.BOOT):
             raise Unsavable(f"it is on clock {timer.clock}", Refusal.TIMER)
         if timer.thread and timer.thread not in self._tree.tasks:
             raise Unsavable("its thread has ended", Refusal.TIMER)
-        how = _SIGEV_THREAD_ID if timer.thread else _SIGEV_NONE if timer.how == "none" else 0
-        event = plain.SIGNAL_EVENT.pack(timer.value, timer.signal, how, timer.thread and self._inner_id(timer.thread))
+        how = plain_ids.SIGEV_THREAD_ID if timer.thread else _SIGEV_NONE if timer.how == "none" else 0
+        event = plain_ids.SIGNAL_EVENT.pack(
+            timer.value, timer.signal, how, timer.thread and self._inner_id(timer.thread)
+        )
         return PosixTimer(timer.clock, event, stub.ask(leader, 32, "timer_gettime", timer.id, DATA_AT))
 
     def _memory(self, pid: int, process: Process) -> None:
@@ -307,13 +314,12 @@ class Capture:
         if renumbered and os.readlink(procfs.link(pid, area)) != area.name:
             raise Unsavable(f"{area.name} has just been replaced", Refusal.BUSY)
         runs = []
-        if source is None and area.inode[1] and area.name != "/dev/zero":  # such as a library that has been upgraded
-            runs = pages.whole_runs(area.start, area.end)
-        elif area.has_own_pages and area.permissions[3] == "p" and "dp" not in area.flags:
+        if area.has_own_pages and area.permissions[3] == "p" and "dp" not in area.flags:
             runs = pagemap.own_runs(area.start, area.end)
         all_runs += runs
         saved_bytes = sum(size for _, size in runs) if runs else 0
-        return Mapping(area.start, area.end, area.permissions, area.flags, source, area.offset, saved_bytes)
+        file = map_origins.open_file_of(self._tree, pid, area, self._descriptors.marked) if source else None
+        return Mapping(area.start, area.end, area.permissions, area.flags, source, area.offset, saved_bytes, file)
 
 
 @functools.cache

@@ -59,6 +59,7 @@ def build(tree: Tree, first: Task, channel: socket.socket, descriptors: Mapping[
     # Not setsid: where autogroups are on, each session is scheduled as a group, and ranks that share a core slow down.
     settings: list[Call] = [
         ("setpgid", 0, 0),
+        ("chdir", tree.path_for_stub(HOME)),
         ("prctl", Prctl.SET_CHILD_SUBREAPER, 1),
         ("prctl", Prctl.SET_NO_NEW_PRIVS, 1),
     ]
@@ -68,20 +69,32 @@ def build(tree: Tree, first: Task, channel: socket.socket, descriptors: Mapping[
     return init
 
 
-def set_last_id(tree: Tree, last: int) -> None:
-    """The next process or thread gets the id after this one."""
+def set_last_id(tree: Tree) -> None:
+    """The kernel is to give the next process or thread the id after `tree.last_id`."""
     if not tree.plain:
-        text = b"%d" % last
+        text = b"%d" % tree.last_id
         stub.run(
             tree.init,
             [("open", b"/proc/sys/kernel/ns_last_pid", os.O_WRONLY), ("write", 0, text, len(text)), ("close", 0)],
         )
 
 
+def note_new_id(tree: Tree, newest: int) -> None:
+    """Has the kernel wrap a settled rank's ids before the end of its share, since other births may be under way."""
+    tree.last_id = max(tree.last_id, newest)
+    if newest >= tree.id_share.stop - 1 - len(tree.id_share) // 8:
+        tree.last_id = tree.id_share.start - 1
+        tree.init.interrupt()
+        tree.init.wait()
+        with tree.init.borrowed():
+            set_last_id(tree)
+        tree.init.resume()
+
+
 def settle(tree: Tree) -> None:
     """Leaves process 1 to pause, and to dispose of orphans."""
     init = tree.init
-    stub.run(init, [close_from(0), ("chdir", tree.path_for_stub(HOME)), set_handler(signal.SIGCHLD, signal.SIG_IGN)])
+    stub.run(init, [close_from(0), set_handler(signal.SIGCHLD, signal.SIG_IGN)])
     registers = init.registers()
     registers.ip, registers.number = x86_64.STUB_AT, -1
     init.put_back(registers, bytes(8))

@@ -4,6 +4,7 @@ import mmap
 import os
 import stat
 from collections.abc import Iterator
+from contextlib import suppress
 
 from ebbtide.snapshot import procfs
 from ebbtide.snapshot.file_events import END, Create, FileEvent, List, Open, Read, Remove, Rename, SetAttributes, Write
@@ -11,7 +12,7 @@ from ebbtide.snapshot.path_calls import PATH_CALLS, NamedPath, open_flags
 from ebbtide.snapshot.ptrace import Task, as_int
 from ebbtide.snapshot.seccomp import ALWAYS, Test, When, has_any
 from ebbtide.snapshot.setup import is_within
-from ebbtide.snapshot.tree import Tree
+from ebbtide.snapshot.tree import Removal, Tree
 
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 _FICLONE, _FICLONERANGE = 0x40049409, 0x4020940D
@@ -82,21 +83,41 @@ def _on_paths(tree: Tree, name: str, arguments: tuple[int, ...], first: str, pat
             tree.note_link(first, first, path)
             yield Create(path, link_to=first)
         case "unlink" | "unlinkat" | "rmdir":
+            _note_removal(tree, path)
             yield Remove(path)
         case "rename" | "renameat" | "renameat2":
             for names in tree.linked.values():
                 names.update([path + name[len(first) :] for name in names if is_within(name, first)])
+            _note_removal(tree, path)
+            tree.just_made[1].discard(first)
             yield Rename(first, path)
         case _ if tree.watches_reads:
             yield Read(path, opened=name.startswith("execve"))
 
 
+def _just_made(tree: Tree) -> set[str]:
+    if tree.setup.count_received and (received := tree.setup.count_received()) != tree.just_made[0]:
+        tree.just_made = received, set()
+    return tree.just_made[1]
+
+
+def _note_removal(tree: Tree, path: str) -> None:
+    """A rank that shares a new file must hear that the others have opened it, before it may remove the name."""
+    with suppress(OSError):
+        if stat.S_ISREG((status := os.lstat(path)).st_mode):
+            tree.removals[path] = Removal(procfs.inode(status), status.st_nlink == 1, path in _just_made(tree))
+            _just_made(tree).discard(path)
+
+
 def _on_open(tree: Tree, path: str, flags: int) -> Iterator[FileEvent]:
     if flags & os.O_TMPFILE == os.O_TMPFILE:
         return
+    if removal := tree.removals.get(path):  # a new file may have the name and number of an old one
+        removal.is_own = False
     writes = flags & _WRITING and not flags & os.O_PATH
     if writes:
-        tree.deleted_and_own.pop(path + procfs.DELETED, None)  # a new file may get the name and number of an old one
+        if flags & os.O_EXCL and tree.setup.count_received and not os.path.lexists(path):
+            _just_made(tree).add(path)
         yield Open(path, flags)
     if tree.watches_reads and not flags & (os.O_WRONLY | os.O_TRUNC):
         yield Read(path, opened=not flags & (os.O_PATH | os.O_DIRECTORY))

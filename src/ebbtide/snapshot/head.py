@@ -9,7 +9,7 @@ from msgspec import Struct
 from ebbtide.snapshot.errors import Unfit
 from ebbtide.snapshot.setup import Mode
 
-VERSION = 1
+VERSION = 2
 
 
 class Span(Struct, array_like=True):
@@ -167,6 +167,7 @@ class Mapping(Struct, array_like=True):
     source: Source | None  # None for private memory
     offset: int
     saved_bytes: int  # how much of it is in `Process.runs`
+    open_file: int | None = None  # in `Head.open_files`: the one that it was made through, if that has a descriptor
 
 
 class Unfinished(Struct):
@@ -226,6 +227,7 @@ class Process(Struct, kw_only=True):
     umask: int
     limits: list[tuple[int, int]]
     cpu_ns: int
+    children_cpu_ns: int = 0  # of those that have ended
     descriptors: list[Descriptor] = []
     auxv: bytes
     layout: list[int]  # the addresses of `prctl_mm_map`
@@ -249,10 +251,13 @@ class Head(Struct, kw_only=True):
     size: int = 0  # of the pages
     started_ns: int  # the time of day at which the rank was first started
     clocks_ns: dict[int, int]
+    ticks: int = 0  # the result of `times`
     inherited_limits: list[int]
     vdso: bytes
     main: int  # the id of the first process
     last_id: int = 0  # of the newest process or thread, which may have ended; scripts take `$$` to be unique
+    id_share: tuple[int, int] = (0, 0)  # the start and end of the ids that new ones get
+    outer_ids: tuple[int, int] = (0, 0)  # without namespaces, the rank's for its process 1 and for its worker's session
     processes: list[Process] = []  # parents first
     has_rare_flags: bool = False
     repeated_calls: list[tuple[str, int, int]]

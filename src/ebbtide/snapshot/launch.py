@@ -4,14 +4,12 @@ import os
 import socket
 import struct
 
-from ebbtide.snapshot import enclosure, home, limits, plain, printing, stub, x86_64
+from ebbtide.snapshot import enclosure, home, plain, printing, procfs, stub, x86_64
 from ebbtide.snapshot.ptrace import ALL_SIGNALS, Task
 from ebbtide.snapshot.setup import TEMPORARY, Command
 from ebbtide.snapshot.stub import Call
 from ebbtide.snapshot.template import Template
 from ebbtide.snapshot.tree import Tree
-
-_FIRST_ID, _RANK_BITS = 300, 11
 
 
 def launch(tree: Tree, command: Command, template: Template | None) -> None:
@@ -32,10 +30,7 @@ def launch(tree: Tree, command: Command, template: Template | None) -> None:
             first = _seize_fork(tree, template, ours)
         before = first.registers()
         init = enclosure.build(tree, first, ours, {spare[number]: given[number] for number in given})
-    # Programs name files and seed generators by their process ids, so those of ranks must differ.
-    # Reversing the number's bits keeps the children's ids as far from other ranks' as the job's size allows.
-    apart = (limits.pid_max() - _FIRST_ID) >> _RANK_BITS
-    enclosure.set_last_id(tree, _FIRST_ID + apart * int(f"{tree.setup.number:0{_RANK_BITS}b}"[::-1], 2) - 1)
+    enclosure.set_last_id(tree)
     if template:  # the template's own code forks, so that its libraries hear of it
         tree.may_have_rare_flags = True
         init.put_back(before, ALL_SIGNALS)
@@ -44,7 +39,8 @@ def launch(tree: Tree, command: Command, template: Template | None) -> None:
         task = init.adopt_newborn()
     else:
         task = stub.spawn(init)
-    tree.main = tree.add(task).tid
+    tree.main = tree.add(task, procfs.inner_id(task.status())).tid
+    tree.last_id += 1
     enclosure.settle(tree)
 
     registers = task.registers()
@@ -80,8 +76,7 @@ def _execute(tree: Tree, task: Task, command: Command) -> None:
             addresses.append(stub.DATA_AT + len(strings))
             strings += os.fsencode(text) + b"\0"
         tables.append(struct.pack(f"{len(addresses) + 1}Q", *addresses, 0))
-    program = tree.path_for_stub(command.argv[0])
-    tree.view.note_script(os.fsdecode(program))
+    program = plain.before_exec(task, command.argv[0], tree.path_for_stub(command.argv[0]))
     try:
         task.write(stub.DATA_AT, bytes(strings))
         stub.call(task, "execve", program, *tables)

@@ -11,7 +11,7 @@ from ebbtide.snapshot.errors import Unfit
 _NAMES = "CPU FSIZE DATA STACK CORE RSS NPROC NOFILE MEMLOCK AS LOCKS SIGPENDING MSGQUEUE NICE RTPRIO RTTIME"
 _KINDS = range(len(_NAMES.split()))
 _UNLIMITED = (1 << 64) - 1
-_LARGEST_PID_MAX = 1 << 22
+LARGEST_PID_MAX = 1 << 22
 
 Limits = list[tuple[int, int]]  # soft and hard
 
@@ -35,7 +35,7 @@ def check(limits: Limits, inherited: Sequence[int]) -> None:
 def pid_max() -> int:
     """The end of a new namespace's process ids. Before Linux 6.14 it is the host's."""
     if [int(part) for part in re.findall(r"\d+", os.uname().release)] >= [6, 14]:
-        return _LARGEST_PID_MAX
+        return LARGEST_PID_MAX
     return int(Path("/proc/sys/kernel/pid_max").read_text())
 
 

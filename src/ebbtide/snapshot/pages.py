@@ -33,6 +33,11 @@ class Plan:
     def add_memory(self, pid: int, runs: Sequence[Run]) -> Span:
         return self._add(sum(size for _, size in runs), lambda view: _read_memory(pid, runs, view))
 
+    def add_present_memory(self, pid: int, runs: Sequence[Run]) -> Span:
+        """Unlike the rest, this is read at once."""
+        _read_memory(pid, runs, contents := memoryview(bytearray(sum(size for _, size in runs))))
+        return self._add(len(contents), lambda view: view.__setitem__(slice(None), contents))
+
     def add_file(self, path: str, size: int) -> Span:
         return self._add(size, lambda view: _read_file(path, view))
 

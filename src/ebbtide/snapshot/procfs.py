@@ -15,6 +15,7 @@ from ebbtide.snapshot import x86_64
 
 DELETED = " (deleted)"
 STACK = "[stack]"
+PARENT_FIELD = 4  # of `stat`
 Inode = tuple[int, int]  # a device, and a number on it
 
 _FIELD = re.compile(r"^(\w+)\s*:[ \t]*(.*)", re.M)
@@ -55,6 +56,11 @@ def fields(path: str) -> dict[str, str]:
     return dict(_FIELD.findall(read(path)))
 
 
+def inner_id(status: dict[str, str]) -> int:
+    """A task's id in its own namespace."""
+    return int(status["NSpid"].split()[-1])
+
+
 def size(field: str) -> int:
     """The bytes in a field such as `12 kB`."""
     return int(field.split()[0]) << 10
@@ -74,12 +80,6 @@ def processor_class() -> str:
 def position_and_flags(tid: int, descriptor: int) -> tuple[int, int]:
     words = read_bytes(f"/proc/{tid}/fdinfo/{descriptor}").split(None, 4)
     return int(words[1]), int(words[3], 8)
-
-
-def flocks(text: str) -> list[tuple[int, Inode]]:
-    """The process that took each `flock` in /proc/locks or in a descriptor's fdinfo, and the file."""
-    found = re.findall(r"\d: FLOCK +\w+ +\w+ +(\d+) (\w+):(\w+):(\d+)", text)
-    return [(int(pid), (os.makedev(int(major, 16), int(minor, 16)), int(file))) for pid, major, minor, file in found]
 
 
 def areas(pid: int) -> list[Area]:

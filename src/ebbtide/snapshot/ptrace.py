@@ -14,10 +14,12 @@ from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 
+from msgspec import Struct
+
 from ebbtide.snapshot import procfs, x86_64
 from ebbtide.snapshot.head import Unfinished
 from ebbtide.snapshot.image import PAGE_BYTES
-from ebbtide.snapshot.table import Refusal
+from ebbtide.snapshot.table import Clone, Refusal
 from ebbtide.snapshot.x86_64 import CALL_NUMBERS, Registers
 
 _syscall = ctypes.CDLL(None, use_errno=True).syscall
@@ -30,7 +32,7 @@ _GET_RSEQ_CONFIGURATION = 0x420F
 _DIE_WITH_TRACER = 0x100000
 _FOLLOW_ALL = 0x9F  # forks, vforks, clones, execs and seccomp; and stops at system calls are told apart
 _OWN_TRACEES = 0x60000000  # __WALL | __WNOTHREAD
-_SIGINFO_BYTES = 128
+SIGINFO_BYTES = 128
 _MOST_STEPS = 1000
 _RESTART_RESULTS = range(-516, -511)
 
@@ -120,26 +122,69 @@ class Stops:
             index += 1
 
 
+class CloneOptions(Struct, frozen=True):
+    flags: int
+    exit_signal: int
+    id_in_parent_at: int = 0
+    id_in_child_at: int = 0
+
+
+Mark = tuple[procfs.Inode, int]  # of an open file; see `map_origins`
+
+
+class MapOrigin(Struct, frozen=True):
+    end: int
+    mark: Mark
+
+
+class ProcessNotes(Struct):
+    """What the tracer knows of a process, and the kernel does not. Its threads share this."""
+
+    program: str = ""  # what a restored one runs, where the kernel shows only the empty program
+    stopping_calls: frozenset[str] = frozenset()  # by filters that were added to the rank's first
+    vdso_at: int = 0
+    earlier_cpu_ns: int = 0  # what it used before it was restored
+    earlier_children_cpu_ns: int = 0  # and what its ended children did
+    restored_parent: "ProcessNotes | None" = None  # which inherits both
+    cpu_readings_ns: dict[str, list[int]] = {}  # its CPU time at each recent stop to read that, by call
+    map_origins: dict[int, MapOrigin] = {}  # by the address at which each `mmap` began, the latest last
+
+    def forked(self) -> "ProcessNotes":
+        return ProcessNotes(self.program, vdso_at=self.vdso_at, map_origins=dict(self.map_origins))
+
+    def on_exec(self) -> None:
+        self.program, self.vdso_at, self.map_origins = "", 0, {}
+
+    def on_end(self) -> None:
+        if self.restored_parent:
+            self.restored_parent.earlier_children_cpu_ns += self.earlier_cpu_ns + self.earlier_children_cpu_ns
+
+
 class Task:
     """One traced thread."""
 
     def __init__(self, tid: int, stops: Stops) -> None:
         self.tid, self.stops = tid, stops
         self.pid = tid  # of its process
+        self.id = tid  # as the rank knows it
+        self.process = ProcessNotes()
         self.refusal: tuple[str, Refusal] | None = None  # which the tasks that it makes inherit
         self.call_at = x86_64.STUB_CALL_AT  # the address of some instruction that makes a system call
         self.held = False  # the tracer keeps it stopped
         self.suspended = False  # by SIGSTOP or the like
         self.vforked = False  # its parent cannot stop until it has called exec
-        self.has_executed = False
         self.newborn = 0  # the task that it last made, in a call that the tracer ran
         self.at_return: list[Callable[[Registers], None]] = []  # run, last first, when the present call returns
         self.unfinished: Unfinished | None = None
         self.earlier_cpu_ns = 0  # what it used before it was restored
+        self.script_names: tuple[bytes, bytes] | None = None  # of its last `exec`: as rewritten, and as given
         self.scratch = 0  # the address of its room for rewritten arguments, once it has any
 
     def status(self) -> dict[str, str]:
         return procfs.fields(f"/proc/{self.tid}/status")
+
+    def descriptor_name(self, number: int) -> str:
+        return os.readlink(f"/proc/{self.tid}/fd/{as_int(number)}")
 
     def _ptrace(self, request: int, address: object = 0, data: object = 0) -> int:
         result: int = _syscall(CALL_NUMBERS["ptrace"], request, self.tid, address, data, 0, 0)
@@ -168,6 +213,14 @@ class Task:
     def interrupt(self) -> None:
         """Asks for a stop at the place where signals are delivered. Any other stop cancels the request."""
         self._ptrace(_INTERRUPT)
+
+    def is_stopped(self) -> bool:
+        """False also for a stopped task that has been killed. Its memory goes only after that shows here."""
+        try:
+            self.mask()
+        except ProcessLookupError:
+            return False
+        return True
 
     def resume(self, deliver: int = 0) -> None:
         if self.suspended:
@@ -258,14 +311,14 @@ class Task:
         self._ptrace(_SETSIGMASK, 8, mask)
 
     def signal_info(self) -> bytes:
-        return self._get(_GETSIGINFO, _SIGINFO_BYTES)
+        return self._get(_GETSIGINFO, SIGINFO_BYTES)
 
     def set_signal_info(self, info: bytes) -> None:
         self._ptrace(_SETSIGINFO, 0, info)
 
     def pending_signals(self, of_process: bool) -> list[bytes]:
         found: list[bytes] = []
-        info = ctypes.create_string_buffer(_SIGINFO_BYTES)
+        info = ctypes.create_string_buffer(SIGINFO_BYTES)
         while self._ptrace(_PEEKSIGINFO, struct.pack("QIi", len(found), of_process, 1), info):
             found.append(info.raw)
         return found
@@ -316,6 +369,26 @@ class Task:
 
     # System calls.
 
+    def clone_options(self) -> CloneOptions:
+        """Of the call that it is in, as a parent or as a newborn child."""
+        registers = self.registers()
+        name, (first, _, in_parent, in_child, *_) = x86_64.CALL_NAMES[registers.number], registers.arguments
+        if name == "clone3":
+            flags, _, in_child, in_parent, exit_signal = self.read_words(first, 5)
+            return CloneOptions(flags, exit_signal, in_parent, in_child)
+        if name == "clone":
+            return CloneOptions(first & ~255, first & 255, in_parent, in_child)
+        return CloneOptions(Clone.VM | Clone.VFORK if name == "vfork" else 0, signal.SIGCHLD)
+
+    def if_it_succeeds(self, then: Callable[[int], object]) -> None:
+        """`then` gets the result of the call that the task is entering."""
+
+        def at_return(after: Registers) -> None:
+            if not failed(after.result):
+                then(after.result)
+
+        self.at_return.append(at_return)
+
     def change_arguments(self, registers: Registers, values: Mapping[int, int]) -> None:
         """For the call that it is entering. They are put back afterwards, since programs rely on that."""
         before = {index: registers.arguments[index] for index in values}
@@ -347,6 +420,16 @@ class Task:
             yield
         finally:
             self.put_back(registers, mask)
+
+    @contextmanager
+    def borrowed_at(self, after: Registers) -> Iterator[None]:
+        """As `borrowed`, at the return of a call. It needs no stub, since that call's instruction serves."""
+        self.call_at = after.ip - len(x86_64.SYSCALL)
+        try:
+            with self.borrowed():
+                yield
+        finally:
+            self.call_at = x86_64.STUB_CALL_AT
 
     def put_back(self, registers: Registers, mask: bytes) -> None:
         """Leaves it stopped where signals are delivered, since only from there is an interrupted call restarted."""

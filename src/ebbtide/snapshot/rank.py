@@ -92,6 +92,11 @@ class Rank:
         """This host's ids for the living processes."""
         return self._keeper.pids()
 
+    def inner_id(self, pid: int) -> int | None:
+        """The id by which a traced rank knows one of `pids`. It stays the same through moves."""
+        task = self._tracer().tree.tasks.get(pid)
+        return task.id if task else None
+
     def pin(self, cores: Iterable[int]) -> None:
         """Keeps every thread, and the tracer, to these cores."""
         cores = set(cores)

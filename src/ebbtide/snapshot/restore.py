@@ -12,12 +12,25 @@ from contextlib import ExitStack, suppress
 import msgspec
 
 from ebbtide.base.folders import remove_tree
-from ebbtide.snapshot import clocks, enclosure, home, known_files, limits, plain, printing, procfs, stub, x86_64
+from ebbtide.snapshot import (
+    clocks,
+    cpu_time,
+    enclosure,
+    home,
+    known_files,
+    limits,
+    map_origins,
+    plain_ids,
+    printing,
+    procfs,
+    stub,
+    x86_64,
+)
 from ebbtide.snapshot.errors import Unfit
 from ebbtide.snapshot.file_events import Open
-from ebbtide.snapshot.head import EndedChild, GivenFile, Head, Named, Process, RegularFile, Stored, Thread
+from ebbtide.snapshot.head import EndedChild, GivenFile, Head, Named, Process, RegularFile, SignalFd, Stored, Thread
 from ebbtide.snapshot.image import PAGE_BYTES
-from ebbtide.snapshot.ptrace import ALL_SIGNALS, Task
+from ebbtide.snapshot.ptrace import ALL_SIGNALS, Task, syscall
 from ebbtide.snapshot.restore_descriptors import OpenFiles
 from ebbtide.snapshot.restore_memory import open_flags, restore_memory
 from ebbtide.snapshot.stub import Call
@@ -47,14 +60,19 @@ def restore(tree: Tree, head: Head, contents: memoryview, stand_ins: Mapping[Sto
         init = enclosure.build(tree, enclosure.spawn_empty(tree, theirs), ours, files.to_hand)
     stub.run(init, [*enclosure.default_handlers(), *files.opening_calls()])
 
+    if tree.plain:
+        tree.inner_ids.update(zip((init.tid, os.getsid(init.tid)), head.outer_ids, strict=True))
     leaders = {0: init}
     for process in head.processes:
-        leaders[process.id] = leader = tree.add(stub.spawn(leaders[process.parent], 0, 0 if tree.plain else process.id))
+        leaders[process.id] = leader = tree.add(_spawn(tree, leaders[process.parent], process.id), process.id)
+        notes = leader.process
+        notes.program, notes.restored_parent = os.fsdecode(process.program), leaders[process.parent].process
+        notes.earlier_cpu_ns, notes.earlier_children_cpu_ns = process.cpu_ns, process.children_cpu_ns
         _lead(leader, process)
         for child in process.ended_children:
-            _make_ended_child(leader, child)
+            _make_ended_child(tree, leader, child)
     tree.main = leaders[head.main].tid
-    enclosure.set_last_id(tree, head.last_id)
+    enclosure.set_last_id(tree)
     enclosure.settle(tree)
     for process in head.processes:
         restore_memory(tree, leaders[process.id], head, process, files.numbers, contents)
@@ -65,6 +83,8 @@ def restore(tree: Tree, head: Head, contents: memoryview, stand_ins: Mapping[Sto
         stub.run(
             leaders[process.id], [*_process_calls(tree, leaders[process.id], process), *files.keeping_calls(process)]
         )
+    map_origins.recall(tree, head.processes, leaders)
+    for process in head.processes:
         _finish(tree, leaders[process.id], process)
 
 
@@ -74,10 +94,11 @@ def _recall(tree: Tree, head: Head, stand_ins: Mapping[Stored, str]) -> None:
     tree.inherited_limits = [soft for soft, _ in limits.allowed([(soft, soft) for soft in head.inherited_limits])]
     tree.stand_ins = {os.path.realpath(path): head.stored[source.index].path for source, path in stand_ins.items()}
     tree.may_have_rare_flags, tree.last_id = head.has_rare_flags, head.last_id
-    tree.may_hold_flock = any(each.locks for process in head.processes for each in process.descriptors)
     tree.prints_freely = all(_prints_to_its_worker(head, process) for process in head.processes)
     tree.view.aliases = {os.fsdecode(alias): os.fsdecode(inside) for alias, inside in head.aliases.items()}
-    tree.view.program = next(os.fsdecode(process.program) for process in head.processes if process.id == head.main)
+    tree.view.has_own_ids, tree.id_share = tree.plain, range(*head.id_share)
+    tree.tick_offset = head.ticks - syscall("times")
+    tree.restored_a_signalfd = any(isinstance(file.state, SignalFd) for file in head.open_files)
 
 
 def _prints_to_its_worker(head: Head, process: Process) -> bool:
@@ -100,19 +121,26 @@ def _find_named_files(tree: Tree, head: Head) -> None:
             tree.old_inodes[now] = old
 
 
+def _spawn(tree: Tree, parent: Task, inner_id: int, flags: int = 0) -> Task:
+    task = stub.spawn(parent, flags, 0 if tree.plain else inner_id)
+    if tree.plain:
+        tree.inner_ids[task.tid] = inner_id
+    return task
+
+
 def _lead(task: Task, saved: Process | EndedChild) -> None:
     if saved.leads_session or saved.leads_group:
         task.call("setsid" if saved.leads_session else "setpgid")
 
 
-def _make_ended_child(parent: Task, saved: EndedChild) -> None:
-    child, status = stub.spawn(parent, 0, saved.id), saved.status
+def _make_ended_child(tree: Tree, parent: Task, saved: EndedChild) -> None:
+    child, status = _spawn(tree, parent, saved.id), saved.status
     _lead(child, saved)
     resource.prlimit(child.tid, resource.RLIMIT_CORE, (0, 0))
     child.set_mask(bytes(8))
     with suppress(ProcessLookupError):
         if os.WIFSIGNALED(status):
-            child.call("kill", saved.id, os.WTERMSIG(status))
+            child.call("kill", child.call("getpid"), os.WTERMSIG(status))
         child.call("exit", os.WEXITSTATUS(status))
     stub.call(parent, *enclosure.set_handler(signal.SIGCHLD, signal.SIG_DFL))  # which discards the signal just sent
 
@@ -132,20 +160,19 @@ def _process_calls(tree: Tree, leader: Task, process: Process) -> list[Call]:
 def _finish(tree: Tree, leader: Task, process: Process) -> None:
     tasks = [leader]
     for thread in process.threads[1:]:
-        tasks.append(tree.add(stub.spawn(leader, Clone.PTHREAD | Clone.SYSVSEM, 0 if tree.plain else thread.id)))
+        tasks.append(tree.add(_spawn(tree, leader, thread.id, Clone.PTHREAD | Clone.SYSVSEM), thread.id))
     for task, thread in zip(tasks, process.threads, strict=True):
-        task.pid, task.earlier_cpu_ns, task.unfinished = leader.tid, thread.cpu_ns, thread.unfinished
-        if tree.plain:
-            tree.old_ids[task.tid] = thread.id
+        task.pid, task.process = leader.tid, leader.process
+        task.earlier_cpu_ns, task.unfinished = thread.cpu_ns, thread.unfinished
         stub.run(task, _thread_calls(thread))
         task.set_mask(ALL_SIGNALS)
         with suppress(PermissionError):  # this worker itself runs at a lower priority
             os.sched_setscheduler(task.tid, thread.policy, os.sched_param(0))
             os.setpriority(os.PRIO_PROCESS, task.tid, thread.nice)
-    tree.earlier_cpu_ns[leader.tid] = process.cpu_ns
     _signals(tree, tasks, process)  # after the last list of calls, which would reset a handler of SIGTRAP
     _timers(tree, leader, process)
     leader.call("madvise", stub.ROOM_AT, x86_64.STUB_BYTES - PAGE_BYTES, mmap.MADV_DONTNEED)
+    cpu_time.write_table(tree, leader)
     limits.apply(leader.tid, process.limits)
     for task, thread in zip(tasks, process.threads, strict=True):
         task.put_back(Registers.from_buffer_copy(thread.registers), thread.mask)
@@ -176,15 +203,15 @@ def _signals(tree: Tree, tasks: list[Task], process: Process) -> None:
         stub.call(leader, "rt_sigaction", number, action, 0, 8)
     for task, tid, thread in zip(tasks, ids, process.threads, strict=True):
         for info in thread.pending_signals:
-            stub.call(task, "rt_tgsigqueueinfo", ids[0], tid, info[0], info)
+            stub.call(task, "rt_tgsigqueueinfo", ids[0], tid, info[0], plain_ids.with_sender(info, tree.sender_id))
     for info in process.pending_signals:
-        stub.call(leader, "rt_sigqueueinfo", ids[0], info[0], info)
+        stub.call(leader, "rt_sigqueueinfo", ids[0], info[0], plain_ids.with_sender(info, tree.sender_id))
 
 
 def _timers(tree: Tree, leader: Task, process: Process) -> None:
     for number in range(max(process.timers, default=-1) + 1):  # the kernel counts their ids upwards
         if timer := process.timers.get(number):
-            event = plain.translate_event(tree, timer.event) if tree.plain else timer.event
+            event = plain_ids.translate_event(tree, timer.event) if tree.plain else timer.event
             stub.call(leader, "timer_create", timer.clock, event, stub.DATA_AT)
             stub.call(leader, "timer_settime", number, 0, timer.left, 0)
         else:

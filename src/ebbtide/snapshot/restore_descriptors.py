@@ -14,7 +14,7 @@ from collections.abc import Hashable, Iterator, Mapping
 from contextlib import ExitStack
 
 from ebbtide.base import linux
-from ebbtide.snapshot import pages, procfs, sockets, x86_64
+from ebbtide.snapshot import pages, plain, procfs, sockets, x86_64
 from ebbtide.snapshot.errors import Unfit
 from ebbtide.snapshot.head import (
     Epoll,
@@ -36,6 +36,7 @@ from ebbtide.snapshot.head import (
     Stored,
     TimerFd,
 )
+from ebbtide.snapshot.map_origins import F_OFD_SETLK
 from ebbtide.snapshot.path_calls import UNIX_FAMILY
 from ebbtide.snapshot.ptrace import syscall
 from ebbtide.snapshot.restore_memory import open_flags
@@ -44,7 +45,6 @@ from ebbtide.snapshot.stub import Call
 from ebbtide.snapshot.tree import Tree
 
 _CREATING = os.O_CREAT | os.O_EXCL | os.O_TRUNC | os.O_TMPFILE & ~os.O_DIRECTORY
-_F_OFD_SETLK = 37
 _TFD_IOC_SET_TICKS = 0x40085400
 _EPOLL_CTL_ADD = 1
 
@@ -91,6 +91,8 @@ class OpenFiles:
                     if position:
                         yield "lseek", number, position, os.SEEK_SET
                 case Listener(path, _, backlog):
+                    if self._tree.plain:
+                        path = plain.socket_address(self._tree, self._tree.view.outside(os.fsdecode(path)))
                     yield "bind", number, UNIX_FAMILY + path, len(UNIX_FAMILY + path)
                     yield "listen", number, backlog
 
@@ -182,4 +184,4 @@ def _locking_call(number: int, lock: Lock) -> Call:
     if lock.kind == "FLOCK":
         return "flock", number, (fcntl.LOCK_EX if lock.exclusive else fcntl.LOCK_SH) | fcntl.LOCK_NB
     span = struct.pack("h6xqq8x", fcntl.F_WRLCK if lock.exclusive else fcntl.F_RDLCK, lock.start, lock.length)
-    return "fcntl", number, fcntl.F_SETLK if lock.kind == "POSIX" else _F_OFD_SETLK, span
+    return "fcntl", number, fcntl.F_SETLK if lock.kind == "POSIX" else F_OFD_SETLK, span

@@ -24,9 +24,10 @@ def restore_memory(
     """`numbers` has the task's descriptor for each source that is not opened by name. Descriptor 0 is free."""
     _clear_and_place_vdso(tree, task, head, process)
     calls: list[Call] = [("prctl", table.Prctl.SET_THP_DISABLE, 1)] * bool(process.no_huge_pages)
-    for (source, flags), mappings in itertools.groupby(process.mappings, lambda each: (each.source, open_flags(each))):
-        if source is None or source in numbers:
-            number = numbers.get((source, flags)) or numbers.get(source, -1)
+    groups = itertools.groupby(process.mappings, lambda each: (each.source, open_flags(each), each.open_file))
+    for (source, flags, open_file), mappings in groups:
+        if source is None or source in numbers or open_file is not None:
+            number = numbers.get(open_file) or numbers.get((source, flags)) or numbers.get(source, -1)
             calls += [call for mapping in mappings for call in _mapping_calls(mapping, number)]
         elif isinstance(source, Named | Stored):
             path = source.path if isinstance(source, Named) else head.stored[source.index].path
@@ -63,7 +64,7 @@ def _clear_and_place_vdso(tree: Tree, task: Task, head: Head, process: Process) 
         task.write(process.vdso_at, vdso.bridge(head.vdso, goal))
         task.call("mprotect", process.vdso_at, len(head.vdso), stub.READ_EXECUTE)
     if tree.plain:
-        vdso.shift_clocks(task, tree.offsets)
+        vdso.divert_clocks(task)
 
 
 def _protection(mapping: Mapping) -> int:

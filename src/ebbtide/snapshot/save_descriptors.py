@@ -11,7 +11,7 @@ import struct
 import termios
 from contextlib import ExitStack
 
-from ebbtide.snapshot import clocks, procfs, sockets, stub, x86_64
+from ebbtide.snapshot import clocks, map_origins, procfs, sockets, stub, x86_64
 from ebbtide.snapshot.errors import Unsavable
 from ebbtide.snapshot.head import (
     Descriptor,
@@ -30,7 +30,7 @@ from ebbtide.snapshot.head import (
     SocketEnd,
     TimerFd,
 )
-from ebbtide.snapshot.ptrace import Task, syscall
+from ebbtide.snapshot.ptrace import Mark, Task, syscall
 from ebbtide.snapshot.sources import Sources
 from ebbtide.snapshot.table import DEVICES, DescriptorKind, Refusal
 from ebbtide.snapshot.tree import Tree
@@ -65,7 +65,7 @@ class DescriptorReader:
     def __init__(self, tree: Tree, head: Head, sources: Sources) -> None:
         self._tree, self._head, self._sources = tree, head, sources
         self._alike: dict[tuple[procfs.Inode, str, int, int], list[tuple[_Held, int]]] = {}
-        self.flocks: list[tuple[int, procfs.Inode]] = []
+        self.marked: dict[Mark, int] = {}  # the index of each open file that may be mapped
 
     def read(self, task: Task) -> list[Descriptor]:
         """The task must be borrowed, and have the stub."""
@@ -100,7 +100,9 @@ class DescriptorReader:
             finally:
                 held.task.call("fcntl", held.number, fcntl.F_SETFL, held.flags)
         files.append(OpenFile(held.flags, self._state(held)))
-        self.flocks += procfs.flocks(held.info)
+        may_be_marked = inode in self._tree.last_marks and not held.flags & os.O_PATH
+        if may_be_marked and (mark := map_origins.mark_of(held.task, held.number, inode)):
+            self.marked[mark] = len(files) - 1
         alike.append((held, len(files) - 1))
         return len(files) - 1
 

@@ -8,7 +8,10 @@ from collections.abc import Mapping, Sequence
 from msgspec import Struct
 
 from ebbtide.snapshot import table, x86_64
+from ebbtide.snapshot.errors import CannotGoOn
+from ebbtide.snapshot.ptrace import Task
 from ebbtide.snapshot.table import Treatment
+from ebbtide.snapshot.x86_64 import Registers
 
 _LOAD, _AND, _IF_EQUAL, _IF_ABOVE, _RETURN = 0x20, 0x54, 0x15, 0x25, 0x06
 _NUMBER_AT, _ARCH_AT, _ARGUMENTS_AT = 0, 4, 16
@@ -25,7 +28,7 @@ _VERDICTS = {
 _Instruction = tuple[int, int, int, int]  # the operation, how many to skip if it holds and if not, and its operand
 
 SET_MODE_FILTER = 1
-ALL_THREADS = 1
+_ALL_THREADS = 1
 SPEC_ALLOW = 4  # without this flag, kernels before 5.16 slow every filtered process against speculation
 
 
@@ -64,10 +67,35 @@ def program(*stops: Mapping[str, When]) -> bytes:
     return _assemble([*code, _return(absent)])
 
 
-def stopping(names: Sequence[str]) -> bytes:
-    """A filter to add to the first, with which these calls always stop."""
-    code = [instruction for name in names for instruction in _for_call(name, ALWAYS)]
-    return _assemble([(_LOAD, 0, 0, _NUMBER_AT), *code, _return(_ALLOW)])
+def holds(when: When, arguments: Sequence[int]) -> bool:
+    """Whether this is a reason for which a call has stopped. It may have several."""
+    return any(
+        all((arguments[test.argument] & test.mask in test.values) != test.negated for test in tests) for tests in when
+    )
+
+
+def stop_from_now_on(task: Task, registers: Registers, names: Sequence[str]) -> bool:
+    """Gives the task's process a second filter, with which these calls always stop. False if it has that already.
+
+    The call that the task is entering is turned into the one that adds the filter. The task then makes its own again.
+    """
+    if task.process.stopping_calls.issuperset(names):
+        return False
+    tests = [instruction for name in names for instruction in _for_call(name, ALWAYS)]
+    number, code = registers.number, _assemble([(_LOAD, 0, 0, _NUMBER_AT), *tests, _return(_ALLOW)])
+    at = registers.below_stack(16 + len(code))
+
+    def call_again(after: Registers) -> None:
+        if after.result:
+            raise CannotGoOn(f"a seccomp filter of the rank's own keeps its calls of {names[0]} from being seen")
+        task.process.stopping_calls |= set(names)
+        after.wind_back(number)
+
+    task.write_anywhere(at, struct.pack("HQ", len(code) // 8, at + 16) + code)
+    task.at_return.append(call_again)
+    registers.number = x86_64.CALL_NUMBERS["seccomp"]
+    task.change_arguments(registers, {0: SET_MODE_FILTER, 1: SPEC_ALLOW | _ALL_THREADS, 2: at})
+    return True
 
 
 def _assemble(code: list[_Instruction]) -> bytes:

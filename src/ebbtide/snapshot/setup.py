@@ -16,7 +16,7 @@ JOB_FOLDER = f"{HOME}/job"
 
 class Mode(enum.Enum):
     NAMESPACES = "namespaces"  # the kernel gives the rank its own process ids, clocks and mounts
-    PLAIN = "plain"  # the tracer translates ids, clocks and paths; a rank with child processes cannot be saved
+    PLAIN = "plain"  # the tracer translates ids, clocks and paths
     UNTRACED = "untraced"  # the rank runs, but cannot be saved, and nobody is told of its files
 
 
@@ -24,6 +24,7 @@ class Setup(Struct, frozen=True, kw_only=True):
     """A rank's surroundings on one host. None of this is in its image."""
 
     number: int  # of the rank in its job; each rank gets process ids of its own
+    ranks: int = 2048  # in the job, or more
     mode: Mode  # `this_host().mode`, or a lesser one; a restored rank keeps the mode of its image
     home: str  # a folder that is made if need be, and removed after the rank; what it holds travels in the image
     job_folder: str  # not inside `home`; no file in it is in the image, so all must be in place before a restore
@@ -31,6 +32,7 @@ class Setup(Struct, frozen=True, kw_only=True):
     watcher: FileWatcher | None = None
     stand_in: StandIn | None = None  # it costs a stop at every call that names a path, and needs a tracer
     cores: frozenset[int] | None = None  # by default, the worker's
+    count_received: Callable[[], int] | None = None  # the messages that it has had from other ranks
     on_process_end: Callable[[int, int], None] | None = None  # in the event loop, with the host's id and the status
     before_process_end: Callable[[int], None] | None = None  # in the tracer's thread, when a process calls `exit`
     after_exec: Callable[[int], None] | None = None  # in the tracer's thread, before the new program runs

@@ -39,9 +39,10 @@ def save(view: View, task: Task, number: int, inode: int, descriptors_in_flight:
     if descriptors_in_flight or (waiting and (state == _LISTENING or socket_type != socket.SOCK_STREAM)):
         raise Unsavable(f"descriptor {number}", Refusal.IN_FLIGHT)
     if state == _LISTENING:
-        if not view.at_home(view.outside(os.fsdecode(path := facts[_NAME].partition(b"\0")[0]))):
+        path = view.unaliased(os.fsdecode(facts[_NAME].partition(b"\0")[0]))
+        if not view.at_home(view.outside(path)):
             raise Unsavable(f"descriptor {number} listens outside TMPDIR", Refusal.FOREIGN_SOCKET)
-        return Listener(path, socket_type, backlog)
+        return Listener(os.fsencode(path), socket_type, backlog)
     if not peer and shut != _SHUT_BOTH_WAYS:
         raise Unsavable(f"descriptor {number}", Refusal.FOREIGN_SOCKET)
     options = {which: option(which) for which in _OPTIONS}

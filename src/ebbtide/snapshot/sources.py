@@ -6,6 +6,7 @@
 - A file with no name goes into the image.
 """
 
+import ctypes
 import glob
 import os
 import re
@@ -16,17 +17,22 @@ from contextlib import suppress
 from ebbtide.snapshot import known_files, pages, procfs
 from ebbtide.snapshot.errors import Unsavable
 from ebbtide.snapshot.file_calls import present_name
-from ebbtide.snapshot.head import Given, Head, KnownFile, Named, Nameless, NamelessFile, Source, Stored
+from ebbtide.snapshot.head import Given, Head, KnownFile, Named, Nameless, NamelessFile, Source, Span, Stored
 from ebbtide.snapshot.image import MappedFile
 from ebbtide.snapshot.procfs import Area, Inode
+from ebbtide.snapshot.ptrace import Task, syscall
 from ebbtide.snapshot.setup import is_within
 from ebbtide.snapshot.table import Refusal
-from ebbtide.snapshot.tree import Tree
+from ebbtide.snapshot.tree import Removal, Tree
 
 LARGEST_LIBRARY_BYTES = 2 << 30
 LARGEST_HASHED_INPUT_BYTES = 64 << 20
 _DELETED = re.compile(r"( \(deleted\)|/\.nfs[0-9a-f]{24})$")  # NFS renames a deleted file that is still open
 _NEVER_NAMED = re.compile(r"/#\d+ \(deleted\)$")  # made with O_TMPFILE
+_MOVE_TO, _MOVE_PAGES_ONLY = 3, 5  # MREMAP_MAYMOVE, with MREMAP_FIXED or MREMAP_DONTUNMAP
+# The file systems on which no other host can go on using a deleted file: ext4, XFS, Btrfs, ZFS, F2FS, tmpfs, overlayfs,
+# and NFS, where that fails with ESTALE.
+_OF_ONE_HOST = 0xEF53, 0x58465342, 0x9123683E, 0x2FC12FC1, 0xF2F52010, 0x01021994, 0x794C7630, 0x6969
 
 
 class Sources:
@@ -35,11 +41,13 @@ class Sources:
         self.files: list[MappedFile] = []
         self._mapped: dict[tuple[str, Inode, bool, bool], Named | Stored | None] = {}
         self._nameless: dict[Inode, Nameless] = {}
+        self._searched: set[Inode] = set()
 
     def of_descriptor(self, link: str, name: str, status: os.stat_result, flags: int) -> Named | Nameless:
         inode, writes = procfs.inode(status), bool(flags & (os.O_WRONLY | os.O_RDWR))
         if name.endswith(procfs.DELETED) and stat.S_ISREG(status.st_mode) and status.st_nlink:
-            self._find_other_name(name, inode, writes)
+            self._find_other_name(name, inode, writes or status.st_mtime_ns >= self._tree.started_ns)
+        self._searched.add(inode)
         if path := self._path(name, inode):
             if not flags & os.O_PATH and not os.access(path, os.W_OK if writes else os.R_OK):
                 raise Unsavable(f"{self._tree.view.inside(path)} could not be opened again", Refusal.UNREADABLE)
@@ -56,23 +64,53 @@ class Sources:
         return source
 
     def of_area(self, pid: int, area: Area) -> Source | None:
-        """None if the mapping is private and has no file to go back to. Descriptors must be asked about first."""
+        """None for private memory. Descriptors must be asked about first."""
         if area.inode in self._tree.given:
             return Given(self._tree.given[area.inode][0])
         if area.name.startswith(("anon_inode:", "socket:", "/SYSV")):
             raise Unsavable(area.name, Refusal.MAPPING)
+        shared = area.permissions[3] == "s"
+        if area.name.endswith(procfs.DELETED) and area.inode not in self._searched:
+            self._searched.add(area.inode)
+            self._find_other_name(area.name, area.inode, shared and "mw" in area.flags)
         if source := self.of_mapped_name(area):
             return source
-        if area.permissions[3] == "p":
-            known = self._nameless.get(area.inode)
-            return known if known and self._head.nameless[known.index].inode else None
-        nameless = self._without_name(area.name, area.inode, "mw" in area.flags)
-        file = self._head.nameless[nameless.index]
-        size = 0 if file.inode else pages.backed_bytes(pid, area.start, area.end)  # an open file is saved whole
-        if size and (area.offset not in file.parts or file.parts[area.offset].size < size):
-            file.parts[area.offset] = self._plan.add_memory(pid, pages.whole_runs(area.start, area.start + size))
-            file.size = max(file.size, area.offset + size)
+        if not shared and (not area.inode[1] or area.name == "/dev/zero"):
+            return None
+        nameless = self._without_name(area.name, area.inode, shared and "mw" in area.flags)
+        if not (file := self._head.nameless[nameless.index]).inode:  # an open file is saved whole
+            self._save_through_mapping(pid, area, file)
         return nameless
+
+    def forget_other_removals(self) -> None:
+        """Once the whole rank has been read, it is known which removed files it still holds."""
+        self._tree.removals = {path: one for path, one in self._tree.removals.items() if one.inode in self._nameless}
+
+    def _save_through_mapping(self, pid: int, area: Area, file: NamelessFile) -> None:
+        size = pages.backed_bytes(pid, area.start, area.end)
+        if size <= file.parts.get(area.offset, Span(0, 0)).size:
+            return
+        file.size, runs = max(file.size, area.offset + size), pages.whole_runs(area.start, area.start + size)
+        with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pagemap:
+            hides = area.permissions[3] == "p" and pages.Pagemap(pagemap.fileno()).own_runs(area.start, area.end)
+        if not hides:
+            file.parts[area.offset] = self._plan.add_memory(pid, runs)
+            return
+        # The process's own pages hide the file's, and only root could open it. So they are moved aside for a moment.
+        task, length = self._tree.tasks[pid], area.end - area.start
+        with task.borrowed():
+            aside = task.call("mremap", area.start, length, length, _MOVE_PAGES_ONLY)
+            try:
+                file.parts[area.offset] = self._plan.add_present_memory(pid, runs)
+            finally:
+                self._move_back(task, aside, area)
+
+    def _move_back(self, task: Task, aside: int, area: Area) -> None:
+        try:
+            task.call("mremap", aside, area.end - area.start, area.end - area.start, _MOVE_TO, area.start)
+        except OSError:  # the rank must not run on without those pages
+            self._tree.kill()
+            raise
 
     def of_mapped_name(self, area: Area) -> Named | Stored | None:
         shared = area.permissions[3] == "s"
@@ -98,10 +136,14 @@ class Sources:
         self._head.stored.append(KnownFile(self._tree.stand_ins.get(name, os.fsencode(path)), version, file.sha256))
         return Stored(len(self._head.stored) - 1)
 
-    def _find_other_name(self, name: str, inode: Inode, writes: bool) -> None:
-        """The file has lost the name that it was opened by, and has a link that the rank may not have made."""
+    def _find_other_name(self, name: str, inode: Inode, is_the_jobs: bool) -> None:
+        """The file has lost the name that it was opened by, and may have a link that the rank has not made.
+
+        Elsewhere a search has no bound. A file that the job has not touched, such as an upgraded package's, is copied.
+        """
         tree, path = self._tree, self._tree.view.from_kernel(name)
-        if tree.links_to(inode) or not tree.view.is_watched(path):
+        removal = self._removal(path, inode)
+        if tree.links_to(inode) or not tree.view.is_watched(path) or (removal and removal.was_the_last_name):
             return
         if is_within(path, tree.setup.job_folder):  # if no name is found, the link is the undo journal's
             for parent, _, files in os.walk(tree.setup.job_folder):
@@ -109,8 +151,13 @@ class Sources:
                     with suppress(OSError):  # another rank has just removed it
                         if procfs.inode(os.lstat(other)) == inode:
                             tree.note_link(other, other)
-        elif writes:
-            raise Unsavable(f"{path} is open for writing, and has another name that is unknown", Refusal.DESCRIPTOR)
+        elif is_the_jobs or removal:
+            raise Unsavable(f"{path} is in use, and perhaps has another name that is unknown", Refusal.DESCRIPTOR)
+
+    def _removal(self, path: str, inode: Inode) -> Removal | None:
+        """None if it was not this rank that removed the name."""
+        found = self._tree.removals.get(path.removesuffix(procfs.DELETED))
+        return found if found and found.inode[1] == inode[1] else None
 
     def _path(self, name: str, inode: Inode) -> str | None:
         """The host's path for a file that /proc shows under this name."""
@@ -132,14 +179,16 @@ class Sources:
 
     def _without_name(self, name: str, inode: Inode, writes: bool) -> Nameless:
         if inode not in self._nameless:
-            tree, path = self._tree, self._tree.view.from_kernel(name)
-            was_public = name[0] == "/" and tree.view.is_watched(path)
-            is_own = _NEVER_NAMED.search(name) or (writes and tree.deleted_and_own.get(path) == inode)
-            if was_public and not is_own:
+            view, path = self._tree.view, self._tree.view.from_kernel(name)
+            removal = self._removal(path, inode)
+            is_own = _NEVER_NAMED.search(name) or (removal and removal.is_own)
+            if name[0] == "/" and view.is_watched(path) and not is_own:
                 if _held_by_another_rank(inode):
-                    raise Unsavable(tree.view.inside(path), Refusal.SHARED_DELETED_FILE)
-                if writes:  # nobody can open it now, and the rank cannot open a namesake to write it unseen
-                    tree.deleted_and_own[path] = inode
+                    raise Unsavable(view.inside(path), Refusal.SHARED_DELETED_FILE)
+                if (writes or view.mount_of(path)) and _file_system(path) not in _OF_ONE_HOST:
+                    raise Unsavable(f"one on another host may hold {view.inside(path)}", Refusal.SHARED_DELETED_FILE)
+                if removal and writes:  # nobody can open it now, and the rank cannot open a namesake to write it unseen
+                    removal.is_own = True
             self._nameless[inode] = Nameless(len(self._head.nameless))
             self._head.nameless.append(NamelessFile())
         return self._nameless[inode]
@@ -149,6 +198,14 @@ def _is_code(path: str) -> bool:
     """A library that the job has built is finished once it is mapped. Other files that it wrote may yet change."""
     with open(path, "rb") as file:
         return file.read(4) == b"\x7fELF"
+
+
+def _file_system(path: str) -> int:
+    """The type of the one on which a deleted file lay."""
+    while not os.path.isdir(path := os.path.dirname(path)):
+        continue
+    syscall("statfs", os.fsencode(path), found := (ctypes.c_long * 15)())
+    return int(found[0])
 
 
 def _held_by_another_rank(inode: Inode) -> bool:

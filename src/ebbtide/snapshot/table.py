@@ -88,7 +88,7 @@ class Clone(enum.IntEnum):
     """Flags of `clone`."""
 
     VM, FS, FILES, SIGHAND, VFORK, PARENT, THREAD = 0x100, 0x200, 0x400, 0x800, 0x4000, 0x8000, 0x10000
-    SYSVSEM = 0x40000
+    SYSVSEM, PARENT_SETTID, CHILD_SETTID = 0x40000, 0x100000, 0x1000000
     NEWTIME, NEWNS, NEWIPC, NEWUSER, NEWPID = 0x80, 0x20000, 0x8000000, 0x10000000, 0x20000000
     ANY_NAMESPACE = 0x7E020080
     PTHREAD = VM | FS | FILES | SIGHAND | THREAD
@@ -156,5 +156,4 @@ class Refusal(enum.Enum):
     STOPPED = "a process has been stopped by a signal"
     BUSY = "it does not come to rest"
     UNREADABLE = "reading it failed"
-    PLAIN_CHILDREN = "it has child processes, and this host allows no namespaces"
     PLAIN_MUTEX = "it uses a robust or priority-inheriting mutex, and this host allows no namespaces"

@@ -15,8 +15,7 @@ from contextlib import suppress
 from typing import Any, TypeVar
 
 from ebbtide.base.folders import remove_tree
-from ebbtide.snapshot import calls, file_calls, interrupted, plain, procfs, vdso, x86_64
-from ebbtide.snapshot.clocks import Offsets
+from ebbtide.snapshot import calls, enclosure, file_calls, interrupted, plain, plain_ids, procfs, vdso
 from ebbtide.snapshot.errors import RankGone, Unsavable
 from ebbtide.snapshot.ptrace import AT_SYSCALL, BIRTHS, Event, Task
 from ebbtide.snapshot.setup import Ending
@@ -24,7 +23,6 @@ from ebbtide.snapshot.table import Clone, Refusal, is_usual_clone
 from ebbtide.snapshot.tree import Tree
 
 _T = TypeVar("_T")
-MOST_CPU_CLOCK_STOPS_PER_S = 2000  # each costs about 25 us
 FREEZE_WITHIN_S = 10.0
 
 
@@ -38,10 +36,6 @@ class Tracer:
         self.gone: Future[None] = promise()
         self._orders: deque[tuple[Callable[[], Any], Future[Any]]] = deque()
         self._freezing = False
-        self._unannounced: set[int] = set()  # new tasks that were seen before their parents told of them
-        self._vdso_at: dict[int, int] = {}
-        self._frozen_at = time.monotonic()
-        self._has_untraced_cpu_clock = False
         threading.Thread(target=self._run, args=[begin], name=f"tracer-{tree.setup.number}", daemon=True).start()
 
     def pids(self) -> list[int]:
@@ -74,24 +68,6 @@ class Tracer:
             if tid == tree.init.tid and (refusal := self._why_late(late, time.monotonic() > deadline)):
                 self.thaw()
                 raise refusal
-        self._untrace_polled_cpu_clocks()
-
-    def _untrace_polled_cpu_clocks(self) -> None:
-        """A restored process that polls `clock()` would run several times slower, so it is made to add its own past.
-
-        That turns its other clocks into system calls, so it is not done for all. No thread may be within the vdso.
-        """
-        tree, since, self._frozen_at = self.tree, self._frozen_at, time.monotonic()
-        most = MOST_CPU_CLOCK_STOPS_PER_S * (self._frozen_at - since)
-        for task in () if any(task.suspended for task in tree.tasks.values()) else tree.tasks.values():
-            tree.earlier_cpu_ns.setdefault(task.pid, 0)
-            if tree.cpu_clock_stops[task.tid] > most:
-                self._untrace_cpu_clock(task)
-        tree.cpu_clock_stops.clear()
-
-    def _untrace_cpu_clock(self, task: Task) -> None:
-        tree, self._has_untraced_cpu_clock = self.tree, True
-        vdso.shift_clocks(task, tree.offsets if tree.plain else Offsets(), tree.earlier_cpu_ns[task.pid])
 
     def thaw(self) -> None:
         self._freezing = False
@@ -144,15 +120,10 @@ class Tracer:
     def _cause(self, error: Exception) -> Exception:
         """A kill makes whatever was under way fail in some odd way, which must not be taken for the cause."""
         tree = self.tree
-        try:
-            if tree.stops.vital and not tree.settled:
-                tree.init.mask()
-            for task in tree.tasks.values():
-                if task.held or not self.begun.done():
-                    task.mask()
-        except ProcessLookupError:
-            tree.kill()
-        if isinstance(error, ProcessLookupError):
+        stopped = [task for task in tree.tasks.values() if task.held or not self.begun.done()]
+        if tree.stops.vital and not tree.settled:
+            stopped.append(tree.init)
+        if isinstance(error, ProcessLookupError) or not all(task.is_stopped() for task in stopped):
             tree.kill()
         return tree.error or (RankGone("the rank was killed") if tree.killed else error)
 
@@ -183,7 +154,7 @@ class Tracer:
             with suppress(OSError):
                 state = task.status()["State"]
                 others = [other for other in self.tree.tasks.values() if other.pid == task.tid and other.held]
-                if state.startswith("Z") and others and others[0].mask():  # which fails if they are all ending
+                if state.startswith("Z") and others and others[0].is_stopped():  # which it is not if all are ending
                     return Unsavable(cause=Refusal.MAIN_THREAD_ENDED)
                 if too_late:
                     return Unsavable(f"a thread does not stop, and its state is {state}", Refusal.BUSY)
@@ -196,22 +167,19 @@ class Tracer:
                 self._on_end(tid, status)
             elif tid == tree.init.tid:
                 tree.init.resume()
-            elif task := tree.tasks.get(tid) or self._on_first_sight(tid):
-                self._on_stop(task, status >> 16, status >> 8 & 255)
+            else:
+                self._on_stop(tree.tasks.get(tid) or self._adopt(tid), status >> 16, status >> 8 & 255)
         except ProcessLookupError:
             pass  # it has been killed, and its end follows
         except Exception as error:  # a call must not run if the tracer could not see to it
-            with suppress(ProcessLookupError):
-                Task(tid, tree.stops).mask()
+            if Task(tid, tree.stops).is_stopped():
                 tree.fail(error)
 
     def _on_end(self, tid: int, status: int) -> None:
         tree, code = self.tree, os.waitstatus_to_exitcode(status)
-        for known in tree.old_ids, tree.earlier_cpu_ns, self._vdso_at:
-            known.pop(tid, None)
-        tree.redirected.discard(tid)
         if (task := tree.tasks.pop(tid, None)) and task.pid == tid and self.begun.done():
-            for thread in [other for other in tree.tasks.values() if other.pid == tid]:
+            task.process.on_end()
+            for thread in tree.threads(tid):
                 self._forget(thread.tid)  # it was killed within its exec
             self._on_process_end(tid, code)
         if tid == tree.main and not self.ended.done():
@@ -221,25 +189,27 @@ class Tracer:
 
     def _forget(self, tid: int) -> None:
         self.tree.tasks.pop(tid, None)
-        self.tree.old_ids.pop(tid, None)
         self.tree.stops.living.discard(tid)
-        self._unannounced.discard(tid)
 
-    def _on_first_sight(self, tid: int) -> Task | None:
-        self._unannounced.add(tid)
-        if tid in self.tree.old_ids.values():
-            return None  # it stays stopped until its parent tells of it
-        task = Task(tid, self.tree.stops)
-        task.pid = int(task.status()["Tgid"])
-        return self.tree.add(task)
+    def _adopt(self, tid: int) -> Task:
+        """At a new task's first stop. Its parent is still in the call that made it, unless it has been killed."""
+        tree, task = self.tree, Task(tid, self.tree.stops)
+        status, options = task.status(), task.clone_options()
+        task.pid, task.vforked = int(status["Tgid"]), bool(options.flags & Clone.VFORK)
+        if parent := tree.tasks.get(int(status["PPid"]) if task.pid == tid else task.pid):
+            task.refusal, task.process = parent.refusal, parent.process.forked() if task.pid == tid else parent.process
+        if not is_usual_clone(options.flags, options.exit_signal):
+            task.refusal = task.refusal or ("", Refusal.CLONE_FLAGS)
+        tree.add(task, tree.give_next_id(tid) if tree.translates_ids else procfs.inner_id(status))
+        if tree.translates_ids:
+            plain_ids.on_newborn(task)
+        elif not tree.plain:
+            enclosure.note_new_id(tree, task.id)
+        return task
 
     def _on_stop(self, task: Task, event: int, number: int) -> None:
         tree, deliver = self.tree, 0
         task.suspended = event == Event.STOP and number != signal.SIGTRAP
-        if self._has_untraced_cpu_clock and task.pid not in tree.earlier_cpu_ns:  # so this is a child's first stop
-            tree.earlier_cpu_ns[task.pid] = 0
-            if not _shares_memory(task):  # it has a copy of its parent's vdso, with its parent's past
-                self._untrace_cpu_clock(task)
         if event == Event.SECCOMP:
             calls.on_call(tree, task)
         elif number == AT_SYSCALL and task.at_return:
@@ -250,7 +220,7 @@ class Tracer:
         elif number == AT_SYSCALL:
             interrupted.on_entry(task, tree.offsets)
         elif event in BIRTHS:
-            self._on_birth(task, event)
+            self._on_birth(task)
         elif event == Event.EXEC:
             self._on_exec(task)
         elif event == Event.STOP:
@@ -259,71 +229,44 @@ class Tracer:
                 return self._hold(task)
         else:
             interrupted.on_stop(task, tree.offsets, deliver := number)
-            if tree.old_ids:
-                plain.on_signal(tree, task)
+            if tree.translates_ids:
+                task.set_signal_info(plain_ids.with_sender(task.signal_info(), tree.inner_id))
         if self._freezing and not task.vforked:
             task.interrupt()
         task.resume(deliver)
 
     def _hold(self, task: Task) -> None:
         """A thread within the vdso must first leave it, since the vdso's code differs from kernel to kernel."""
-        if task.pid not in self._vdso_at:
-            self._vdso_at[task.pid] = vdso.address(task.tid)
-        code = range(self._vdso_at[task.pid], self._vdso_at[task.pid] + len(vdso.code()))
+        at = task.process.vdso_at = task.process.vdso_at or vdso.address(task.tid)
+        code = range(at, at + len(vdso.code()))
         if task.suspended or task.registers().ip not in code:
             task.held = True
         else:
             task.leave(code)
 
-    def _on_birth(self, parent: Task, event: int) -> None:
+    def _on_birth(self, parent: Task) -> None:
+        """The parent waits until its child has been adopted, so that neither runs on unknown to the tracer."""
         tree, tid = self.tree, parent.event_message()
-        flags, exit_signal = _clone_options(parent)
-        seen = tid in self._unannounced
-        self._unannounced.discard(tid)
-        if tid in tree.old_ids.values():
-            return plain.undo_birth(parent, Task(tid, tree.stops), seen, bool(flags & Clone.THREAD))
-        if not tree.plain:
-            with suppress(FileNotFoundError, ProcessLookupError):  # a thread that has ended already
-                tree.last_id = int(procfs.fields(f"/proc/{tid}/status")["NSpid"].split()[-1]) or tree.last_id
-        if not seen:
-            child = Task(tid, tree.stops)
-            child.pid = parent.pid if flags & Clone.THREAD else tid
-            if os.path.exists(f"/proc/{tid}"):  # it may have been killed, and waited for, before it first stopped
-                tree.add(child)
-        if born := tree.tasks.get(tid):
-            unusual = None if is_usual_clone(flags, exit_signal) else ("", Refusal.CLONE_FLAGS)
-            born.refusal = born.refusal or parent.refusal or unusual
-            born.vforked = event == Event.VFORK and not born.has_executed
-            if born.vforked and born.held:
-                born.held = False
-                with suppress(ProcessLookupError):
-                    born.resume()
+        if tid not in tree.tasks:
+            with suppress(FileNotFoundError, ProcessLookupError):  # it may have ended, and even have been waited for
+                if int(Task(tid, tree.stops).status()["TracerPid"]):
+                    self._handle(tid, tree.stops.next_of(tid))
+        if tree.translates_ids:
+            if tid not in tree.inner_ids:  # it was killed before it ran
+                tree.give_next_id(tid)
+            plain_ids.on_birth(tree, parent)
 
     def _on_exec(self, task: Task) -> None:
         tree = self.tree
         if (former := task.event_message()) != task.tid:  # another thread called exec, and took the main one's id
             self._forget(former)
-        self._vdso_at.pop(task.pid, None)
-        task.vforked, task.has_executed, task.held, task.at_return, task.unfinished = False, True, False, [], None
+        task.process.on_exec()
+        task.vforked, task.held, task.at_return, task.unfinished = False, False, [], None
         if tree.setup.after_exec:
             tree.setup.after_exec(task.pid)
         if tree.rewrites_paths:
             task.run_to_syscall()
             plain.on_exec(tree, task)
-
-
-def _clone_options(task: Task) -> tuple[int, int]:
-    """The flags and the exit signal of the call that the task is in, as a parent or as a newborn child."""
-    registers = task.registers()
-    name, first = x86_64.CALL_NAMES[registers.number], registers.arguments[0]
-    if name == "clone3":
-        flags, _, _, _, exit_signal = task.read_words(first, 5)
-        return flags, exit_signal
-    return (first & ~255, first & 255) if name == "clone" else (0, signal.SIGCHLD)
-
-
-def _shares_memory(child: Task) -> bool:
-    return x86_64.CALL_NAMES[child.registers().number] == "vfork" or bool(_clone_options(child)[0] & Clone.VM)
 
 
 def _kill(tid: int) -> bool:

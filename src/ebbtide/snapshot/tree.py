@@ -1,28 +1,42 @@
 """What the tracer knows of one rank's processes."""
 
+import itertools
 import os
 import signal
 import threading
 import time
-from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from typing import TypeVar
 
+from msgspec import Struct
+
 from ebbtide.base import linux
-from ebbtide.snapshot import limits, procfs
+from ebbtide.snapshot import limits, procfs, stub, x86_64
 from ebbtide.snapshot.clocks import Offsets
-from ebbtide.snapshot.errors import RankGone
+from ebbtide.snapshot.errors import CannotGoOn, RankGone
 from ebbtide.snapshot.file_events import FileEvent
+from ebbtide.snapshot.image import PAGE_BYTES
 from ebbtide.snapshot.procfs import Inode
-from ebbtide.snapshot.ptrace import Stops, Task
+from ebbtide.snapshot.ptrace import Mark, Stops, Task
 from ebbtide.snapshot.setup import Mode, Setup
 from ebbtide.snapshot.table import DEVICES, Refusal
 from ebbtide.snapshot.view import View
+from ebbtide.snapshot.x86_64 import Registers
 
 _A = TypeVar("_A")
 _T = TypeVar("_T")
 _watchers = threading.Lock()
+NO_ID = limits.LARGEST_PID_MAX  # no task of any host has it
+_FIRST_ID = 300
+_ENDED_IDS_KEPT = 1000  # a signal that is still queued may name an ended process
+_SCRATCH_BYTES = 2 * PAGE_BYTES  # two paths
+
+
+class Removal(Struct):
+    inode: Inode
+    was_the_last_name: bool
+    is_own: bool  # no other rank can hold the file
 
 
 class Tree:
@@ -38,14 +52,19 @@ class Tree:
         self.plain = setup.mode is Mode.PLAIN
         self.rewrites_paths = self.plain or setup.stand_in is not None
         self.watches_reads = bool(setup.watcher and setup.watcher.watches_reads)
-        self.view = View(setup, self.host_id)
         self.stops = Stops()
         self.tasks: dict[int, Task] = {}  # by the host's ids, and without process 1
+        self.view = View(setup, self.host_id, self.tasks)
         self.main = 0
         self.given: dict[Inode, list[int]] = {}
         for number, descriptor in setup.given.items():
             if os.readlink(f"/proc/self/fd/{descriptor}") not in DEVICES:
                 self.given.setdefault(procfs.inode(os.fstat(descriptor)), []).append(number)
+        # Programs name files and seed generators by their process ids, so those of ranks must differ. Without
+        # namespaces a rank has the host's ids until it is restored, and so its share lies beyond them.
+        first, count = (NO_ID, NO_ID) if self.plain else (0, limits.pid_max())
+        share = (count - _FIRST_ID) // setup.ranks
+        self.id_share = range(start := first + _FIRST_ID + share * setup.number, start + share)
 
         # What the rank has done, and /proc does not show.
         self.started_ns = time.time_ns()
@@ -53,21 +72,22 @@ class Tree:
         self.refusal: tuple[str, Refusal] | None = None  # for good
         self.repeated_calls: set[tuple[str, int, int]] = set()
         self.linked: dict[Inode, set[str]] = {}  # the names that each file may have to which it made a hard link
-        self.last_id = 0  # of the newest process or thread, as the rank knows it
-        self.deleted_and_own: dict[str, Inode] = {}  # files that it writes, and no other rank was found to hold
+        self.last_id = start - 1  # of the newest process or thread, as the rank knows it
+        self.removals: dict[str, Removal] = {}  # of files that it may still hold, by the name that each had
+        self.just_made: tuple[int, set[str]] = 0, set()  # a count of messages received, and the files made since then
         self.maps_files_to_write = False
-        self.may_hold_flock = False
+        self.last_marks: dict[Inode, int] = {}  # see `map_origins`
+        self.locked: set[Mark] = set()
         self.prints_freely = False  # see `printing`
-        self.redirected: set[int] = set()  # the processes that no longer do
         self.may_have_rare_flags = False  # on a mapping; see the table
 
         # What a restore could not keep, so that the tracer makes up for it.
         self.restored = False
         self.offsets = Offsets()
-        self.old_ids: dict[int, int] = {}  # by the host's id; only without namespaces
+        self.restored_a_signalfd = False
+        self.tick_offset = 0  # for the result of `times`
+        self.inner_ids: dict[int, int] = {}  # by the host's id, also of some that have ended; see `plain_ids`
         self.old_inodes: dict[Inode, Inode] = {}
-        self.earlier_cpu_ns: dict[int, int] = {}  # by process
-        self.cpu_clock_stops = Counter[int]()  # by process, since the last freeze
         self.stand_ins: dict[str, bytes] = {}  # the first path of each file that is mapped from a stored copy
 
         self.error: Exception | None = None  # why the tracer killed the rank
@@ -79,11 +99,48 @@ class Tree:
     def killed(self) -> bool:
         return self.stops.killed
 
+    @property
+    def translates_ids(self) -> bool:
+        return self.plain and self.restored
+
     def host_id(self, inner: int) -> int:
-        """The host's id for a process or thread that the rank knows by this one."""
-        if self.plain:
-            return next((tid for tid, old in self.old_ids.items() if old == inner), inner)
-        return next((tid for tid, task in self.tasks.items() if task.status()["NSpid"].split()[-1] == str(inner)), 0)
+        """The host's id for a task or group that the rank knows by this one. It never leads out of a restored rank."""
+        if self.plain and not self.restored:
+            return inner
+        living = (tid for tid, task in self.tasks.items() if task.id == inner)
+        lingering = (tid for tid, known in self.inner_ids.items() if known == inner and self._lingers(tid))
+        return next(itertools.chain(living, lingering), NO_ID)
+
+    def inner_id(self, kernels: int) -> int:
+        """The rank's id for one that the kernel gives it. As in a namespace, that is 0 for a stranger."""
+        return self.inner_ids.get(kernels, max(-kernels, 0)) if self.translates_ids else kernels
+
+    def sender_id(self, inner: int) -> int:
+        """The reverse, for a queued signal. A sender that is gone stands as the negative of its id."""
+        return inner if not self.plain else -inner if (tid := self.host_id(inner)) == NO_ID else tid
+
+    def _lingers(self, tid: int) -> bool:
+        """Whether the kernel keeps an id for the rank: that of process 1, an unawaited child, a group or a session."""
+        with suppress(OSError):
+            if tid == self.init.tid or int(procfs.stat(tid)[procfs.PARENT_FIELD]) in self.tasks:
+                return True
+        for pid in self.pids():
+            with suppress(ProcessLookupError):
+                if tid in (os.getpgid(pid), os.getsid(pid)):
+                    return True
+        return False
+
+    def give_next_id(self, tid: int) -> int:
+        """Without namespaces: names a new task as the kernel would, but from the rank's share."""
+        ended = [other for other in self.inner_ids if other not in self.tasks]
+        for other in ended[:-_ENDED_IDS_KEPT]:
+            if not self._lingers(other):
+                del self.inner_ids[other]
+        taken = set(self.inner_ids.values())
+        in_turn = itertools.chain(range(self.last_id + 1, self.id_share.stop), itertools.count(self.id_share.start))
+        self.inner_ids.pop(tid, None)
+        self.last_id = self.inner_ids[tid] = next(free for free in in_turn if free not in taken)
+        return self.last_id
 
     def old_inode(self, now: Inode) -> Inode:
         """The inode by which the rank knows a file. Another file that has got an old number must not pass for it."""
@@ -99,9 +156,15 @@ class Tree:
         names = sorted(self.linked.get(inode, ()))
         return [name for name in names if os.path.lexists(name) and procfs.inode(os.lstat(name)) == inode]
 
-    def add(self, task: Task) -> Task:
-        self.tasks[task.tid] = task
+    def add(self, task: Task, inner_id: int) -> Task:
+        self.tasks[task.tid], task.id = task, inner_id
+        if self.translates_ids:
+            self.inner_ids[task.tid] = inner_id
         return task
+
+    def threads(self, pid: int) -> list[Task]:
+        """The main one first."""
+        return [task for task in self.tasks.values() if task.pid == pid]
 
     def pids(self) -> list[int]:
         return sorted({task.pid for task in list(self.tasks.values())})
@@ -109,6 +172,18 @@ class Tree:
     def path_for_stub(self, path: str | bytes) -> bytes:
         """A path of the rank's, for a call that the tracer makes in it. Such a call is not translated."""
         return os.fsencode(self.view.outside(os.fsdecode(path)) if self.plain else path)
+
+    def replace_arguments(self, task: Task, registers: Registers, contents: dict[int, bytes]) -> None:
+        """Points a call's arguments at other contents. Those lie behind the stub, since a stack may be small."""
+        if not task.scratch:
+            taken = {other.scratch for other in self.tasks.values()}
+            task.scratch = next(at for at in itertools.count(stub.ROOM_AT, _SCRATCH_BYTES) if at not in taken)
+            if task.scratch + _SCRATCH_BYTES > x86_64.SHIFTS_AT:
+                raise CannotGoOn("the rank has over 3,900 threads whose paths must be rewritten")
+        addresses = {index: task.scratch + PAGE_BYTES * place for place, index in enumerate(contents)}
+        for index, data in contents.items():
+            task.write(addresses[index], data[:PAGE_BYTES])
+        task.change_arguments(registers, addresses)
 
     def tell(self, event: FileEvent, task: Task | None = None) -> None:
         """Tells the watcher what is about to happen, in the task's present call if there is one."""

@@ -4,11 +4,9 @@ import ctypes
 import functools
 import os
 import struct
-import time
 from collections.abc import Iterator, Mapping
 
 from ebbtide.snapshot import procfs, x86_64
-from ebbtide.snapshot.clocks import Offsets
 from ebbtide.snapshot.ptrace import Task
 
 NAME = "[vdso]"
@@ -36,17 +34,17 @@ def call_offset() -> int:
     return code().index(x86_64.SYSCALL, min(_functions(code()).values()))
 
 
-def shift_clocks(task: Task, offsets: Offsets, earlier_cpu_ns: int | None = None) -> None:
-    """Without a time namespace, the process's own copy of `clock_gettime` is made to add the offsets.
-
-    With `earlier_cpu_ns` it adds that to the process's CPU clock, in place of the tracer.
-    """
-    shifts, mark = [offsets.of(clock) for clock in range(8)], x86_64.SHIFTED_CLOCK_MARK
-    if earlier_cpu_ns is not None:
-        shifts[time.CLOCK_PROCESS_CPUTIME_ID], mark = earlier_cpu_ns, x86_64.CPU_CLOCK_MARK
+def divert_clocks(task: Task) -> None:
+    """Makes the process's own copy of `clock_gettime` call the stub's. Every reading is then a system call."""
     at, spare, entry = address(task.tid), _spare(code()), _functions(code())["clock_gettime"]
-    task.write_anywhere(at + spare, x86_64.shifted_clock(shifts, mark))
+    task.write_anywhere(at + spare, x86_64.far_jump(x86_64.STUB_CLOCK_AT))
     task.write_anywhere(at + entry, x86_64.near_jump(entry, spare))
+
+
+def is_entering_clock(task: Task) -> bool:
+    """Whether the thread stands amid the instructions that `divert_clocks` replaces."""
+    entry = address(task.tid) + _functions(code())["clock_gettime"]
+    return 0 < task.registers().ip - entry < len(x86_64.near_jump(0, 0))
 
 
 def bridge(old: bytes, new_at: int) -> bytes:
@@ -57,7 +55,7 @@ def bridge(old: bytes, new_at: int) -> bytes:
     new, page = _functions(code()), bytearray(old)
     for _, flags, offset, size, _ in _sections(old):
         if flags & _EXECUTABLE:
-            page[offset : offset + size] = x86_64.STUB[-1:] * size  # breakpoints, so that a stray return is loud
+            page[offset : offset + size] = x86_64.BREAKPOINT * size  # so that a stray return is loud
     spare = _spare(old)
     for name, entry in _functions(old).items():
         if name in new and name != "getrandom":  # the layout of getrandom's state is private to each kernel

@@ -3,7 +3,7 @@
 import errno
 import functools
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from ebbtide.snapshot.ptrace import Task
 from ebbtide.snapshot.setup import HOME, JOB_FOLDER, Mode, Setup, is_within
@@ -15,14 +15,14 @@ _MOST_LINKS = 40
 
 
 class View:
-    def __init__(self, setup: Setup, host_id: Callable[[int], int]) -> None:
+    def __init__(self, setup: Setup, host_id: Callable[[int], int], tasks: Mapping[int, Task]) -> None:
         self.home, self.job_folder = os.path.realpath(setup.home), os.path.realpath(setup.job_folder)
         self.mounts = {JOB_FOLDER: self.job_folder, SHARED_MEMORY: f"{self.home}/shm", HOME: self.home}
-        # Without namespaces, the kernel tells a script this host's name for it. Such names must outlast a move.
+        # Without namespaces, the kernel tells a rank this host's name for a socket. Such names must outlast a move.
         self.aliases: dict[str, str] = {}
-        self.program = ""  # what a restored process runs, where the kernel has only the empty program for it
+        self.has_own_ids = False  # which the kernel does not know
         self._mounted = setup.mode is Mode.NAMESPACES
-        self._host_id, self._stand_in = host_id, setup.stand_in
+        self._host_id, self._tasks, self._stand_in = host_id, tasks, setup.stand_in
         self._rank_name = setup.inside
         # A rank asks about the same few paths at each write and each capture.
         self.is_watched = functools.lru_cache(1024)(self._is_watched)
@@ -40,6 +40,12 @@ class View:
         for inside, outside in self.mounts.items():
             if is_within(path, outside):
                 return inside + path[len(outside) :]
+        return path
+
+    def unaliased(self, path: str) -> str:
+        for alias, inside in self.aliases.items():
+            if is_within(path, alias):
+                return inside + path[len(alias) :]
         return path
 
     def redirected(self, path: str) -> str | None:
@@ -61,19 +67,14 @@ class View:
         """Which of the rank's own folders this path of the host's lies in."""
         return next((inside for inside, outside in self.mounts.items() if is_within(path, outside)), None)
 
-    def note_script(self, path: str) -> None:
-        """The kernel is about to run a program under this name of the host's."""
-        if not self._mounted and (mount := self.mount_of(path)):
-            self.aliases[self.mounts[mount]] = mount
-
     def at_home(self, path: str) -> bool:
         return is_within(path, self.home)
 
     def read_proc_link(self, link: str) -> str:
         """The rank's name for the target of a link in /proc."""
         target = os.readlink(link)
-        if target.startswith(f"/memfd:{EMPTY_PROGRAM} "):
-            return self.program
+        if target.startswith(f"/memfd:{EMPTY_PROGRAM} ") and (task := self._tasks.get(int(link.split("/")[2]))):
+            return task.process.program
         return self.inside(self.from_kernel(target))
 
     def resolve(self, task: Task, folder: int, path: str, follow: bool) -> tuple[str, bool]:
@@ -81,9 +82,7 @@ class View:
 
         Returns this host's name for it, and whether the kernel needs namespaces to arrive there by itself.
         """
-        for alias, inside in self.aliases.items():
-            if is_within(path, alias):
-                path = inside + path[len(alias) :]
+        path = self.unaliased(path)
         absolute, differs, links, at = path.startswith("/"), False, 0, ""
         if not absolute:
             start = "cwd" if folder == AT_CWD else f"fd/{folder}"
@@ -97,7 +96,7 @@ class View:
                 at = at.rpartition("/")[0]
                 continue
             if in_proc := is_within(at, "/proc"):
-                differs |= bool(self.program)
+                differs |= self.has_own_ids
                 part = self._proc_entry(task, at, part, follow or bool(left))
             step = f"{at}/{part}"
             differs |= step in self.mounts

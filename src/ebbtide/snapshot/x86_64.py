@@ -4,9 +4,10 @@ The code is given as bytes, so that no compiler is needed.
 """
 
 import ctypes
+import os
 import re
 import struct
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping
 
 MACHINE = "x86_64"
 AUDIT_ARCH = 0xC000003E
@@ -91,13 +92,18 @@ class Registers(ctypes.Structure):
         return self.sp - _RED_ZONE_BYTES - size
 
 
-SYSCALL = bytes.fromhex("0f05")
+SYSCALL, BREAKPOINT = bytes.fromhex("0f05"), bytes.fromhex("cc")
 
 # The stub is copied to this address, which the kernel does not give out unasked. Room for its lists follows it.
 STUB_AT = 0x2000_0000_0000
 STUB_BYTES = 32 << 20
 STUB_CALL_AT = STUB_AT + 5
 STUB_BATCH_AT = STUB_AT + 9
+STUB_GETRUSAGE_AT = STUB_AT + 62
+STUB_CLOCK_AT = STUB_AT + 79
+STUB_MARK = 0x65626274  # as the third argument of a call that takes fewer, it tells the filter to let the call pass
+SHIFTS_AT = STUB_AT + (31 << 20)  # see `shift_table`
+# A saved thread may be within the last two functions, so they are part of the image's format.
 STUB = bytes.fromhex(
     # Pauses for ever. A rank's process 1 stays here.
     "b822000000"  # 1: mov eax, pause
@@ -120,6 +126,43 @@ STUB = bytes.fromhex(
     "4883c340"  # add rbx, 64
     "ebcc"  # jmp 2b
     "cc"  # 3: int3
+    # getrusage
+    "41b862000000"  # mov r8d, getrusage
+    "41b940420f00"  # mov r9d, 1000000 (units in a second)
+    "4189fa"  # mov r10d, edi (0 for the process's time, and 1 for the thread's)
+    "eb10"  # jmp 4f
+    # clock_gettime
+    "41b8e4000000"  # mov r8d, clock_gettime
+    "41b900ca9a3b"  # mov r9d, 1000000000
+    "448d57fe"  # lea r10d, [rdi - 2]
+    # Both note the table's stamp, and make a key of the first argument and the id of the process or thread.
+    "48a10000f00100200000"  # 4: mov rax, [SHIFTS_AT]
+    "50"  # push rax
+    "ba74626265"  # mov edx, STUB_MARK
+    "31c0"  # xor eax, eax
+    "4183fa01 7708"  # cmp r10d, 1; ja 6f
+    "b027 7202"  # mov al, getpid; jb 5f
+    "b0ba"  # mov al, gettid
+    "0f05"  # 5: syscall
+    "89f9 48c1e120 4809c1"  # 6: mov ecx, edi; shl rcx, 32; or rcx, rax
+    # They look the key up, and make the call.
+    "49bbf8ffef0100200000"  # mov r11, SHIFTS_AT - 8
+    "4983c310"  # 7: add r11, 16
+    "49390b 7406"  # cmp [r11], rcx; je 8f
+    "49833b00 75f1"  # cmp qword [r11], 0; jne 7b
+    "41ff7308"  # 8: push [r11 + 8]
+    "4489c0 0f05"  # mov eax, r8d; syscall
+    "5a 59"  # pop rdx; pop rcx
+    # If the rank has been restored meanwhile, they start again. Otherwise they add what they found.
+    "49bb0000f00100200000"  # mov r11, SHIFTS_AT
+    "493b0b 75a4"  # cmp rcx, [r11]; jne 4b
+    "85c0 751c"  # test eax, eax; jnz 9f
+    "488b06 490fafc1"  # mov rax, [rsi]; imul rax, r9
+    "48034608 4801d0"  # add rax, [rsi + 8]; add rax, rdx
+    "4899 49f7f9"  # cqo; idiv r9
+    "488906 48895608"  # mov [rsi], rax; mov [rsi + 8], rdx
+    "31c0"  # xor eax, eax
+    "31d2 c3"  # 9: xor edx, edx; ret
 )
 SPARE_VDSO_AT = 0x2100_0000_0000  # where the vdso goes if the image came from another kernel
 
@@ -142,35 +185,28 @@ def empty_program() -> bytes:
     return file_header + struct.pack("<II6Q", 1, 5, 0, at, at, size, size, 4096) + _WAIT_FOR_INPUT
 
 
-SHIFTED_CLOCK_MARK = 0x65626274  # as a third argument of clock_gettime, it tells the filter to let the call pass
-CPU_CLOCK_MARK = 0x65626275  # likewise, and also for the process's CPU clock
-_SHIFTED_CLOCK = bytes.fromhex(
-    "b8e4000000"  # mov eax, clock_gettime
-    "0f05"  # syscall
-    "85c0"  # test eax, eax
-    "7536"  # jnz 2f
-    "83ff07"  # cmp edi, 7
-    "7731"  # ja 2f
-    "c1e704"  # shl edi, 4
-    "488d0d2a000000"  # lea rcx, [the table, which follows the code]
-    "488b543908"  # mov rdx, [rcx + rdi + 8]
-    "488b0c39"  # mov rcx, [rcx + rdi]
-    "48035608"  # add rdx, [rsi + 8]
-    "4881fa00ca9a3b"  # cmp rdx, 1000000000
-    "720a"  # jb 1f
-    "4881ea00ca9a3b"  # sub rdx, 1000000000
-    "48ffc1"  # inc rcx
-    "48010e"  # 1: add [rsi], rcx
-    "48895608"  # mov [rsi + 8], rdx
-    "31d2"  # 2: xor edx, edx
-    "c3"  # ret
-)
+def shift_table(shifts: Mapping[tuple[int, int], int]) -> bytes:
+    """A new stamp, and what the stub is to add: by the call's first argument, and the process's or thread's id."""
+    entries = (struct.pack("IIq", owner, which, shift) for (which, owner), shift in shifts.items())
+    return os.urandom(8) + b"".join(entries) + bytes(16)
 
 
-def shifted_clock(offsets_ns: Sequence[int], mark: int) -> bytes:
-    """A `clock_gettime` that adds an offset to each of the clocks 0 to 7."""
-    table = b"".join(struct.pack("2q", *divmod(offset, 10**9)) for offset in offsets_ns)
-    return b"\xba" + struct.pack("I", mark) + _SHIFTED_CLOCK + table  # mov edx, mark
+GETRUSAGE_CALL = bytes.fromhex("b862000000") + SYSCALL  # mov eax, getrusage
+NEAR_BYTES = 1 << 30  # well within the reach of a near jump
+_ENDBR64 = bytes.fromhex("f30f1efa")
+
+
+def begins_getrusage(at: int, read: Callable[[int, int], bytes]) -> bool:
+    """Whether GETRUSAGE_CALL is at this address, at the start of a function, as it is in glibc."""
+    return read(at - at % 16, at % 16 + len(GETRUSAGE_CALL)).removeprefix(_ENDBR64) == GETRUSAGE_CALL
+
+
+def getrusage_detour(at: int, site: int) -> bytes:
+    """Code for the address `at` that takes the place of the GETRUSAGE_CALL at `site`, and keeps the same registers."""
+    code = bytes.fromhex("488d642480 52 4150 4151 4152")  # lea rsp, [rsp - 128]; push rdx, r8, r9 and r10
+    code += b"\x48\xb8" + struct.pack("Q", STUB_GETRUSAGE_AT) + b"\xff\xd0"  # mov rax, that; call rax
+    code += bytes.fromhex("415a 4159 4158 5a 488da42480000000")  # pop them; lea rsp, [rsp + 128]
+    return code + near_jump(at + len(code), site + len(GETRUSAGE_CALL))
 
 
 def near_jump(at: int, goal: int) -> bytes:
