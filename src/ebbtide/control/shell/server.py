@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import gc
 import logging
-import os
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -65,7 +64,7 @@ async def serve(
     # collections are frequent, so that each is short.
     gc.set_threshold(5000, 1, 5000)
     async with contextlib.AsyncExitStack() as stack:
-        history = History("controller", settings.history, name=settings.name, pid=os.getpid())
+        history = History("controller", settings.history, name=settings.name)
         stack.callback(history.close)
         provider = open_cloud(settings.provider, settings.deployment)
         stack.push_async_callback(provider.close)
