@@ -31,7 +31,7 @@ def test_one_wrong_word_reaches_every_blocks_result(page):
         (3.5, "a", ["sending between hosts"]),
         (5.5, "a", ["in a later wave", "uploading"]),
         (7.0, "a", []),
-        (8.5, "a", ["draining for a save"]),
+        (0.85, "a", ["draining for a save"]),
         (0.3, "a", ["restoring a rank"]),
         (0.7, "a", []),
     ],
@@ -47,7 +47,7 @@ def test_a_fault_counts_only_where_it_fell(tmp_path, at, job, phases):
         "worker-2": [opening(2, "n"), {"e": "took", "t": 4, "block": 7}, {"e": "computed", "t": 6}],
         "injector-0": [{"e": "fault", "what": "kill_worker", "at": at, "jobs": [job]}],
     }
-    files["coordinator-0"] += [{"e": "hold", "t": 8, "purpose": "save"}, {"e": "resumed", "t": 9}]
+    files["coordinator-0"] += [{"e": "hold", "t": 0.8, "purpose": "save"}, {"e": "resumed", "t": 0.9}]
     files["worker-1"] += [{"e": "restoring", "t": 0.1, "blocks": [7]}, {"e": "thawed", "t": 0.5, "block": 7}]
     for name, lines in files.items():
         (tmp_path / f"{name}.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(lines))

@@ -39,7 +39,7 @@ class History:
         self._dropped = 0
         self._lock = threading.Lock()
         if self._path:
-            self._waiting += _line("open", format=FORMAT, role=role, pid=os.getpid(), **who)
+            self._waiting += _line("open", format=FORMAT, role=role, **{"pid": os.getpid()} | who)
             try:
                 self._write_waiting(self._path)
             except OSError as error:
