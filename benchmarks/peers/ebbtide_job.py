@@ -1,48 +1,47 @@
 """The peers' stencil as an Ebbtide job, and the replayed job, each saying where its blocks ran and when."""
 
+import os
 import re
-import secrets
-import sys
+import socket
 import time
 from pathlib import Path
 
 import numpy as np
-from stencil import SHAPES, Pacer, digest, initial, now, row_hashes, span, sweep
+from stencil import SHAPES, digest, initial, now, row_hashes, span, sweep
 
 import ebbtide
 from ebbtide.lab.workload.synthetic import Synthetic
+from ebbtide.rank import channel
+from ebbtide.snapshot.setup import HOME
 
 WITNESSES = 8  # blocks that note when each iteration ends
 
 
-def memory_bytes(field):
-    return int(re.search(rf"{field}:\s+(\d+)", Path("/proc/self/status").read_text())[1]) << 10
+def worker_name(to_worker):
+    """A rank in namespaces cannot see its worker's id, but its home is mounted from that worker's folder."""
+    home = re.search(rf"(\S+)/home-\S+ {HOME} ", Path("/proc/self/mountinfo").read_text())
+    return home[1] if home else f"{socket.gethostname()} {to_worker.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED)}"
 
 
 class Watched(ebbtide.Job):
-    """Emits a block's worker whenever that changes, and a few workers' own clocks at the end of every iteration."""
+    """Emits a block's worker whenever that changes, and a few blocks' own clocks at the end of every iteration."""
 
-    def cache(self, block):
-        # A worker's blocks share nothing but its process, so that is where they keep what they have in common.
-        vars(sys).setdefault(
-            "benchmark", {"name": secrets.token_hex(6), "empty": memory_bytes("VmRSS"), "pacer": Pacer(), "spare": {}}
-        )
-        return {"worker": None}
+    link = worker = None
 
     def step(self, block, state):
-        stop = self.advance(block, state)
-        if block.cache["worker"] != sys.benchmark["name"]:  # the cache moves with its block
-            block.cache["worker"] = sys.benchmark["name"]
-            block.emit(sys.benchmark["name"])
+        stop, to_worker = self.advance(block, state), channel.current().socket
+        if self.link != (link := os.fstat(to_worker.fileno()).st_ino):
+            self.link, self.worker = link, worker_name(to_worker)
+            block.emit(self.worker)
         if block.index % max(1, self.blocks // WITNESSES) == 0:
-            block.emit((sys.benchmark["name"], now(), time.time(), time.process_time()))
+            block.emit((f"{self.worker} {block.index}", now(), time.time(), time.process_time()))
         return stop
 
 
 class Stencil(Watched):
     """Each block sleeps out what its sweeps leave of `cost_s`. With no cost, it only computes."""
 
-    clock = staticmethod(now)
+    clock = staticmethod(time.thread_time)
 
     def __init__(self, size, blocks, iterations, cost_s, sweeps=1, reductions=1):
         self.rows, self.cols = SHAPES[size]
@@ -50,7 +49,9 @@ class Stencil(Watched):
         self.sweeps, self.reductions = sweeps, reductions
 
     def setup(self, block):
-        return {"strip": initial(*span(self.rows, self.blocks, block.index), self.cols)}
+        strip = initial(*span(self.rows, self.blocks, block.index), self.cols)
+        self.spare = np.zeros(strip.shape)
+        return {"strip": strip}
 
     def advance(self, block, state):
         for phase in range(self.reductions):
@@ -59,16 +60,15 @@ class Stencil(Watched):
                 self.exchange(block, state["strip"])
             since = self.clock()
             if sweeping:
-                old, spare = state["strip"], sys.benchmark["spare"]
-                new = spare.pop(old.shape) if old.shape in spare else np.zeros(old.shape)
-                change = float(sweep(old, new))
-                state["strip"], spare[old.shape] = new, old
-            self.fill(block.iteration, self.cost_s / self.reductions, since)
+                change = float(sweep(state["strip"], self.spare))
+                state["strip"], self.spare = self.spare, state["strip"]
+            self.fill(self.cost_s / self.reductions, since)
             block.allreduce(change, "max")
         return block.iteration + 1 == self.iterations
 
-    def fill(self, iteration, cost_s, since):
-        sys.benchmark["pacer"].fill(iteration, cost_s, since)
+    def fill(self, cost_s, since):
+        if (left_s := since + cost_s - self.clock()) > 0:
+            channel.current().spend(left_s)  # unlike a plain sleep, it keeps the worker's other blocks off the core
 
     def exchange(self, block, strip):
         up, down = block.index - 1, block.index + 1
@@ -76,17 +76,16 @@ class Stencil(Watched):
         strip[0], strip[-1] = edges.get(up, 0.0), edges.get(down, 0.0)
 
     def result(self, block, state):
-        parts = block.gather((row_hashes(state["strip"][1:-1]), memory_bytes("VmHWM") - sys.benchmark["empty"]))
-        return parts and {"answer": digest(part for part, _ in parts), "peak_bytes": max(peak for _, peak in parts)}
+        parts = block.gather(row_hashes(state["strip"][1:-1]))
+        return parts and {"answer": digest(parts)}
 
 
 class Busy(Stencil):
     """Sweeps a scrap until `cost_s` of CPU is spent. So whatever takes its core delays it, and a busy host does not."""
 
-    clock = staticmethod(time.thread_time)
     scrap = np.zeros((2, 18, 1024))
 
-    def fill(self, iteration, cost_s, since):
+    def fill(self, cost_s, since):
         while self.clock() < since + cost_s:
             sweep(*self.scrap)
 

@@ -1,6 +1,6 @@
 """Measures resizes, iterations and checkpoints, beside MPI on the same stencil, and checks every answer.
 
-Steps sleep, except in `busy-checkpoints`. All the rows together need the dev extras and about 25 GiB of memory.
+Steps sleep, except in `busy-checkpoints`. All the rows together need the dev extras and about 70 GiB of memory.
 With --slow-network each machine is a network namespace behind a rate-limited link. That needs `unshare`, `ip` and `tc`,
 and touches none of the host's own interfaces.
 """
@@ -21,7 +21,7 @@ import uvloop
 
 from benchmarks.common import ROOT, add_parts, make_parser, show, warm_cluster
 from benchmarks.network import namespaces
-from benchmarks.peers.stencil import SHAPES, T, initial, span
+from benchmarks.peers.stencil import T
 from benchmarks.resize import idle, peers
 from benchmarks.resize.drive import JOBS, Outcome, Trial, checked_run, drive, replayed, stencil
 from benchmarks.resize.saves import describe_saves, show_saves
@@ -69,20 +69,18 @@ class Table:
             show("MPI over TCP", theirs, f"; Ebbtide takes {ratio:.3f}x its time")
 
     def checkpoints(self) -> None:
-        outcome = self._steady(stencil("2G", 256, (8, 8), self.options.iterations))
-        run, (rows, cols) = outcome.iterations, SHAPES["2G"]
+        outcome = self._steady(stencil("2G", 64, (8, 8), self.options.iterations))
+        run = outcome.iterations
         usual_s = median(one.overhead_s for one in run)
         share = sum(one.overhead_s - usual_s for one in run) / sum(one.wall_s for one in run)
-        assert outcome.peak_bytes
-        peak = outcome.peak_bytes / (32 * initial(*span(rows, 256, 0), cols).nbytes)
-        print(f"  {outcome.checkpoints} saved; all above the median: {share:.2%} of the time; peak memory {peak:.2f}x")
+        print(f"  {outcome.checkpoints} saved; all above the median: {share:.2%} of the time")
 
     def saves(self, make_trial: Callable[[int], Trial]) -> None:
         show_saves(self._run(make_trial(self.options.iterations)))
 
     def busy_checkpoints(self) -> None:
         """The whole cluster is kept to 8 cores and then to 16, and iterations are filled with arithmetic."""
-        usable, trial = sorted(os.sched_getaffinity(0)), stencil("2G", 256, (8, 8), self.options.iterations)
+        usable, trial = sorted(os.sched_getaffinity(0)), stencil("2G", 64, (8, 8), self.options.iterations)
         trial.entry = "Busy"
         for cores in (cores for cores in (8, 16) if cores <= len(usable)):
             os.sched_setaffinity(0, usable[:cores])
@@ -105,19 +103,19 @@ class Table:
                 job = client.submit(f"{JOBS}:{trial.entry}", trial.params, policy=policy, stretch=2.0, **sizes).id
                 while not (status := client.job(job, 1.0)).has_stopped and status.iteration < iterations * 3 // 4:
                     pass
-                run, _ = checked_run(client, job, trial)
+                run = checked_run(client, job, trial)
             steady = [one for one in run[iterations // 2 :] if not one.moved]
             cores = "whole cores" if status.claim is None else f"a claim of {status.claim:.0f} cores"
             what = f"{workers} workers on {len(status.machines)} machines, {cores}"
             cpu_ms = median(one.cpu_s for one in steady) * 1e3
-            show(what, [one.overhead_s for one in steady], f"; a worker's CPU {cpu_ms:.1f}")
+            show(what, [one.overhead_s for one in steady], f"; a rank's CPU {cpu_ms:.1f}")
 
     def _steady(self, trial: Trial) -> Outcome:
         outcome = self._run(trial)
         run = outcome.iterations[1:]
         overheads = [one.overhead_s for one in run]
         share, cpu_ms = median(overheads) / median(one.wall_s for one in run), median(one.cpu_s for one in run) * 1e3
-        show("Ebbtide's overhead", overheads, f"; {share:.1%} of an iteration; a worker's CPU {cpu_ms:.1f}")
+        show("Ebbtide's overhead", overheads, f"; {share:.1%} of an iteration; a rank's CPU {cpu_ms:.1f}")
         return outcome
 
     def _pauses(self, trial: Trial) -> None:
@@ -170,6 +168,8 @@ class Table:
 
 ROWS: dict[str, tuple[str, Callable[[Table], None]]] = {
     "small": ("96 <-> 120 workers, 8 MiB", partial(Table.resize, size="8M", blocks=960, small=96, big=120)),
+    "few": ("96 <-> 120 workers, 120 blocks", partial(Table.resize, size="8M", blocks=120, small=96, big=120)),
+    "narrow": ("16 <-> 20 workers, 80 blocks", partial(Table.resize, size="8M", blocks=80, small=16, big=20)),
     "large": ("8 <-> 16 workers, 1 GiB", partial(Table.resize, size="1G", blocks=128, small=8, big=16)),
     "heavy-0": ("heavy.json's first job, 16 <-> 24 workers, 4 GiB", partial(Table.heavy, index=0, sizes=(16, 24))),
     "heavy-1": ("heavy.json's second job, 32 <-> 48 workers, 8 GiB", partial(Table.heavy, index=1, sizes=(32, 48))),

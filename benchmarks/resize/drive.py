@@ -47,7 +47,6 @@ class Outcome:
     iterations: list[trace.Iteration]
     pauses: list[trace.Pause]
     checkpoints: int
-    peak_bytes: int | None
     saved_at: dict[int, float]  # when each checkpoint's iteration was first seen to be saved
 
 
@@ -95,17 +94,17 @@ def drive(client: Client, trial: Trial, quiet: int) -> Outcome:
     except KeyboardInterrupt:
         client.cancel(job)
         raise
-    run, result = checked_run(client, job, trial)
+    run = checked_run(client, job, trial)
     pauses = [pause for pause in trace.pauses(run, asked_at, saves) if sorted(pause.sizes) == sorted(trial.sizes)]
-    return Outcome(run, pauses, len(saves), result.get("peak_bytes"), saves)
+    return Outcome(run, pauses, len(saves), saves)
 
 
-def checked_run(client: Client, job: str, trial: Trial) -> tuple[list[trace.Iteration], dict[str, Any]]:
-    """Waits for the job, insists on the right answer and no rollback, and returns its iterations and its result."""
+def checked_run(client: Client, job: str, trial: Trial) -> list[trace.Iteration]:
+    """Waits for the job, insists on the right answer and no rollback, and returns its iterations."""
     status = client.wait(job)
     if status.state != "completed" or status.rollbacks:
         raise SystemExit(f"job {job} is {status.state} after {status.rollbacks} rollbacks: {status.error}")
     result = client.result(job)
     if result["answer"] != trial.answer():
         raise SystemExit(f"job {job} gave a wrong answer")
-    return trace.iterations(client.outputs(job), trial.blocks, trial.costs, trial.serial_s), result
+    return trace.iterations(client.outputs(job), trial.blocks, trial.costs, trial.serial_s)

@@ -20,7 +20,7 @@ class Iteration:
     ended_at: float  # Unix time
     wall_s: float
     overhead_s: float  # wall time, less the serial time and the busiest worker's stated costs
-    cpu_s: float  # of one worker
+    cpu_s: float  # of one rank
     workers: int
     moved: int  # blocks that have just changed owner
 
