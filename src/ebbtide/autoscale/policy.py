@@ -9,7 +9,7 @@ from ebbtide.job.spec import Limits
 from ebbtide.model.lateness import cautious_slack_s
 from ebbtide.model.load import Load
 
-PEAK_MEMORY = 2.2  # times the state, while it is copied for a checkpoint
+PEAK_MEMORY = 2.2  # times the ranks' memory, while it is copied for a checkpoint
 LEAST_SHARE = 1 / 16  # of a core for each worker, which bounds the processes of a machine
 
 
@@ -33,10 +33,8 @@ class Situation(Struct, frozen=True):
         return cautious_slack_s(load, self.limits.stretch, self.elapsed_s)
 
     def memory_floor(self, load: Load) -> int:
-        """The fewest workers whose memory holds the state. The fixed size is trusted to, if the state fits in it at
-        all.
-        """
-        slots = load.state_bytes / self.slot_memory_bytes if self.slot_memory_bytes else 0.0
+        """The fewest workers whose memory holds the ranks. The fixed size is trusted to, if they fit in it at all."""
+        slots = load.whole_bytes / self.slot_memory_bytes if self.slot_memory_bytes else 0.0
         return self.clamp(math.ceil(max(slots, min(PEAK_MEMORY * slots, self.limits.workers))))
 
 

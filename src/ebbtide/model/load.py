@@ -42,6 +42,7 @@ class Load(Struct, frozen=True):
     pause_s: float = 0.0  # what a resize is expected to cost
     start_s: float = 0.0  # what starting its workers took, beyond its own loading and setup
     state_bytes: int = 0
+    overhead_bytes: int = 0  # the ranks' interpreters and libraries, which move with them but are not computed on
     serial_machine: str = ""  # where the serial phases run
     turn_s: float = 0.0  # how long a worker computes between two waits for others, on average; 0 if not known
     sent_bytes: float = 0.0  # in an iteration, between workers
@@ -51,3 +52,8 @@ class Load(Struct, frozen=True):
     # neighbours. True for a few samples at most.
     calibrating: bool = False
     slow_machines: list[str] = []  # those that the job would like to leave
+
+    @property
+    def whole_bytes(self) -> int:
+        """Of all the ranks' memory."""
+        return self.state_bytes + self.overhead_bytes

@@ -94,9 +94,11 @@ class PerformanceModel:
         self._filter.drop_batch()
         self._recalibrate()
 
-    def describe(self, partners: Mapping[int, Sequence[int]], block_bytes: Mapping[int, int]) -> None:
-        """Updates part of the neighbour graph and of the sizes of the blocks' state."""
-        self._repartitioner.describe(partners, block_bytes)
+    def describe(
+        self, partners: Mapping[int, Sequence[int]], block_bytes: Mapping[int, int], empty_bytes: int = 0
+    ) -> None:
+        """Updates part of the neighbour graph and of the blocks' sizes. `empty_bytes` of each are not state."""
+        self._repartitioner.describe(partners, block_bytes, empty_bytes)
 
     def probed(self, probes_s: Mapping[int, float], machine_cores: int) -> None:
         """Takes the times of the workers' speed probes, by task, before the iteration in which they ran."""
@@ -222,6 +224,7 @@ class PerformanceModel:
             pause_s=self._repartitioner.pause_s(len(state.weights.mean) / 4, size or self._timer.fixed_size),
             start_s=state.start_s,
             state_bytes=self._repartitioner.state_bytes,
+            overhead_bytes=self._repartitioner.overhead_bytes,
             serial_machine=layout.names[layout.hosts[serial_block]] if layout and serial_block is not None else "",
             turn_s=(state.work_s + state.serial_s.mean) / int(usage.turns) if usage.turns else 0.0,
             sent_bytes=float(usage.sent_bytes),

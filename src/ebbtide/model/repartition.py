@@ -35,8 +35,8 @@ class Repartitioner:
         blocks = len(state.weights.mean)
         self.neighbours = Neighbours(blocks)
         self.rebalances = True  # if false, every map divides the blocks evenly, whatever their weights
-        self.state_bytes = 0
-        self._block_bytes = np.zeros(blocks)
+        self.state_bytes = self.overhead_bytes = 0
+        self._block_bytes = np.zeros(blocks)  # of state
         self._state, self._weights = state, state.weights
         self._review_wanted = False
         self._review_interval, self._review_at = FIRST_REVIEW, 0  # in samples
@@ -47,16 +47,22 @@ class Repartitioner:
     def set_rebalancing(self, rebalances: bool) -> None:
         self.rebalances = rebalances
 
-    def describe(self, partners: Mapping[int, Sequence[int]], block_bytes: Mapping[int, int]) -> None:
+    def describe(
+        self, partners: Mapping[int, Sequence[int]], block_bytes: Mapping[int, int], empty_bytes: int = 0
+    ) -> None:
         self.neighbours.update(partners)
         if block_bytes:
-            self._block_bytes[list(block_bytes)] = list(block_bytes.values())
-            self.state_bytes = int(self._block_bytes.sum())
+            self._block_bytes[list(block_bytes)] = [max(size - empty_bytes, 0) for size in block_bytes.values()]
+            self.state_bytes, self.overhead_bytes = int(self._block_bytes.sum()), empty_bytes * len(self._block_bytes)
+
+    @property
+    def _whole_bytes(self) -> int:
+        return self.state_bytes + self.overhead_bytes
 
     def pause_s(self, blocks: float, workers: int) -> float:
         """The expected cost of moving this many blocks. Before any move, it is guessed from the job's start-up."""
         pauses, part = self._state.pauses, blocks / len(self._block_bytes)
-        expected_s = pauses.expected_s(blocks, self.state_bytes / len(self._block_bytes), workers)
+        expected_s = pauses.expected_s(blocks, self._whole_bytes / len(self._block_bytes), workers)
         return expected_s if pauses.count else max(expected_s, part * self._state.start_s)
 
     def plan(self, layout: PartitionMap | None, workers: Mapping[int, str]) -> Owners:
@@ -128,7 +134,7 @@ class Repartitioner:
         near = partition(weights, slowness, start, self.neighbours)
         iteration_s, overhead_s = self._state.iteration_s.mean, self._state.overhead_s.mean
         least_s = LEAST_GAIN * iteration_s
-        if layout is None or self.state_bytes / layout.size > FRESH_MAP_BYTES or overhead_s <= least_s:
+        if layout is None or self._whole_bytes / layout.size > FRESH_MAP_BYTES or overhead_s <= least_s:
             return near
         fresh = fresh_map(weights, slowness, near, _hosts(machines), self.neighbours)
         saved_s = self._saved_s(layout, near, fresh, machines)

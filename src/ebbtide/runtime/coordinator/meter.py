@@ -53,7 +53,7 @@ class Meter:
             self.partners.update(done.partners)
             self.sizes[list(done.sizes)] = list(done.sizes.values())
             self.edge_bytes[list(done.sizes)] = done.edge_bytes
-            self.model.describe(done.partners, done.sizes)
+            self.model.describe(done.partners, done.sizes, done.empty_rank_bytes)
 
     def observe_setup(self, current: Round, age_s: float) -> None:
         """Takes the round of the job's setup or of its result, which `mpiexec` would have had to run as well.
