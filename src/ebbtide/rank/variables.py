@@ -36,9 +36,9 @@ class Variables:
             roots |= {prefix + name: value for name, value in public_globals(module).items()}
         roots |= {
             "block.cache": self._block.cache,
-            "the generator of `random`": random.getstate(),
+            "the generator of `random`": hash(random.getstate()),
             "the generator of `numpy.random`": np.random.get_state(legacy=False),
-            "os.environ": dict(os.environ),
+            "os.environ": repr(sorted(os.environb.items())),
         }
         mapped = {line.split(maxsplit=5)[-1] for line in Path("/proc/self/maps").read_text().splitlines()}
         libraries = [path for path in mapped if path.endswith(".so") and is_users_file(path) and "/lib/" not in path]

@@ -95,12 +95,21 @@ def settle(tree: Tree) -> None:
     """Leaves process 1 to pause, and to dispose of orphans."""
     init = tree.init
     stub.run(init, [close_from(0), set_handler(signal.SIGCHLD, signal.SIG_IGN)])
+    stub.run(init, list(_freeing_calls(init)))
     registers = init.registers()
     registers.ip, registers.number = x86_64.STUB_AT, -1
     init.put_back(registers, bytes(8))
     init.suspended = False
     init.resume()
     tree.settled = True
+
+
+def _freeing_calls(init: Task) -> Iterator[Call]:
+    """A fork of a template would keep all the template's memory. It needs only what the kernel uses for `rseq`."""
+    kept = init.rseq()[0]
+    for area in procfs.areas(init.tid):
+        if area.name in ("", "[heap]") and not (area.start <= kept < area.end or stub.overlaps(area.start, area.end)):
+            yield "munmap", area.start, area.end - area.start
 
 
 def close_from(number: int) -> Call:

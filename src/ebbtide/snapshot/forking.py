@@ -12,9 +12,11 @@ def serve_forks() -> None:
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # so the kernel disposes of children that have ended
     requests = socket.socket(fileno=0)
     while True:
-        _, descriptors, _, _ = socket.recv_fds(requests, 1, 2)
-        if not descriptors:
+        request, descriptors, _, _ = socket.recv_fds(requests, 1, 2)
+        if not request:
             os._exit(0)
+        if not descriptors:  # see `Template.retire`
+            os.execve(sys.executable, [sys.executable, "-ISc", "open(0).read()"], os.environ)
         if not os.fork():
             break
         for descriptor in descriptors:

@@ -15,7 +15,7 @@ from ebbtide.snapshot.tree import Tree
 
 _MAP_DROPPABLE, _MAP_GROWSDOWN = 8, 0x100
 _MOVE_TO = 3  # MREMAP_MAYMOVE | MREMAP_FIXED
-_WORTH_HUGE_PAGES_BYTES = 4 << 20
+_WORTH_HUGE_PAGES_BYTES = 16 << 20  # more than an interpreter's own heap; see `base/memory.py`
 
 
 def restore_memory(

@@ -41,6 +41,11 @@ class Template:
             self._requests.close()
             os.close(self._output)
 
+    def retire(self) -> None:
+        """Frees the template's memory. It lives on, so that its ranks remain descendants of their worker."""
+        with suppress(ConnectionError):
+            self._requests.send(b"\0")
+
     def fork(self, command: Command, channel: socket.socket) -> None:
         """Asks for a child that has the channel as its descriptor 0."""
         with os.fdopen(linux.memfd_create("command"), "w+") as file, suppress(ConnectionError):

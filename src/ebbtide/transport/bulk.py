@@ -10,13 +10,10 @@ import socket
 import threading
 from collections.abc import Callable, Sequence
 
-import numpy as np
-from numpy.typing import NDArray
-
 from ebbtide.transport.identity import Identity
 from ebbtide.transport.network import Network
 from ebbtide.transport.sockets import listen, split_address
-from ebbtide.transport.stream import Allocate, Stream, framed
+from ebbtide.transport.stream import Stream, framed
 
 STALL_S = 30.0
 MAX_HANDSHAKES = 256  # under way at one listener; beyond that the oldest is dropped
@@ -24,11 +21,6 @@ MAX_HANDSHAKES = 256  # under way at one listener; beyond that the oldest is dro
 Part = bytes | bytearray | memoryview
 
 log = logging.getLogger(__name__)
-
-
-def fresh_bytes(size: int) -> NDArray[np.uint8]:
-    """NumPy spends no time zeroing them, and asks for huge pages, which are several times cheaper to fill."""
-    return np.empty(size, np.uint8)
 
 
 class BulkListener:
@@ -44,10 +36,9 @@ class BulkListener:
         network: Network,
         target: str,
         on_payload: Callable[[bytes, memoryview], None],
-        allocate: Allocate = fresh_bytes,
         stall_s: float = STALL_S,
     ) -> None:
-        self._network, self._allocate, self._stall_s = network, allocate, stall_s
+        self._network, self._stall_s = network, stall_s
         self._identity, self._target, self._on_payload = identity, target, on_payload
         self._listener = listen(host)
         self.port: int = self._listener.getsockname()[1]
@@ -88,7 +79,7 @@ class BulkListener:
                 self._unproven.pop(stream, None)
                 self._admitted.add(stream)
             while True:
-                header, body = stream.read_payload(self._allocate)
+                header, body = stream.read_payload()
                 if self._closed.is_set():
                     return
                 self._on_payload(header, body)

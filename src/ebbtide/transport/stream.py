@@ -6,6 +6,7 @@ interval is shortened while a payload moves.
 """
 
 import contextlib
+import ctypes
 import os
 import socket
 import ssl
@@ -13,16 +14,12 @@ import struct
 import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
-from typing import TYPE_CHECKING
 
+from ebbtide.base.memory import fresh_bytes
 from ebbtide.transport.framing import LENGTH
 from ebbtide.transport.handshake import MAX_GREETING_BYTES, Answering, Dialling, RefusedError, only
 from ebbtide.transport.identity import Identity, client_context, server_context, tls_name
 from ebbtide.transport.sockets import plain_route
-
-if TYPE_CHECKING:  # every process with a link imports this module, and not all of them need NumPy
-    import numpy as np
-    from numpy.typing import NDArray
 
 MAX_HEADER_BYTES = 1 << 26
 MAX_BODY_BYTES = 1 << 36
@@ -31,8 +28,6 @@ TLS_SWITCH_INTERVAL_S = 1e-5
 
 _SIZES = struct.Struct("<IQ")  # of a payload's header and body
 _MAX_PARTS_A_CALL = os.sysconf("SC_IOV_MAX")
-
-Allocate = Callable[[int], "NDArray[np.uint8]"]
 
 
 def framed(header: bytes, parts: Sequence[bytes | bytearray | memoryview]) -> list[memoryview]:
@@ -142,13 +137,13 @@ class Stream:
                 if sent:
                     views[done] = views[done][sent:]
 
-    def read_payload(self, allocate: Allocate) -> tuple[bytes, memoryview]:
+    def read_payload(self) -> tuple[bytes, memoryview]:
         header_size, body_size = _SIZES.unpack(self._read(_SIZES.size))
         _check_sizes(header_size, body_size, ConnectionError)
         # One buffer and one read for both, placed so that the body is aligned.
-        space = allocate(header_size + body_size + ALIGNMENT)
-        start = -(space.__array_interface__["data"][0] + header_size) % ALIGNMENT
-        payload = space.data[start : start + header_size + body_size]
+        space = fresh_bytes(header_size + body_size + ALIGNMENT)
+        start = -(ctypes.addressof(ctypes.c_char.from_buffer(space)) + header_size) % ALIGNMENT
+        payload = space[start : start + header_size + body_size]
         with self._moving():
             self._fill(payload)
         return bytes(payload[:header_size]), payload[header_size:]

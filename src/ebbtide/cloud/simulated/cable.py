@@ -17,7 +17,7 @@ from typing import TypeVar, cast
 
 from ebbtide.transport.link import Link
 from ebbtide.transport.network import Network
-from ebbtide.transport.stream import Allocate, Stream
+from ebbtide.transport.stream import Stream
 
 FILE_VARIABLE = "EBBTIDE_CABLE"
 POLL_S = 0.05
@@ -80,8 +80,8 @@ class _HeldStream(Stream):
         _wait_while(self._cut, self.crosses_machines)
         super().write(views)
 
-    def read_payload(self, allocate: Allocate) -> tuple[bytes, memoryview]:
-        payload = super().read_payload(allocate)
+    def read_payload(self) -> tuple[bytes, memoryview]:
+        payload = super().read_payload()
         _wait_while(self._cut, self.crosses_machines)
         return payload
 
