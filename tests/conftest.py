@@ -117,8 +117,13 @@ def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable
     """Starts clusters as `quick_cluster` does. After the test, each must go down leaving nothing."""
     import contextlib
 
+    def start(**settings: Any) -> "Cluster":
+        folder = tmp_path_factory.mktemp("cluster")
+        clusters.callback(shutil.rmtree, folder / "cluster" / "checkpoints", ignore_errors=True)  # 100 MB or more
+        return clusters.enter_context(quick_cluster(folder, **settings))
+
     with contextlib.ExitStack() as clusters:
-        yield lambda **settings: clusters.enter_context(quick_cluster(tmp_path_factory.mktemp("cluster"), **settings))
+        yield start
 
 
 @pytest.fixture

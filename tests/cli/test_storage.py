@@ -46,7 +46,7 @@ def test_archived_jobs_outlive_their_leader_and_go_only_when_deleted(start_clust
     assert client.answer("done").digest == digest and "hello" in run("logs", "done").stdout
     assert client.submit(TALLY, name="done", workers=2, submission_id="once").submitted_at == done.submitted_at
     assert {line.name for line in client.cost().lines} == {"done", "halted", "(spare)"}
-    assert "KiB" in run("list").stdout and "Stored:" in run("status", "done").stdout
+    assert "MiB" in run("list").stdout and "Stored:" in run("status", "done").stdout
     assert [job["name"] for job in json.loads(run("list", "--before", "halted", "--json").stdout)] == ["done"]
     use = client.storage()
     assert use.used_bytes == sum(job.stored_bytes for job in use.largest) > 0 and use.free_bytes > 0
