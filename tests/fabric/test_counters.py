@@ -1,63 +1,21 @@
-"""What a worker can learn of a running rank, and where it can hold one."""
+"""What a worker can learn of a running rank."""
 
 import pytest
 
-from ebbtide.fabric.events import AtDoor, Door, DoorKind
 from ebbtide.fabric.port import Waiting
 from tests.fabric.puppets import Puppets
 
 SUM = "world.Allreduce(MPI.IN_PLACE, bytearray(1), MPI.BOR)"
 
 
-@pytest.mark.parametrize(("kind", "call"), [(DoorKind.COLLECTIVE, SUM), (DoorKind.PCONTROL, "MPI.Pcontrol(1)")])
-def test_ranks_stay_at_a_door_through_a_move_until_they_are_let_go(kind, call):
+def test_only_collectives_of_all_ranks_are_counted():
     with Puppets(3) as ranks:
-        for port in ranks.ports:
-            port.hold_at(Door(5, kind))
-        ranks.place([0, 0, 1])
-        ranks.drain()  # so the order has arrived
-        ranks.attach()
-        ranks.tell_all(f"len([{call} for _ in range(9)])")
-        ranks.wait_until(lambda: len(ranks.seen(AtDoor)) == 3)
-        assert {(event.door, event.held) for event in ranks.seen(AtDoor).values()} == {(Door(5, kind), True)}
-        ranks.drain()
-        ranks.place([1, 0, 0])
-        ranks.serve(0.1)
-        assert {each.collectives + each.pcontrols for each in (port.counters() for port in ranks.ports)} == {5}
-        for port in ranks.ports:
-            port.hold_at(None)
-        assert ranks.answers() == [9] * 3
-
-
-def test_a_held_rank_still_serves_a_rank_that_needs_it_to_reach_the_door():
-    with Puppets(2) as ranks:
-        ranks.place([0, 1])
-        ranks.tell_all("bool(window := MPI.Win.Create(bytearray(b'held'), comm=world))")
-        ranks.answers()
-        ranks.ports[0].hold_at(Door(1))
-        ranks.drain()
-        ranks.attach()
-        ranks.tell(0, "world.Barrier()")
-        ranks.wait_until(lambda: ranks.seen(AtDoor))
-        assert (
-            ranks.ask(1, "[window.Lock(0), window.Get(got := bytearray(4), 0), window.Unlock(0)] and bytes(got)")
-            == b"held"
-        )
-
-
-def test_only_collectives_of_all_ranks_are_doors_and_a_report_stops_nobody():
-    with Puppets(3) as ranks:
-        ranks.ports[0].report_at(Door(2))
         ranks.place([0, 0, 0])
         ranks.tell_all(
             "[each.Barrier() for each in (world, world.Dup(), world.Split(world.rank % 2), MPI.COMM_SELF, world)]"
         )
         ranks.answers()
         assert [port.counters().collectives for port in ranks.ports] == [3] * 3
-        ranks.drain()
-        assert [(event.door, event.held) for _, event in ranks.events if isinstance(event, AtDoor)] == [
-            (Door(2), False)
-        ]
 
 
 def test_messages_and_partners_are_counted_across_placements():

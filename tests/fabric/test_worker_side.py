@@ -14,10 +14,10 @@ import pytest
 
 from ebbtide.fabric import formats, library
 from ebbtide.fabric.environment import job_environment
-from ebbtide.fabric.events import Aborted, Door, Fence, Joined, Unsupported
+from ebbtide.fabric.events import Aborted, Fence, Joined, Unsupported
 from ebbtide.fabric.placement import Place, Placement, Segment
 from ebbtide.fabric.pmi import MAX_LINE_BYTES, Pmi
-from ebbtide.fabric.port import Port
+from ebbtide.fabric.port import Port, Waiting
 from tests.fabric.harness import Ranks
 
 PLACEMENT = Placement(7, [Place(machine, worker, "127.0.0.1", 1) for worker, machine in enumerate("aab")])
@@ -77,7 +77,7 @@ def test_a_restored_port_has_what_the_rank_had_not_read_or_finished_saying():
         port.read()
         os.write(port.given[formats.CONTROL_FD], JOINED)
         assert port.read() == [Joined(os.getpid())]
-        port.hold_at(Door(3))
+        port.set_waiting(Waiting(crowded=True))
         with closing(Port(1, 2, port.save())) as restored:
             for each in port, restored:
                 os.write(each.given[formats.PMI_FD], b"erse_size\n")

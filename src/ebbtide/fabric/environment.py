@@ -1,4 +1,4 @@
-"""The variables that make a stock MPICH, or Open MPI 4.1, run on the message library."""
+"""The variables that make a stock MPICH, or Open MPI, run on the message library."""
 
 import functools
 import importlib
@@ -33,7 +33,7 @@ _OPEN_MPI = {
     "OMPI_MCA_pml": "cm",
     "OMPI_MCA_mtl": "ofi",
     "OMPI_MCA_btl": "self",
-    "OMPI_MCA_osc": "pt2pt",
+    "OMPI_MCA_osc": "^rdma,sm,ucx",  # which leaves `pt2pt`; version 5 lacks that, and would not start if it were named
     "OMPI_MCA_shmem": "mmap",
     "OMPI_MCA_opal_event_include": "poll",
     "OMPI_MCA_sharedfp": "lockedfile",
@@ -57,18 +57,32 @@ def job_environment(ranks: int, inherited: Mapping[str, str], mpi_folder: str | 
         "FLUX_PMI_LIBRARY_PATH": str(folder / library.PMI),
         "EBBTIDE_LIBCRYPTO": _libcrypto(),
     }
+    return environment | _for_the_loader(environment, mpi_folder)
+
+
+def lost_variables(environment: Mapping[str, str], mpi_folder: str) -> dict[str, str]:
+    """What a program that a rank executes needs back. Scripts set the loader's variables anew, as `mpiexec` allows."""
+    if environment.get("PMI_FD") != str(formats.PMI_FD):
+        return {}
+    return _for_the_loader(environment, mpi_folder)
+
+
+def _for_the_loader(environment: Mapping[str, str], mpi_folder: str | None) -> dict[str, str]:
+    """New values for those of the loader's variables that lack our entries."""
+    changed: dict[str, str] = {}
 
     def prepend(name: str, entry: str) -> None:
-        environment[name] = f"{entry}:{environment[name]}" if environment.get(name) else entry
+        value = changed.get(name) or environment.get(name, "")
+        if entry not in value.split(":"):
+            changed[name] = f"{entry}:{value}" if value else entry
 
-    if " " in str(folder):  # the loader splits LD_PRELOAD at spaces too
+    folder = library.library_folder()
+    if has_space := " " in str(folder):  # the loader splits LD_PRELOAD at spaces too
         prepend("LD_LIBRARY_PATH", str(folder))
-        prepend("LD_PRELOAD", library.FABRIC)
-    else:
-        prepend("LD_PRELOAD", str(folder / library.FABRIC))
+    prepend("LD_PRELOAD", library.FABRIC if has_space else str(folder / library.FABRIC))
     if mpi_folder:
         prepend("LD_LIBRARY_PATH", mpi_folder)
-    return environment
+    return changed
 
 
 def rank_environment(rank: int) -> dict[str, str]:

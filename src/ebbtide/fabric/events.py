@@ -12,8 +12,7 @@ class Counters(Struct, frozen=True):
     messages_taken: int = 0  # have arrived whole, whether or not the program has received them
     bytes_sent: int = 0
     bytes_taken: int = 0
-    collectives: int = 0  # blocking collectives over all ranks, at whose door the rank has arrived
-    pcontrols: int = 0  # calls of `MPI_Pcontrol`
+    collectives: int = 0  # blocking collectives over all ranks that the rank has entered
     waits: int = 0  # stretches of work that ended in a wait
     awaited: int = -1  # with `idle_s`: the sender that the rank's oldest open receive names, or -1
     epoch: int = 0  # the one that `clock_s` belongs to
@@ -22,18 +21,6 @@ class Counters(Struct, frozen=True):
     wait_cpu_s: float = 0.0  # the part of `wait_s` in which the rank held a core
     clock_s: float = 0.0  # what this epoch would have taken so far under an ideal MPI, on the same workers
     idle_s: float = 0.0  # for how long the rank has been in a wait in which nothing has happened; 0 if it is in none
-
-
-class DoorKind(IntEnum):
-    COLLECTIVE = 0
-    PCONTROL = 1
-
-
-class Door(Struct, frozen=True):
-    """The moment before a rank's `number`-th call of a kind, counted from 1."""
-
-    number: int
-    kind: DoorKind = DoorKind.COLLECTIVE
 
 
 class LinkFault(IntEnum):
@@ -54,14 +41,6 @@ class Left(Struct, frozen=True):
 
 class Detached(Struct, frozen=True):
     """The latest drain is complete."""
-
-
-class AtDoor(Struct, frozen=True):
-    """The rank has come to the door that was asked for, or to the first one after it."""
-
-    door: Door
-    held: bool
-    counters: Counters
 
 
 class Broken(Struct, frozen=True):
@@ -91,4 +70,4 @@ class Unsupported(Struct, frozen=True):
     cause: str
 
 
-Event = Joined | Left | Detached | AtDoor | Broken | Fence | Aborted | Unsupported
+Event = Joined | Left | Detached | Broken | Fence | Aborted | Unsupported

@@ -14,7 +14,6 @@ from ebbtide.fabric.events import Counters
 VERSION = 1
 MAX_RANKS = 2048
 CONTROL_FD, PMI_FD = 900, 901  # in the rank; above what programs use, and under the usual limit of 1,024
-NEVER = 2**63 - 1  # the number of a door that no rank reaches
 
 
 class OrderKind(IntEnum):
@@ -27,16 +26,15 @@ class OrderKind(IntEnum):
 class ReportKind(IntEnum):
     JOINED = 1
     DETACHED = 2  # the serial number of the drain
-    AT_DOOR = 3  # number, kind, held
-    BROKEN = 4  # peer, fault, errno
-    LEFT = 5
+    BROKEN = 3  # peer, fault, errno
+    LEFT = 4
 
 
-COUNTERS = struct.Struct("=14q")
-_COUNTS = 9  # the counters after these are nanoseconds
+COUNTERS = struct.Struct("=13q")
+_COUNTS = 8  # the counters after these are nanoseconds
 
-# version, kind, serial, rank, ranks, generation, spin_us, crowded, report_at[2], hold_at[2], key, counters
-ORDER = struct.Struct(f"=3I4x5I4x4q32s{COUNTERS.size}s")
+# version, kind, serial, rank, ranks, generation, spin_us, crowded, key, counters
+ORDER = struct.Struct(f"=8I32s{COUNTERS.size}s")
 # version, kind, three details, counters
 REPORT = struct.Struct(f"=2I3q{COUNTERS.size}s")
 

@@ -9,26 +9,13 @@ import msgspec
 from msgspec import Struct
 
 from ebbtide.fabric import formats
-from ebbtide.fabric.events import (
-    AtDoor,
-    Broken,
-    Counters,
-    Detached,
-    Door,
-    DoorKind,
-    Event,
-    Fence,
-    Joined,
-    Left,
-    LinkFault,
-    Unsupported,
-)
+from ebbtide.fabric.events import Broken, Counters, Detached, Event, Fence, Joined, Left, LinkFault, Unsupported
 from ebbtide.fabric.formats import OrderKind, ReportKind
 from ebbtide.fabric.placement import CREDENTIALS, Segment
 from ebbtide.fabric.pmi import Pmi
 
 _READ_BYTES = 1 << 16
-_SUPPORTED = "Build it against the shared library of MPICH or of Open MPI 4.1"
+_SUPPORTED = "Build it against the shared library of MPICH or of Open MPI"
 _FAULTS = {
     LinkFault.CUT: "lost its link to",
     LinkFault.FORGED: "was sent an altered or replayed record on its link to",
@@ -51,8 +38,6 @@ class _Saved(Struct):
     generation: int = 0  # how many MPI programs the rank has started
     is_joined: bool = False
     counters: Counters = Counters()
-    report_at: Door | None = None
-    hold_at: Door | None = None
     unread_orders: list[bytes] = []
     unread_replies: bytes = b""
 
@@ -128,19 +113,6 @@ class Port:
             self._waiting = waiting
             self._order(OrderKind.SET)
 
-    def report_at(self, door: Door | None) -> None:
-        """Asks for one `AtDoor`, without stopping the rank."""
-        self._state.report_at = door
-        self._order(OrderKind.SET)
-
-    def hold_at(self, door: Door | None) -> None:
-        """Stops the rank at a door, or at the next if it is past that one. None, or a later door, lets it go on.
-
-        A held rank still serves other ranks' messages. It stays held through a drain, a move and a restore.
-        """
-        self._state.hold_at = door
-        self._order(OrderKind.SET)
-
     def pass_fence(self, number: int, values: Mapping[str, str]) -> None:
         self._pmi.sendall(self._state.pmi.pass_fence(number, dict(values)))
 
@@ -203,8 +175,6 @@ class Port:
             case ReportKind.DETACHED if first == self._serial:  # any other drain has been called off
                 self._state.counters, self.is_detached = counters, True
                 return [Detached()]
-            case ReportKind.AT_DOOR:
-                return [AtDoor(Door(first, DoorKind(second)), bool(third), counters)]
             case ReportKind.BROKEN:
                 fault, reason = LinkFault(second), f": {os.strerror(third)}" if third else ""
                 return [Broken(first, fault, f"rank {self.rank} {_FAULTS[fault]} rank {first}{reason}")]
@@ -221,7 +191,7 @@ class Port:
         if not self._state.pmi.is_greeted:  # each rank would take itself for a whole job
             return Unsupported(
                 "the program was started by a script's own mpiexec, which the script must leave out; or "
-                f"the program's MPI does not speak PMI-1, as is so with Open MPI 5. {_SUPPORTED}"
+                f"the program's MPI speaks neither PMI-1 nor a shared PMIx. {_SUPPORTED}"
             )
         self._state.is_joined = True
         self._state.generation += 1
@@ -241,13 +211,8 @@ class Port:
             return  # the welcome will carry the settings
         identity = formats.VERSION, kind, self._serial, self.rank, self._ranks, state.generation
         waiting = round(self._waiting.spin_s * 1e6), self._waiting.crowded
-        doors = *_by_kind(state.report_at), *_by_kind(state.hold_at)
-        order = formats.ORDER.pack(*identity, *waiting, *doors, key, formats.pack_counters(state.counters))
+        order = formats.ORDER.pack(*identity, *waiting, key, formats.pack_counters(state.counters))
         socket.send_fds(self._control, [order], descriptors)
-
-
-def _by_kind(door: Door | None) -> list[int]:
-    return [door.number if door and door.kind == kind else formats.NEVER for kind in DoorKind]
 
 
 def _unread(end: socket.socket) -> Iterator[bytes]:

@@ -8,7 +8,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-enum { GET_TAG = 0x10, SET_TAG = 0x11, SAME_DIRECTION = -1, SCRUBBED_STACK_BYTES = 24 << 10 };
+enum { GET_TAG = 0x10, SET_TAG = 0x11, SAME_DIRECTION = -1, NO_ATEXIT = 0x80000, SCRUBBED_STACK_BYTES = 24 << 10 };
 
 static void* (*EVP_CIPHER_CTX_new)(void);
 static void (*EVP_CIPHER_CTX_free)(void*); /* it wipes the key */
@@ -20,6 +20,7 @@ static void* (*EVP_aes_256_gcm)(void);
 static void* (*EVP_sha256)(void);
 static void* (*HMAC)(const void* kind, const void* key, int key_size, const void* text, size_t, void* out, unsigned*);
 static int (*CRYPTO_memcmp)(const void*, const void*, size_t);
+static int (*OPENSSL_init_crypto)(uint64_t options, const void* settings);
 static bool is_loaded;
 
 /* The loader would hand this library to whatever later asks for its SONAME, though a program from conda, say, needs its
@@ -40,7 +41,9 @@ void cipher_load(void) {
 #define FIND(name) (name = dlsym(library, #name))
     is_loaded = library && FIND(EVP_CIPHER_CTX_new) && FIND(EVP_CIPHER_CTX_free) && FIND(EVP_CIPHER_CTX_ctrl) &&
                 FIND(EVP_CipherInit_ex) && FIND(EVP_CipherUpdate) && FIND(EVP_CipherFinal_ex) &&
-                FIND(EVP_aes_256_gcm) && FIND(EVP_sha256) && FIND(HMAC) && FIND(CRYPTO_memcmp);
+                FIND(EVP_aes_256_gcm) && FIND(EVP_sha256) && FIND(HMAC) && FIND(CRYPTO_memcmp) && FIND(OPENSSL_init_crypto);
+    /* libcrypto would free its ciphers at exit, before the destructors and handlers that may still use MPI. */
+    if (is_loaded) OPENSSL_init_crypto(NO_ATEXIT, NULL);
 }
 
 void cipher_require(void) {

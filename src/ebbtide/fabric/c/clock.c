@@ -15,6 +15,7 @@ enum {
     NETWORK_BITS_PER_NS = 10,
     SHORT_LAP_NS = 100 * MICROSECOND, YIELD_NS = 2 * MICROSECOND,
     TURN_NS = 10 * MICROSECOND,  /* MPI comes back sooner than this from a poll that found nothing, if it is waiting */
+    SHORTEST_SLEEP_NS = 50 * MICROSECOND, /* the kernel's usual timer slack */
     /* An interrupt is charged to the thread, and makes one turn long. Short turns earn the credit that excuses it. */
     LONGEST_INTERRUPT_NS = MILLISECOND, INTERRUPT_CREDIT = 8, MOST_CREDIT = 3 * INTERRUPT_CREDIT,
 };
@@ -26,6 +27,7 @@ static PER_THREAD struct {
     int64_t wall_ns, cpu_ns; /* at the thread's last entry or exit */
     int64_t turn_ns;         /* an absence shorter than this is part of a wait */
     int64_t read_at_ns, credit;
+    bool has_slept; /* in its last stretch of work; if only once, it may just have lost its core */
 } thread;
 bool is_threaded;
 static int64_t network_free_ns; /* when the rank's last message to another machine would have left */
@@ -47,7 +49,7 @@ enum activity { PROGRAM, LIBRARY, WAIT };
 static struct lap end_lap(enum activity activity) {
     int64_t time_ns = now_ns(), wall_ns = time_ns - thread.wall_ns;
     int64_t cpu_ns = activity == WAIT && settings.crowded ? smaller(wall_ns, YIELD_NS) : wall_ns;
-    if ((activity == PROGRAM ? wall_ns : time_ns - thread.read_at_ns) >= SHORT_LAP_NS) {
+    if (activity == PROGRAM ? wall_ns >= SHORTEST_SLEEP_NS : time_ns - thread.read_at_ns >= SHORT_LAP_NS) {
         int64_t reading_ns = read_clock(THREAD_CLOCK);
         if (reading_ns < thread.cpu_ns - MILLISECOND) thread.cpu_ns = 0; /* a restored thread starts again from zero */
         cpu_ns = reading_ns - thread.cpu_ns;
@@ -87,18 +89,21 @@ int64_t clock_enter(void) {
     is_threaded |= last_thread && last_thread != &thread;
     last_thread = &thread;
     struct lap lap = end_lap(PROGRAM);
-    thread.credit = smaller(thread.credit + (lap.cpu_ns < thread.turn_ns ? 1 : -INTERRUPT_CREDIT), MOST_CREDIT);
+    bool has_slept = lap.wall_ns >= SHORTEST_SLEEP_NS && lap.cpu_ns < lap.wall_ns / 2;
+    bool is_turn = lap.cpu_ns < thread.turn_ns || (has_slept && thread.has_slept);
+    thread.credit = smaller(thread.credit + (is_turn ? 1 : -INTERRUPT_CREDIT), MOST_CREDIT);
     if (thread.turn_ns && thread.credit >= 0 && lap.cpu_ns < LONGEST_INTERRUPT_NS) {
         count_wait(lap);
         return 0;
     }
     thread.credit = 0;
+    thread.has_slept = has_slept;
     own->counters.work_ns += lap.cpu_ns;
     advance(lap.cpu_ns);
     return lap.cpu_ns;
 }
 
-/* A program may do a little work between two tests, so only a tight loop of them counts as a wait. */
+/* A program may do a little work between two tests, so a loop of them is a wait only if it is tight, or sleeps. */
 int64_t clock_leave(bool waited) {
     struct lap lap = end_lap(waited ? WAIT : LIBRARY);
     if (waited) count_wait(lap);

@@ -4,7 +4,7 @@
  * over another path, so messages need not know of drains or placements.
  *
  *   provider.c   libfabric's interface, as far as MPICH and Open MPI use it
- *   hooks.c      the few MPI calls that we wrap: tests, which must not sleep, and the doors of collectives
+ *   hooks.c      the few MPI calls that we wrap: tests, which must not sleep, and collectives
  *   messages.c   messages over the streams, and matching them with receives
  *   waiting.c    polling, yielding and sleeping
  *   clock.c      a rank's times, and its critical-path clock
@@ -13,7 +13,8 @@
  *   handshake.c  making those links
  *   cipher.c     libcrypto
  *   keeper.c     the lock, and the thread that takes the worker's orders
- *   pmi.c        a separate small library, which Open MPI needs at start-up
+ *   pmi.c        a separate small library, which Open MPI 4 needs at start-up
+ *   pmix.c       what Open MPI 5 needs in its place
  *
  * One lock guards all of this library's private memory. Each function here needs it held, unless it says otherwise.
  */
@@ -77,7 +78,6 @@ enum sleep { AWAKE, ON_FUTEX, ON_SOCKETS };
 void poll_or_rest(void);
 void after_poll(void); /* without the lock */
 void end_wait(void);
-bool nap(int64_t nanoseconds); /* true if any byte moved */
 void wake(struct box* box);
 
 /* clock.c */

@@ -7,12 +7,11 @@
 enum { VERSION = 1, MAX_RANKS = 2048, CONTROL_FD = 900, PMI_FD = 901 };
 enum { KEY_BYTES = 32, CACHE_LINE = 64, RING_BYTES = 512 << 10 };
 enum order_kind { WELCOME = 1, ATTACH, DRAIN, SET };
-enum report_kind { JOINED = 1, DETACHED, AT_DOOR, BROKEN, LEFT };
-enum door_kind { COLLECTIVE, PCONTROL, DOOR_KINDS };
+enum report_kind { JOINED = 1, DETACHED, BROKEN, LEFT };
 enum link_fault { CUT, FORGED, UNREACHABLE };
 
 struct counters { /* ../events.py explains each one */
-    int64_t messages_sent, messages_taken, bytes_sent, bytes_taken, doors[DOOR_KINDS], waits, awaited, epoch;
+    int64_t messages_sent, messages_taken, bytes_sent, bytes_taken, collectives, waits, awaited, epoch;
     int64_t work_ns, wait_ns, wait_cpu_ns, clock_ns, idle_ns;
 };
 
@@ -20,7 +19,6 @@ struct settings {
     int32_t rank, ranks;
     uint32_t generation; /* which of the rank's MPI programs this is; only programs of one generation talk */
     uint32_t spin_us, crowded;
-    int64_t report_at[DOOR_KINDS], hold_at[DOOR_KINDS];
 };
 
 struct order {
@@ -69,4 +67,4 @@ struct segment {
 };
 
 _Static_assert(sizeof(struct box) == 1024 && offsetof(struct box, is_live) == 512, "formats.py relies on this");
-_Static_assert(offsetof(struct segment, boxes) == 68 << 10 && sizeof(struct order) == 216, "formats.py relies on this");
+_Static_assert(offsetof(struct segment, boxes) == 68 << 10 && sizeof(struct order) == 168, "formats.py relies on this");

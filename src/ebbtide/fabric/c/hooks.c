@@ -9,8 +9,7 @@
 typedef intptr_t word;
 typedef int mpi_call(word, word, word, word, word, word, word, word, word);
 #define PARAMETERS word a, word b, word c, word d, word e, word f, word g, word h, word i
-enum { HELD_NAP = 20 * MILLISECOND, RARE_TAG = 32749 }; /* a probe that finds a message serves nobody */
-enum { MPICH_COMM_NULL = 0x04000000, MPICH_WORLD = 0x44000000, ABI_WORLD = 0x101 };
+enum { MPICH_COMM_NULL = 0x04000000 };
 
 PER_THREAD int test_depth, collective_depth;
 
@@ -46,67 +45,27 @@ static void* find_once(void* _Atomic* cache, const char* name) {
 TEST(Test) TEST(Testall) TEST(Testany) TEST(Testsome) TEST(Iprobe) TEST(Improbe) TEST(Win_test) TEST(Win_sync)
 TEST(Request_get_status) TEST(Parrived)
 
-static word comm_world(void) {
-    if (dlopen("libmpi_abi.so.1", RTLD_LAZY | RTLD_NOLOAD)) return ABI_WORLD;
-    void* open_mpi = dlsym(RTLD_DEFAULT, "ompi_mpi_comm_world"); /* the program may hold the copy that is in use */
-    if (!open_mpi) open_mpi = find_in_mpi("ompi_mpi_comm_world");
-    return open_mpi ? (word)open_mpi : MPICH_WORLD;
-}
-
-/* To its peers, a held rank is like one that is slow within the collective, provided that its MPI serves them. */
-static void hold(enum door_kind kind, int64_t number) {
-    static void* _Atomic real;
-    int rank = settings.rank;
-    unlock();
-    mpi_call* probe = find_once(&real, "PMPI_Iprobe");
-    word world = comm_world(), found, status[8];
-    for (lock(); number >= settings.hold_at[kind];) {
-        clock_enter();
-        end_wait();
-        nap(is_threaded ? MILLISECOND : HELD_NAP);
-        clock_leave(true);
-        unlock();
-        test_depth++;
-        probe(rank, RARE_TAG, world, (word)&found, (word)status, 0, 0, 0, 0);
-        test_depth--;
-        lock();
-    }
-}
-
-static void pass_door(enum door_kind kind) {
-    static int64_t reported[DOOR_KINDS];
-    lock();
-    int64_t number = ++own->counters.doors[kind];
-    bool is_held = number >= settings.hold_at[kind];
-    bool is_due = number >= settings.report_at[kind] && reported[kind] != settings.report_at[kind];
-    if (is_due) reported[kind] = settings.report_at[kind];
-    if (is_due || is_held) {
-        clock_enter();
-        report(AT_DOOR, number, kind, is_held);
-        clock_leave(false);
-    }
-    if (is_held) hold(kind, number);
-    unlock();
-}
-
-/* Any communicator of all ranks counts, since libraries work on their own duplicates of MPI_COMM_WORLD. */
+/* The messages of a collective over all ranks say nothing of which ranks belong together.
+ * Any communicator of all ranks counts, since libraries work on their own duplicates of MPI_COMM_WORLD. */
 static bool enter_collective(word communicator) {
     static void* _Atomic real;
     if (collective_depth || !is_joined || (int)communicator == MPICH_COMM_NULL) return false;
     int size = 0;
     ((int (*)(word, int*))find_once(&real, "PMPI_Comm_size"))(communicator, &size);
     if (size != job_ranks) return false;
-    pass_door(COLLECTIVE);
+    lock();
+    own->counters.collectives++;
+    unlock();
     collective_depth++;
     return true;
 }
 
 #define ENTER(communicator) bool has_entered = enter_collective(communicator)
 #define LEAVE collective_depth -= has_entered
-#define DOOR(name, communicator) BOTH_HOOKS(name, ENTER(communicator), LEAVE)
-DOOR(Barrier, a) DOOR(Bcast, e) DOOR(Reduce, g) DOOR(Allreduce, f) DOOR(Reduce_scatter, f) DOOR(Reduce_scatter_block, f)
-DOOR(Gather, h) DOOR(Gatherv, i) DOOR(Scatter, h) DOOR(Scatterv, i) DOOR(Allgather, g) DOOR(Allgatherv, h)
-DOOR(Alltoall, g) DOOR(Alltoallv, i) DOOR(Alltoallw, i)
+#define ALL(name, communicator) BOTH_HOOKS(name, ENTER(communicator), LEAVE)
+ALL(Barrier, a) ALL(Bcast, e) ALL(Reduce, g) ALL(Allreduce, f) ALL(Reduce_scatter, f) ALL(Reduce_scatter_block, f)
+ALL(Gather, h) ALL(Gatherv, i) ALL(Scatter, h) ALL(Scatterv, i) ALL(Allgather, g) ALL(Allgatherv, h)
+ALL(Alltoall, g) ALL(Alltoallv, i) ALL(Alltoallw, i)
 
 /* mpi4py uses MPI 4's forms for large counts if it finds their names, and it finds ours even under Open MPI 4.1. So
  * only those forms are wrapped that can be passed on to the older ones. */
@@ -118,14 +77,11 @@ static bool has_large_forms(word counts) {
     die("a count is too large for this MPI");
 }
 
-#define LARGE_DOOR(name, communicator, counts) \
+#define LARGE(name, communicator, counts) \
     HOOK(MPI_##name##_c, has_large_forms(counts) ? "MPI_" #name "_c" : "MPI_" #name, ENTER(communicator), LEAVE)
-LARGE_DOOR(Bcast, e, b) LARGE_DOOR(Reduce, g, c) LARGE_DOOR(Allreduce, f, c) LARGE_DOOR(Reduce_scatter_block, f, c)
-LARGE_DOOR(Gather, h, b | e) LARGE_DOOR(Scatter, h, b | e)
-LARGE_DOOR(Allgather, g, b | e) LARGE_DOOR(Alltoall, g, b | e)
-
-/* The depth keeps a profiler's MPI_Pcontrol, which calls PMPI_Pcontrol, from counting twice. */
-BOTH_HOOKS(Pcontrol, if (!collective_depth++ && is_joined) pass_door(PCONTROL), collective_depth--)
+LARGE(Bcast, e, b) LARGE(Reduce, g, c) LARGE(Allreduce, f, c) LARGE(Reduce_scatter_block, f, c)
+LARGE(Gather, h, b | e) LARGE(Scatter, h, b | e)
+LARGE(Allgather, g, b | e) LARGE(Alltoall, g, b | e)
 
 /* MPICH sends a rank's messages to itself through a file in /dev/shm, which it names after the job and the rank.
  * That file would outlive a kill, and the same rank of another job would silently share it. */

@@ -36,7 +36,7 @@ void wake(struct box* box) {
 }
 
 /* The sleeper keeps the lock, so nothing is unmapped or closed under it. The keeper wakes it to get the lock. */
-bool nap(int64_t nanoseconds) {
+static bool nap(int64_t nanoseconds) {
     struct timespec time = {0, nanoseconds};
     struct box* box = own;
     box->asleep = link_poller >= 0 ? ON_SOCKETS : ON_FUTEX;

@@ -1,0 +1,79 @@
+/* The calls with which Open MPI 5 asks its launcher who it is. They stand before those of its libpmix, which would need
+ * a server. Nothing is exchanged: an address is a rank number, and all else that ranks publish is alike. */
+#include "fabric.h"
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+enum { SUCCESS = 0, NOT_FOUND = -46 };
+enum { STRING = 3, UINT16 = 13, UINT32 = 14, BYTES = 27 };
+struct process { char job[256]; uint32_t rank; };
+struct value { uint16_t type; uint64_t number_or_address, size, unused; };
+static bool is_started;
+
+/* Speaks to the worker as MPICH does. */
+static int say(const char* line) {
+    char reply[200];
+    dprintf(PMI_FD, "%s\n", line);
+    if (TEMP_FAILURE_RETRY(read(PMI_FD, reply, sizeof reply)) <= 0) die("cannot reach its worker");
+    return SUCCESS;
+}
+
+static int give(struct value** found, int type, uint64_t number, const void* bytes, size_t size) {
+    *found = allocate(sizeof **found);
+    **found = (struct value){type, bytes ? (uintptr_t)memcpy(allocate(size), bytes, size) : number, size};
+    return SUCCESS;
+}
+
+#pragma GCC visibility push(default)
+
+int PMIx_Initialized(void) { return is_started; }
+
+int PMIx_Init(struct process* self) {
+    if (self) *self = (struct process){"ebbtide@1", atoi(getenv("PMI_RANK"))};
+    is_started = true;
+    return say("cmd=init");
+}
+
+int PMIx_Get(const struct process* whose, const char* key, void* options, size_t count, struct value** found) {
+    const char* rank = getenv("PMI_RANK");
+#define IS(name) !strncmp(key, name, strlen(name))
+    if (IS("pmix.job.size") || IS("pmix.univ.size")) return give(found, UINT32, atoi(getenv("PMI_SIZE")), NULL, 0);
+    if (IS("pmix.local.size")) return give(found, UINT32, 1, NULL, 0); /* each rank is a node of its own */
+    if (IS("pmix.lrank") || IS("pmix.nrank")) return give(found, UINT16, 0, NULL, 0);
+    if (IS("pmix.lpeers")) return give(found, STRING, 0, rank, strlen(rank) + 1);
+    if (IS("pml.base")) return give(found, BYTES, 0, "cm", sizeof "cm");
+    if (IS("mtl.ofi")) return give(found, BYTES, 0, &whose->rank, sizeof whose->rank);
+    return NOT_FOUND;
+}
+
+/* A message waits for its receiver to start, and closing the endpoint waits for all, so no fence is needed. */
+int PMIx_Fence_nb(void* ranks, size_t rank_count, void* options, size_t count, void (*done)(int, void*), void* data) {
+    done(SUCCESS, data);
+    return SUCCESS;
+}
+
+int PMIx_Register_event_handler(void* codes, size_t code_count, void* options, size_t count, void* handler,
+                                void (*done)(int, size_t, void*), void* data) {
+    if (done) done(SUCCESS, 0, data);
+    return SUCCESS;
+}
+
+int PMIx_Deregister_event_handler(size_t handler, void (*done)(int, void*), void* data) {
+    if (done) done(SUCCESS, data);
+    return SUCCESS;
+}
+
+int PMIx_Abort(int status) {
+    dprintf(PMI_FD, "cmd=abort exitcode=%d\n", status);
+    _exit(status);
+}
+
+int PMIx_Fence(void) { return SUCCESS; }
+int PMIx_Put(void) { return SUCCESS; }
+int PMIx_Store_internal(void) { return SUCCESS; }
+int PMIx_Commit(void) { return SUCCESS; }
+int PMIx_Spawn(void) { return say("mcmd=spawn"); }
+int PMIx_Finalize(void) { return say("cmd=finalize"); }
