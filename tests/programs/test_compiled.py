@@ -27,6 +27,25 @@ def test_a_static_mpi_is_refused_and_a_shared_one_draws_no_remark(tmp_path, capl
     compile_in(tmp_path, "int MPI_Init(); int main() { MPI_Init(0, 0); }", "-o", "static", *linking)
     with pytest.raises(ConfigError, match="linked in statically"):
         plan_program(["./static"], str(tmp_path))
+    plan_program(["nice", "./static"], str(tmp_path))
+    assert "static has its MPI linked in statically" in caplog.text
+
+
+@pytest.mark.parametrize("command", ["./solver", "env A=1 ./solver", "sh launch.sh"])
+def test_spawning_and_a_gpu_are_named_also_behind_a_script(tmp_path, caplog, command):
+    compile_in(tmp_path, "", "-shared", "-o", "libcudart.so")
+    spawning = HELLO.replace("MPI_Finalize()", "MPI_Comm_spawn(0, 0, 0, 0, 0, 0, 0, 0)")
+    compile_in(tmp_path, spawning, "-o", "solver", "-L.", "-Wl,--no-as-needed", "-lcudart", compiler=BIN / "mpicc")
+    (tmp_path / "launch.sh").write_text('cd results && "$PWD"/../solver | tee log')
+    plan_program(command.split(), str(tmp_path), environment={"LD_LIBRARY_PATH": "."})
+    assert [text.split()[:3] for text in caplog.messages] == [["solver", "can", "spawn"], ["solver", "can", "use"]]
+
+
+def test_a_systems_library_is_named_but_not_those_that_it_brings(tmp_path, caplog):
+    compile_in(tmp_path, "int main() {}", "-Wl,--no-as-needed", "-lgfortran", "-lm")
+    plan_program(["./a.out"], str(tmp_path))
+    [remark] = caplog.messages
+    assert "libgfortran" in remark and remark.count(".so") == 1
 
 
 def test_libraries_that_machines_may_lack_are_named(tmp_path, caplog):
@@ -55,6 +74,19 @@ def test_open_mpis_own_mpirun_fails_by_name(tmp_path, wrapper):
 
 def test_a_script_may_ask_for_mpiruns_version_and_clear_other_programs_variables(tmp_path):
     assert run(program_spec(["sh", "-ec", "mpirun.openmpi --version; env -i /bin/true"], 2), tmp_path)[0].status == 0
+
+
+def test_a_later_program_without_the_jobs_variables_fails_by_name(tmp_path):
+    compile_in(tmp_path, HELLO, "-o", "hello", compiler=BIN / "mpicc")
+    with pytest.raises(JobError, match="separate one-rank program"):
+        run(program_spec(["sh", "-c", "./hello; env -i UCX_TLS=self ./hello"], 2), tmp_path)
+
+
+def test_a_solver_may_start_an_mpi_tool_on_its_own(tmp_path):
+    compile_in(tmp_path, HELLO, "-o", "tool", compiler=BIN / "mpicc")
+    calling = HELLO.replace("MPI_Finalize", 'system("env -i UCX_TLS=self ./tool && echo ran"); MPI_Finalize')
+    compile_in(tmp_path, f"#include <stdlib.h>\n{calling}", compiler=BIN / "mpicc")
+    assert run(program_spec(["./a.out"], 2), tmp_path)[0].printed == {(0, 1): b"ran\n", (1, 1): b"ran\n"}
 
 
 def test_a_static_mpi_that_a_script_starts_without_its_variables_fails_by_name(tmp_path):

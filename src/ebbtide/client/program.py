@@ -2,20 +2,24 @@
 
 import logging
 import os
+import re
 import shutil
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
 
 from ebbtide.base.tomlfile import ConfigError
-from ebbtide.client.binaries import check_binary
+from ebbtide.client.binaries import check_binary, is_compiled
+from ebbtide.client.python_program import PYTHON, describe_python
 from ebbtide.job.loading.project import Plan
 from ebbtide.job.loading.whole_folder import IGNORE_FILE, plan_folder
-from ebbtide.job.spec import Program
+from ebbtide.job.spec import Interpreter, Program
 
 log = logging.getLogger(__name__)
 
 STDIN_MEMBER = ".ebbtide-stdin"
+LONGEST_SCRIPT_BYTES = 1 << 20
+_WORD = re.compile(r"[\w./+-]{1,255}", re.ASCII)
 
 
 def plan_program(
@@ -36,12 +40,54 @@ def plan_program(
     shipped = {root, *files.files, *files.links}
     for word in command[1:]:
         _check_argument(word, root, shipped)
-    for remark in check_binary(program, root, environment, lambda path: _is_among(path, shipped)):
-        log.warning("%s", remark)
+    python = _examine(program, command[1:], root, shipped, environment)
     first = f"./{program.relative_to(root)}" if _is_among(program, shipped) else str(program)
     if stdin is not None:
         files = replace(files, size=files.size + os.path.getsize(stdin), added={STDIN_MEMBER: Path(stdin)})
-    return Program([first, *command[1:]], None if stdin is None else STDIN_MEMBER, directory=names), files
+    member = None if stdin is None else STDIN_MEMBER
+    return Program([first, *command[1:]], member, directory=names, python=python), files
+
+
+def _examine(
+    program: Path, arguments: Sequence[str], root: Path, shipped: set[Path], environment: Mapping[str, str]
+) -> Interpreter | None:
+    """Warns of what may not work in the programs that the command would start. Returns its Python, if it has one."""
+    texts, programs = _follow_scripts(program, arguments, root, shipped, environment.get("PATH"))
+    python, remarks = None, []
+    for path in filter(is_compiled, programs):
+        remarks += check_binary(path, root, environment, lambda file: _is_among(file, shipped), path == program)
+    if interpreters := [path for path in programs if PYTHON.fullmatch(path.name)]:
+        python, more = describe_python(interpreters[0], texts, shipped)
+        remarks += more
+    for remark in remarks:
+        log.warning("%s", remark)
+    return python
+
+
+def _follow_scripts(
+    program: Path, arguments: Sequence[str], root: Path, shipped: set[Path], search_path: str | None
+) -> tuple[list[str], list[Path]]:
+    """Returns the texts of the command and of its scripts, and each program or script that a word in them names."""
+    # A script may change its folder, so shipped files are known by their last names.
+    own = {path.name: path for path in sorted(shipped) if path.suffix in (".py", ".sh") or os.access(path, os.X_OK)}
+    texts: list[str] = []
+    programs = [program, *(path for word in arguments if (path := root / word) in shipped and path.is_file())]
+
+    def read(text: str) -> None:
+        texts.append(text)
+        for word in dict.fromkeys(_WORD.findall(text)):
+            installed = shutil.which(str(root / word) if "/" in word else word, path=search_path)
+            path = Path(os.path.abspath(installed)) if installed else own.get(os.path.basename(word))
+            if path and path.is_file() and os.access(path, os.R_OK) and path not in programs:
+                programs.append(path)
+
+    read("\n".join(["", *arguments]))
+    for path in programs:  # which grows meanwhile
+        if (path == program or path in shipped) and path.stat().st_size < LONGEST_SCRIPT_BYTES:
+            text = path.read_text("utf-8-sig", "replace")
+            if text.startswith("#!") or path.suffix in (".py", ".sh"):
+                read(text)
+    return texts, programs
 
 
 def _names_of(root: Path, directory: str) -> list[str]:

@@ -115,7 +115,7 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
         raise ConfigError(str(error)) from None
     environment = api.Environment(variables, list(given), remarks=remarks)
     if config.command:
-        return structs.replace(_prepare_program(config, config.command, variables), environment=environment)
+        return _prepare_program(config, config.command, environment)
     if config.keep_iterating is not None and config.from_job is None:
         raise ConfigError("--keep-iterating and --result-only (`keep_iterating`) need --from (`from_job`)")
     if config.variables not in (None, "new"):
@@ -139,12 +139,14 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
     return with_files(submission, chosen, built.inputs)
 
 
-def _prepare_program(config: JobConfig, command: list[str], variables: dict[str, str]) -> api.Submission:
+def _prepare_program(config: JobConfig, command: list[str], environment: api.Environment) -> api.Submission:
     if not config.workers or config.workers > MAX_RANKS:
         raise ConfigError(f"a program needs `workers` (-n), its number of ranks, from 1 to {MAX_RANKS}")
-    program, files = plan_program(command, config.directory or ".", config.include, config.stdin, variables)
+    program, files = plan_program(command, config.directory or ".", config.include, config.stdin, environment.variables)
     spec = structs.replace(_spec(config, Path(command[0]).name, config.workers), program=program)
-    return with_files(api.Submission(spec, b""), files, ())
+    if program.python and program.python.is_ebbtides:  # machines report only those packages; workers compare any others
+        environment = structs.replace(environment, packages=program.python.packages)
+    return with_files(api.Submission(spec, b"", environment=environment), files, ())
 
 
 def with_streamed_input(submission: api.Submission) -> api.Submission:

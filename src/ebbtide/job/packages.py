@@ -4,7 +4,7 @@ import importlib.metadata
 import os
 import re
 import sys
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -14,14 +14,15 @@ Packages = dict[str, str]  # versions, by name
 _METADATA_FOLDER = re.compile(r"([^-]+)-([^-]+?)(-py.*)?\.(dist|egg)-info")
 
 
-def installed() -> Packages:
-    return {name: version for name, (version, _) in _metadata_folders().items()}
+def installed(folders: Sequence[str] = ()) -> Packages:
+    return {name: version for name, (version, _) in _metadata_folders(folders).items()}
 
 
-def providing(modules: Collection[str]) -> Packages:
+def providing(modules: Collection[str], folders: Sequence[str] = ()) -> Packages:
     """The installed packages that hold any of these top-level modules."""
     wanted = set(modules) - {"ebbtide"}
-    return {name: version for name, (version, folder) in _metadata_folders().items() if wanted & _modules(name, folder)}
+    found = _metadata_folders(folders)
+    return {name: version for name, (version, folder) in found.items() if wanted & _modules(name, folder)}
 
 
 def differences(used: Mapping[str, str], there: Mapping[str, str]) -> str:
@@ -32,9 +33,10 @@ def differences(used: Mapping[str, str], there: Mapping[str, str]) -> str:
     )
 
 
-def _metadata_folders() -> dict[str, tuple[str, Path]]:
+def _metadata_folders(folders: Sequence[str]) -> dict[str, tuple[str, Path]]:
+    """With no `folders`, it looks in this Python's own."""
     found: dict[str, tuple[str, Path]] = {}
-    for folder in filter(None, sys.path):
+    for folder in filter(None, folders or sys.path):
         with suppress(OSError):
             for match in filter(None, map(_METADATA_FOLDER.fullmatch, os.listdir(folder))):
                 found.setdefault(re.sub(r"[_.]+", "-", match[1]).lower(), (match[2], Path(folder, match[0])))

@@ -26,6 +26,15 @@ class Limits(Struct, frozen=True):
     max_cost: float | None = None  # or once it has used this many machine-minutes
 
 
+class Interpreter(Struct, frozen=True):
+    """The Python that a program runs, as its submitter has it."""
+
+    path: str
+    folders: list[str]  # in which it finds packages
+    packages: dict[str, str]  # the versions of those that the program imports
+    is_ebbtides: bool  # Ebbtide is installed in it, so a machine that lacks it uses the Python of its own Ebbtide
+
+
 class Program(Struct, frozen=True):
     """An MPI program, which runs unchanged with one rank for each of the job's blocks."""
 
@@ -34,6 +43,7 @@ class Program(Struct, frozen=True):
     # Set if standard input is sent while the job runs. It is random, since no repeat can be known to be the same job.
     stdin_stream: str = ""
     directory: list[str] = []  # the absolute paths of the folder that was shipped; for the ranks, they mean its copy
+    python: Interpreter | None = None
 
 
 class JobSpec(Struct, frozen=True):

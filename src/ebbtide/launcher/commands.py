@@ -3,6 +3,7 @@
 import errno
 import os
 import shutil
+import sys
 from pathlib import Path
 
 from ebbtide.directory.caches import cache_variables
@@ -32,6 +33,8 @@ def command_for(settings: Settings, setup: Setup, cwd: str) -> Command:
     if program is None:
         return Command(worker_end.command(HOOKS_FD), environment, setup.inside(cwd))
     name, *arguments = program.command
+    if program.python and program.python.is_ebbtides and name == program.python.path and not os.path.exists(name):
+        name = sys.executable
     path = name if os.sep in name else setup.inside(_search(name, environment.get("PATH", os.defpath), cwd))
     return Command([path, *arguments], environment, setup.inside(cwd))
 

@@ -22,6 +22,7 @@ from ebbtide.launcher.resident import Resident
 
 READ_MEMORY_EVERY_S = 1.0
 POLLING_SHARE = 0.9  # a rank that spends this much of its processor time in fruitless polls is not computing
+ONE_TURN_S = 0.001  # the last turn of a loop of polls and sleeps is counted as a poll only at the next
 BLOCKED_S = 0.5  # a rank counts as blocked once it has waited in vain for this long
 
 
@@ -111,7 +112,8 @@ class Meter:
         for rank, resident in self._residents.items():
             account = self._accounts[rank]
             used_s, polled_s = account.cpu_s - account.cpu_at_activity_s, counters[rank].wait_cpu_s
-            if resident.is_computing and polled_s - account.polled_at_activity_s < POLLING_SHARE * used_s:
+            in_polls_s = polled_s - account.polled_at_activity_s
+            if resident.is_computing and not (in_polls_s and in_polls_s + ONE_TURN_S >= POLLING_SHARE * used_s):
                 self._busy_s += used_s
             account.cpu_at_activity_s, account.polled_at_activity_s = account.cpu_s, polled_s
         active = [resident for resident in self._residents.values() if resident.is_active]

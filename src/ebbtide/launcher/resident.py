@@ -16,6 +16,7 @@ from ebbtide.base import linux
 from ebbtide.directory.rank_files import RankFiles
 from ebbtide.directory.shipped import SHIPPED_AT
 from ebbtide.fabric import events
+from ebbtide.fabric.environment import lost_variables
 from ebbtide.fabric.placement import Segment
 from ebbtide.launcher import endings, interface
 from ebbtide.launcher.background import Background
@@ -30,8 +31,9 @@ from ebbtide.snapshot.buffer import Buffer
 from ebbtide.snapshot.errors import RankGone, SnapshotError, Unsavable
 from ebbtide.snapshot.file_events import FileEvent, FileWatcher, Rename
 from ebbtide.snapshot.image import Image, MappedFile
+from ebbtide.snapshot.new_program import set_variables
 from ebbtide.snapshot.rank import Rank
-from ebbtide.snapshot.setup import Ending, Setup, is_within
+from ebbtide.snapshot.setup import HOME, Ending, Setup, is_within
 from ebbtide.snapshot.stand_in import StandIn
 from ebbtide.snapshot.template import Template
 
@@ -253,10 +255,8 @@ class Resident:
         return await self.process.copy(buffer)
 
     def check_company(self) -> interface.Failed | None:
-        """Fails the job if the rank has never joined the others, though one of its processes has loaded an MPI."""
-        if self.hooks or self.ports.fabric.generation or self._household.settings.spec.blocks == 1:
-            return None
-        if failure := self._ran_alone or next(filter(None, map(endings.ran_alone, self.pids())), None):
+        """Fails the job if a process of the rank has run an MPI that cannot find the other ranks."""
+        if failure := self._ran_alone or next(filter(None, map(self._runs_alone, self.pids())), None):
             self._emit(failure)
         return failure
 
@@ -330,11 +330,19 @@ class Resident:
         """Called on the tracer's thread."""
         if endings.is_open_mpis_launcher(pid):
             self._launchers.add(pid)
+        if not self.hooks:
+            with suppress(PermissionError):  # a program that may be executed, but not read
+                set_variables(pid, partial(lost_variables, mpi_folder=f"{HOME}/mpi"))
 
     def _before_process_end(self, pid: int) -> None:
         """Called on the tracer's thread."""
-        if not self.ports.fabric.generation:
-            self._ran_alone = self._ran_alone or endings.ran_alone(pid)
+        self._ran_alone = self._ran_alone or self._runs_alone(pid)
+
+    def _runs_alone(self, pid: int) -> interface.Failed | None:
+        """A tool that the rank's MPI program starts is meant to be alone, since the rank's place is taken."""
+        if self.hooks or self._household.settings.spec.blocks == 1 or not (failure := endings.ran_alone(pid)):
+            return None
+        return None if (in_mpi := self._mpi_pid) and pid in linux.with_descendants(in_mpi) else failure
 
     def _on_process_end(self, pid: int, status: int) -> None:
         if self._is_dismissed:

@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 from ebbtide.base.history import History
 from ebbtide.directory.job_directory import JobDirectory, Site
+from ebbtide.job import packages
 from ebbtide.job.environment import rank_environment
 from ebbtide.launcher.cores.table import CoreTable
 from ebbtide.launcher.interface import Event
@@ -29,6 +30,7 @@ def make_ranks(context: TaskContext, history: History, on_event: Callable[[Event
     if not is_traced:
         print(f"ebbtide: this worker's ranks can be neither moved nor saved: {host.why}", file=sys.stderr)
     context.scratch.mkdir(exist_ok=True)
+    _compare_packages(context)
     blobs = open_store(launch.blobs)
     settings = Settings(
         job=order.job,
@@ -53,6 +55,15 @@ def make_ranks(context: TaskContext, history: History, on_event: Callable[[Event
         open_input=lambda request: inputs.find(request.path, request.names, request.dataset),
     )
     return ProcessRanks(settings, on_event)
+
+
+def _compare_packages(context: TaskContext) -> None:
+    """For a program's own Python, whose packages the controller does not know. Each machine says it once."""
+    program, said = context.launch.spec.program, context.scratch.parent / "packages-compared"
+    if program and (python := program.python) and not python.is_ebbtides and not said.exists():
+        said.touch()
+        if found := packages.differences(python.packages, packages.installed(python.folders)):
+            print(f"ebbtide: it runs with other packages than it was submitted with: {found}", file=sys.stderr)
 
 
 def _site(context: TaskContext, is_traced: bool) -> Site:

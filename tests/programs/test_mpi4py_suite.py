@@ -1,0 +1,15 @@
+"""A quick part of mpi4py's tests, since the message library relies on how MPICH uses libfabric."""
+
+from tests.launcher.rig import OFTEN
+from tests.programs.mpi4py_suite import disturbed, expected
+
+QUICK = "test_p2p_obj test_p2p_buf_matched test_p2p_buf_part test_cco_obj test_request test_rma_nb test_win test_file"
+
+
+def test_it_does_as_under_mpiexec_while_its_ranks_are_moved():
+    right, moves = expected(QUICK.split()), 0
+    assert len(right[0]) > 200
+    while moves < 5:
+        seen, acts = disturbed(QUICK.split(), OFTEN)
+        assert seen == right
+        moves += acts.moves
