@@ -8,6 +8,7 @@ import tempfile
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -28,6 +29,7 @@ class Links:
     queue_ms: float  # first in, first out; what does not fit is dropped
     congestion: str
     mtu: int
+    delay_ms: float = 0.0  # between a host and the switch, so a round trip between two hosts takes four times this
 
 
 def isolate() -> None:
@@ -49,6 +51,8 @@ def cluster(
     slots: int = SLOTS,
     bucket: bool = True,
     cores: Sequence[Sequence[int]] = (),
+    shares_files: bool = False,
+    **config_fields: Any,
 ) -> Iterator[Cluster]:
     """Without a `bucket`, checkpoints go to a folder that every host sees. `cores` confines each host to its own."""
     with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
@@ -66,19 +70,21 @@ def cluster(
             os.environ["SSL_CERT_FILE"] = str(folder / "ca.pem")
             start(sys.executable, "-m", "benchmarks.network.bucket", folder / "store.json")
             stores = StoresConfig(s3=BucketConfig([f"https://{HUB}:{PORT}"], "checkpoints", "here", "any", "any"))
+        if shares_files:
+            stores = msgspec.structs.replace(stores, shared=str(folder / "shared"))
+            (folder / "shared").mkdir()
         config = ClusterConfig(
             directory=str(folder / "cluster"),
             pool=PoolConfig(spare_machines=machines),
             cloud=CloudConfig(slots_per_machine=slots, quota=machines, boot_s=(0, 0), host=HUB, local_machines=False),
             controllers=ControllersConfig(hosts=[HUB]),
             stores=stores,
+            **config_fields,
         )
         running = up(config)
         for number in range(machines):
             host = f"host{number}"
-            _plug_in(host, f"192.0.2.{number + 2}", links)
-            stack.callback(_run, f"ip netns delete {host}")
-            stack.callback(_run, f"ip link delete {host}")
+            _plug_in(host, f"192.0.2.{number + 2}", links, stack)
             settings = msgspec.json.decode((running.service("cloud-host").folder / "settings.json").read_bytes())
             settings |= {"name": host, "directory": str(folder / host)}
             (folder / f"{host}.json").write_bytes(msgspec.json.encode(settings))
@@ -89,10 +95,19 @@ def cluster(
             yield running
 
 
-def _plug_in(host: str, address: str, links: Links) -> None:
+def _plug_in(host: str, address: str, links: Links, stack: contextlib.ExitStack) -> None:
     _run(f"ip netns add {host}")
-    _run(f"ip link add name {host} mtu {links.mtu} type veth peer name eth0 mtu {links.mtu} netns {host}")
-    _run(f"ip link set {host} master hub up")
+    stack.callback(_run, f"ip netns delete {host}")
+    if links.delay_ms:
+        command = [sys.executable, "-m", "benchmarks.network.delay", host, "eth0", str(links.delay_ms)]
+        cable = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+        stack.callback(cable.terminate)
+        assert cable.stdout and cable.stdout.readline()
+    else:
+        _run(f"ip link add name {host} type veth peer name eth0")
+        stack.callback(_run, f"ip link delete {host}")
+    _run(f"ip link set eth0 mtu {links.mtu} netns {host}")
+    _run(f"ip link set {host} mtu {links.mtu} master hub up")
     _run(f"ip -n {host} link set lo up")
     _run(f"ip -n {host} link set eth0 up")
     _run(f"ip -n {host} address add {address}/24 dev eth0 noprefixroute")

@@ -1,0 +1,1 @@
+"""Public MPI programs, unchanged, under `mpiexec` and as disturbed jobs."""
