@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.conftest import eventually, found_under
+from tests.conftest import found_under
 from tests.data import at_exit, common_files, one_changes, shared_maps, travelling
 from tests.data.rig import KILL, SUSPEND, cluster_for, complete, contents, preamble
 from tests.data.together import kind_of
@@ -223,6 +223,6 @@ def test_another_program_may_read_a_running_jobs_log(tmp_path):
 
 
 @pytest.mark.parametrize("mode", ["private"], indirect=True)
-def test_a_job_that_holds_a_named_pipe_says_why_it_is_not_saved(in_mode, tmp_path):
+def test_a_job_that_holds_a_named_pipe_is_moved_and_saved(in_mode, tmp_path):
     job = submit(in_mode, tmp_path, common_files.HasANamedPipe)
-    complete(in_mode, job, tmp_path / "until", [lambda: eventually(lambda: "named pipe" in str(in_mode.job(job)), 100)])
+    complete(in_mode, job, tmp_path / "until", (3, SUSPEND, 1))

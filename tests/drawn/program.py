@@ -682,10 +682,10 @@ def name_by_process_id():
 
 
 def choose_acts(families):
-    some = [family for family in families if family == "files" or draw.random() < 0.7]
-    needed = open_file, open_stream, map_memory, load, start_thread, start_child, survey, ask_child
+    some = [family for family in families if family == "files" or draw.random() < 0.6]
+    needed = open_file, write, store, open_stream, map_memory, load, start_thread, start_child, survey, ask_child
     acts = [one for one, family in ACTS.items() if family in some and (one in needed or draw.random() < 0.75)]
-    return [one for one in acts for _ in range(draw.choice([1, 1, 3]))]
+    return [one for one in acts for _ in range(4 if one in needed else draw.choice([1, 1, 3]))]
 
 
 def take_steps(world, steps):

@@ -293,7 +293,24 @@ CASE(proc_file, KERNEL_FILE, KERNEL_FILE) { open("/proc/self/stat", O_RDONLY), g
 CASE(device, KERNEL_FILE, KERNEL_FILE) { open("/dev/full", O_RDONLY), gate(); }
 CASE(listing, LISTING, LISTING) { make_file("a", "a"), readdir(opendir(".")), gate(); }
 CASE(deleted_folder, DELETED_FOLDER, DELETED_FOLDER) { mkdir("a", 0777), chdir("a"), rmdir("../a"), gate(); }
-CASE(named_pipe, DESCRIPTOR, DESCRIPTOR) { mkfifo(temporary("p"), 0600), open(temporary("p"), O_RDWR), gate(); }
+CASE(one_end_of_a_named_pipe, DESCRIPTOR, DESCRIPTOR) { mkfifo("p", 0600), open("p", O_RDONLY | O_NONBLOCK), gate(); }
+CASE(named_pipes, RESTORED, RESTORED) {
+  mkfifo("p", 0600), mkfifo("gone", 0600), mkfifo(temporary("p"), 0600);
+  int both = open(temporary("p"), O_RDWR), gone = open("gone", O_RDWR), out = open("p", O_RDONLY | O_NONBLOCK), into = open("p", O_WRONLY);
+  write(both, "a", 1), write(gone, "ab", 2), write(into, "abc", 3), unlink("gone"), gate();
+  CHECK(read(both, text, 9) == 1 && read(gone, text, 9) == 2 && !system("printf d > p") && !close(into));
+  CHECK(read(out, text, 9) == 4 && !read(out, text, 9));
+}
+CASE(one_file_opened_many_times, RESTORED, RESTORED) {
+  int first = make_file("a", "text") + 1;
+  for (int count = 0; count < 300; count++) open("a", O_RDONLY);
+  int copy = dup(first + 7), child = fork();
+  if (!child) idle(0), _exit(read(first + 100, text, 2) != 2);
+  gate();
+  CHECK(!status_of(child) && read(copy, text, 1) == 1);
+  for (int count = 0; count < 300; count++)
+    CHECK(lseek(first + count, 0, SEEK_CUR) == (count == 7) + 2 * (count == 100) && !(fcntl(first + count, F_GETFL) & O_NONBLOCK));
+}
 CASE(lease, DESCRIPTOR, DESCRIPTOR) { CHECK(!fcntl(make_file("a", "a"), F_SETLEASE, F_WRLCK)), gate(); }
 CASE(sealed_memfd, DESCRIPTOR, DESCRIPTOR) { fcntl(memfd_create("x", MFD_ALLOW_SEALING), F_ADD_SEALS, F_SEAL_GROW), gate(); }
 

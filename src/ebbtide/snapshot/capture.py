@@ -49,7 +49,7 @@ from ebbtide.snapshot.tree import Tree
 
 # Fields of /proc/PID/stat, as proc(5) numbers them. The heap's start stands in for its end, which only `brk` tells.
 _LAYOUT_FIELDS, _HEAP_END = (26, 27, 45, 46, 47, 47, 28, 48, 49, 50, 51), 5
-_CHILDRENS_FAULTS_FIELD, _EXIT_STATUS_FIELD = 11, 52
+_EXIT_STATUS_FIELD = 52
 _SIGEV_NONE = 1
 _MOST_READINGS = 50
 _LARGEST_SEARCH_BYTES = 4 << 30
@@ -110,8 +110,14 @@ class Capture:
         if len(order := order[1:]) != len(tree.pids()):
             raise Unsavable("a process is ending", Refusal.BUSY)
         head.processes = [self._process(pid) for pid in order]
-        self._descriptors.check_peers()
-        for pid, process in zip(order, head.processes, strict=True):
+        with ExitStack() as stack:
+            for task in tree.tasks.values():
+                stack.enter_context(task.borrowed())
+            for pid, process in zip(order, head.processes, strict=True):
+                self._ask(process, tree.threads(pid))
+            tables = self._descriptors.read([tree.tasks[pid] for pid in order])
+        for pid, process, descriptors in zip(order, head.processes, tables, strict=True):
+            process.descriptors = descriptors
             self._memory(pid, process)
         self._sources.forget_other_removals()
         head.size, tree.may_have_rare_flags = self._plan.size, head.has_rare_flags
@@ -126,9 +132,9 @@ class Capture:
             files[each.file].state for process in self.head.processes for each in process.descriptors if each.locks
         )
         sources = (state.source for state in locked if isinstance(state, RegularFile))
-        return any(
-            isinstance(each, Named) and not view.at_home(view.outside(os.fsdecode(each.path))) for each in sources
-        )
+        paths = [each.path for each in sources if isinstance(each, Named)]
+        paths += [pipe.path for pipe in self.head.pipes.values() if pipe.path]  # a new rank would share the old one's
+        return any(not view.at_home(view.outside(os.fsdecode(path))) for path in paths)
 
     def _refuse_the_plainly_unsavable(self) -> None:
         tree = self._tree
@@ -151,7 +157,7 @@ class Capture:
         if (cwd := tree.view.read_proc_link(f"/proc/{pid}/cwd")).endswith(procfs.DELETED):
             raise Unsavable(cwd, Refusal.DELETED_FOLDER)
         parent, stat = int(status["PPid"]), procfs.stat(pid)
-        process = Process(
+        return Process(
             id=self._inner_id(pid),
             parent=self._inner_id(parent) if parent in tree.tasks else 0,
             leads_session=self._leads(pid, parent, "NSsid"),
@@ -167,19 +173,6 @@ class Capture:
             layout=[int(stat[field]) for field in _LAYOUT_FIELDS],
             threads=[self._thread(task) for task in tasks],
         )
-        with ExitStack() as stack:
-            for task in tasks:
-                stack.enter_context(task.borrowed())
-            try:
-                stub.plant(leader)
-            except FileExistsError:
-                raise Unsavable(_AT_THE_STUB, Refusal.MAPPING) from None
-            process.descriptors = self._descriptors.read(leader)
-            self._ask(process, tasks)
-            if int(stat[_CHILDRENS_FAULTS_FIELD]):  # so it has waited for a child
-                used = struct.unpack("4q", stub.ask(leader, 32, "getrusage", resource.RUSAGE_CHILDREN, DATA_AT))
-                process.children_cpu_ns += sum(used[::2]) * 10**9 + sum(used[1::2]) * 1000
-        return process
 
     def _leads(self, pid: int, parent: int, field: str) -> bool:
         """Whether it leads its session or group. A restore can otherwise give it only its parent's."""
@@ -230,6 +223,10 @@ class Capture:
     def _ask(self, process: Process, tasks: list[Task]) -> None:
         """Reads what the kernel tells only the process itself."""
         leader, status = tasks[0], self._statuses[tasks[0].tid]
+        try:
+            stub.plant(leader)
+        except FileExistsError:
+            raise Unsavable(_AT_THE_STUB, Refusal.MAPPING) from None
 
         def number(task: Task, option: Prctl, size: int) -> int:
             return int.from_bytes(stub.ask(task, size, "prctl", option, DATA_AT), "little")
@@ -246,6 +243,8 @@ class Capture:
         process.adopts_orphans = number(leader, Prctl.GET_CHILD_SUBREAPER, 4)
         process.no_huge_pages = leader.call("prctl", Prctl.GET_THP_DISABLE)
         process.layout[_HEAP_END] = leader.call("brk", 0)
+        used = struct.unpack("4q", stub.ask(leader, 32, "getrusage", resource.RUSAGE_CHILDREN, DATA_AT))
+        process.children_cpu_ns += sum(used[::2]) * 10**9 + sum(used[1::2]) * 1000
         self._timers_and_signals(process, tasks)
 
     def _timers_and_signals(self, process: Process, tasks: list[Task]) -> None:

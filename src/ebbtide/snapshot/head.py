@@ -60,7 +60,8 @@ class NamelessFile(Struct):
     """Shared memory, or a file that has been deleted."""
 
     size: int = 0
-    on_disk: bool = False
+    folder: bytes = b""  # in which it was, if it is open and was on a disk
+    may_get_name: bool = False  # by `linkat`, as one that was made with O_TMPFILE may
     parts: dict[int, Span] = {}  # by their offsets in the file
     inode: tuple[int, int] | None = None  # as the rank knows it, if the file is open
     attributes: tuple[int, int] | None = None  # its mode and its time in nanoseconds, if it is open
@@ -91,6 +92,7 @@ class PipeEnd(Struct, tag="pipe"):
 class Pipe(Struct):
     capacity: int
     unread: bytes
+    path: bytes = b""  # of a named one
 
 
 class SocketEnd(Struct, tag="socket"):

@@ -58,7 +58,7 @@ def restore(tree: Tree, head: Head, contents: memoryview, stand_ins: Mapping[Sto
         files = OpenFiles(tree, head, contents, stand_ins, stack)
         ours, theirs = map(stack.enter_context, socket.socketpair())
         init = enclosure.build(tree, enclosure.spawn_empty(tree, theirs), ours, files.to_hand)
-    stub.run(init, [*enclosure.default_handlers(), *files.opening_calls()])
+        stub.run(init, [*enclosure.default_handlers(), *files.opening_calls()])
 
     if tree.plain:
         tree.inner_ids.update(zip((init.tid, os.getsid(init.tid)), head.outer_ids, strict=True))

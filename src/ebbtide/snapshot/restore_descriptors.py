@@ -11,7 +11,8 @@ import socket
 import struct
 import tempfile
 from collections.abc import Hashable, Iterator, Mapping
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
+from pathlib import Path
 
 from ebbtide.base import linux
 from ebbtide.snapshot import pages, plain, procfs, sockets, x86_64
@@ -28,6 +29,7 @@ from ebbtide.snapshot.head import (
     Nameless,
     NamelessFile,
     OpenFile,
+    Pipe,
     PipeEnd,
     Process,
     RegularFile,
@@ -72,7 +74,7 @@ class OpenFiles:
             key = mapping.source, open_flags(mapping)
             if isinstance(mapping.source, Nameless) and key[1] == os.O_RDONLY and key not in self.numbers:
                 self._hand(key, self._open_again(self.to_hand[self.numbers[mapping.source]], os.O_RDONLY))
-        self._pipes = {key: self._make_pipe(pipe.capacity, pipe.unread) for key, pipe in head.pipes.items()}
+        self._pipes = {key: self._make_pipe(pipe) for key, pipe in head.pipes.items()}
         self._sockets: dict[int, socket.socket] = {}
         stack.callback(lambda: list(map(socket.socket.close, self._sockets.values())))
         sockets.restore((file.state for file in head.open_files if isinstance(file.state, SocketEnd)), self._sockets)
@@ -85,11 +87,11 @@ class OpenFiles:
             number = self.numbers[index]
             match file.state:
                 case RegularFile(Named(path), position):
-                    yield "open", self._tree.path_for_stub(path), file.flags & ~_CREATING
-                    yield "dup2", 0, number
-                    yield "close", 0
+                    yield from self._opening_calls(path, file.flags, number)
                     if position:
                         yield "lseek", number, position, os.SEEK_SET
+                case PipeEnd(pipe) if path := self._head.pipes[pipe].path:
+                    yield from self._opening_calls(path, file.flags, number)
                 case Listener(path, _, backlog):
                     if self._tree.plain:
                         path = plain.socket_address(self._tree, self._tree.view.outside(os.fsdecode(path)))
@@ -109,6 +111,9 @@ class OpenFiles:
                 for number, events, data in state.watched:
                     yield "epoll_ctl", each.number, _EPOLL_CTL_ADD, number, x86_64.EPOLL_EVENT.pack(events, data)
 
+    def _opening_calls(self, path: bytes, flags: int, number: int) -> list[Call]:
+        return [("open", self._tree.path_for_stub(path), flags & ~_CREATING), ("dup2", 0, number), ("close", 0)]
+
     def _hand(self, key: Hashable, descriptor: int | None) -> None:
         self.numbers[key] = next(self._free)
         if descriptor is not None:
@@ -118,11 +123,20 @@ class OpenFiles:
         self._stack.callback(os.close, descriptor)
         return descriptor
 
+    def _open_nameless(self, nameless: NamelessFile) -> int:
+        view = self._tree.view
+        if not nameless.folder:
+            return linux.memfd_create("restored")
+        if nameless.may_get_name:  # so it must be on the same file system
+            folder = Path(view.outside(os.fsdecode(nameless.folder)))
+            with suppress(OSError):
+                return os.open(next(filter(Path.is_dir, [folder, *folder.parents])), os.O_TMPFILE | os.O_RDWR, 0o600)
+        descriptor, path = tempfile.mkstemp(dir=view.home)
+        os.unlink(path)
+        return descriptor
+
     def _make_nameless(self, nameless: NamelessFile, contents: memoryview) -> int:
-        if nameless.on_disk:
-            file = self._stack.enter_context(tempfile.TemporaryFile(dir=self._tree.view.home))  # noqa: SIM115
-        else:
-            file = self._stack.enter_context(os.fdopen(linux.memfd_create("restored"), "r+b"))
+        file = self._stack.enter_context(os.fdopen(self._open_nameless(nameless), "r+b"))
         for offset, span in nameless.parts.items():
             file.seek(offset)
             file.write(pages.within(contents, span))
@@ -136,10 +150,15 @@ class OpenFiles:
             self._stack.callback(os.utime, file.fileno(), ns=(modified_ns, modified_ns))
         return file.fileno()
 
-    def _make_pipe(self, capacity: int, unread: bytes) -> int:
-        out, into = map(self._keep, os.pipe())
-        fcntl.fcntl(into, F_SETPIPE_SZ, capacity)
-        os.write(into, unread)
+    def _make_pipe(self, pipe: Pipe) -> int:
+        if pipe.path:
+            out = into = self._keep(os.open(self._tree.view.outside(os.fsdecode(pipe.path)), os.O_RDWR | os.O_NONBLOCK))
+            with suppress(BlockingIOError):  # what a rank that is still ending has left
+                os.read(out, 1 << 20)
+        else:
+            out, into = map(self._keep, os.pipe())
+        fcntl.fcntl(into, F_SETPIPE_SZ, pipe.capacity)
+        os.write(into, pipe.unread)
         return out
 
     def _open_again(self, descriptor: int, flags: int) -> int:
@@ -159,6 +178,8 @@ class OpenFiles:
                 made = self._open_again(self.to_hand[self.numbers[source]], file.flags)
                 os.lseek(made, position, os.SEEK_SET)
             case PipeEnd(pipe):
+                if self._head.pipes[pipe].path:
+                    return None
                 made = self._open_again(self._pipes[pipe], file.flags)
             case SocketEnd(key):
                 made = self._sockets[key].fileno()

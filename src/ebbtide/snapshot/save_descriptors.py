@@ -9,7 +9,9 @@ import re
 import stat
 import struct
 import termios
+from collections import defaultdict
 from contextlib import ExitStack
+from itertools import chain
 
 from ebbtide.snapshot import clocks, map_origins, procfs, sockets, stub, x86_64
 from ebbtide.snapshot.errors import Unsavable
@@ -38,6 +40,7 @@ from ebbtide.snapshot.tree import Tree
 F_SETPIPE_SZ, _F_GETPIPE_SZ, _F_GET_SEALS = 1031, 1032, 1034
 _SEALS_ON_CONTENTS = 0x1E
 _TFD_CANCEL_ON_SET = 2
+_ONE_END = {os.O_RDONLY}, {os.O_WRONLY}
 _LOCK = re.compile(r"^lock:\s+\d+: (\w+) +\w+ +(\w+) +\S+ \S+ (\d+) (\w+)", re.M)
 _WATCHED = re.compile(r"tfd: +(\d+) events: +(\w+) data: +(\w+)")
 
@@ -49,6 +52,8 @@ class _Held:
         self.task, self.number = task, number
         self.link = f"/proc/{task.tid}/fd/{number}"
         self.name, self.status = os.readlink(self.link), os.stat(self.link)
+        self.inode = procfs.inode(self.status)
+        self.first = self  # the first descriptor of the same open file
         self.info = procfs.read(f"/proc/{task.tid}/fdinfo/{number}")
         _, position, _, flags, _ = self.info.split(None, 4)
         self.position, self.flags = int(position), int(flags, 8) & ~os.O_CLOEXEC
@@ -57,6 +62,12 @@ class _Held:
     def field(self, name: str) -> str:
         return self.info.partition(f"\n{name}:")[2].partition("\n")[0]
 
+    def flip(self, is_flipped: bool) -> None:
+        self.task.call("fcntl", self.number, fcntl.F_SETFL, self.flags ^ os.O_NONBLOCK * is_flipped)
+
+    def is_flipped(self) -> bool:
+        return bool((procfs.position_and_flags(self.task.tid, self.number)[1] ^ self.flags) & os.O_NONBLOCK)
+
     def refusal(self, cause: Refusal, what: str = "") -> Unsavable:
         return Unsavable(f"descriptor {self.number} is {what or self.name}", cause)
 
@@ -64,58 +75,54 @@ class _Held:
 class DescriptorReader:
     def __init__(self, tree: Tree, head: Head, sources: Sources) -> None:
         self._tree, self._head, self._sources = tree, head, sources
-        self._alike: dict[tuple[procfs.Inode, str, int, int], list[tuple[_Held, int]]] = {}
+        self._pipe_keys: dict[procfs.Inode, int] = {}
+        self._named_pipes: dict[int, str] = {}
         self.marked: dict[Mark, int] = {}  # the index of each open file that may be mapped
 
-    def read(self, task: Task) -> list[Descriptor]:
-        """The task must be borrowed, and have the stub."""
-        found = []
-        for number in sorted(map(int, os.listdir(f"/proc/{task.tid}/fd"))):
-            held = _Held(task, number)
-            if held.flags & os.O_ASYNC:
-                raise held.refusal(Refusal.DESCRIPTOR, "set to send signals")
-            found.append(Descriptor(number, self._open_file(held), held.close_on_exec, _locks(held)))
-        return found
+    def read(self, leaders: list[Task]) -> list[list[Descriptor]]:
+        """Those of each process. Its main thread must be borrowed, and have the stub."""
+        tables = [
+            [_Held(task, number) for number in sorted(map(int, os.listdir(f"/proc/{task.tid}/fd")))] for task in leaders
+        ]
+        for held in (held for held in chain(*tables) if held.flags & os.O_ASYNC):
+            raise held.refusal(Refusal.DESCRIPTOR, "set to send signals")
+        alike = defaultdict[object, list[_Held]](list)
+        for held in (held for held in chain(*tables) if held.inode not in self._tree.given):
+            alike[held.inode, held.name, held.position, held.flags].append(held)
+        for group in (group for group in alike.values() if len(group) > 1):
+            _find_duplicates(group)
+        files = {held: self._open_file(held) for held in chain(*tables) if held.first is held}
+        self._check_peers()
+        return [
+            [Descriptor(held.number, files[held.first], held.close_on_exec, _locks(held)) for held in table]
+            for table in tables
+        ]
 
-    def check_peers(self) -> None:
-        ends = {file.state.id: file.state for file in self._head.open_files if isinstance(file.state, SocketEnd)}
+    def _check_peers(self) -> None:
+        files = self._head.open_files
+        ends = {file.state.id: file.state for file in files if isinstance(file.state, SocketEnd)}
         for end in ends.values():
             if end.peer and (end.peer not in ends or ends[end.peer].peer != end.id):
                 raise Unsavable(cause=Refusal.FOREIGN_SOCKET)
+        for key, name in self._named_pipes.items():
+            if {file.flags & os.O_ACCMODE for file in files if file.state == PipeEnd(key)} in _ONE_END:
+                raise Unsavable(f"it holds only one end of the named pipe {name}", Refusal.DESCRIPTOR)
 
     def _open_file(self, held: _Held) -> int:
-        files, inode = self._head.open_files, procfs.inode(held.status)
-        if numbers := self._tree.given.get(inode):
-            files.append(OpenFile(held.flags, GivenFile(held.number if held.number in numbers else numbers[0])))
-            return len(files) - 1
-        alike = self._alike.setdefault((inode, held.name, held.position, held.flags), [])
-        if alike and held.flags & os.O_PATH:  # it has nothing to share
-            return alike[0][1]
-        if alike:  # two descriptors are one open file if a flag that is changed through one shows in the other
-            held.task.call("fcntl", held.number, fcntl.F_SETFL, held.flags ^ os.O_NONBLOCK)
-            try:
-                for other, index in alike:
-                    if (procfs.position_and_flags(other.task.tid, other.number)[1] ^ held.flags) & os.O_NONBLOCK:
-                        return index
-            finally:
-                held.task.call("fcntl", held.number, fcntl.F_SETFL, held.flags)
-        files.append(OpenFile(held.flags, self._state(held)))
-        may_be_marked = inode in self._tree.last_marks and not held.flags & os.O_PATH
-        if may_be_marked and (mark := map_origins.mark_of(held.task, held.number, inode)):
+        files, numbers = self._head.open_files, self._tree.given.get(held.inode)
+        state = GivenFile(held.number if held.number in numbers else numbers[0]) if numbers else self._state(held)
+        files.append(OpenFile(held.flags, state))
+        may_be_marked = held.inode in self._tree.last_marks and not held.flags & os.O_PATH
+        if may_be_marked and (mark := map_origins.mark_of(held.task, held.number, held.inode)):
             self.marked[mark] = len(files) - 1
-        alike.append((held, len(files) - 1))
         return len(files) - 1
 
     def _state(self, held: _Held) -> FileState:
         match next((kind for kind in DescriptorKind if held.name.startswith(kind.value)), None):
-            case DescriptorKind.FILE:
+            case DescriptorKind.FILE if not stat.S_ISFIFO(held.status.st_mode):
                 return self._file(held)
-            case DescriptorKind.PIPE:
-                if held.flags & os.O_DIRECT:
-                    raise held.refusal(Refusal.DESCRIPTOR, "a pipe in packet mode")
-                if held.status.st_ino not in self._head.pipes:
-                    self._head.pipes[held.status.st_ino] = _pipe(held.link)
-                return PipeEnd(held.status.st_ino)
+            case DescriptorKind.FILE | DescriptorKind.PIPE:
+                return self._pipe_end(held)
             case DescriptorKind.UNIX_SOCKET:
                 in_flight = int(held.field("scm_fds") or 0)
                 return sockets.save(self._tree.view, held.task, held.number, held.status.st_ino, in_flight)
@@ -130,6 +137,16 @@ class DescriptorReader:
             case None:
                 raise held.refusal(Refusal.DESCRIPTOR)
 
+    def _pipe_end(self, held: _Held) -> PipeEnd:
+        if held.flags & (os.O_DIRECT | os.O_PATH):
+            raise held.refusal(Refusal.DESCRIPTOR, "a pipe with O_DIRECT or O_PATH")
+        key = self._pipe_keys.setdefault(held.inode, len(self._pipe_keys))
+        if key not in self._head.pipes:
+            pipe = self._head.pipes[key] = _pipe(held.link)
+            if held.name.startswith("/"):
+                pipe.path, self._named_pipes[key] = self._sources.of_named_pipe(held.name, held.inode), held.name
+        return PipeEnd(key)
+
     def _file(self, held: _Held) -> RegularFile:
         if held.name in DEVICES:
             return RegularFile(Named(held.name.encode()), 0)
@@ -139,10 +156,33 @@ class DescriptorReader:
             case stat.S_IFDIR if held.position:
                 raise held.refusal(Refusal.LISTING)
             case kind if kind not in (stat.S_IFREG, stat.S_IFDIR):
-                raise held.refusal(Refusal.DESCRIPTOR, f"the named pipe, socket or link {held.name}")
+                raise held.refusal(Refusal.DESCRIPTOR, f"the socket or link {held.name}")
         if held.name.startswith("/memfd:") and held.task.call("fcntl", held.number, _F_GET_SEALS) & _SEALS_ON_CONTENTS:
             raise held.refusal(Refusal.DESCRIPTOR, "a memfd with seals")
         return RegularFile(self._sources.of_descriptor(held.link, held.name, held.status, held.flags), held.position)
+
+
+def _find_duplicates(alike: list[_Held]) -> None:
+    """Two descriptors are one open file if a flag that is flipped through one shows in the other.
+
+    Each open file stays flipped once it has been seen, so only a duplicate needs a search.
+    """
+    firsts: list[_Held] = []
+    try:
+        for held in alike:
+            if held.flags & os.O_PATH:  # it has nothing to share
+                held.first = alike[0]
+            elif held.is_flipped():
+                held.flip(False)
+                nearest = sorted(firsts, key=lambda first: abs(first.number - held.number))  # a fork keeps the number
+                held.first = next(first for first in nearest if not first.is_flipped())
+                held.flip(True)
+            else:
+                held.flip(True)
+                firsts.append(held)
+    finally:
+        for first in firsts:
+            first.flip(False)
 
 
 def _locks(held: _Held) -> list[Lock]:

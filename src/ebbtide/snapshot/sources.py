@@ -59,9 +59,19 @@ class Sources:
         source = self._without_name(name, inode, writes)
         if not (file := self._head.nameless[source.index]).inode:
             file.size, file.parts = status.st_size, {0: self._plan.add_file(link, status.st_size)}
-            file.inode, file.on_disk = self._tree.old_inode(inode), not name.startswith("/memfd:")
+            file.inode, file.may_get_name = self._tree.old_inode(inode), bool(_NEVER_NAMED.search(name))
+            if not name.startswith("/memfd:"):
+                file.folder = os.fsencode(os.path.dirname(self._tree.view.read_proc_link(link)))
             file.attributes = stat.S_IMODE(status.st_mode), status.st_mtime_ns
         return source
+
+    def of_named_pipe(self, name: str, inode: Inode) -> bytes:
+        """Its path, unless that has been removed."""
+        view, path = self._tree.view, self._path(name, inode)
+        is_private = view.at_home(view.from_kernel(name))
+        if not is_private and ((path and not view.mount_of(path)) or _held_by_another_rank(inode)):
+            raise Unsavable(f"others may use the named pipe {view.inside(name)}", Refusal.DESCRIPTOR)
+        return os.fsencode(view.inside(path or ""))
 
     def of_area(self, pid: int, area: Area) -> Source | None:
         """None for private memory. Descriptors must be asked about first."""
