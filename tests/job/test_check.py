@@ -7,7 +7,7 @@ import sys
 import pytest
 
 from ebbtide import JobError
-from ebbtide.job.check import check
+from ebbtide.local.check_job import check
 
 TEMPLATE = """
 import ctypes, pathlib, random

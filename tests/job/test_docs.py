@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from ebbtide.job.check import check
+from ebbtide.local.check_job import check
 from tests.job.rig import each_block
 
 DOCS = Path(__file__).parents[2] / "docs"

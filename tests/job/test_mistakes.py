@@ -5,7 +5,7 @@ import pytest
 
 import ebbtide
 from ebbtide import JobError
-from ebbtide.job.check import check
+from ebbtide.local.check_job import check
 from tests.job.rig import job_of
 
 TEMPLATE = """import numpy as np

@@ -22,7 +22,7 @@ class Port(ebbtide.Job):
 IMPORT = "from mpi4py import MPI; import numpy as np"
 WAYS = {
     "run": "import ebbtide, port; print(ebbtide.run(port.Port()).result)",
-    "check": "from ebbtide.job.check import check; print(check('port.py:Port').ok)",
+    "check": "from ebbtide.local.check_job import check; print(check('port.py:Port').ok)",
 }
 
 
