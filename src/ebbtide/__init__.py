@@ -5,6 +5,7 @@ import sys
 from typing import TYPE_CHECKING, Any
 
 from ebbtide.base.old_names import OldNameFinder
+from ebbtide.job import construction
 from ebbtide.job.api import PROC_NULL, Block, Group, Job, JobError, Request
 
 if TYPE_CHECKING:
@@ -38,6 +39,7 @@ __all__ = [
 ]
 
 sys.meta_path.insert(0, OldNameFinder())
+construction.load_recorder = lambda: importlib.import_module("ebbtide.job.copying.recording")
 
 # Every process of a cluster imports this package, and most need neither NumPy nor an HTTP client.
 _LAZY = {

@@ -341,11 +341,11 @@ async def test_a_coordinator_is_told_whether_a_worker_that_is_long_in_a_hook_com
     for job, program in ("busy", "while True: pass"), ("asleep", "import time; time.sleep(600)"):
         listener, identity = sockets.listen("127.0.0.1"), rig.authority.issue(f"job-{job}")
         act = f"""
-            from ebbtide.job.process.position import tracker
+            from ebbtide.job.process.position import Position, tracker
             child = subprocess.Popen([sys.executable, "-c", "print(flush=True)\\n{program}"], stdout=subprocess.PIPE)
             child.stdout.readline()
             context.coordinated_by({sockets.address_of(listener)!r}, 0)
-            tracker.enter("step", 0, 0)
+            tracker.show(Position(0, 0, "step"))
             child.wait()
         """
         rig.add_job(job, act)

@@ -8,7 +8,7 @@ import pytest
 
 from ebbtide.arithmetic.fingerprint import difference
 from ebbtide.arithmetic.kernels import forced_kernels, with_kernels
-from ebbtide.arithmetic.libraries import installed_version
+from ebbtide.arithmetic.libraries import Installed, installed_version
 
 FORCED = {
     "OPENBLAS_CORETYPE": "Nehalem",
@@ -61,13 +61,12 @@ def test_pinning_sets_only_the_choice_of_kernels():
     }
 
 
-@pytest.mark.parametrize(("installed", "status"), [("pyfftw-2.0.dist-info", -9), ("other-2.0.dist-info", 0)])
-def test_a_worker_ends_before_it_imports_a_library_that_was_installed_after_it_started(tmp_path, installed, status):
-    (tmp_path / "pyfftw.py").touch()
-    os.utime(tmp_path, (0, 0))
-    code = f"from ebbtide.arithmetic.libraries import imports; import os; imports.start(); os.mkdir({installed!r})"
-    command, environment = [sys.executable, "-c", f"{code}; import pyfftw"], os.environ | {"PYTHONPATH": str(tmp_path)}
-    assert subprocess.run(command, cwd=tmp_path, env=environment).returncode == status
+@pytest.mark.parametrize(("added", "has_changed"), [("pyfftw-2.0.dist-info", True), ("other-2.0.dist-info", False)])
+def test_a_worker_sees_that_a_library_was_installed_after_it_started(tmp_path, monkeypatch, added, has_changed):
+    monkeypatch.syspath_prepend(tmp_path)
+    installed = Installed()
+    (tmp_path / added).mkdir()
+    assert installed.has_changed("pyfftw") == has_changed
 
 
 def test_a_library_may_describe_itself_in_latin_1(tmp_path, monkeypatch):

@@ -43,8 +43,9 @@ def test_a_job_stays_off_an_unlike_host_until_its_owner_says_otherwise(site, tmp
     site.waits_for_a_match(heir)
 
     run_command("resume", job, "--new-arithmetic", "--cluster", site.cluster.directory, cwd=tmp_path)
-    assert site.digest(job) != right
+    assert site.digest(job) == right  # its saved processes have brought their own kernels
     assert "Nehalem" in site.client.job(job).arithmetic["blas"]
+    assert site.digest(site.submit(2)) != right
 
     site.host("own")
     site.client.set_pool(spare_machines=2)
@@ -127,3 +128,18 @@ def test_a_job_does_not_grow_on_a_machine_whose_library_has_been_upgraded_under_
     client.scale(job, 2)
     assert "pyfftw is 2.0, not 1.0" in site.waits_for_a_match(job)
     assert (client.job(job).workers, client.job(job).arithmetic["pyfftw"]) == (1, "1.0")
+
+
+def test_a_job_goes_back_if_it_first_imports_a_library_that_was_installed_under_its_worker(site, tmp_path):
+    (installed := tmp_path / "installed").mkdir()
+    site.host("upgraded", {"PYTHONPATH": str(installed)})
+    late = "    def result(self, block, state):\n        self.tries = True\n        self.setup(block)\n"
+    (tmp_path / "job" / "user.py").write_text(LIBRARY_USER + late)
+    site.brake.touch()
+    params = {"brake": str(site.brake), "tries": False}
+    job = site.client.submit(f"{tmp_path}/job/user.py:Job", params, workers=1, policy="fixed").id
+    eventually(lambda: site.client.job(job).iteration)
+    (installed / "pyfftw-2.0.dist-info").mkdir()
+    (installed / "pyfftw-2.0.dist-info" / "METADATA").write_text("Name: pyfftw\nVersion: 2.0\n")
+    site.digest(job)
+    assert site.client.job(job).rollbacks == 1

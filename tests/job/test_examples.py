@@ -16,8 +16,8 @@ from ebbtide.examples.cg import ConjugateGradients
 from ebbtide.examples.heat import RATE, Heat
 from ebbtide.examples.integrate import Integrate, damped_wave
 from ebbtide.examples.relax import DIAGONAL, Relax
-from ebbtide.local.check_job import check
 from ebbtide.job.loading import shipping
+from ebbtide.local.check_job import check
 from tests import bundles
 from tests.job.rig import EXAMPLES, assert_same_bits_anywhere, build_native
 

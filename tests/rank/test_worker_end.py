@@ -5,7 +5,7 @@ import time
 import numpy as np
 import pytest
 
-from ebbtide.job import copying
+from ebbtide.job.copying.carrying import pack
 from ebbtide.job.output import Emitted
 from ebbtide.rank import messages
 from ebbtide.rank.local import LocalRanks
@@ -57,7 +57,7 @@ def test_a_rank_reports_its_own_processor_time_by_phase_without_waits_or_other_r
             block.exchange({1 - block.index: bytes(1000)})
 
     with LocalRanks(2) as ranks:
-        ranks.start_copy(copying.pack(job_of(2, step, lambda block: np.zeros(1000))))
+        ranks.start_copy(pack(job_of(2, step, lambda block: np.zeros(1000))))
         ranks.setup()
         ranks.step(0)
         both, first = measure(ranks.finished), measure({0: ranks.finished[0]})

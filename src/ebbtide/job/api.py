@@ -7,7 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias
 
-from ebbtide.job.construction import recorded
+from ebbtide.job import construction
 from ebbtide.job.spec import MAX_BLOCKS
 
 if TYPE_CHECKING:
@@ -43,7 +43,7 @@ class JobError(Exception):
             error.args = (f"a block has no `{error.name}`; it has index (MPI's rank), count (MPI's size), {members}",)
         report = traceback.TracebackException.from_exception(error)
         package = Path(__file__).parents[1]
-        ours = (f"{package}/job/", f"{package}/rank/", f"{package}/runtime/", "<frozen importlib")
+        ours = (f"{package}/job/", f"{package}/rank/", "<frozen importlib")
         report.stack[:] = [frame for frame in report.stack if not frame.filename.startswith(ours)]
         text = "".join(clipped(part, PART_CHARS) for part in report.format()).rstrip()
         with suppress(OSError):  # a worker runs in its copy of the job's folder, whose path means nothing to the author
@@ -63,14 +63,8 @@ class Request:
 
     @staticmethod
     def Waitall(requests: Iterable["Request"]) -> None:
-        requests = list(requests)
-        for request in requests:
-            request._prepare()
         for request in requests:
             request.Wait()
-
-    def _prepare(self) -> None:
-        """The job is about to wait, so a receive may now fill its buffer."""
 
 
 class Group(ABC):
@@ -235,7 +229,7 @@ class Block(Group):
 class Job(ABC):
     """An iterative computation over a fixed number of blocks.
 
-    Each block has its own `Class(**params)` and its own import of the user's modules, as an MPI rank has.
+    Each block is a process and an MPI rank, which imports the user's modules and calls `Class(**params)` for itself.
     """
 
     blocks: int
@@ -245,15 +239,20 @@ class Job(ABC):
 
     def __init_subclass__(cls, **options: Any) -> None:
         super().__init_subclass__(**options)
-        if "__init__" in vars(cls):
-            cls.__init__ = recorded(cls.__init__)  # type: ignore[method-assign]
+        construction.on_definition(cls)
+
+    def __new__(cls, /, *args: Any, **kwargs: Any) -> Self:
+        if (args or kwargs) and cls.__init__ is object.__init__:
+            raise TypeError(f"{cls.__name__}() takes no arguments")
+        construction.before_construction(cls)
+        return super().__new__(cls)
 
     def constant(self, block: Block) -> Any:
         """Return the block's data that never changes, such as a mesh. Called once; may not communicate."""
         return None
 
     def cache(self, block: Block) -> Any:
-        """Return anything that can be rebuilt from `block.constant`. Called wherever the block is built."""
+        """Return anything that can be made from `block.constant`. Called once; may not communicate."""
         return None
 
     @abstractmethod

@@ -1,34 +1,55 @@
-"""Sees each call of a job's constructor, so that `ebbtide.run` can make it again for each block."""
+"""Lets `ebbtide.run` see each definition of a job's class and each call of its constructor, which it must repeat."""
 
 import os
 import random
-from collections.abc import Callable
+from collections.abc import Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
 from functools import wraps
+from types import FunctionType
 from typing import Any
 
-_MOST_TWISTS = 2000  # of 624 words each
-_unseeded = [random.getstate()]
-os.register_at_fork(after_in_child=lambda: _unseeded.append(random.getstate()))
+# Returns `job.copying.recording`. The package sets it, since that module needs `Job`, and NumPy too.
+load_recorder: Any = None
+
+unseeded_states = [random.getstate()]  # the last is this process's
+os.register_at_fork(after_in_child=lambda: unseeded_states.append(random.getstate()))
+
+_is_recording = ContextVar("is_recording", default=True)
 
 
-def recorded(constructor: Callable[..., None]) -> Callable[..., None]:
-    """Wraps the `__init__` of a job's class."""
+@contextmanager
+def unrecorded() -> Iterator[None]:
+    """Surrounds Ebbtide's own construction of a job."""
+    token = _is_recording.set(False)
+    try:
+        yield
+    finally:
+        _is_recording.reset(token)
+
+
+def on_definition(kind: type) -> None:
+    if _is_recording.get() and not kind.__module__.startswith("ebbtide."):
+        load_recorder().on_definition(kind)
+
+
+def before_construction(kind: Any) -> None:
+    """The constructor is wrapped only now, since `dataclass` adds one after the class's definition."""
+    constructor = kind.__init__
+    if not _is_recording.get() or constructor is object.__init__ or unwrapped(constructor) is not constructor:
+        return
 
     @wraps(constructor)
     def construct(job: Any, /, *args: Any, **kwargs: Any) -> None:
-        from ebbtide.job import copying  # it imports NumPy, which `ebbtide` itself does without
+        if _is_recording.get():
+            load_recorder().construct(constructor, job, args, kwargs)
+        else:
+            constructor(job, *args, **kwargs)
 
-        copying.construct(constructor, job, args, kwargs)
-
-    return construct
+    kind.__init__ = construct
 
 
-def random_is_seeded() -> bool:
-    """Whether the global generator of `random` has left the sequence that it was in when Ebbtide was imported."""
-    generator, words = random.Random(), random.getstate()[1][:-1]
-    generator.setstate(_unseeded[-1])
-    for _ in range(_MOST_TWISTS):
-        if generator.getstate()[1][:-1] == words:
-            return False
-        generator.getrandbits(624 * 32)
-    return True
+def unwrapped(member: Any) -> Any:
+    """A member of a class as the user has written it."""
+    is_wrapper = type(member) is FunctionType and member.__globals__ is globals()
+    return member.__wrapped__ if is_wrapper else member

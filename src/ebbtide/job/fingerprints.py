@@ -9,7 +9,7 @@ import marshal
 import sys
 import types
 import warnings
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -23,7 +23,7 @@ from ebbtide.job.loading.user_code import is_users_file
 MOST_OBJECTS = 100_000  # which take about 0.1 s
 _PLAIN = frozenset({type(None), bool, int, float, complex, str, bytes, type(...)})
 _HOLDERS = (types.CellType, types.MethodType, types.MappingProxyType, property, classmethod, staticmethod)
-_UNCHANGING = (Grid, Input, logging.Logger, np.ufunc, types.GetSetDescriptorType, types.MemberDescriptorType)
+_NAMED = (np.ufunc, types.GetSetDescriptorType, types.MemberDescriptorType)
 _PICKLING = ("__reduce_ex__", "__reduce__", "__getstate__")
 _CLASS_CACHES = ("__slotnames__", "_abc_impl", "__annotations__")
 
@@ -32,7 +32,9 @@ def is_own(module: object) -> bool:
     """Whether this is one of the user's modules. A notebook's `__main__` is, though it has no file."""
     attributes = getattr(module, "__dict__", {})  # an ordinary look-up would make a lazy module load
     file = attributes.get("__file__")
-    return is_users_file(file) if isinstance(file, str) else attributes.get("__name__") == "__main__"
+    if isinstance(file, str) and file != "<stdin>":
+        return is_users_file(file)
+    return attributes.get("__name__") == "__main__"
 
 
 def has_own_code(definition: Any) -> bool:
@@ -51,38 +53,51 @@ def _names_in(code: types.CodeType) -> Iterator[str]:
 class Fingerprint(NamedTuple):
     digest: bytes
     is_whole: bool  # false if a part could not be read, such as an open file, or if there were too many
-    names: set[str]  # the globals and attributes that the user's functions within the object use
-    modules: set[str]  # those within the object, and those of the classes and functions within it
 
 
-def fingerprint(root: object, with_globals: bool = False, most_objects: int | None = MOST_OBJECTS) -> Fingerprint:
+class Walk(NamedTuple):
+    digest: bytes
+    is_whole: bool
+    objects: list[Any]  # all that were met, but for plain values
+
+
+def fingerprint(root: object, with_globals: bool = False) -> Fingerprint:
     """`with_globals` adds the globals that the user's functions name."""
+    return Fingerprint(*walk(root, lambda one: None, with_globals, MOST_OBJECTS)[:2])
+
+
+def walk(
+    root: object, name_of: Callable[[Any], str | None], with_globals: bool = False, most_objects: int | None = None
+) -> Walk:
+    """An object for which `name_of` gives a name counts only by that name."""
     hasher, is_whole = xxh3_128(), True
     stack: list[Any] = [root]
+    passed: list[Any] = []  # met, but hashed without regard to their identity
     seen: dict[int, tuple[int, Any]] = {}  # holds each object, so that its id is not used again
     with warnings.catch_warnings(action="ignore"):
         while stack and len(seen) != most_objects:
             kind = type(one := stack.pop())
             if kind in _PLAIN or (kind in (list, tuple) and _PLAIN.issuperset(map(type, one))):
                 hasher.update(marshal.dumps(one, 2))  # later versions show which objects are held twice
+                passed += [one] * (kind is list)
             elif id(one) in seen:
                 hasher.update(b"#%d" % seen[id(one)][0])
             else:
                 seen[id(one)] = len(seen), one
                 hasher.update(kind.__name__.encode())
+                if name := name_of(one):
+                    hasher.update(name.encode())
+                    continue
                 if kind is np.ndarray and not one.dtype.hasobject:
-                    hasher.update(f"{one.shape} {one.dtype}".encode())
+                    hasher.update(f"{one.shape} {one.dtype} {one.flags.fnc}".encode())
                     hasher.update(one.ravel("A").view(np.uint8).data if one.nbytes else b"")
+                    passed.append(one.base)
                     continue
                 try:
                     stack += len(parts := _parts(one, with_globals)), *parts
                 except Exception:  # a library may refuse `pickle` with any error
                     is_whole = False
-    met = [one for _, one in seen.values()]
-    names = {name for one in met if type(one) is types.CodeType for name in one.co_names}
-    modules = {one.__module__ for one in met if issubclass(type(one), type | types.FunctionType)}
-    modules |= {vars(one).get("__name__", "") for one in met if issubclass(type(one), types.ModuleType)}
-    return Fingerprint(hasher.digest(), is_whole and not stack, names, modules)
+    return Walk(hasher.digest(), is_whole and not stack, [one for _, one in seen.values()] + passed)
 
 
 def _parts(one: Any, with_globals: bool) -> list[Any]:
@@ -93,8 +108,12 @@ def _parts(one: Any, with_globals: bool) -> list[Any]:
         return sorted(map(repr, one))  # their order depends on the process's hash seed
     if kind in (list, tuple, set, frozenset, *_HOLDERS):
         return gc.get_referents(one)
-    if issubclass(kind, _UNCHANGING):
-        return []
+    if issubclass(kind, _NAMED):
+        return [one.__name__]
+    if issubclass(kind, logging.Logger):
+        return [one.name]
+    if issubclass(kind, Grid | Input):  # their private attributes are caches
+        return [item for item in vars(one).items() if not item[0].startswith("_")]
     if issubclass(kind, Group):
         return [getattr(one, "iteration", None), getattr(one, "cache", None)] if with_globals else []
     if issubclass(kind, types.ModuleType):
@@ -107,7 +126,7 @@ def _parts(one: Any, with_globals: bool) -> list[Any]:
         return [one.co_code, one.co_consts, one.co_names]
     if kind is types.FunctionType:
         if not has_own_code(one):
-            return [one.__qualname__]
+            return [one.__qualname__, one.__closure__]  # a decorator's closure may hold the user's function
         used = {name: one.__globals__.get(name) for name in _names_in(one.__code__)} if with_globals else None
         return [one.__code__, one.__defaults__, one.__kwdefaults__, one.__closure__, vars(one), used]
     if hasattr(kind, "cache_info"):  # `lru_cache`, which pickles as its name

@@ -54,6 +54,7 @@ class Input:
     """
 
     def __init__(self, path: str | os.PathLike[str], dataset: str | None = None) -> None:
+        self.source = os.path.abspath(path), dataset
         self.shape, self.dtype, self._read = _open(os.fspath(path), dataset)
 
     def __len__(self) -> int:

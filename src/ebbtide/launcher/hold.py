@@ -115,7 +115,8 @@ class Hold:
             if resident.process:  # it was not frozen, so no thaw will tell the journal of its maps
                 await resident.process.tell_maps()
         variables = memoryview(located.variables) if located else None
-        self._copies.append(interface.RankCopy(resident.rank, saved, state, variables))
+        unused = located.unused_libraries if located else ()
+        self._copies.append(interface.RankCopy(resident.rank, saved, state, variables, unused_libraries=unused))
 
 
 def _find(image: Image, located: StateLocated) -> list[bytes | tuple[int, int]]:

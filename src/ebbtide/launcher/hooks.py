@@ -5,7 +5,9 @@ import socket
 from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import cache
 
+from ebbtide.arithmetic.libraries import Installed
 from ebbtide.job.output import Emitted
 from ebbtide.job.process.position import Position
 from ebbtide.job.values import Buffer
@@ -18,6 +20,8 @@ from ebbtide.rank.worker_end import Event, ResultValue, WorkerEnd, read_input
 
 HOOKS_FD = 902  # in the rank, beside those of the message library
 _READ_BYTES = 1 << 18
+
+_installed = cache(Installed)  # as of the worker's first rank
 
 
 class Hooks:
@@ -43,6 +47,7 @@ class Hooks:
         self._end, self._loop = WorkerEnd(rank), asyncio.get_running_loop()
         self._unsent: deque[memoryview] = deque()
         self._is_adopting = self._is_stepping = self._reads_input = self._is_throttled = self._is_closed = False
+        _installed()
         self._ours, self.theirs = socket.socketpair()
         self._ours.setblocking(False)
         self._loop.add_reader(self._ours.fileno(), self.read)
@@ -121,6 +126,9 @@ class Hooks:
     def _handle(self, event: Event) -> None:
         emit = self._background.emit
         match event:
+            case messages.Finished() if library := next(filter(_installed().has_changed, event.new_libraries), None):
+                # Other ranks may have the old version. The next attempt goes only to machines that are alike.
+                emit(interface.Crashed(f"{library} was installed on the machine after this worker started", "kill"))
             case Emitted():
                 emit(interface.Published(event))
             case ResultValue(encoded):

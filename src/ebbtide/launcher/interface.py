@@ -39,6 +39,7 @@ class RankCopy:
     constant: memoryview | None = None  # only older releases stored it
     # For a restore: `StoredImage.copy_file`, made to wait out an outage of the store. It is called on a thread.
     copy_file: Callable[[str, Path], None] | None = None
+    unused_libraries: tuple[str, ...] = ()  # see `arithmetic.libraries`
 
 
 # Orders.

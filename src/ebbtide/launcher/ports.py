@@ -3,14 +3,17 @@
 import asyncio
 import io
 import os
+import re
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
 from msgspec import Struct
 
+from ebbtide.directory.shipped import SHIPPED_AT
 from ebbtide.fabric import events
 from ebbtide.fabric.port import Port
+from ebbtide.job.process.crashes import STACK
 from ebbtide.launcher.background import Background
 from ebbtide.launcher.hooks import HOOKS_FD, Hooks
 from ebbtide.launcher.interface import Printed
@@ -19,6 +22,7 @@ from ebbtide.launcher.streams import Input, Output
 from ebbtide.store.blobs import BlobsError
 
 INPUT_POLL_S = 1.0
+STACK_POLL_S = 0.05
 _PIPE_BYTES = 1 << 16
 
 
@@ -49,6 +53,8 @@ class Ports:
         self.fabric = Port(rank, settings.spec.blocks, saved.fabric)
         self._input = Input(partial(_read_input, settings, rank), saved.input_offset, background)
         self._outputs = {stream: Output(partial(printed, stream)) for stream in (1, 2)}
+        self._stacks = bytearray()  # those that a Python job's rank has written as it crashed, or when asked
+        self._outputs |= {HOOKS_FD + 1: Output(self._stacks.extend)} if hooks else {}
         self.given = {0: self._input.theirs, **self.fabric.given}
         self.given |= {stream: output.theirs for stream, output in self._outputs.items()}
         self.given |= {HOOKS_FD: hooks.theirs.fileno()} if hooks else {}
@@ -61,6 +67,20 @@ class Ports:
         self._read_fabric()
         while self.hooks and self.hooks.read():
             pass
+
+    @property
+    def stacks(self) -> bytes:
+        """As Python's fault handler writes them, but with the job's files named from its own folder."""
+        return re.sub(rb'"[^"]*/%s/' % bytes(SHIPPED_AT), b'"', self._stacks)
+
+    async def ask_for_stacks(self, pid: int) -> bytes:
+        with suppress(ProcessLookupError):
+            os.kill(pid, STACK)
+        written = 0
+        while not written or written < len(self._stacks):
+            written = len(self._stacks)
+            await asyncio.sleep(STACK_POLL_S)
+        return self.stacks
 
     def save(self) -> SavedPorts:
         """Freeze the rank and call `read` first."""

@@ -122,6 +122,12 @@ class ProcessRanks:
     def positions(self) -> list[Position]:
         return [] if self._core.is_paused else self._meter.positions()
 
+    async def stacks(self, rank: int) -> bytes:
+        """Asks a Python job's rank where it is. A rank that is stopped or gone never answers."""
+        if not ((resident := self._residents.get(rank)) and resident.process and resident.is_alive):
+            return b""
+        return await resident.ports.ask_for_stacks(resident.process.pid)
+
     # What the worker's core needs of its tenants.
 
     def are_computing(self) -> bool:

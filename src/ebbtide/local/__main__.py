@@ -72,7 +72,7 @@ class Site:
         self._children.start_base(BASE, _DEFAULTS["task_entry"])
         self._heartbeat()
         if request.disturbance:
-            self._disturb_later(request.disturbance.gap_s)
+            self._disturb_later(request.disturbance.gap_s, request.disturbance.easing)
 
     def on_message(self, number: int, message: channel.ChildMessage) -> None:
         match message:
@@ -132,10 +132,10 @@ class Site:
         self._children.heartbeat()
         self._direct()
 
-    def _disturb_later(self, gap_s: float) -> None:
+    def _disturb_later(self, gap_s: float, easing: float) -> None:
         def disturb() -> None:
             if not self._conductor.summary.is_over:
-                self._disturb_later(gap_s)
+                self._disturb_later(gap_s * (easing if self._conductor.summary.is_well_tried else 1.0), easing)
                 self._direct(self._conductor.disturb())
                 self._act()
 

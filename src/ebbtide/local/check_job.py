@@ -50,7 +50,8 @@ from ebbtide.store.published import Published, StoredValue
 MOVED_S = 3.0  # the moved run's steps are slowed to take at least this long in all
 LONGEST_PAUSE_S = 0.5
 SLOWNESS = 1, 4  # factors of those two, for each try until the job has been both moved and rolled back
-_OFTEN = Disturbance(gap_s=0.35)
+FEWEST_TO_MOVE = 3  # iterations, since the first two are ordered before a move can be prepared
+_OFTEN = Disturbance(gap_s=0.35, easing=1.5)
 _Place = tuple[int, float, str]  # iteration; block, or infinity for an array; and name, which is empty for a state
 _NOT_STATE_ONLY = (
     "The job declares `state_only`, but it comes out differently when new processes begin from its states. "
@@ -171,8 +172,12 @@ class Runs:
         def on_progress(summary: Summary) -> None:
             if summary.saved:
                 self._progress(summary.saved.iteration)
+            if summary.is_well_tried:
+                brake.unlink(missing_ok=True)
 
-        watch = replace(self._watch, pause_s=slowness * min(MOVED_S / self.iterations, LONGEST_PAUSE_S))
+        (brake := self._shipped.with_name("brake")).touch()
+        pause_s = slowness * min(MOVED_S / self.iterations, LONGEST_PAUSE_S)
+        watch = replace(self._watch, pause_s=pause_s, brake=str(brake))
         request = Request(self._spec_with(watch), str(self._shipped), HOSTS, _OFTEN)
         with run_locally(request, on_progress, DEVNULL) as ended:
             self._moved_files = _files_of(ended)
@@ -248,7 +253,7 @@ def _check_moves(runs: Runs, advice: list[str]) -> Report:
         except JobError as error:
             return _failure(runs, f"Only the moved run fails: {error}")
         difference, hint = runs.compare(moved, _OUTSIDE)
-        if difference or acts.refusals or (acts.moves and acts.rollbacks):
+        if difference or acts.refusals or (acts.moves and acts.rollbacks) or runs.iterations < FEWEST_TO_MOVE:
             break
     if not difference:
         if acts.refusals and not acts.moves:

@@ -16,6 +16,7 @@ class Disturbance(Struct, frozen=True):
     moves: bool = True
     rollbacks: bool = True  # each kills every worker, whatever it is doing, once there is a new checkpoint
     seed: int | None = None
+    easing: float = 1.0  # once the job is well tried, each gap is so many times as long as the one before
 
 
 class Request(Struct, frozen=True):
@@ -35,6 +36,10 @@ class Summary(Struct, tag=True):
     checkpoints: int = 0  # before the job's end
     rollbacks: int = 0
     refusals: list[str] = []  # why a move or a checkpoint was put off, each cause once
+
+    @property
+    def is_well_tried(self) -> bool:
+        return self.moves > 1 and self.rollbacks > 0
 
     @property
     def is_over(self) -> bool:

@@ -1,5 +1,6 @@
 """Wraps a job for `ebbtide check`, so that each block compares its own states with those of the plain run."""
 
+import os
 import time
 from typing import Any, Self
 
@@ -26,6 +27,7 @@ class Watch(Struct, frozen=True):
     iterations: int | None = None  # those of the plain run, after which every later run stops
     expected: str | None = None  # a NumPy file of the plain run's checksums, by block and by iteration from -1
     pause_s: float = 0.0  # after each step, so that a quick job lasts long enough to be moved
+    brake: str = ""  # the pauses end when this file is gone
 
 
 def take_watch(params: dict[str, Any]) -> Watch | None:
@@ -65,7 +67,8 @@ class CheckedJob(Job):
     def step(self, block: Block, state: Any) -> object:
         stop = vote(self._job.step(block, state))
         self._compare(block, state, stop)
-        time.sleep(self._watch.pause_s)
+        if self._watch.pause_s and os.path.exists(self._watch.brake):
+            time.sleep(self._watch.pause_s)
         return stop or block.iteration + 1 == self._watch.iterations
 
     def result(self, block: Block, state: Any) -> Any:

@@ -4,7 +4,9 @@ They are the ranks of a cluster, but nothing traces, saves or moves them. So the
 run must match.
 """
 
+import io
 import os
+import re
 import selectors
 import socket
 import struct
@@ -23,8 +25,8 @@ from ebbtide.fabric import events, formats
 from ebbtide.fabric.environment import job_environment, link_mpi
 from ebbtide.fabric.placement import Place, Placement, Segment, listen
 from ebbtide.fabric.port import Port, Waiting
-from ebbtide.job import copying
 from ebbtide.job.api import Job, JobError, count_blocks, when
+from ebbtide.job.copying.carrying import pack
 from ebbtide.job.outcome import Outcome, decode_outcome
 from ebbtide.job.output import Emitted
 from ebbtide.job.process import crashes
@@ -35,7 +37,8 @@ from ebbtide.rank import messages
 from ebbtide.rank.wire import mismatch
 from ebbtide.rank.worker_end import ResultValue, WorkerEnd, waits
 
-DESCRIPTORS = formats.CONTROL_FD, formats.PMI_FD, formats.PMI_FD + 1  # in a rank; the last is its channel
+# In a rank. The last two are its channel, and the file for its stacks.
+DESCRIPTORS = formats.CONTROL_FD, formats.PMI_FD, formats.PMI_FD + 1, formats.PMI_FD + 2
 ENDING = struct.Struct("ii")  # a block, and its process's wait status
 QUIET_S = 0.35  # between two looks for a deadlock
 _WAITS_SHOWN = 12
@@ -73,12 +76,14 @@ class LocalRanks:
         segment = stack.enter_context(closing(Segment(os.urandom(32), placement, "here")))
         self._ports = [stack.enter_context(closing(Port(block, blocks))) for block in range(blocks)]
         self._sockets: list[socket.socket] = []
+        self._stacks = [stack.enter_context(io.FileIO(linux.memfd_create("stacks"))) for _ in range(blocks)]
         parent = self._start_parent(stack)
         for port, end in zip(self._ports, self.ends, strict=True):
             ours, theirs = socket.socketpair()
             self._sockets.append(stack.enter_context(ours))
             with theirs:
-                socket.send_fds(parent, [b"."], [*(port.given[number] for number in DESCRIPTORS[:-1]), theirs.fileno()])
+                for_mpi = [port.given[number] for number in DESCRIPTORS[:2]]
+                socket.send_fds(parent, [b"."], [*for_mpi, theirs.fileno(), self._stacks[end.block].fileno()])
             port.set_waiting(Waiting(crowded=blocks > len(os.sched_getaffinity(0))))
             port.attach(segment, listener)
             self._selector.register(ours, selectors.EVENT_READ, partial(self._read_rank, end))
@@ -200,7 +205,10 @@ class LocalRanks:
         self._running -= 1
 
     def _ending(self, block: int, how: str) -> JobError:
-        return _failure(block, f"the job's process ended, {how} in {self.ends[block].position or f'block {block}'}")
+        self._stacks[block].seek(0)
+        stacks = crashes.users_stacks(self._stacks[block].readall(), re.escape(self.ends[block].folder or os.getcwd()))
+        where = self.ends[block].position or f"block {block}"
+        return _failure(block, f"the job's process ended, {how} in {where}{stacks}")
 
     def _counts_if_stuck(self) -> list[tuple[int, int]] | None:
         """Each rank's counts of messages, if all that are in a hook wait in MPI and no message is on its way."""
@@ -228,7 +236,7 @@ def _failure(block: int, cause: str) -> JobError:
 
 def run(job: Job, max_iterations: int | None = None) -> Outcome:
     """Run the job to its end, or for `max_iterations` if that comes first."""
-    packed = copying.pack(job)
+    packed = pack(job)
     with LocalRanks(count_blocks(job)) as ranks:
         ranks.start_copy(packed)
         ranks.setup()

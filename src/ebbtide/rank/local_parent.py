@@ -55,4 +55,4 @@ if __name__ == "__main__":
         to_caller = _taken(sys.argv[2])
         supervisor.fork_supervised(lifeline, sys.argv[3])
     _fork_ranks(to_caller)
-    main(DESCRIPTORS[-1])
+    main(DESCRIPTORS[-2])

@@ -2,7 +2,6 @@
 
 import atexit
 import ctypes
-import faulthandler
 import os
 import select
 import sys
@@ -15,13 +14,14 @@ import numpy as np
 import numpy.random  # here, so that a template loads it for all its ranks
 from msgspec.structs import replace
 
-from ebbtide.job import copying, sharing, values
+from ebbtide.arithmetic.libraries import ImportWatch
+from ebbtide.job import sharing, values
 from ebbtide.job.api import Job, JobError, when
 from ebbtide.job.frozen import freeze, thawed
 from ebbtide.job.inputs import FilesBesideOriginal
 from ebbtide.job.loading.program import Program
 from ebbtide.job.numerics import draw_entropy
-from ebbtide.job.process.crashes import print_by_line
+from ebbtide.job.process import crashes
 from ebbtide.rank import adopting, messages
 from ebbtide.rank.block import RankBlock
 from ebbtide.rank.channel import Channel, current
@@ -72,7 +72,7 @@ class Rank:
         self._fabric.ebbtide_on_idle(self._on_idle)
         self._hook = Hook(int(os.environ["PMI_RANK"]), self._fail, spun_ns, self._fabric.ebbtide_add_work)
         self._channel.on_spent = self._hook.count_as_work
-        self._inputs = RelayedInputs()
+        self._inputs, self._imports = RelayedInputs(), ImportWatch()
         self._state: Any = None
         self._variables: Variables | None = None
         self._located: list[Any] = []  # keeps the bytes that `StateLocated` points at
@@ -94,6 +94,8 @@ class Rank:
                 self._fail_with(error)
             self._end_if_forked(None)
             self._inputs.rest()
+            if isinstance(reply, Finished) and (libraries := self._imports.take_new()):
+                reply = replace(reply, new_libraries=libraries)
             channel.lock.acquire()
             self._doing = None
             channel.send(reply, payload)
@@ -116,8 +118,10 @@ class Rank:
                 with sharing.constructing(order.shared_folder):
                     return self._start(self._load(order, values.loads_apart(payload))), ()
             case messages.StartCopy():
+                from ebbtide.job.copying.carrying import unpack  # a rank that is saved does without it
+
                 with sharing.constructing(order.shared_folder):
-                    return self._start(copying.unpack(payload)), ()
+                    return self._start(unpack(payload)), ()
             case messages.Setup():
                 self._build("setup", lambda: self._job.constant(self._block))
                 self._block._begin(-1)
@@ -192,7 +196,7 @@ class Rank:
             # An image leaves out the pages of mapped files, such as those of a `numpy.memmap`, so these are copied.
             self._located = [np.frombuffer(part if _is_allocated(part) else bytes(part), np.uint8) for part in parts]
         spans = [(part.ctypes.data, part.size) for part in self._located if part.size]
-        return StateLocated(spans, variables, self._variables is None), parts if send else ()
+        return StateLocated(spans, variables, self._variables is None, self._imports.unused), parts if send else ()
 
     def _report_waiting(self) -> None:
         """The message library calls this from within a long wait."""
@@ -212,13 +216,8 @@ class Rank:
         self._outer_unraisable_hook(event)
 
     def _end_if_forked(self, error: BaseException | None) -> None:
-        """A child that the job has forked must never return into Ebbtide, where it would act as a second rank."""
-        if current():
-            return
-        if isinstance(error, SystemExit) and isinstance(error.code, int | None):
-            os._exit(error.code or 0)
-        print(error or "a process that the job forked has returned from its hook", file=sys.stderr)
-        os._exit(1)
+        if not current():
+            crashes.end_forked_child(error)
 
     def _fail_with(self, error: BaseException) -> NoReturn:
         self._end_if_forked(error)
@@ -245,6 +244,6 @@ def main(descriptor: int) -> None:
     vars(np.random.bit_generator)["randbits"] = draw_entropy  # so that a state's digest leaves out unused seeds
     mark_listings_by_imports()
     watch_open_files()
-    print_by_line()
-    faulthandler.enable(2)
+    crashes.print_by_line()
+    crashes.write_stacks_to(descriptor + 1)
     Rank(descriptor).serve()

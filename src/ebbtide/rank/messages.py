@@ -43,7 +43,7 @@ class Start(_Message, frozen=True):
 
 
 class StartCopy(_Message, frozen=True):
-    """As `Start`, for a job object that was given to `ebbtide.run`. The payload is from `job.copying.pack`."""
+    """As `Start`, for a job object that was given to `ebbtide.run`. The payload is from `job/copying`."""
 
     shared_folder: str | None = None
 
@@ -98,6 +98,7 @@ class Finished(_Message, frozen=True):
     waits: int = 0  # calls in which it had to wait for other blocks
     sent_bytes: dict[int, int] = {}  # to each partner, outside the small messages of collectives
     state_bytes: int | None = None  # if the order asked for it
+    new_libraries: tuple[str, ...] = ()  # those of `arithmetic.libraries` that the job has just begun to use
 
 
 class StateLocated(_Message, frozen=True):
@@ -106,6 +107,7 @@ class StateLocated(_Message, frozen=True):
     spans: list[tuple[int, int]]  # address and length; joined in this order, they are the encoded state
     variables: bytes  # to store beside the state, and to give back in `Adopt`. It names what else the job has changed.
     state_only: bool = False  # as in `Started`: a checkpoint needs no image
+    unused_libraries: tuple[str, ...] = ()
 
 
 class Failed(_Message, frozen=True):

@@ -29,7 +29,10 @@ _decode = msgspec.msgpack.Decoder(Report).decode
 
 
 def command(descriptor: int) -> list[str]:
-    """Starts a rank, whose end of the channel has this number and blocks. It needs `job.process.environment` too."""
+    """Starts a rank, whose end of the channel has this number and blocks. It needs `job.process.environment` too.
+
+    If the rank crashes, it writes its stacks to the descriptor with the next number.
+    """
     return [*template_command(), str(descriptor)]
 
 
@@ -51,7 +54,7 @@ class WorkerEnd:
     """Gives one rank its orders. They may be given at any time, and each leaves when the one before has its reply."""
 
     def __init__(self, block: int) -> None:
-        self.block = block
+        self.block, self.folder = block, ""
         self.waiting: Waiting | None = None  # the last long wait within the present order
         self._orders: deque[tuple[Order, Sequence[Buffer]]] = deque()  # the first is under way
         self._outgoing: list[Buffer] = []
@@ -84,6 +87,7 @@ class WorkerEnd:
 
     def start(self, spec: JobSpec, folder: str, shared_folder: str | None = None) -> None:
         """The first order of a new process. `folder` is the top of the job's files, as the rank sees it."""
+        self.folder = folder
         self.order(messages.Start(folder, spec.entry, shared_folder), [values.dumps(params.unpack(spec))])
 
     def adopt(

@@ -1,7 +1,6 @@
 """Builds a job once, in a fresh process, before it is shipped. That finds its mistakes before a machine is paid for."""
 
 import os
-import re
 import sys
 from collections.abc import Iterable, Mapping
 from functools import partial
@@ -40,25 +39,21 @@ def build(
     unshipped = [file.stem for file in first.file.parent.glob("*.py") if file not in shipped]
     built = fresh.call(
         partial(_build_here, first.root, first.entry, dict(params), set(optional), unshipped),
-        re.escape(str(first.root)),
+        first.root,
         variables=variables,
     )
     return plan(target, include, built.seen), built
 
 
 def _build_here(
-    root: Path, entry: str, params: dict[str, Any], optional: set[str], unshipped: list[str], _: fresh.Progress
+    root: Path, entry: str, params: dict[str, Any], optional: set[str], unshipped: list[str]
 ) -> BuildReport:
     users_folder = Path.cwd()
     program = Program(root, entry, unshipped).__enter__()
     files = LocalFiles([program.file.parent, users_folder])
     use_source(files)
     path_before, modules_before = set(sys.path), set(sys.modules)
-    try:
-        job = program.build(params, optional)
-    finally:
-        # MPICH removes this file only in `MPI_Finalize`, which this process never reaches.
-        Path(f"/dev/shm/mpich_shm_{os.getpid():x}_0").unlink(missing_ok=True)
+    job = program.build(params, optional)
     # A folder that the job puts on its path is part of its project if it lies nearby, as ../lib does.
     nearby = [folder for folder in (program.import_root.parent, users_folder) if folder.name]
     added = [Path(os.path.abspath(folder)) for folder in sys.path if folder not in path_before]

@@ -11,7 +11,6 @@ import importlib
 import importlib.util
 import inspect
 import io
-import marshal
 import multiprocessing
 import os
 import pkgutil
@@ -19,15 +18,15 @@ import signal
 import sys
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import ExitStack, chdir
-from functools import cached_property
+from functools import partial
 from importlib.machinery import BuiltinImporter, FrozenImporter, ModuleSpec, SourceFileLoader
 from pathlib import Path
-from types import CodeType, ModuleType
+from types import ModuleType
 from typing import Any, Self
 
 from ebbtide.job.api import Job, JobError, count_blocks
+from ebbtide.job.construction import unrecorded
 from ebbtide.job.loading.parsing import parse
-from ebbtide.job.process.position import tracker
 
 PACKAGE_MARK = "/./"
 _MAIN_NAMES = ("__main__", "__mp_main__")  # the second is what multiprocessing's processes call the main module
@@ -65,7 +64,7 @@ class Program:
     """A job's code.
 
     While the context is entered, the process has the program's modules, `__main__`, import path, arguments, empty
-    standard input, working directory, signal handlers and start method. A worker enters once and stays.
+    standard input, working directory, signal handlers and start method. A rank enters once and stays.
     """
 
     def __init__(self, folder: str | os.PathLike[str], entry: str, unshipped: Iterable[str] = ()) -> None:
@@ -135,16 +134,13 @@ class Program:
         A parameter that is named in `optional` is left out if the class does not take it. `self.params` holds the rest.
         """
         multiprocessing.set_start_method(None, force=True)  # which a program may set only once
-        tracker.enter("load")
-        try:
+        with unrecorded():
             return self._build(params, optional)
-        finally:
-            tracker.leave()
 
     def _build(self, params: Mapping[str, Any], optional: Collection[str]) -> Job:
         source, name = os.path.normpath(self._source), self._class_name
         try:
-            module = self._import_module() if self._module_name else self._run_script()
+            module = self._import_module() if self._module_name else run_as_main(str(self.file), None)
         except BaseException as error:
             raise JobError.caused_by(error, f"{source} failed to load") from error
         jobs = {key: item for key, item in vars(module).items() if isinstance(item, type) and issubclass(item, Job)}
@@ -161,35 +157,22 @@ class Program:
         return job
 
     def _import_module(self) -> ModuleType:
-        _new_main()  # without a file, so that a process pool's processes do not run it
+        new_main()  # without a file, so that a process pool's processes do not run it
         module = importlib.import_module(self._module_name)
         vars(sys.modules["__main__"])["__getattr__"] = lambda name: _public(module, name)  # for pickles of `python -m`
         return module
 
-    def _run_script(self) -> ModuleType:
-        # A copy of the code, which the interpreter specialises for this block.
-        return run_as_main(str(self.file), None, marshal.loads(self._script))
 
-    @cached_property
-    def _script(self) -> bytes:
-        return marshal.dumps(_compile_script(str(self.file)))
-
-
-def run_as_main(file: str, package: str | None, code: CodeType | None = None) -> ModuleType:
+def run_as_main(file: str, package: str | None) -> ModuleType:
     """The file becomes `__main__`, which is how pickle, multiprocessing and joblib expect to find a script."""
-    module = _new_main()
+    module = new_main()
     module.__file__, module.__package__, module.__loader__ = file, package, SourceFileLoader("__main__", file)
-    exec(code or _compile_script(file), vars(module))
+    tree = _WithoutMainBlock().visit(parse(Path(file).read_bytes(), file))
+    exec(compile(tree, file, "exec", dont_inherit=True), vars(module))
     return module
 
 
-def _compile_script(file: str) -> CodeType:
-    tree = _WithoutMainBlock().visit(parse(Path(file).read_bytes(), file))
-    code: CodeType = compile(tree, file, "exec", dont_inherit=True)
-    return code
-
-
-def _new_main() -> ModuleType:
+def new_main() -> ModuleType:
     module = ModuleType("__main__")
     sys.modules.update(dict.fromkeys(_MAIN_NAMES, module))
     return module
@@ -226,7 +209,8 @@ def _is_empty(stream: Any) -> bool:
 
 
 def _taken_params(kind: type[Job], params: Mapping[str, Any], optional: Collection[str]) -> dict[str, Any]:
-    signature = inspect.signature(kind)
+    constructor: Any = kind.__init__
+    signature = inspect.Signature() if constructor is object.__init__ else inspect.signature(partial(constructor, None))
     takes_any = any(one.kind is one.VAR_KEYWORD for one in signature.parameters.values())
     taken = {key: params[key] for key in params if takes_any or key in signature.parameters or key not in optional}
     try:

@@ -1,7 +1,7 @@
 """Says how a job's process died, and where in the job's code: the block, the iteration and the user's stack.
 
-The process shares a file in memory with its owner. The file begins with a `Position`, which the engine keeps
-current. As the process dies, Python's fault handler appends its threads' stacks, which needs no working interpreter.
+As a process dies, Python's fault handler writes its stacks to a descriptor, which needs no working interpreter.
+A supervised process writes them to a file in memory, which begins with a `Position` and which its owner reads.
 """
 
 import ctypes
@@ -15,11 +15,13 @@ from pathlib import Path
 from typing import NoReturn
 
 from ebbtide.base import linux
-from ebbtide.job.api import clipped
+from ebbtide.job.api import JobError, clipped
+from ebbtide.job.loading.user_code import is_users_file
 from ebbtide.job.process.position import RECORD_BYTES, Position, tracker
 
-# Real-time signals from the top of the range, which libraries leave alone. Each makes the process record its stacks.
-STACK_THEN_DIE, _STACK = signal.SIGRTMAX - 2, signal.SIGRTMAX - 3
+# Real-time signals from the top of the range, which libraries leave alone. The first makes a worker record the stack of
+# the rank that it is showing. The second makes any process write its own.
+STACK_THEN_DIE, STACK = signal.SIGRTMAX - 2, signal.SIGRTMAX - 3
 SLOW = "after a long time"  # the cause that is given for a death by STACK_THEN_DIE
 STACK_CHARS = 3000
 _READ_BYTES = 1 << 20
@@ -27,18 +29,27 @@ _LINE_BUFFERED = 1  # C's _IOLBF
 _FROM_OUTSIDE = (signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT)
 _FRAME = re.compile(r'^  File "(.*)", line (\S+) in (.*)$', re.MULTILINE)
 _NOT_THE_USERS = (f"{Path(__file__).parents[2]}/", "<frozen ")
+_record = 2
 
 
 def record_in(file: int) -> None:
-    """Called in the job's process, before any of the job's code. Its own forked children record nothing."""
-    pid, exit_at_once = os.getpid(), os._exit
+    """Called in a supervised process, before any of the job's code."""
+    global _record
+    _record = file
     tracker.record_in(memoryview(mmap.mmap(file, RECORD_BYTES)))
+    write_stacks_to(file)
+
+
+def write_stacks_to(file: int) -> None:
+    """Has this process write its stacks if it crashes or exits abruptly. Its forked children write nothing."""
+    pid, exit_at_once = os.getpid(), os._exit
+    os.set_inheritable(file, False)
     faulthandler.enable(file)
-    faulthandler.register(STACK_THEN_DIE, file, chain=True)
-    faulthandler.register(_STACK, file)
-    # C's `exit`, and so Fortran's STOP, now calls `raise(_STACK)` while the caller's frames still stand.
+    signal.signal(STACK, signal.SIG_IGN)  # which holds again once the interpreter has ended in good order
+    faulthandler.register(STACK, file)
+    # C's `exit`, and so Fortran's STOP, now calls `raise(STACK)` while the caller's frames still stand.
     libc = ctypes.CDLL(None)
-    libc["__cxa_atexit"](libc["raise"], ctypes.c_void_p(_STACK), None)
+    libc["__cxa_atexit"](libc["raise"], ctypes.c_void_p(STACK), None)
 
     def record_and_exit(status: int) -> NoReturn:
         if os.getpid() == pid:
@@ -46,24 +57,27 @@ def record_in(file: int) -> None:
         exit_at_once(status)
 
     def stop_recording() -> None:
-        tracker.record_in(memoryview(bytearray(RECORD_BYTES)))
         faulthandler.disable()
-        faulthandler.unregister(_STACK)
-        signal.signal(_STACK, signal.SIG_IGN)
-        if tracker.in_job:
-            tracker.on_leave = end_forked_child
-
-    def end_forked_child() -> NoReturn:
-        """A child that the job has forked must never return into Ebbtide, where it would act as a second worker."""
-        failure = sys.exception()
-        cause = failure and failure.__cause__
-        if isinstance(cause, SystemExit) and isinstance(cause.code, int | None):
-            exit_at_once(cause.code or 0)
-        print(failure or "a process that the job forked has returned from its hook", file=sys.stderr)
-        exit_at_once(1)
+        faulthandler.unregister(STACK)
 
     os._exit = record_and_exit
     os.register_at_fork(after_in_child=stop_recording)
+
+
+def die_with(stacks: bytes) -> None:
+    """A worker's answer to STACK_THEN_DIE."""
+    os.write(_record, stacks)
+    signal.signal(STACK_THEN_DIE, signal.SIG_DFL)
+    signal.raise_signal(STACK_THEN_DIE)
+
+
+def end_forked_child(error: BaseException | None) -> NoReturn:
+    """A child that the job has forked must never return into Ebbtide, where it would act as its parent does."""
+    cause = error.__cause__ if isinstance(error, JobError) else error
+    if isinstance(cause, SystemExit) and isinstance(cause.code, int | None):
+        os._exit(cause.code or 0)
+    print(error or "a process that the job forked has returned from its hook", file=sys.stderr)
+    os._exit(1)
 
 
 def print_by_line() -> None:
@@ -80,7 +94,7 @@ class CrashRecord:
 
     def __init__(self, code_folder: str) -> None:
         """`code_folder` is a regular expression for the folder that holds the job's files."""
-        self._in_code = re.compile(f"^{code_folder}/")
+        self._code_folder = code_folder
         self.file = linux.memfd_create("crash-record")
         os.write(self.file, bytes(RECORD_BYTES))
 
@@ -89,18 +103,25 @@ class CrashRecord:
 
     def describe(self) -> str:
         """Where the process was, as the end of a sentence and then a stack. Empty outside the job's code."""
-        position, lines = self.position(), []
-        for thread in os.pread(self.file, _READ_BYTES, RECORD_BYTES).decode(errors="replace").split("\n\n"):
-            frames = [frame for frame in _FRAME.findall(thread) if not frame[0].startswith(_NOT_THE_USERS)]
-            own = [index for index, frame in enumerate(frames) if self._in_code.match(frame[0])]
-            if own:
-                lines.append("Stack (most recent call last):")
-                lines += [
-                    f'  File "{self._in_code.sub("", path)}", line {line}, in {function}'
-                    for path, line, function in reversed(frames[: own[-1] + 1])
-                ]
-        where = f" in {position}" if position else ""
-        return "\n".join([where, clipped("\n".join(lines), STACK_CHARS)]) if lines else where
+        where = f" in {position}" if (position := self.position()) else ""
+        return where + users_stacks(os.pread(self.file, _READ_BYTES, RECORD_BYTES), self._code_folder)
+
+
+def users_stacks(written: bytes, code_folder: str = r"\.") -> str:
+    """The stacks of the threads that were in the job's code, as lines to add to a sentence.
+
+    Files are named from `code_folder`, a regular expression, if they lie there.
+    """
+    lines = []
+    for thread in written.decode(errors="replace").split("\n\n"):
+        frames = [frame for frame in _FRAME.findall(thread) if not frame[0].startswith(_NOT_THE_USERS)]
+        if own := [index for index, frame in enumerate(frames) if is_users_file(frame[0])]:
+            lines.append("\nStack (most recent call last):")
+            lines += [
+                f'\n  File "{re.sub(f"^{code_folder}/", "", path)}", line {line}, in {function}'
+                for path, line, function in reversed(frames[: own[-1] + 1])
+            ]
+    return clipped("".join(lines), STACK_CHARS)
 
 
 def describe(status: int) -> str:

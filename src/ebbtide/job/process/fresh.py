@@ -1,4 +1,4 @@
-"""Calls a function that runs a job's code in a fresh interpreter, on the user's own machine.
+"""Calls a function that imports a job's code in a fresh interpreter, on the user's own machine.
 
 The interpreter is set up as a worker is, with the same environment and a supervisor. So the job sees nothing of the
 calling program, and the job's threads, signal handlers, child processes and crashes cannot reach that program.
@@ -7,6 +7,7 @@ calling program, and the job's threads, signal handlers, child processes and cra
 import contextlib
 import os
 import pickle
+import re
 import signal
 import socket
 import subprocess
@@ -14,6 +15,7 @@ import sys
 import traceback
 from collections.abc import Callable, Mapping
 from os import _exit as exit_at_once  # `crashes.record_in` wraps `os._exit`
+from pathlib import Path
 from typing import NoReturn, TypeVar
 
 import msgspec
@@ -22,32 +24,26 @@ from ebbtide.base import linux
 from ebbtide.job.api import JobError
 from ebbtide.job.process import crashes, supervisor
 from ebbtide.job.process.environment import ENVIRONMENT
+from ebbtide.job.process.position import Position, tracker
 
 T = TypeVar("T")
-Progress = Callable[[int], None]
 
 _NESTED = "EBBTIDE_IN_FRESH_PROCESS"
 
 
-def call(
-    function: Callable[[Progress], T],
-    code_folder: str,
-    progress: Progress | None = None,
-    variables: Mapping[str, str] = {},
-) -> T:
+def call(function: Callable[[], T], code_folder: Path, variables: Mapping[str, str] = {}) -> T:
     """Returns what `function`, which must be picklable, returns. A JobError or a crash there is a JobError here.
 
-    `code_folder` is a regular expression for the folder of the job's files. `function` is given a callable, and
-    each number that it passes to that callable reaches `progress`. `variables` are added to its environment.
+    A stack names files from `code_folder`. `variables` are added to the process's environment.
     """
     if _NESTED in os.environ:
         raise JobError('importing the job\'s file submits a job; put that under `if __name__ == "__main__":`')
-    record = crashes.CrashRecord(code_folder)
+    record = crashes.CrashRecord(re.escape(str(code_folder)))
     with open(record.file, "rb"), open(linux.memfd_create("call"), "w+b", buffering=0) as exchange:
         # The request and the answer follow each other in one file, whose position the two processes share.
         answer_start = exchange.write(pickle.dumps(function))
         exchange.seek(0)
-        status = _run(exchange.fileno(), record.file, progress, variables)
+        status = _run(exchange.fileno(), record.file, variables)
         exchange.seek(answer_start)
         if not (answer := exchange.read()):
             raise JobError(f"the job's process ended, {crashes.describe(status)}{record.describe()}")
@@ -58,7 +54,7 @@ def call(
     return result
 
 
-def _run(exchange: int, record: int, progress: Progress | None, variables: Mapping[str, str]) -> int:
+def _run(exchange: int, record: int, variables: Mapping[str, str]) -> int:
     """Returns the wait status of the job's process, once all that it started has ended too."""
     ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     files = (theirs.fileno(), exchange, record)
@@ -72,11 +68,9 @@ def _run(exchange: int, record: int, progress: Progress | None, variables: Mappi
         )
     with process, ours:
         while message := ours.recv(supervisor.MESSAGE_BYTES):
-            event = msgspec.msgpack.decode(message, type=supervisor.Ended | supervisor.Stopped | int)
+            event = msgspec.msgpack.decode(message, type=supervisor.Ended | supervisor.Stopped)
             if isinstance(event, supervisor.Ended):
                 return event.status
-            if isinstance(event, int) and progress:
-                progress(event)
     raise JobError(f"the process that was to run the job ended with status {process.returncode}")
 
 
@@ -92,13 +86,17 @@ def _serve(channel: int, exchange: int, record: int) -> NoReturn:
         supervisor.fork_supervised(caller)
         crashes.record_in(record)
         crashes.print_by_line()
+        tracker.show(Position(-1, -1, "load"))
+        pid, result, failure = os.getpid(), None, None
         try:
-            result = pickle.loads(request)(lambda done: caller.send(msgspec.msgpack.encode(done)))
-            stream.write(pickle.dumps((result, None)))
-        except JobError as error:
-            stream.write(pickle.dumps((None, error)))
-        except BaseException:
-            stream.write(pickle.dumps((None, RuntimeError(traceback.format_exc()))))
+            result = pickle.loads(request)()
+        except BaseException as error:
+            failure = error if isinstance(error, JobError) else RuntimeError(traceback.format_exc())
+        if os.getpid() != pid:
+            crashes.end_forked_child(failure)
+        stream.write(pickle.dumps((result, failure)))
+    # MPICH removes this file only in `MPI_Finalize`, which this process never reaches.
+    Path(f"/dev/shm/mpich_shm_{pid:x}_0").unlink(missing_ok=True)
     with contextlib.suppress(OSError, ValueError):
         sys.stdout.flush()
         sys.stderr.flush()

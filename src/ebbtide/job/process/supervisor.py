@@ -22,7 +22,7 @@ from ebbtide.base.task_folders import TEMPORARY_LINK
 from ebbtide.job.process.crashes import STACK_THEN_DIE
 
 NAME = "ebb-supervisor"
-STACK_S = 0.5  # how long a process has to record its stack before it is killed anyway
+STACK_S = 1.0  # how long a process has to record its stack before it is killed anyway
 # Between SIGTERM and SIGKILL. The resource trackers of multiprocessing and joblib use it to remove shared memory.
 GRACE_S = 1.0
 _POLL_S = 0.02

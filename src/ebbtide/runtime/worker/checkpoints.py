@@ -3,10 +3,12 @@
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection
+from functools import reduce
 from pathlib import Path
 
 import msgspec
 
+from ebbtide.arithmetic.libraries import OPTIONAL, unused_by_both
 from ebbtide.job import values
 from ebbtide.launcher.interface import RankCopy, Restore
 from ebbtide.protocol import peer
@@ -49,9 +51,8 @@ class PartWriter:
             digests = [f"output {rank} {checksum}" for rank, checksum in part.printed.items()]
             digests += [f"tree {one.rank} {_digest(one, checkpoints.chunks)}" for one in trees if one.rank != ELSEWHERE]
         share = _state_share(whole.values())
-        return peer.Part(
-            part.iteration, extents, pieces, cpu_s, files_s=files_s, trees=trees, digests=digests, state_share=share
-        )
+        unused = reduce(unused_by_both, (copy.unused_libraries for copy in part.copies), tuple(OPTIONAL))
+        return peer.Part(part.iteration, extents, pieces, cpu_s, unused, files_s, trees, digests, share)
 
 
 def _state_share(ranks: Collection[SavedRank]) -> float:

@@ -5,7 +5,8 @@ import time
 
 from ebbtide.base.history import History
 from ebbtide.directory.errors import CannotKeepFiles, DirectoryError
-from ebbtide.job.process.position import tracker
+from ebbtide.job.process import crashes
+from ebbtide.job.process.position import Position, tracker
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import HEARTBEAT_S
@@ -43,6 +44,8 @@ class WorkerShell(Shell):
         self._lease_renewal = LeaseRenewal(context.serving, time.perf_counter())
         self._coordinators: dict[int, str] = {}  # their addresses
         self._fetching: threading.Thread | None = None
+        self._shown: Position | None = None
+        self._loop.add_signal_handler(crashes.STACK_THEN_DIE, self._die_with_stack)
         self._watch()
 
     def _on_messages(self, sender: int, messages: list[peer.PeerMessage]) -> None:
@@ -85,13 +88,20 @@ class WorkerShell(Shell):
         Busy blocks share the core, so each is shown in turn. The agent thus holds only the last one to `stall_s`.
         A wait for the store is no stall, so the coordinator is told of it too.
         """
-        self._loop.call_later(WATCH_EVERY_S, self._watch)
+        self._next_watch = self._loop.call_later(WATCH_EVERY_S, self._watch)
         positions = self._ranks.positions()
-        tracker.show(positions[int(self._loop.time() / (2 * HEARTBEAT_S)) % len(positions)] if positions else None)
+        self._shown = positions[int(self._loop.time() / (2 * HEARTBEAT_S)) % len(positions)] if positions else None
+        tracker.show(self._shown)
         is_fetching = self._fetching is not None and self._fetching.is_alive()
         if is_fetching or self._spool.is_full or any(position.waits for position in positions):
             self._core.on_store_awaited()
             self._act()
+
+    def _die_with_stack(self) -> None:
+        """The agent is ending a stall, and asks where the block that it was shown has got to."""
+        self._next_watch.cancel()
+        self._asking = self._loop.create_task(self._ranks.stacks(self._shown.block if self._shown else -1))
+        self._asking.add_done_callback(lambda asking: crashes.die_with(asking.result()))
 
     def _perform(self, action: Action) -> None:
         core, io = self._core, self._store_io

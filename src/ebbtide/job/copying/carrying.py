@@ -1,0 +1,217 @@
+"""Packs a job in the caller of `ebbtide.run`, and makes it again in each rank."""
+
+import importlib
+import os
+import pickle
+import sys
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial, reduce
+from pathlib import Path
+from typing import Any
+
+from ebbtide.job import construction
+from ebbtide.job.api import Job, JobError
+from ebbtide.job.copying import pickling, recording
+from ebbtide.job.copying.recording import Capture, Change, Variable
+from ebbtide.job.copying.settings import Settings
+from ebbtide.job.copying.survey import (
+    ARGUMENTS,
+    JOB,
+    SETTINGS,
+    Mark,
+    Name,
+    home_of,
+    read,
+    shown,
+    singletons,
+    trace,
+    write,
+)
+from ebbtide.job.fingerprints import is_own
+from ebbtide.job.loading.program import new_main, run_as_main
+from ebbtide.job.process import fresh
+
+_ABSENT = LookupError, AttributeError, ValueError, TypeError
+_OF_ITS_PROCESS = "you have changed it, but each block has its own, as with a rank's number or an unseeded generator"
+_is_importing = False
+
+
+class _ReachedRun(BaseException):
+    """Ends the import of a script that calls `ebbtide.run` outside a main block."""
+
+
+@dataclass(frozen=True)
+class _Import:
+    """How the caller's process came by the job's modules."""
+
+    path: list[str]
+    argv: list[str]
+    script: str | None  # the file of `__main__`, if the job needs that
+    package: str | None
+    modules: list[str]
+
+    def repeat(self) -> None:
+        global _is_importing
+        sys.path[:], sys.argv[:], _is_importing = self.path, self.argv, True
+        try:
+            with suppress(_ReachedRun):
+                run_as_main(self.script, self.package) if self.script else new_main()
+            for name in self.modules:
+                importlib.import_module(name)
+        except BaseException as error:
+            raise JobError.caused_by(error, "a new process could not import the job") from error
+        _is_importing = False
+
+
+@dataclass(frozen=True)
+class _Copy:
+    """All that a rank needs to make its job object."""
+
+    importing: _Import
+    definitions: bytes
+    imported: dict[Name, bytes]  # the variables' digests after a fresh import
+    unsettled: set[Name]  # those that the import itself changes after it has defined the job
+    before: Capture
+    arguments: list[int | str] | None
+    constructed: dict[Name, bytes]  # their digests in the caller, when its constructor returned
+    after: Capture
+    removed: list[Name]
+
+
+class _Variables:
+    """Reads and writes this process's variables by name."""
+
+    def __init__(self, definitions: list[Any], job: Job | None = None) -> None:
+        self.definitions, self.job, self.arguments = definitions, job, dict[Any, Any]()
+
+    def find(self, name: Name) -> Any:
+        root, roots = name[0], {JOB: self.job, ARGUMENTS: self.arguments, SETTINGS: Settings()}
+        holders: Any = self.definitions if isinstance(root, int) else roots if root in roots else sys.modules
+        return reduce(read, name[1:], holders[root])
+
+    def digest(self, name: Name) -> bytes | None:
+        try:
+            value = self.find(name)
+        except _ABSENT:
+            return None
+        return trace(value, self.job).digest
+
+    def take(self, capture: Capture, usual: Mapping[Name, bytes], unsettled: set[Name]) -> None:
+        """Takes over the caller's changes. `usual` has the digests that its variables had without them."""
+        taken: set[Name] = set()
+        # A definition is bound before its members are looked up.
+        for group, pickled in sorted(capture.groups, key=lambda item: max(len(one.name) for one in item[0])):
+            own = {one.name: self.digest(one.name) for one in group}
+            due = [one for one in group if _is_due(one, own[one.name], usual.get(one.name), one.name in unsettled)]
+            obstacles = [(one.name, _OF_ITS_PROCESS) for one in group if _is_own(one, own[one.name], usual)]
+            if isinstance(pickled, str):
+                obstacles = [(one.name, pickled) for one in due]
+            # A job on a cluster does not see what another job's constructor has done, so that need not be carried.
+            if obstacles and any(one.change is not Change.BY_CONSTRUCTORS for one in due):
+                raise _refusal(*obstacles[0])
+            if due and not obstacles and isinstance(pickled, bytes):
+                for one, value in zip(group, pickling.loads(pickled, self._resolve), strict=True):
+                    write(self.find(one.name[:-1]), one.name[-1], value)
+                taken.update(own)
+        for one, first in capture.aliases:
+            if first in taken or _is_due(one, self.digest(one.name), usual.get(one.name), one.name in unsettled):
+                write(self.find(one.name[:-1]), one.name[-1], self.find(first))
+
+    def _resolve(self, reference: int | str) -> object:
+        return self.definitions[reference] if isinstance(reference, int) else singletons(self.job)[reference]
+
+
+def _is_due(callers: Variable, own: bytes | None, usual: bytes | None, is_unsettled: bool) -> bool:
+    """Whether the caller has changed the variable."""
+    if callers.change in (Change.IN_PLACE, Change.REBOUND) and not is_unsettled:
+        return True
+    if usual is None:
+        return callers.is_mutable or own != callers.digest
+    return own == usual != callers.digest
+
+
+def _is_own(callers: Variable, own: bytes | None, usual: Mapping[Name, bytes]) -> bool:
+    """Whether the variable differs from one process to the next, so that the caller's cannot stand for this rank's."""
+    return callers.change is not Change.REBOUND and own not in (usual.get(callers.name, own), callers.digest)
+
+
+def _refusal(name: Name, why: str) -> JobError:
+    return JobError(
+        f"ebbtide.run cannot carry {shown(name)} to the processes that run the blocks ({why}). "
+        "Set it at import or in the job's constructor"
+    )
+
+
+def _variables(*captures: Capture) -> Iterator[Variable]:
+    for capture in captures:
+        yield from (one for group, _ in capture.groups for one in group)
+        yield from (one for one, _ in capture.aliases)
+
+
+def _import_afresh(importing: _Import, names: set[Name]) -> tuple[dict[Name, bytes], set[Name]]:
+    """Returns `_Copy.imported` and `_Copy.unsettled`."""
+    importing.repeat()
+    variables = _Variables([])
+    digests = {name: digest for name in names if (digest := variables.digest(name))}
+    now = {name: Mark.of(name, variables.find(name), digest) for name, digest in digests.items()}
+    return digests, {name for name in now if recording.marks.get(name, now[name]) != now[name]}
+
+
+def _import_of(modules: set[str]) -> _Import:
+    main = vars(sys.modules["__main__"]) if "__main__" in modules else {}
+    script = main["__file__"] if os.path.isfile(main.get("__file__", "")) else None
+    importable = [name for name in sorted(modules - {"__main__"}) if getattr(sys.modules.get(name), "__spec__", None)]
+    return _Import(list(map(os.path.abspath, sys.path)), sys.argv, script, main.get("__package__"), importable)
+
+
+def pack(job: Job) -> bytes:
+    """Raises JobError if the job's code cannot be carried."""
+    if _is_importing:
+        raise _ReachedRun('importing the job calls ebbtide.run; put that under `if __name__ == "__main__":`')
+    record = recording.record_of(job)
+    after = record.capture_now(job)
+    importing, variables = _import_of(record.modules), list(_variables(record.before, after))
+    imported, unsettled = dict[Name, bytes](), set[Name]()
+    if importing.script or any(is_own(sys.modules[name]) for name in importing.modules):
+        imported, unsettled = fresh.call(
+            partial(_import_afresh, importing, {one.name for one in variables}), Path.cwd()
+        )
+
+    as_imported = {one.name for one in variables if imported.get(one.name) == one.digest}
+    as_imported -= {one.name for one in variables if one.change is Change.REBOUND} - unsettled
+    homes = {id(one): home for one in record.definitions if (home := home_of(one)) in as_imported}
+    if isinstance(definitions := pickling.dumps(list(record.definitions), lambda one: homes.get(id(one))), str):
+        raise _refusal(("what the job's class uses",), definitions)
+    here, reached = _Variables(list(record.definitions), job), {one.name for one in _variables(after)}
+    removed = [name for name in record.marks.keys() - reached if not here.digest(name)]
+    constructed = {name: mark.digest for name, mark in record.marks.items()}
+    return pickle.dumps(
+        _Copy(importing, definitions, imported, unsettled, record.before, record.arguments, constructed, after, removed)
+    )
+
+
+def unpack(packed: bytearray) -> Job:
+    """Raises JobError."""
+    copy: _Copy = pickle.loads(packed)
+    with construction.unrecorded():
+        copy.importing.repeat()
+        try:
+            return _construct(copy)
+        except BaseException as error:
+            raise JobError.caused_by(error, "the job could not be constructed again") from error
+
+
+def _construct(copy: _Copy) -> Job:
+    variables = _Variables(pickling.loads(copy.definitions, _Variables([]).find))
+    variables.take(copy.before, copy.imported, copy.unsettled)
+    kind: type[Job] = variables.definitions[0]
+    args = [variables.arguments[key] for key in copy.arguments or () if isinstance(key, int)]
+    kwargs = {key: variables.arguments[key] for key in copy.arguments or () if isinstance(key, str)}
+    job = variables.job = object.__new__(kind) if copy.arguments is None else kind(*args, **kwargs)
+    variables.take(copy.after, copy.imported | copy.constructed, copy.unsettled - copy.constructed.keys())
+    for name in copy.removed:
+        with suppress(*_ABSENT):
+            delattr(variables.find(name[:-1]), name[-1])
+    return job

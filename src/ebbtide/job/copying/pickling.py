@@ -1,0 +1,80 @@
+"""Pickles a job's variables so that its functions keep their modules' globals, and its views stay views."""
+
+import functools
+import importlib
+import io
+import marshal
+import pickle
+from collections.abc import Callable
+from contextlib import suppress
+from types import CellType, CodeType, FunctionType
+from typing import Any
+
+import cloudpickle  # type: ignore[import-untyped]
+import numpy as np
+
+from ebbtide.job.copying.survey import home_of, is_definition, module_of
+from ebbtide.job.inputs import Input
+
+_PROTOCOL = 4  # from 5 on, an array comes back as a view of a buffer, and cannot be resized
+_FUNCTION_MEMBERS = "__name__", "__qualname__", "__module__", "__defaults__", "__kwdefaults__"
+_CACHED_FUNCTION = type(functools.cache(len))
+
+
+class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def __init__(self, file: io.BytesIO, reference: Callable[[Any], object]) -> None:
+        super().__init__(file, _PROTOCOL)
+        self._reference = reference
+
+    def persistent_id(self, obj: Any) -> object:
+        return self._reference(obj)
+
+    def reducer_override(self, obj: Any) -> Any:
+        kind = type(obj)
+        if kind is np.ndarray and type(base := obj.base) is np.ndarray and base.flags.forc and obj.size:
+            return np.ndarray, (obj.shape, obj.dtype, base, obj.ctypes.data - base.ctypes.data, obj.strides)
+        if kind is io.TextIOWrapper:  # cloudpickle would put a `StringIO` in its place
+            raise TypeError("an open file cannot be pickled")
+        if kind is Input:
+            return Input, obj.source
+        if kind is CodeType:  # cloudpickle would drop its file's name, which tracebacks need
+            return marshal.loads, (marshal.dumps(obj),)
+        if kind is CellType:  # it is filled afterwards, since it may hold its own function
+            with suppress(ValueError):
+                return _empty_cell, (), (None, {"cell_contents": obj.cell_contents})
+        if kind is _CACHED_FUNCTION and obj.__module__ == "__main__":
+            return _cached, (obj.__wrapped__, obj.cache_parameters())
+        # cloudpickle would give the function a copy of its globals.
+        if kind is FunctionType and (is_definition(obj) or not home_of(obj)) and (module := module_of(obj)):
+            members = {name: getattr(obj, name) for name in _FUNCTION_MEMBERS}
+            return _function, (obj.__code__, module.__name__, obj.__closure__), (vars(obj), members)
+        return super().reducer_override(obj)
+
+
+def _empty_cell() -> CellType:
+    return CellType()
+
+
+def _cached(function: Any, parameters: dict[str, Any]) -> object:
+    return functools.lru_cache(**parameters)(function)
+
+
+def _function(code: CodeType, module: str, closure: tuple[CellType, ...] | None) -> FunctionType:
+    return FunctionType(code, vars(importlib.import_module(module)), closure=closure)
+
+
+def dumps(value: object, reference: Callable[[Any], object]) -> bytes | str:
+    """The pickle, or else why there can be none. It holds `reference(x)` in place of x, wherever that is not None."""
+    try:
+        _Pickler(file := io.BytesIO(), reference).dump(value)
+    except Exception as error:  # a library may refuse `pickle` with any error
+        return repr(error)
+    return file.getvalue()
+
+
+def loads(pickled: bytes, resolve: Callable[[Any], object]) -> Any:
+    class Unpickler(pickle.Unpickler):
+        def persistent_load(self, reference: Any) -> Any:
+            return resolve(reference)
+
+    return Unpickler(io.BytesIO(pickled)).load()

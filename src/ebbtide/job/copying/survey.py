@@ -1,0 +1,194 @@
+"""Finds the variables that a job's code can reach, and gives each a name that means the same in another process.
+
+A *definition* is a class of the user's, or a function at the top of one of the user's modules. It counts only by its
+name, and its attributes, code, defaults and cells are variables of their own.
+"""
+
+import logging
+import random
+import sys
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from types import CellType, CodeType, FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from ebbtide.job import construction
+from ebbtide.job.api import Job
+from ebbtide.job.copying.settings import Settings
+from ebbtide.job.fingerprints import Walk, has_own_code, is_own, walk
+
+# A root, and then keys. The root is a module's name, one of these, or the number of a class that no module holds.
+Name = tuple[Any, ...]
+JOB, ARGUMENTS, SETTINGS = "self", "<arguments>", "<settings>"
+
+
+class Mark(NamedTuple):
+    """Shows later whether a variable has been bound to another object, or changed in place."""
+
+    identity: int
+    digest: bytes
+
+    @classmethod
+    def of(cls, name: Name, value: object, digest: bytes) -> "Mark":
+        return cls(0 if name[0] == SETTINGS else id(value), digest)  # each reading of a setting is a new object
+
+
+def shown(name: Name) -> str:
+    if name[0] == ARGUMENTS:
+        return f"the constructor's argument {name[1] + 1 if isinstance(name[1], int) else name[1]}"
+    return ".".join(map(str, name[isinstance(name[0], int) or name[0] in ("__main__", SETTINGS) :]))
+
+
+def singletons(job: Job | None) -> dict[str, object]:
+    """The objects of which each process has its own, and which a variable may refer to."""
+    return {JOB: job, "random": random._inst, "numpy.random": np.random.mtrand._rand}
+
+
+def is_mutable(one: Any) -> bool:
+    """Whether it could matter that two variables hold this very object, and not copies of it."""
+    kind: Any = type(one)
+    if one is None or issubclass(kind, type | ModuleType | logging.Logger):
+        return False
+    if callable(one):
+        return has_own_code(one) and not home_of(one) if kind is FunctionType else has_own_code(kind)
+    return kind.__hash__ in (None, object.__hash__)
+
+
+def module_of(function: FunctionType) -> ModuleType | None:
+    module = sys.modules.get(function.__globals__.get("__name__", ""))
+    return module if getattr(module, "__dict__", None) is function.__globals__ else None
+
+
+def home_of(one: Any) -> Name | None:
+    """The global that holds this class or function under its own name, if there is one."""
+    is_wrapper = type(one) is FunctionType and one.__code__.co_qualname != one.__qualname__
+    is_global = getattr(sys.modules.get(one.__module__), "__dict__", {}).get(one.__qualname__) is one
+    return (one.__module__, one.__qualname__) if is_global and not is_wrapper else None
+
+
+def is_definition(one: Any) -> bool:
+    if issubclass(type(one), type):
+        # A job's class that `type()` has made seems to come from the module `abc`.
+        return has_own_code(one) or (Job in one.__mro__ and not home_of(one))
+    return type(one) is FunctionType and has_own_code(one) and bool(home_of(one))
+
+
+def trace(value: object, job: Job | None) -> Walk:
+    """Walks one variable, without entering definitions or singletons."""
+    names = {id(one): name for name, one in singletons(job).items()}
+    return walk(value, lambda one: f"{one.__module__}.{one.__qualname__}" if is_definition(one) else names.get(id(one)))
+
+
+def read(holder: Any, key: Any) -> Any:
+    """Raises LookupError, AttributeError or ValueError if the holder has no such variable."""
+    if issubclass(type(holder), type | ModuleType):
+        return construction.unwrapped(vars(holder)[key])
+    return object.__getattribute__(holder, key) if isinstance(holder, Job | FunctionType | CellType) else holder[key]
+
+
+def write(holder: Any, key: Any, value: Any) -> None:
+    if isinstance(holder, Job):
+        object.__setattr__(holder, key, value)  # which a frozen dataclass allows
+    elif isinstance(holder, dict | Settings):
+        holder[key] = value
+    else:
+        setattr(holder, key, value)
+
+
+def _members(definition: Any) -> Iterator[tuple[Name, Any]]:
+    if type(definition) is FunctionType:
+        for key in "__code__", "__defaults__", "__kwdefaults__", "__dict__":
+            yield (key,), getattr(definition, key)
+        for index, cell in enumerate(definition.__closure__ or ()):
+            with suppress(ValueError):  # it is empty
+                yield ("__closure__", index, "cell_contents"), cell.cell_contents
+        return
+    for key, member in list(vars(definition).items()):
+        if type(member) is FunctionType or not key.startswith(("__", "_abc_")):
+            yield (key,), construction.unwrapped(member)
+
+
+def _attributes(job: Job | None) -> dict[str, Any]:
+    state: Any = object.__getstate__(job)
+    in_dict, in_slots = state if isinstance(state, tuple) else (state, None)
+    return {**(in_dict or {}), **(in_slots or {})}
+
+
+class Survey:
+    """The settings, the job's attributes, the given arguments, and all that the code within those names.
+
+    It adds the definitions that it meets to `definitions`. Without a job, `kind` is still being defined.
+    """
+
+    def __init__(
+        self, kind: type[Job], job: Job | None, definitions: dict[Any, int], arguments: Mapping[Any, Any] = {}
+    ) -> None:
+        self.values: dict[Name, Any] = {}
+        self.marks: dict[Name, Mark] = {}
+        self.modules: dict[str, ModuleType] = {}
+        self._objects: dict[Name, list[Any]] = {}
+        self._job, self._definitions, self._unbound = job, definitions, kind if job is None else None
+        self._used: set[str] = set()
+        self._found: dict[Name, Any] = {(SETTINGS, name): Settings()[name] for name in Settings.NAMES}
+        self._found |= {(JOB, name): value for name, value in _attributes(job).items()}
+        self._found |= {(ARGUMENTS, key): value for key, value in arguments.items()}
+        self._meet(kind)
+        while new := [name for name in self._found if name not in self.values]:
+            for name in new:
+                self._add(name, self._found[name])
+            self._find_globals()
+
+    def _add(self, name: Name, value: Any) -> None:
+        digest, _, self._objects[name] = trace(value, self._job)
+        self.values[name], self.marks[name] = value, Mark.of(name, value, digest)
+        for one in self._objects[name]:
+            self._meet(one)
+
+    def _meet(self, one: Any) -> None:
+        if type(one) is CodeType:
+            self._used.update(one.co_names, (text for text in one.co_consts if type(text) is str))
+        elif issubclass(type(one), ModuleType):
+            if (name := vars(one).get("__name__")) in sys.modules:
+                self.modules[name] = sys.modules[name]
+        elif type(one) is FunctionType and has_own_code(one):
+            self._used.add(one.__name__)
+            self._meet(module_of(one))
+        if is_definition(one):
+            self._meet_definition(one)
+
+    def _meet_definition(self, one: Any) -> None:
+        number = self._definitions.setdefault(one, len(self._definitions))
+        future_home = one.__module__, one.__qualname__
+        if home := future_home if one is self._unbound else home_of(one):
+            self._found[home] = one
+            self._meet(sys.modules.get(home[0]))
+        self._found |= {(home or (number,)) + keys: member for keys, member in _members(one)}
+        for base in getattr(one, "__bases__", ()):
+            self._meet(base)
+
+    def _find_globals(self) -> None:
+        """A submodule counts too, since a rank must import it."""
+        searched: set[str] = set()
+        while new := sorted(self.modules.keys() - searched):
+            searched.update(new)
+            for home in new:
+                members = vars(self.modules[home])
+                for name in sorted(self._used & members.keys()):
+                    self._meet(sys.modules.get(f"{home}.{name}"))
+                    if is_own(self.modules[home]) and not name.startswith("__"):
+                        self._found[home, name] = members[name]
+
+    def groups(self, names: list[Name]) -> list[list[Name]]:
+        """Sorts variables so that any two which share a mutable object are in one group."""
+        unshared = set(map(id, singletons(self._job).values()))
+        group_of, first_holders = {name: [name] for name in names}, dict[int, Name]()
+        for name in names:
+            for one in self._objects[name]:
+                if id(one) in unshared or not is_mutable(one):
+                    continue
+                if (other := group_of[first_holders.setdefault(id(one), name)]) is not (own := group_of[name]):
+                    other += own
+                    group_of |= dict.fromkeys(own, other)
+        return list({id(group): group for group in group_of.values()}.values())
