@@ -7,8 +7,7 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
-from ebbtide.scheduler.occupancy import ROUNDING
-from ebbtide.scheduler.plan import Cause, Demand, Stage, Wait
+from ebbtide.scheduler.plan import ROUNDING, Cause, Demand, Stage, Wait
 
 
 def admit(demands: Sequence[Demand], quota_slots: int) -> tuple[list[Demand], list[Wait]]:

@@ -6,7 +6,8 @@
  claim        how far claims can rise                                           claim
  provision    which machines are released, and how many are launched            provision
 
-The steps read the machines from a `supply.Supply`, and record their changes in an `occupancy.Occupancy`.
+The steps read the machines from a `supply.Supply`, and record their changes in an `occupancy.Occupancy`. A pass does
+a bounded amount of work (`effort`), and leaves the rest to the next.
 """
 
 import math
@@ -17,14 +18,16 @@ from ebbtide.scheduler.admit import within_capacity, within_quota
 from ebbtide.scheduler.admit_arithmetic import Matching
 from ebbtide.scheduler.claim import SHORT_PART, claim_of, raise_claims
 from ebbtide.scheduler.consolidate import Consolidator, HandoffHistory
+from ebbtide.scheduler.effort import Effort
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import State
-from ebbtide.scheduler.occupancy import Occupancy, Tenant
+from ebbtide.scheduler.occupancy import Occupancy
 from ebbtide.scheduler.place import Placement
 from ebbtide.scheduler.place_balancer import Balancer
-from ebbtide.scheduler.plan import Demand, Grant, Plan, Stage
+from ebbtide.scheduler.plan import Demand, Grant, Plan, Stage, Wait
 from ebbtide.scheduler.provision import Need, Provisioner
 from ebbtide.scheduler.supply import SlowMachineReports, Supply
+from ebbtide.scheduler.tenant import Tenant
 
 BALANCE_EVERY_S = 3.0
 SWAP_ROOM_S = 120.0  # the pool keeps room for swaps for this long after one has lacked it
@@ -40,6 +43,8 @@ class Allocator:
         self._handoffs = HandoffHistory()
         self._consolidator = Consolidator(self._handoffs)
         self._provisioner = Provisioner()
+        self._effort = Effort()
+        self._waits: list[Wait] = []  # of the last pass's placement
         self._balanced_at = self._lacked_room_at = -math.inf
         self._held_back: set[str] = set()  # jobs whose machines had no room for their claims in the last pass
 
@@ -59,7 +64,9 @@ class Allocator:
         tenants = [Tenant(demand, cores) for demand, cores in zip(match.jobs, fair, strict=True)]
         yield
         admitted = {demand.job for demand in match.jobs}
-        occupancy = Occupancy([*tenants, *(Tenant(d, d.cores) for d in demands if d.job not in admitted and d.held)])
+        others = (Tenant(d, d.cores) for d in demands if d.job not in admitted and d.held)
+        occupancy = Occupancy([*tenants, *others], self._effort)
+        self._effort.begin_pass()
         yield
 
         swaps_wait = now - self._lacked_room_at < SWAP_ROOM_S
@@ -73,14 +80,16 @@ class Allocator:
         closed = dict.fromkeys(leaving, why) | supply.avoided()
 
         placement = Placement(supply, occupancy, closed, tenants)
-        yield from placement.run()
-        if now - self._balanced_at >= BALANCE_EVERY_S or any(t.reasons and not t.whole for t in tenants):
+        may_balance = yield from placement.run()
+        plan = Plan(waits=match.waits + self._all_waits(placement, tenants))
+        plan.is_partial, plan.is_urgent = bool(self._effort.skipped), placement.is_urgent
+        is_due = now - self._balanced_at >= BALANCE_EVERY_S or any(t.reasons and not t.whole for t in tenants)
+        if may_balance and is_due:
             self._balanced_at = now
             yield from self._balance(supply, occupancy, tenants)
 
         raise_claims(tenants, occupancy, ledger.machines)
         yield
-        plan = Plan(waits=match.waits + placement.waits)
         self._held_back = set()
         for tenant in (tenant for tenant in tenants if tenant.workers):
             claim = claim_of(tenant, occupancy, ledger.machines)
@@ -94,6 +103,13 @@ class Allocator:
         queued, stranded = placement.queued, placement.stranded
         self._provisioner.provision(plan, supply, need, empty, len(leaving), queued, stranded, self._held_back)
         return plan
+
+    def _all_waits(self, placement: Placement, tenants: Sequence[Tenant]) -> list[Wait]:
+        """A job that the pass did not reach waits for the same reason as before."""
+        answered = {wait.job for wait in placement.waits}.union(t.demand.job for t in tenants if t.reasons)
+        unanswered = self._effort.skipped - answered
+        self._waits = placement.waits + [wait for wait in self._waits if wait.job in unanswered]
+        return self._waits
 
     def _note_shortfall(self, plan: Plan, tenant: Tenant, claim: float, supply: Supply) -> None:
         """Lists a job as waiting if its claim is well short, or if it still shares though it wants whole cores."""
@@ -130,10 +146,8 @@ class Allocator:
             machines = [machine for machine in occupancy.open[kind] if machine not in shunned]
             alike = [tenant for tenant in movable if tenant.demand.arithmetic == kind]
             balancer = Balancer(occupancy, machines, alike, shared)
-            for tenant in tenants:
-                if tenant.demand.arithmetic == kind and self._is_scattered(tenant, supply):
-                    balancer.gather(tenant)
-                    yield
+            scattered = [t for t in tenants if t.demand.arithmetic == kind and self._is_scattered(t, supply)]
+            yield from balancer.gather_all(scattered)
             yield from balancer.run(self._held_back | squeezed)
             if balancer.lacks_room:
                 self._lacked_room_at = now

@@ -4,7 +4,9 @@ from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 from ebbtide.scheduler.ledger_records import Machine
-from ebbtide.scheduler.occupancy import ROUNDING, Cores, Occupancy, Tenant
+from ebbtide.scheduler.occupancy import Cores, Occupancy
+from ebbtide.scheduler.plan import ROUNDING
+from ebbtide.scheduler.tenant import Tenant
 
 SHORT_PART = 0.9  # a job that is granted less than this part of the claim that it wants is waiting
 LEAST_CHANGE = 0.02  # of a claim: each change is a write to the record store

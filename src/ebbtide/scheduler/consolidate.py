@@ -9,10 +9,12 @@ import math
 from collections.abc import Sequence
 from itertools import chain, islice
 
-from ebbtide.scheduler.occupancy import ROUNDING, Occupancy, Tenant, Vacancies
-from ebbtide.scheduler.plan import Demand
+from ebbtide.scheduler.occupancy import Occupancy
+from ebbtide.scheduler.plan import ROUNDING, Demand
 from ebbtide.scheduler.provision import Need
 from ebbtide.scheduler.supply import Supply
+from ebbtide.scheduler.tenant import Tenant
+from ebbtide.scheduler.vacancies import Vacancies
 
 EMPTYING_S = 30.0  # a machine is chosen at most this long before its release: workers leave only at boundaries
 QUICKEST_EMPTYING_S = 4.0

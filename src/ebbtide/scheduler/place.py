@@ -3,6 +3,8 @@
 In order of rank: recoveries; shrinks, and workers on machines that are draining; new jobs, as far as machines on their
 way would not start them in time; growth, least slack first; the other new jobs; then moves off other closed machines.
 A job that cannot be served keeps the free cores from those behind it, so that small requests cannot starve it.
+
+Where a pass cannot reach every job (see `effort`), those that leave a machine or start go first, and all else waits.
 """
 
 import bisect
@@ -12,11 +14,12 @@ from itertools import chain, islice
 
 from ebbtide.base.work import Work
 from ebbtide.scheduler.ledger_records import Machine
-from ebbtide.scheduler.occupancy import OVERBOOKING, ROUNDING, Occupancy, Tenant
+from ebbtide.scheduler.occupancy import OVERBOOKING, Occupancy
 from ebbtide.scheduler.place_gaps import GapJoiner
 from ebbtide.scheduler.place_picker import Picker
-from ebbtide.scheduler.plan import Stage, Wait
+from ebbtide.scheduler.plan import ROUNDING, Stage, Wait
 from ebbtide.scheduler.supply import BARRED_REASON, Supply
+from ebbtide.scheduler.tenant import Tenant
 
 START_LEAD_S = 8.0  # a new job counts on machines launched up to this long after its submission
 LEAST_STEP = 0.15  # part of a growth is worth a move of its own if it adds this much to the job's size
@@ -32,10 +35,13 @@ class Placement:
         self.queued = 0.0  # the cores that they wait for
         self.stranded = 0.0  # the part of those with no room anywhere, for a start, a recovery or a preemption
         self._supply, self._occupancy, self._closed, self._tenants = supply, occupancy, closed, tenants
+        self.is_urgent = False  # jobs that have to leave a machine were not all reached
+        self._effort = occupancy.effort
         self._picker = Picker(occupancy, supply.last_resort)
 
-    def run(self) -> Work[None]:
-        supply, closed = self._supply, self._closed
+    def run(self) -> Work[bool]:
+        """Returns False if it stopped early, in which case the free cores are owed to jobs that it did not reach."""
+        supply, closed, effort = self._supply, self._closed, self._effort
         ready = [t for t in self._tenants if not t.demand.busy and t.demand.size]
         if recovering := [t for t in ready if t.demand.stage is Stage.RECOVERING]:
             self._occupancy.offer([*supply.usable(), *self._irreplaceable()])
@@ -49,33 +55,47 @@ class Placement:
             and (t.demand.size != t.size or t.demand.coordinator in closed or self._unfit(t))
         ]
         running.sort(key=least_slack_first)
-        for tenant in running:
+        evicted = {t.demand.job for t in running if not supply.draining.keys().isdisjoint(t.workers)}
+        giving_up = [t for t in running if t.demand.size < t.size or t.demand.job in evicted]
+        for tenant in effort.step("give up", giving_up):
             if tenant.demand.size < tenant.size:
                 self._shrink(tenant)
             self._leave(tenant, [machine for machine in tenant.workers if machine in supply.draining])
             yield
         new = [t for t in ready if t.demand.stage is Stage.NEW]
-        later = self._start_urgent(new) if supply.starts_first else new
-        for tenant in running:
-            if tenant.demand.size > tenant.size:
-                self._grow(tenant)
-                yield
+        self.is_urgent = not evicted.isdisjoint(effort.skipped)
+        later = None if self.is_urgent else self._start_urgent(new) if supply.starts_first else new
+        if later is None:
+            return self._skip(ready)
+        for tenant in effort.step("grow", [t for t in running if t.demand.size > t.size]):
+            self._grow(tenant)
+            yield
+        effort.begin_step()
         for tenant in later:
             is_left_over = tenant.demand.cores <= self._occupancy.free(tenant.demand.arithmetic) + ROUNDING
             if not (is_left_over and self._start(tenant)):
                 self._wait(tenant, tenant.demand.size, keep=tenant.demand.size if is_left_over else 0)
+            elif effort.is_used_up:
+                return self._skip(ready)
             yield
         # The largest workers go first, as they did in the trial that found that these machines can be emptied.
-        for tenant in sorted(running, key=lambda tenant: -tenant.wants):
+        moving = [t for t in running if (t.reasons and t.whole) or self._unfit(t)]
+        for tenant in effort.step("move", sorted(moving, key=lambda tenant: -tenant.wants)):
             unwanted = self._unfit(tenant) - supply.draining.keys()
             self._leave(tenant, sorted(filter(tenant.demand.leaves, unwanted)))
             if tenant.reasons and tenant.whole and not (self.queued or tenant.demand.exact or tenant.demand.anchored):
                 self._picker.gather(tenant)
             yield
+        return True
+
+    def _skip(self, tenants: Sequence[Tenant]) -> bool:
+        self._effort.skipped.update(tenant.demand.job for tenant in tenants if not tenant.reasons)
+        return False
 
     def _unfit(self, tenant: Tenant) -> set[str]:
         """Those of a tenant's machines that are closed, or that it has barred."""
-        return {machine for machine in tenant.workers if machine in self._closed or machine == tenant.demand.barred}
+        machines = tenant.workers.keys()
+        return (machines & self._closed.keys()) | (machines & {tenant.demand.barred})
 
     def _irreplaceable(self) -> list[Machine]:
         """The drained machines that a job may recover on, since it would otherwise wait for others to end."""
@@ -108,9 +128,14 @@ class Placement:
             if (more := tenant.allowed - tenant.size) > 0:
                 picker.take(tenant, more, picker.rooms(tenant, more, wanted=False))
             tenant.reasons.append(f"recovers on {tenant.size} of the {tenant.demand.size} workers that it wants")
+            self._effort.count_grant(tenant)
 
-    def _start_urgent(self, new: list[Tenant]) -> list[Tenant]:
-        """Starts, or keeps cores for, the jobs that machines on their way would not start in time. Returns the rest."""
+    def _start_urgent(self, new: list[Tenant]) -> list[Tenant] | None:
+        """Starts, or keeps cores for, the jobs that machines on their way would not start in time.
+
+        Returns the rest, or None if the starts have used up the pass's effort.
+        """
+        self._effort.begin_step()
         supply = self._supply
         launches = sorted(machine.launched_at for machine in supply.booting) if new else []
         later, counted_on = [], 0.0
@@ -124,6 +149,8 @@ class Placement:
                 keep = tenant.demand.size - int(in_time / tenant.wants)
                 self.stranded += self._wait(tenant, tenant.demand.size, keep)
                 counted_on += in_time
+            elif self._effort.is_used_up:
+                return None
         return later
 
     def _start(self, tenant: Tenant) -> bool:
@@ -136,6 +163,7 @@ class Placement:
         if sum(rooms.values()) >= demand.size:
             self._picker.take(tenant, demand.size, rooms)
             tenant.reasons.append(f"starts with {demand.size} workers: {demand.reason}")
+            self._effort.count_grant(tenant)
         return bool(tenant.reasons)
 
     def _rooms_to_run(self, tenant: Tenant, count: int, wanted: bool = True) -> dict[str, int]:
@@ -267,8 +295,10 @@ class Placement:
     def _join_gaps(self, tenant: Tenant, count: int) -> None:
         """The cores for these workers are there, but in fractions. So other jobs' workers have to move."""
         occupancy = self._occupancy
-        if self._supply.is_full and GapJoiner(occupancy, tenant, self._tenants).make_room(count):
-            return
+        if self._supply.is_full and not self._effort.is_used_up:
+            self._effort.spent += len(self._tenants)
+            if GapJoiner(occupancy, tenant, self._tenants).make_room(count):
+                return
         # The balancer then moves those that can afford it.
         emptiest = chain.from_iterable(occupancy.vacancies(tenant.demand.arithmetic).groups(0.0))
         for machine in list(islice(emptiest, count)):

@@ -6,16 +6,18 @@ job's size, and lower no claim.
 
 import functools
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from itertools import chain, islice
 
 from ebbtide.base.work import Work
-from ebbtide.scheduler.occupancy import OVERBOOKING, ROUNDING, Occupancy, Tenant
+from ebbtide.scheduler.effort import SEARCH, SWAP
+from ebbtide.scheduler.occupancy import OVERBOOKING, Occupancy
+from ebbtide.scheduler.plan import ROUNDING
+from ebbtide.scheduler.tenant import Tenant
 
 TOLERANCE = 0.015  # of its cores: a machine may be this much fuller than the mean, or just full if that is more
 UNDERFULL = 0.2  # a machine that is this much emptier than the mean draws workers from the others
 SWAP_TRIES = 12  # machines that are tried, for each that a job must spread to
-MOST_SPREAD_A_PASS = 3000  # workers. It bounds a pass, and must keep up with the tasks that the controller grants.
 
 
 class Balancer:
@@ -24,7 +26,7 @@ class Balancer:
     def __init__(self, occupancy: Occupancy, machines: list[str], movable: Sequence[Tenant], shared: Collection[str]):
         """`movable` is in the order in which tenants should be moved. `shared` are the machines that hold sharers."""
         self.lacks_room = False  # a swap was left undone, since its machines are too full
-        self._occupancy, self._movable = occupancy, movable
+        self._occupancy, self._movable, self._effort = occupancy, movable, occupancy.effort
         cores, planned = occupancy.cores, occupancy.planned
         # Machines that are full of whole-core workers take no part.
         machines = [m for m in machines if m in shared or planned[m] < cores[m] - ROUNDING]
@@ -40,18 +42,22 @@ class Balancer:
         yield from self._spread_all()
         yield from self._level_all()
 
+    def gather_all(self, tenants: Sequence[Tenant]) -> Work[None]:
+        for tenant in self._step("gather", tenants):
+            self._gather(tenant)
+            yield
+
+    def _step(self, name: str, tenants: Sequence[Tenant]) -> Iterator[Tenant]:
+        return self._effort.step(name + (tenants[0].demand.arithmetic if tenants else ""), tenants)
+
     def _spread_all(self) -> Work[None]:
         """Spreads the jobs that have more than their limit of workers on some machine."""
-        moves_left = MOST_SPREAD_A_PASS
-        for tenant in self._movable:
-            if moves_left <= 0:
-                return
+        for tenant in self._step("spread", sorted(self._movable, key=lambda tenant: not tenant.reasons)):
             limit = self._occupancy.limit(tenant, tenant.size)
             over_limit = [m for m, count in tenant.workers.items() if count > limit and m in self._fills]
             # A move of its own needs more cause than one that joins a move that is being made anyway.
             if over_limit and (tenant.reasons or self._occupancy.is_concentrated(tenant)):
-                if moved := sum(self._spread(tenant, machine, limit) for machine in over_limit):
-                    moves_left -= moved
+                if sum(self._spread(tenant, machine, limit) for machine in over_limit):
                     tenant.reasons.append("its workers are spread over more machines")
                 yield
 
@@ -59,7 +65,7 @@ class Balancer:
         """Moves workers from machines that are fuller than the mean to those that are emptier."""
         fills = self._fills
         emptier = sorted((m for m in fills if fills[m] < self._level), key=fills.__getitem__)
-        for tenant in sorted(self._movable, key=lambda tenant: not tenant.reasons):
+        for tenant in self._step("level", sorted(self._movable, key=lambda tenant: not tenant.reasons)):
             if not emptier:
                 return
             is_underfull = fills[emptier[0]] < self._level - UNDERFULL
@@ -69,9 +75,10 @@ class Balancer:
                 if sum(self._relieve(tenant, machine, emptier) for machine in fuller):
                     tenant.reasons.append(f"it moves workers off {fuller[0]}, which is fuller than other machines")
                     emptier = sorted((m for m in emptier if fills[m] < self._level), key=fills.__getitem__)
+                    self._effort.spent += len(emptier) // 5
                 yield
 
-    def gather(self, tenant: Tenant) -> None:
+    def _gather(self, tenant: Tenant) -> None:
         """Brings a job with whole cores onto fewer machines, by swapping its workers with those of jobs that share."""
         workers, occupancy = tenant.workers, self._occupancy
         order = sorted(
@@ -88,20 +95,23 @@ class Balancer:
         """One full machine holds back a job's whole claim, so its workers there go wherever there is room."""
         occupancy, fills = self._occupancy, self._fills
         roomy = sorted((m for m in fills if fills[m] < 1), key=fills.__getitem__) if tenants else []
-        for tenant in tenants:
+        for tenant in self._step("unblock", tenants):
             for source in [m for m in tenant.workers if fills.get(m, 0.0) > 1 + ROUNDING]:
+                self._effort.spent += SWAP_TRIES
                 for target in roomy[:SWAP_TRIES]:
                     while fills[source] > 1 + ROUNDING and source in tenant.workers and occupancy.room(tenant, target):
                         self._move(tenant, source, target)
                         tenant.reasons = tenant.reasons or [f"it moves workers off {source}, to raise its claim"]
             if tenant.reasons:
                 roomy.sort(key=fills.__getitem__)
+                self._effort.spent += len(roomy) // 10
             yield
 
     def _relieve(self, tenant: Tenant, source: str, emptier: list[str]) -> int:
         """Moves workers from a machine, until it is no fuller than the mean. Returns how many."""
         occupancy, fills, workers, moved = self._occupancy, self._fills, tenant.workers, 0
         step, limit = tenant.wants / occupancy.cores[source], occupancy.limit(tenant, tenant.size)
+        self._effort.spent += 2 * SWAP_TRIES
         own = [m for m in workers if fills.get(m, 1e9) < self._level]
         others = sorted(emptier[:SWAP_TRIES], key=functools.partial(occupancy.effective_fill, tenant))
         for target in (*sorted(own, key=fills.__getitem__), *others):
@@ -129,6 +139,7 @@ class Balancer:
                 pass
             if workers.get(source, 0) <= limit:
                 break
+        self._effort.spent += SEARCH + 2 * len(targets)
         return before - workers.get(source, 0)
 
     def _swap(self, tenant: Tenant, source: str, target: str) -> bool:
@@ -136,6 +147,10 @@ class Balancer:
         occupancy, fills = self._occupancy, self._fills
         if not self._may_move(tenant, source, target):
             return False
+        self._effort.spent += SWAP
+        if self.lacks_room and self._stays_overbooked(tenant, target):
+            return False
+        self._effort.spent += SWAP
         # A job that is held back would return from an overfull machine to the room that it had left.
         high = 1 + ROUNDING if tenant.demand.job in self._held_back and fills[source] <= 1 + ROUNDING else self._high
         bounds = {
@@ -151,6 +166,8 @@ class Balancer:
         back: list[Tenant] = []
         # Jobs that move anyway are asked first, and then those with the most workers on the target.
         for other in sorted(self._residents[target], key=lambda t: (not t.reasons, -t.workers.get(target, 0))):
+            if fits(target):
+                break
             limit = occupancy.limit(other, other.size)
             while (
                 other is not tenant
@@ -171,10 +188,18 @@ class Balancer:
         if is_useful and is_safe:
             for other in back:
                 other.reasons = other.reasons or [f"it makes room for job {tenant.demand.job} on {target}"]
+                self._effort.count_grant(other)
             return True
         for mover, here, there in [(t, source, target) for t in back] + [(tenant, target, source)] * went:
             self._move(mover, here, there)
         return False
+
+    def _stays_overbooked(self, tenant: Tenant, target: str) -> bool:
+        """Whether one more worker is unsafe whoever makes way. Only workers that have yet to come can free a core."""
+        occupancy, owed = self._occupancy, self._occupancy.owed(target)
+        spare = max(occupancy.cores[target] * (1 + OVERBOOKING) - owed, 0.0) + tenant.leaving(target) + 2 * ROUNDING
+        coming = (t.workers.get(target, 0) * t.has - t.old_cores.get(target, 0.0) for t in self._residents[target])
+        return tenant.has > spare + sum(cores for cores in coming if cores > 0)
 
     @functools.cached_property
     def _residents(self) -> dict[str, list[Tenant]]:

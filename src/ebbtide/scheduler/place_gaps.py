@@ -6,8 +6,9 @@ Workers of jobs that share are moved, whatever their slack and however that crow
 from collections.abc import Sequence
 from itertools import chain, islice
 
-from ebbtide.scheduler.occupancy import ROUNDING, Occupancy, Tenant
-from ebbtide.scheduler.plan import Stage
+from ebbtide.scheduler.occupancy import Occupancy
+from ebbtide.scheduler.plan import ROUNDING, Stage
+from ebbtide.scheduler.tenant import Tenant
 
 SPARE_MACHINES = 12  # that are tried, beyond one for each worker that waits
 
@@ -47,6 +48,7 @@ class GapJoiner:
         def is_clear() -> bool:
             return occupancy.planned[machine] + self._waiting.wants <= occupancy.cores[machine] + ROUNDING
 
+        occupancy.effort.spent += len(self._movable) // 4
         for tenant in self._movable:
             stays = bool(tenant.serial) and machine == tenant.sharing.serial_machine
             while tenant.workers.get(machine, 0) > stays and not is_clear() and (to := self._gap_for(tenant, machine)):
@@ -58,7 +60,7 @@ class GapJoiner:
 
     def _gap_for(self, tenant: Tenant, source: str) -> str | None:
         """The fullest other machine that has room for one of the tenant's workers."""
-        groups = list(self._occupancy.vacancies(tenant.demand.arithmetic).groups(tenant.wants))
+        groups = list(self._occupancy.candidates(tenant, wanted=True))
         # A worker that went back to where its serial phases last ran would weigh more there than is counted here.
         unfit = (source, tenant.demand.barred, None if tenant.serial else tenant.sharing.serial_machine)
         fullest = (machine for machine in chain.from_iterable(reversed(groups)) if machine not in unfit)

@@ -5,10 +5,11 @@ spread over several, a few workers on each, so that it seldom has to wait for ma
 """
 
 import heapq
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from itertools import chain, islice
 
-from ebbtide.scheduler.occupancy import OVERBOOKING, Occupancy, Tenant
+from ebbtide.scheduler.occupancy import Occupancy
+from ebbtide.scheduler.tenant import Tenant
 
 CHOICE_IF_MEMORY_BOUND = 24  # such a job looks at this many more machines than it needs, to avoid other such jobs
 
@@ -30,7 +31,7 @@ class Picker:
         limit = count if tenant.whole else occupancy.limit(tenant, tenant.size + count)
         rooms = {m: room for m in workers if (room := occupancy.room(tenant, m, wanted))}
         lacking = count + limit * CHOICE_IF_MEMORY_BOUND * tenant.sharing.memory_bound
-        for group in occupancy.vacancies(demand.arithmetic, wanted).groups(tenant.wants if wanted else tenant.has):
+        for group in occupancy.candidates(tenant, wanted):
             for machine in group:
                 if machine not in workers and machine != barred and (room := occupancy.room(tenant, machine, wanted)):
                     rooms[machine] = room
@@ -39,6 +40,7 @@ class Picker:
             # Whole cores are packed by best fit, so they are shown a machine of every fullness.
             if lacking <= 0 and not tenant.whole:
                 break
+        occupancy.effort.spent += len(workers) + 3 * len(rooms)
         return rooms
 
     def take(self, tenant: Tenant, count: int, rooms: dict[str, int]) -> int:
@@ -64,14 +66,15 @@ class Picker:
     def squeeze(self, tenant: Tenant, count: int) -> int:
         """Adds workers by slightly overbooking the machines with the least granted. Returns how many are left over."""
         occupancy = self._occupancy
-        vacancies = occupancy.vacancies(tenant.demand.arithmetic, wanted=False)
 
         def fits(machine: str) -> bool:
             is_usable = machine not in self._last or machine in tenant.workers
             return is_usable and occupancy.workers_that_fit(tenant, machine) > 0
 
-        least = tenant.has - OVERBOOKING * next(iter(occupancy.cores.values()), 0)
-        while count and (fitting := list(islice(filter(fits, chain.from_iterable(vacancies.groups(least))), count))):
+        def emptiest() -> Iterator[str]:
+            return chain.from_iterable(occupancy.candidates(tenant, wanted=False, overbooking=True))
+
+        while count and (fitting := list(islice(filter(fits, emptiest()), count))):
             count -= sum(self._add(tenant, machine, 1) for machine in fitting)
         return count
 

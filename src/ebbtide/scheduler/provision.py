@@ -8,8 +8,8 @@ import math
 from collections.abc import Sequence, Set
 
 from ebbtide.scheduler.admit_arithmetic import Match
-from ebbtide.scheduler.occupancy import ROUNDING, Occupancy
-from ebbtide.scheduler.plan import Plan
+from ebbtide.scheduler.occupancy import Occupancy
+from ebbtide.scheduler.plan import ROUNDING, Plan
 from ebbtide.scheduler.supply import Supply
 
 # Shared claims may fill this part of their cores before a machine is launched, and must fit in the second part for one

@@ -1,13 +1,14 @@
 """The machines as one pass of the allocator finds them, and why a job has to wait for them."""
 
+import heapq
 import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import Machine, State
-from ebbtide.scheduler.occupancy import ROUNDING, Tenant
-from ebbtide.scheduler.plan import Cause, Demand, Stage, Wait
+from ebbtide.scheduler.plan import ROUNDING, Cause, Demand, Stage, Wait
+from ebbtide.scheduler.tenant import Tenant
 
 SOON_PART = 0.15  # of the machines old enough to be up, about this part comes within a few seconds
 SLOW_MEMORY_S = 120.0  # a machine is avoided for this long after the last complaint
@@ -74,6 +75,8 @@ class Supply:
         self.short = self.obstacle is not None and wanted > self.cores + self.coming
         self.starts_first = not self.short or promised <= self.cores + self.coming
         self._lent = {d.job: lent for d in jobs if d.size and (lent := d.granted - d.reserved) > ROUNDING}
+        self._lent_in_all = sum(self._lent.values())
+        self._largest_loans = heapq.nlargest(2, self._lent, key=self._lent.__getitem__)
 
     def _has_replacement(self, jobs: Sequence[Demand]) -> bool:
         """Whether a sound machine is booting or empty, with which all jobs could do without the slow ones."""
@@ -132,11 +135,11 @@ class Supply:
         return Wait(demand.job, cause, size, reason)
 
     def _explain_loans(self, waiting: Demand) -> str:
-        lent = {job: cores for job, cores in self._lent.items() if job != waiting.job}
-        if not lent:
+        lent, most = self._lent, next((job for job in self._largest_loans if job != waiting.job), None)
+        if most is None:
             return ""
-        most = max(lent, key=lent.__getitem__)
+        total = self._lent_in_all - lent.get(waiting.job, 0.0)
         return (
-            f"; running jobs hold {sum(lent.values()):.4g} slots beyond their fixed sizes ({most} has {lent[most]:.4g})"
+            f"; running jobs hold {total:.4g} slots beyond their fixed sizes ({most} has {lent[most]:.4g})"
             ", which are not taken back, so it waits for those to come free"
         )
