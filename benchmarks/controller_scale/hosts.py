@@ -69,7 +69,7 @@ def run_host(cloud: SimulatedSpec, controllers: list[str], slots: int, room: int
         crowd, observed = Crowd(controllers, slots, save_every=SAVE_EVERY), Observations()
         async with asyncio.TaskGroup() as group:
             for number in range(math.ceil(room / MACHINES_A_HOST)):
-                group.create_task(_follow(cloud, f"stand-ins-{number}", crowd))
+                group.create_task(follow(cloud, f"stand-ins-{number}", crowd))
             while True:
                 await asyncio.sleep(LOOK_EVERY_S)
                 observed.record(crowd)
@@ -81,7 +81,7 @@ def run_host(cloud: SimulatedSpec, controllers: list[str], slots: int, room: int
     uvloop.run(host())
 
 
-async def _follow(cloud: SimulatedSpec, name: str, crowd: Crowd) -> None:
+async def follow(cloud: SimulatedSpec, name: str, crowd: Crowd) -> None:
     """Runs the machines that the cloud wants on one host. The only fault that it expects is `KillMachine`."""
     running, killed = set[str](), dict[str, str]()
     async with open_session(cloud) as session, session.ws_connect("/link") as link:

@@ -83,13 +83,25 @@ def run_watcher(directory: Path, jobs: list[str], pipe: Connection) -> None:
 @contextlib.contextmanager
 def stand_in_cluster(folder: Path, cap: int, speed: float) -> Iterator[tuple[Cluster, Callable[..., Observations]]]:
     """A replicated cluster whose machines are stand-ins, and the `fetch` of their host."""
+    with (
+        machineless_cluster(folder, cap, speed, SLOTS) as (cluster, cloud, controllers),
+        child_process(run_host, cloud, controllers, SLOTS, 2 * cap) as fetch_observed,
+    ):
+        yield cluster, fetch_observed
+
+
+@contextlib.contextmanager
+def machineless_cluster(
+    folder: Path, cap: int, speed: float, slots: int
+) -> Iterator[tuple[Cluster, SimulatedSpec, list[str]]]:
+    """A replicated cluster with no hosts, and the addresses of its cloud and controllers."""
     config = ClusterConfig(
         directory=str(folder / "cluster"),
         history=str(folder / "history"),
         replicated=True,
         speed=speed,
         pool=PoolConfig(max_machines=cap),
-        cloud=CloudConfig(slots_per_machine=SLOTS, quota=2 * cap, boot_s=BOOT_S, local_machines=False),
+        cloud=CloudConfig(slots_per_machine=slots, quota=2 * cap, boot_s=BOOT_S, local_machines=False),
         controllers=ControllersConfig(3, ["127.0.0.2"]),  # another address counts as another host, so links use TLS
     )
     with up(config) as cluster:
@@ -97,12 +109,10 @@ def stand_in_cluster(folder: Path, cap: int, speed: float) -> Iterator[tuple[Clu
         def settings(service: str, kind: type[T]) -> T:
             return msgspec.json.decode((cluster.service(service).folder / SETTINGS).read_bytes(), type=kind)
 
-        addresses = settings("cloud-host", HostSettings).cloud, settings("controller-0", Settings).controllers
-        with child_process(run_host, *addresses, SLOTS, 2 * cap) as fetch_observed:
-            try:
-                yield cluster, fetch_observed
-            finally:  # after a failure, `down` would wait for minutes for jobs whose stand-ins have gone
-                stop_all(cluster.services("controller"))
+        try:
+            yield cluster, settings("cloud-host", HostSettings).cloud, settings("controller-0", Settings).controllers
+        finally:  # or `down` would wait for minutes for jobs whose stand-ins have gone
+            stop_all(cluster.services("controller"))
 
 
 def slowest_pass_ms(folder: Path) -> int:

@@ -11,7 +11,7 @@ import msgspec
 import pytest
 
 from ebbtide.cluster import Cluster
-from ebbtide.control.core import planning, records, uploads
+from ebbtide.control.core import planning, records, rollcall, uploads
 from ebbtide.control.core.commands import BusyError
 from ebbtide.control.core.outbox import Adopt, Discard
 from ebbtide.control.core.store_requests import Measure
@@ -19,6 +19,7 @@ from ebbtide.control.shell.connections import _Connection
 from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol.api import job_id
 from ebbtide.protocol.control import TaskOrder
+from ebbtide.scheduler import effort
 from ebbtide.transport.acceptor import Acceptor
 from ebbtide.transport.sockets import listen
 from tests.conftest import eventually
@@ -30,8 +31,7 @@ SPEC = JobSpec("job", "job.py:Job", {}, 64, Limits(4, 1, 16), "fixed")
 
 
 def test_grants_that_do_not_fit_one_pass_follow_in_the_next(world: World, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(planning, "_TASKS_A_PASS", 1)
-    monkeypatch.setattr(planning, "_TASKS_A_JOB", 0)
+    monkeypatch.setattr(effort, "MOST_EFFORT", 1)
     jobs = [world.submit() for _ in range(5)]
     world.until(lambda: world.noted("assignment"))
     assert len(world.noted("assignment")) == 1
@@ -41,8 +41,7 @@ def test_grants_that_do_not_fit_one_pass_follow_in_the_next(world: World, monkey
 
 def test_no_recovery_waits_for_a_later_pass(world: World, monkeypatch: pytest.MonkeyPatch) -> None:
     jobs = [world.start(1) for _ in range(3)]
-    monkeypatch.setattr(planning, "_TASKS_A_PASS", 1)
-    monkeypatch.setattr(planning, "_TASKS_A_JOB", 0)
+    monkeypatch.setattr(effort, "MOST_EFFORT", 1)
     for job in jobs:
         world.kill_task(job, *world.tasks(job, "coordinator"))
     world.until(lambda: world.noted("term"))

@@ -89,5 +89,8 @@ def made_up(jobs: int, machines: int, seed: int = 0) -> dict[str, Any]:
         fixed_machine_minutes=72.0 * machines,
         queue=[job for job in summaries if job.wanted > job.workers],
         jobs=sorted(summaries, key=lambda job: job.slack_s or 0),
+        unfinished=len(summaries),
+        running=sum(job.state == "running" for job in summaries),
+        waiting=sum(job.wanted > job.workers for job in summaries),
     )
     return {"fleet": fleet, "fleet/series": history, "machines": views, "jobs": summaries}

@@ -31,7 +31,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     retain_s: float | None = None  # if set, a job is deleted this long after it ended, with all that it stores
     max_ended_jobs: int | None = None  # if set, the jobs that ended first are deleted to keep to this number
     store_capacity_gib: float | None = None  # what jobs may store in all, for a store that cannot tell its free space
-    max_jobs: int = 10_000  # unfinished ones
+    max_jobs: int = 20_000  # unfinished ones
     max_keys: int = 100_000  # idempotency keys; beyond this the oldest are dropped early
     cost_period_s: int = 3600  # the finest period of the cost report
     cost_retain_s: float = 400 * 86400.0

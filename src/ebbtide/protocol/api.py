@@ -429,6 +429,11 @@ class Fleet(FleetSample, frozen=True, kw_only=True):
     trouble: str | None  # why launches are held back
     queue: list[JobSummary]  # jobs that wait to start or to grow
     jobs: list[JobSummary]  # unfinished jobs, least slack first
+    # These count all jobs, even if the two lists were limited or filtered.
+    unfinished: int = 0
+    running: int = 0
+    waiting: int = 0
+    omitted: int = 0  # entries of the two lists that match the filter, and are beyond the limit
 
 
 class HandoffView(Struct, frozen=True):

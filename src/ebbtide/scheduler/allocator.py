@@ -16,7 +16,7 @@ from collections.abc import Container, Sequence
 from ebbtide.base.work import Work, finish
 from ebbtide.scheduler.admit import within_capacity, within_quota
 from ebbtide.scheduler.admit_arithmetic import Matching
-from ebbtide.scheduler.claim import SHORT_PART, claim_of, raise_claims
+from ebbtide.scheduler.claim import SHORT_PART, claim_of, raise_claims, with_few_cuts
 from ebbtide.scheduler.consolidate import Consolidator, HandoffHistory
 from ebbtide.scheduler.effort import Effort
 from ebbtide.scheduler.ledger import Ledger
@@ -53,6 +53,7 @@ class Allocator:
 
     def planning(self, now: float, ledger: Ledger, demands: Sequence[Demand]) -> Work[Plan]:
         """`plan` as a generator that yields between slices of work. Its arguments must not change until it ends."""
+        demands = with_few_cuts(demands)
         match = self._matching.match(now, ledger, demands)
         freeing, stuck = self._handoffs.update(now, demands)
         supply = Supply(now, ledger, match.jobs, self._slow.update(now, match.jobs, ledger.by_state[State.UP]), freeing)
@@ -81,20 +82,19 @@ class Allocator:
 
         placement = Placement(supply, occupancy, closed, tenants)
         may_balance = yield from placement.run()
-        plan = Plan(waits=match.waits + self._all_waits(placement, tenants))
-        plan.is_partial, plan.is_urgent = bool(self._effort.skipped), placement.is_urgent
+        plan = Plan(waits=match.waits + self._all_waits(placement, tenants), is_urgent=placement.is_urgent)
         is_due = now - self._balanced_at >= BALANCE_EVERY_S or any(t.reasons and not t.whole for t in tenants)
         if may_balance and is_due:
             self._balanced_at = now
             yield from self._balance(supply, occupancy, tenants)
 
-        raise_claims(tenants, occupancy, ledger.machines)
+        not_yet_raised = raise_claims(tenants, occupancy, ledger.machines)
         yield
         self._held_back = set()
         for tenant in (tenant for tenant in tenants if tenant.workers):
             claim = claim_of(tenant, occupancy, ledger.machines)
             _add_to_plan(plan, tenant, claim, supply, closed)
-            if claim is not None:
+            if claim is not None and tenant.demand.job not in not_yet_raised:
                 self._note_shortfall(plan, tenant, claim, supply)
             yield
 

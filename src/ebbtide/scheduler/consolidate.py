@@ -19,6 +19,7 @@ from ebbtide.scheduler.vacancies import Vacancies
 EMPTYING_S = 30.0  # a machine is chosen at most this long before its release: workers leave only at boundaries
 QUICKEST_EMPTYING_S = 4.0
 SPARE_CANDIDATES = 8  # machines that are tried for emptying, beyond the number that may go
+MOST_EMPTYING = 250  # machines with workers that are tried in one pass. More would only wait for their moves.
 WORKER_MOVE_SLOT_S = 8.0  # what moving one core's workers is taken to cost, in slot-seconds
 PAUSES_OF_SLACK = 10.0  # the slack that a move to save money asks for: one pause in a hundred is this much longer
 PAUSES_APART = 100.0  # a job with less slack is moved once in this many pauses, which costs it 1% of its time
@@ -126,6 +127,7 @@ def _can_be_emptied(
         for kind in {supply.up[machine].arithmetic for machine in candidates}
     }
     leaving: list[str] = []
+    moving = 0
     for machine in candidates[: count + SPARE_CANDIDATES]:
         vacancies = by_kind[supply.up[machine].arithmetic]
         workers = sorted(shares[machine], reverse=True)
@@ -140,6 +142,7 @@ def _can_be_emptied(
             filled = {other: cores[other] + excess for excess, other in heap} | {machine: supply.up[machine].slots}
             planned.update(filled)
             vacancies.mark_changed(filled)
-        if len(leaving) == count:
+        moving += bool(workers)
+        if len(leaving) == count or moving >= MOST_EMPTYING:
             break
     return leaving

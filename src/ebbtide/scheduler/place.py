@@ -4,7 +4,7 @@ In order of rank: recoveries; shrinks, and workers on machines that are draining
 way would not start them in time; growth, least slack first; the other new jobs; then moves off other closed machines.
 A job that cannot be served keeps the free cores from those behind it, so that small requests cannot starve it.
 
-Where a pass cannot reach every job (see `effort`), those that leave a machine or start go first, and all else waits.
+Where a pass cannot reach every job (see `effort`), those that recover, leave a machine or start get it to themselves.
 """
 
 import bisect
@@ -23,6 +23,7 @@ from ebbtide.scheduler.tenant import Tenant
 
 START_LEAD_S = 8.0  # a new job counts on machines launched up to this long after its submission
 LEAST_STEP = 0.15  # part of a growth is worth a move of its own if it adds this much to the job's size
+MANY_RECOVERING = 2000  # workers. A pass that places so many does nothing else, since more are likely to follow.
 GIVE_UP_S = 30.0  # this long before a preemption, workers that have nowhere to go are given up
 
 
@@ -46,6 +47,8 @@ class Placement:
         if recovering := [t for t in ready if t.demand.stage is Stage.RECOVERING]:
             self._occupancy.offer([*supply.usable(), *self._irreplaceable()])
             self._recover(sorted(recovering, key=least_slack_first))
+            if sum(tenant.size for tenant in recovering) >= MANY_RECOVERING:
+                return self._skip(ready)
         self._occupancy.offer(machine for machine in supply.usable() if machine.id not in closed)
         yield
         running = [

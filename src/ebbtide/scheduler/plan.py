@@ -144,8 +144,7 @@ class Plan(Struct):
     grants: list[Grant] = []
     claims: dict[str, float | None] = {}  # new claims of jobs whose workers stay where they are
     waits: list[Wait] = []  # every job that waits now; one that was granted part of its growth is in both lists
-    is_partial: bool = False  # some jobs were left to the next pass, which should come soon
-    is_urgent: bool = False  # and some of those have to leave a machine
+    is_urgent: bool = False  # jobs that have to leave a machine were left to the next pass, which should come soon
     launch: int = 0  # machines to ask for, beyond those on their way
     launch_reason: str = ""
     too_many_coming: bool = False  # jobs could do without a whole machine of those on their way

@@ -98,8 +98,7 @@ class Commands:
 
     def find(self, name: str) -> Job:
         """The job with this id, or else the caller's newest with this name."""
-        jobs = self._core.jobs
-        named = (job for job in reversed(jobs.values()) if job.spec.name == name)
+        jobs, named = self._core.jobs, reversed(self._core.named.get(name, {}).values())
         own = (job for job in named if self._caller.owns(job.submitted.owner))
         job = jobs.get(name) or max(own, key=lambda job: job.submitted.submitted_at, default=None)
         if job is None:

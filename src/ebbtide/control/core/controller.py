@@ -107,6 +107,7 @@ class Controller:
             loaded.folder("bill", stored.BillRecord),
         )
         self.jobs: dict[str, Job] = {}  # all but those that are archived
+        self.named: dict[str, dict[str, Job]] = {}  # the same, by name and then by id
         self.active: dict[str, Job] = {}  # those that have not ended
         self._runtimes: dict[str, Runtime] = {}  # of the active jobs
         self.planner = Planner(self.active, self.machines, outbox, self.detector, speed, self.tick_s)
@@ -135,7 +136,7 @@ class Controller:
         self._given_up = GivenUpSearch(outbox, self.active)
         self.packages = MachinePackages()
         self.archiver = Archiver(
-            outbox, loaded, stem, self.jobs, self.storage, self._describe, self._load, self.jobs.pop
+            outbox, loaded, stem, self.jobs, self.storage, self._describe, self._load, self._unload
         )
         self._lingering = LingeringTasks(self.agents, ledger.by_state[State.RELEASING])
         deleted = loaded.folder("erasing", ErasingRecord), loaded.folder("erased", ErasedRecord)
@@ -233,7 +234,7 @@ class Controller:
                     self.retention.found(now, request, outcome)
 
     def stored_bytes(self) -> int:
-        return self.archiver.totals.stored_bytes + sum(self.storage.bytes_of(job) or 0 for job in self.jobs.values())
+        return self.archiver.totals.stored_bytes + self.storage.total_bytes()
 
     def store_space(self, now: float, space: Space | None) -> None:
         """Call it every few seconds with what the checkpoint store says of itself, if anything."""
@@ -262,7 +263,7 @@ class Controller:
 
     def add_job(self, id: str, submitted: stored.SpecRecord, arithmetic: str = "") -> Job:
         record, log = stored.JobRecord.new(submitted, arithmetic), JobLog(id, self.outbox)
-        job = self.jobs[id] = Job(id, submitted, record, stored.TasksRecord(), log, self._context)
+        job = self._keep(Job(id, submitted, record, stored.TasksRecord(), log, self._context))
         self._activate(job)
         self.outbox.write(id, f"specs/{id}", submitted)
         job.save()
@@ -272,8 +273,10 @@ class Controller:
     def follow_up(self, now: float, job: Job) -> None:
         """Brings the rest of the core in line with a job that may have changed."""
         self.keys.settle(now, job)
+        self.storage.recount(job)
         if job.broken is not None and not job.search.is_under_way:
-            self._roll_calls.open(job.id, job.tasks.machines(), awaits_cause=not job.tasks.lost())
+            tasks = job.tasks
+            self._roll_calls.open(job.id, tasks.machines(), len(tasks.by_number), awaits_cause=not tasks.lost())
         elif not job.has_tasks:
             self._roll_calls.cancel(job.id)
         if job.ended and job.id in self.active:
@@ -382,8 +385,18 @@ class Controller:
 
     def _load(self, id: str, submitted: stored.SpecRecord, loaded: stored.Loaded) -> Job:
         record, tasks = loaded.one(f"jobs/{id}", stored.JobRecord), loaded.one(f"seats/{id}", stored.TasksRecord)
-        job = self.jobs[id] = Job(id, submitted, record, tasks, JobLog(id, self.outbox, loaded), self._context)
+        return self._keep(Job(id, submitted, record, tasks, JobLog(id, self.outbox, loaded), self._context))
+
+    def _keep(self, job: Job) -> Job:
+        self.jobs[job.id] = self.named.setdefault(job.spec.name, {})[job.id] = job
         return job
+
+    def _unload(self, id: str) -> None:
+        name = self.jobs.pop(id).spec.name
+        del self.named[name][id]
+        if not self.named[name]:
+            del self.named[name]
+        self.storage.forget(id)
 
     def _last_recorded_at(self) -> float:
         """Releases up to 0.4.0 recorded no clock, so their last sign of life is the latest time in other records."""

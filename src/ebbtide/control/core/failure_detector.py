@@ -179,12 +179,14 @@ class FailureDetector:
         silence = Silence(quiet, paused=gap_s > _LINKS_LAST_S)
         excused = read_to < self._excused_until
         overdue = [machine for machine, at in silent.items() if read_to - at >= self._silence_s]
-        if excused and overdue:
-            # The excuse covers neither a machine that has been heard since, nor one that the cloud says is gone.
-            gone = set(self._unlisted if now >= self._settled_at else ())
+        gone = set(self._unlisted if now >= self._settled_at else ())  # no excuse covers these
+        if excused:
             overdue = [machine for machine in overdue if silent[machine] > self._deaf_at or machine in gone]
         if read_to - self._crowded_at < self._tuning.redial_s:
-            overdue, excused = [machine for machine in overdue if machine not in self._unlinked], True
+            overdue, excused = (
+                [machine for machine in overdue if machine not in self._unlinked or machine in gone],
+                True,
+            )
         silence.machines = overdue
         if not excused:
             silence.jobs = [job for job, due in self._job_due.items() if read_to >= due]

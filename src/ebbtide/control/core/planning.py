@@ -1,4 +1,4 @@
-"""When the allocator makes a pass, and how much of its plan one batch carries out."""
+"""When the allocator makes a pass, which jobs it sees, and how its plan is carried out."""
 
 import math
 from collections.abc import Mapping
@@ -9,12 +9,12 @@ from ebbtide.control.core.job import Job
 from ebbtide.control.core.machines import Machines
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.scheduler.allocator import Allocator
-from ebbtide.scheduler.plan import Grant, Plan, Wait
+from ebbtide.scheduler.plan import Cause, Plan, Wait
 
-_TASKS_A_PASS = 8000  # no report is read while they are granted and ordered
-_TASKS_A_JOB = 4  # with many jobs a pass is costly in itself, and must get more done
+_LOOKAHEAD = 400  # queued jobs that a pass sees, beyond those that the last pass admitted
 _PLANNING_SHARE = 0.1  # of one core, for passes that no recovery waits for
 _STRAINED_SHARE = 0.25  # if passes would otherwise come less often than once a second
+_HURRIED_SHARE = 0.4  # while jobs on machines that must be emptied wait for their turn
 _BEHIND_PACE_S = 3.0  # between passes while reports or callers queue, since grants add to both
 
 
@@ -42,6 +42,8 @@ class Planner:
         self._idle_every_s = 1 / speed - tick_s / 2
         self._allocator = Allocator()
         self._planned_at = 0.0
+        self._is_hurried = False
+        self._queue_depth = _LOOKAHEAD
         self._owed = True  # a requested pass has yet to be made
 
     def request_pass(self, urgent: bool = False) -> None:
@@ -51,6 +53,8 @@ class Planner:
     def set_pass_time(self, cpu_s: float) -> None:
         """The driver, which has the clock, says what the last pass cost. Costly passes are made less often."""
         self._pace_s = min(cpu_s / _PLANNING_SHARE, max(1.0, cpu_s / _STRAINED_SHARE))
+        if self._is_hurried:
+            self._pace_s = cpu_s / _HURRIED_SHARE
 
     def is_due(self, now: float) -> bool:
         """A pass that has to wait is made at a later tick."""
@@ -64,15 +68,26 @@ class Planner:
         self._planned_at, self._owed, self._is_urgent = now, False, False
         self.passes += 1
         plan = None
+        queued = [job for job in self._jobs.values() if job.record.state == "queued"]
+        unseen = set(sorted(queued, key=lambda job: job.submitted.submitted_at)[self._queue_depth :])
+        seen = [job for job in self._jobs.values() if job not in unseen]
         # One job's error stops the whole pass, since a pass that overlooked a job's tasks would give their slots away.
         with self._outbox.containing("the allocator"):
-            demands = yield from each(lambda job: job.demand(now), self._jobs.values())
+            demands = yield from each(lambda job: job.demand(now), seen)
             ledger, at = self._machines.ledger, now * self._speed
             plan = yield from self._allocator.planning(at, ledger, list(filter(None, demands)))
         if plan is not None:
-            yield from self._carry_out(now, plan)
+            blocked = sum(wait.cause is Cause.ADMISSION for wait in plan.waits)
+            self._queue_depth = len(queued) - len(unseen) - blocked + _LOOKAHEAD
+            self._is_hurried = plan.is_urgent
+            self._owed |= plan.is_urgent or bool(unseen and not blocked)
+            yield from self._carry_out(now, plan, seen)
+            for job in [job for job in unseen if job.sizing.wait is None] if blocked else ():
+                reason = f"the quota is reserved, and over {blocked - 1} older jobs wait"
+                job.set_wait(now, Wait(job.id, Cause.ADMISSION, job.record.limits.workers, reason))
+                yield
 
-    def _carry_out(self, now: float, plan: Plan) -> Work[None]:
+    def _carry_out(self, now: float, plan: Plan, seen: list[Job]) -> Work[None]:
         cuts = {name: claim for name, claim in plan.claims.items() if self._is_cut(name, claim)}
         yield from self._set_claims(now, cuts)
         for grant in plan.grants:  # a job that begins to share frees whole cores, which an earlier grant may take
@@ -81,11 +96,14 @@ class Planner:
                 job.tasks.set_claim(now, float(job.size))
         if plan.grants or plan.claims:
             self._outbox.seal()  # or a commit cut short could record a core's new holder and not its freeing
-        # A claim may have been raised into cores that a grant frees, so it waits if any grant has to.
-        if (yield from self._grant(now, plan.grants)):
-            yield from self._set_claims(now, {name: claim for name, claim in plan.claims.items() if name not in cuts})
+        for grant in plan.grants:
+            job = self._jobs[grant.job]
+            with self._outbox.containing(f"job {job.id}"), job.transaction(now):
+                job.grant(now, grant)
+            yield
+        yield from self._set_claims(now, {name: claim for name, claim in plan.claims.items() if name not in cuts})
         waits: dict[str, Wait] = {wait.job: wait for wait in reversed(plan.waits)}
-        for job in self._jobs.values():
+        for job in seen:
             job.set_wait(now, waits.get(job.id))
             if job.id in waits:
                 yield
@@ -98,17 +116,3 @@ class Planner:
         for name, claim in claims.items():
             self._jobs[name].set_claim(now, claim)
             yield
-
-    def _grant(self, now: float, grants: list[Grant]) -> Work[bool]:
-        """Gives out as many grants as one batch allows. Returns whether that was all; the next pass offers the rest."""
-        tasks_left = max(_TASKS_A_PASS, _TASKS_A_JOB * len(self._jobs))
-        for grant in grants:
-            job = self._jobs[grant.job]
-            if tasks_left <= 0 and job.record.state != "recovering":
-                self._owed = True
-                continue
-            tasks_left -= grant.size
-            with self._outbox.containing(f"job {job.id}"), job.transaction(now):
-                job.grant(now, grant)
-            yield
-        return not self._owed

@@ -11,11 +11,14 @@ from dataclasses import dataclass
 from ebbtide.control.core.failure_detector import FailureDetector
 from ebbtide.control.core.outbox import Outbox
 
+MOST_TASKS = 8000  # of the jobs whose calls one batch closes. No report is read while they are freed and granted anew.
+
 
 @dataclass
 class _Call:
     called: list[str]  # the machines that have yet to answer
     awaits_cause: bool
+    tasks: int
     batched: bool = False  # its orders have been put in a batch
     deadline: float = math.inf
 
@@ -31,14 +34,14 @@ class RollCalls:
         self._awaited: set[str] = set()
         self.pending = False  # a call may be ready to close
 
-    def open(self, job: str, machines: list[str], awaits_cause: bool) -> None:
+    def open(self, job: str, machines: list[str], tasks: int, awaits_cause: bool) -> None:
         """With `awaits_cause`, the call also waits for a lost task: a link can close before its agent knows why."""
         if call := self._calls.get(job):
             if call.awaits_cause and not awaits_cause:
                 call.awaits_cause, self.pending = False, True
             return
         called = [machine for machine in machines if self._detector.trusts(machine)]
-        self._calls[job] = _Call(called, awaits_cause)
+        self._calls[job] = _Call(called, awaits_cause, tasks)
         self._awaited.update(called)
         self._outbox.resend_orders(called)
         self.pending = True
@@ -55,14 +58,18 @@ class RollCalls:
     def close(self, now: float) -> tuple[list[str], list[str]]:
         """Call it before each batch. Returns the jobs whose calls are over, and the machines that did not answer."""
         self.pending = False
-        jobs, absent = [], []
+        jobs, absent, tasks = [], [], 0
         for job, call in list(self._calls.items()):
             # A machine that has answered is not held to this deadline when another job's call asks it again.
             missing = call.called = [machine for machine in call.called if machine in self._awaited]
             if not (missing or call.awaits_cause) or self._detector.read_to(now) >= call.deadline:
+                absent += missing
+                if tasks >= MOST_TASKS:
+                    self.pending = True
+                    continue
                 del self._calls[job]
                 jobs.append(job)
-                absent += missing
+                tasks += call.tasks
             elif call.batched:
                 # Only now have the orders surely left: a slow commit must not use up the time to answer.
                 call.deadline = min(call.deadline, now + self._patience_s)

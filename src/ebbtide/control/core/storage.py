@@ -16,11 +16,25 @@ _ROUND_S = 5.0  # the least time between two rounds over the unfinished jobs
 _REST = 4  # the pause after a listing is this many times its duration, so that measuring cannot keep the store busy
 
 
+class _Total:
+    """A sum over jobs. It is kept up to date, since every submission reads it."""
+
+    def __init__(self) -> None:
+        self.bytes = 0
+        self._parts: dict[str, int] = {}
+
+    def set(self, job: str, size: int) -> None:
+        self.bytes += size - self._parts.pop(job, 0)
+        if size:
+            self._parts[job] = size
+
+
 class Storage:
     """Measures the jobs in memory by listing their objects: one job at a time, and only after it has saved again."""
 
     def __init__(self, outbox: Outbox, jobs: Mapping[str, Job], active: Mapping[str, Job]) -> None:
         self._bytes: WeakKeyDictionary[Job, int] = WeakKeyDictionary()
+        self._stored, self._round = _Total(), _Total()
         self._outbox = outbox
         self._jobs, self._active = jobs, active
         self._measured: WeakKeyDictionary[Job, tuple[object, ...]] = WeakKeyDictionary()
@@ -35,6 +49,19 @@ class Storage:
     def set_bytes(self, job: Job, total_bytes: int) -> None:
         """For a size that is known without measuring."""
         self._bytes[job] = total_bytes
+        if self._jobs.get(job.id) is job:
+            self._stored.set(job.id, total_bytes)
+
+    def total_bytes(self) -> int:
+        return self._stored.bytes
+
+    def recount(self, job: Job) -> None:
+        """Call it when a job's state or checkpoints may have changed."""
+        checkpoints = job.record.checkpoints
+        self._round.set(job.id, checkpoints[-1].size_bytes if checkpoints and not job.is_stopped else 0)
+
+    def forget(self, job: str) -> None:
+        self._stored.set(job, 0)
 
     def measure_soon(self, job: Job) -> None:
         self._queue[job.id] = None
@@ -45,8 +72,7 @@ class Storage:
 
     def round_bytes(self) -> int:
         """The size of one checkpoint of each job that holds or awaits machines."""
-        running = (job.record for job in self._active.values() if job.record.state != "suspended")
-        return sum(ref.size_bytes for record in running for ref in record.checkpoints[-1:])
+        return self._round.bytes
 
     def advance(self, now: float) -> None:
         if self._in_flight or now < self._next_at:
@@ -65,7 +91,7 @@ class Storage:
         (job, began_at), self._in_flight = self._in_flight, None
         self._next_at = now + min(_REST * (now - began_at), _ROUND_S)
         if isinstance(outcome, Usage):
-            self._bytes[job] = outcome.total_bytes
+            self.set_bytes(job, outcome.total_bytes)
         else:
             del self._measured[job]
             self._next_at = now + _ROUND_S

@@ -21,7 +21,7 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
         reason=_reason(job),
         policy=job.spec.policy,
         limits=record.limits,
-        workers=len(job.tasks.members) or (job.size if record.state == "running" else 0),
+        workers=workers(job),
         wanted=0 if job.is_stopped else job.wanted,
         pinned=record.pinned,
         iteration=record.iteration,
@@ -51,6 +51,10 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
         reason += _store_trouble(job)
         return structs.replace(summary, state="recovering", workers=0, reason=reason)
     return summary
+
+
+def workers(job: Job) -> int:
+    return len(job.tasks.members) or (job.size if job.record.state == "running" else 0)
 
 
 def archived_summary(job: api.JobSummary) -> api.JobSummary:

@@ -105,7 +105,8 @@ class TaskSet:
     def set_claim(self, now: float, claim: float | None) -> None:
         self._meter(now)
         self.record.claim = claim
-        self._changed()
+        self._count_slots()
+        self._save()
 
     def set_address(self, number: int, address: str) -> None:
         self.addresses[number] = address
@@ -273,4 +274,7 @@ class TaskSet:
         self.coordinators = [number for number, task in tasks.items() if task.role == "coordinator"]
         is_whole = newest is not None and newest.workers.keys() <= tasks.keys()
         self.assigned = Counter(newest.workers.values()) if newest and is_whole else self.held
+        self._count_slots()
+
+    def _count_slots(self) -> None:
         self.slots = (self.record.claim or self.held.total()) if self.held else 0  # that the job pays for

@@ -3,6 +3,7 @@
 A view is a copy, so a response can wait for its commit while the core moves on.
 """
 
+import math
 from collections import Counter
 from typing import Literal
 
@@ -128,10 +129,24 @@ def machines_left(core: Controller) -> list[str]:
     return [*core.ledger.machines, *map(api.unanswered_launch, core.ledger.launches)]
 
 
-def fleet(core: Controller, now: float) -> Work[api.Fleet]:
+def fleet(core: Controller, now: float, limit: int | None = None, text: str = "") -> Work[api.Fleet]:
+    """Each list has at most `limit` jobs, of those whose name, id or state contains the lower-case `text`."""
     ledger, by_state, at = core.ledger, core.ledger.by_state, now * core.setup.speed
-    active = dict(core.active)
-    jobs = yield from each(lambda job: summary(core, now, job), active.values())
+
+    def rank(job: Job) -> tuple[float, bool]:
+        return math.inf if (slack_s := job.slack_s(now)) is None else slack_s, not _has_started(job)
+
+    def waits(job: Job) -> bool:
+        return job.record.state == "queued" or bool(job.sizing.wait and job.wanted > summaries.workers(job))
+
+    active = list(core.active.values())
+    running, waiting = sum(job.record.state == "running" for job in active), sum(map(waits, active))
+    found = [job for job in active if not text or text in f"{job.spec.name} {job.id} {job.record.state}".lower()]
+    yield
+    queue, jobs = list(filter(waits, found)), sorted(found, key=rank)
+    omitted = len(queue[limit:] + jobs[limit:]) if limit is not None else 0
+    queue, jobs = queue[:limit], jobs[:limit]
+    shown = dict((yield from each(lambda job: (job, summary(core, now, job)), dict.fromkeys(jobs + queue))))
     return api.Fleet(
         **structs.asdict(core.fleet_sample(now)),
         speed=core.setup.speed,
@@ -140,11 +155,22 @@ def fleet(core: Controller, now: float) -> Work[api.Fleet]:
         slots=sum(ledger.machines[machine].slots for machine in core.machines.serving()),
         boot_s=ledger.boot_s,
         trouble=ledger.trouble(at),
-        queue=[
-            job for job in jobs if job.state == "queued" or (active[job.id].sizing.wait and job.wanted > job.workers)
-        ],
-        jobs=sorted(jobs, key=lambda job: (job.slack_s is None, job.slack_s)),
+        queue=[shown[job] for job in queue],
+        jobs=[shown[job] for job in jobs],
+        unfinished=len(active),
+        running=running,
+        waiting=waiting,
+        omitted=omitted,
     )
+
+
+def started_fleet(core: Controller, now: float) -> Work[api.Fleet]:
+    """The fleet without the jobs that have never run, of which there may be very many."""
+    return fleet(core, now, sum(map(_has_started, core.active.values())))
+
+
+def _has_started(job: Job) -> bool:
+    return job.record.launched_at is not None or job.record.started_at is not None
 
 
 def _why_this_size(job: Job) -> str:

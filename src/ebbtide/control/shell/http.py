@@ -63,7 +63,7 @@ def application(
     async def get_metrics(request: web.Request) -> web.Response:
         leader = current_leader()
         shown = (
-            (leader.core, await in_slices(views.fleet(leader.core, leader.now())), leader.connections.reports)
+            (leader.core, await in_slices(views.started_fleet(leader.core, leader.now())), leader.connections.reports)
             if leader
             else ()
         )

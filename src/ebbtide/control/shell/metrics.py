@@ -54,7 +54,7 @@ class _State(Collector):
             "slots_used": ("Cores that jobs are guaranteed", fleet.slots_used),
             "workers": ("Workers that own blocks", sum(job.workers for job in fleet.jobs)),
             "jobs_sharing": ("Jobs that share cores", sum(job.claim is not None for job in fleet.jobs)),
-            "jobs_waiting": ("Jobs that wait to start or to grow", len(fleet.queue)),
+            "jobs_waiting": ("Jobs that wait to start or to grow", fleet.waiting),
             "jobs_behind": ("Jobs with no slack left", sum(slack < 0 for slack in slacks)),
             "jobs_late": ("Unfinished jobs that are late, or will be", sum(bool(job.late) for job in fleet.jobs)),
             "jobs_ended_late": ("Ended jobs on record that were late", archived.late + ended_late),

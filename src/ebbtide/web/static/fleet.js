@@ -4,6 +4,7 @@
 const FIRST_ROWS = 50;
 const MOST_ENDED = 1000; // the newest of those that match the filter
 const SLOW_EVERY_MS = 5000; // for the lists that grow with the cluster's age
+const MS_A_MACHINE = 5; // between fetches of the list of machines, so that a large pool costs the controller no more
 const MACHINE_KINDS = { busy: "in use", spare: "spare", booting: "booting", draining: "draining or leaving" };
 
 function machineKind(machine) {
@@ -17,7 +18,8 @@ class FleetView {
     this.api = api;
     this.title = "Fleet";
     this.rows = FIRST_ROWS;
-    this.slowAt = -Infinity;
+    this.slowAt = this.machinesAt = -Infinity;
+    this.machines = [];
     this.found = { jobs: [], words: null, againAt: 0 }; // the last search of the ended jobs
     this.clocks = h("p", { class: "note" });
     this.tiles = h("div", { class: "tiles" });
@@ -51,11 +53,12 @@ class FleetView {
 
   async refresh() {
     const slow = performance.now() - this.slowAt > SLOW_EVERY_MS;
-    const [fleet, machines] = await Promise.all([this.api("fleet"), this.api("machines")]);
+    const query = new URLSearchParams({ limit: this.rows, match: this.words });
+    const [fleet] = await Promise.all([this.api(`fleet?${query}`), this.fetchMachines()]);
     const unfinished = new Set(fleet.jobs.map((job) => job.id));
-    this.someEnded ||= this.fleet?.jobs.some((job) => !unfinished.has(job.id));
+    this.someEnded ||= fleet.unfinished < this.fleet?.unfinished || (!fleet.omitted && this.fleet?.jobs.some((job) => !unfinished.has(job.id)));
     this.unfinished = unfinished;
-    if (slow || fleet.jobs.length !== this.fleet.jobs.length) {
+    if (slow || fleet.unfinished !== this.fleet.unfinished) {
       const health = fetch("/health").then((reply) => reply.json());
       [this.history, this.health] = await Promise.all([this.api("fleet/series"), health]);
       this.slowAt = performance.now();
@@ -70,8 +73,14 @@ class FleetView {
     this.trouble.textContent = troubles.join(". ");
     this.showTiles(fleet);
     this.showCharts();
-    this.showMachines(machines);
     this.showJobs();
+  }
+
+  async fetchMachines() {
+    if (performance.now() - this.machinesAt < MS_A_MACHINE * this.machines.length) return;
+    this.machines = await this.api("machines");
+    this.machinesAt = performance.now();
+    this.showMachines(this.machines);
   }
 
   get words() {
@@ -98,12 +107,11 @@ class FleetView {
   }
 
   showTiles(fleet) {
-    const running = fleet.jobs.filter((job) => job.state === "running").length;
     const saving = fleet.fixed_machine_minutes ? Math.round(100 - (100 * fleet.machine_minutes) / fleet.fixed_machine_minutes) : null;
     const tiles = [
       ["Machines held", number(fleet.machines), `${number(fleet.booting)} booting, ${number(fleet.spare)} spare, cap ${number(fleet.limits.max_machines)}`],
       ["Cores claimed", number(fleet.slots_used), fleet.slots ? `${number((100 * fleet.slots_used) / fleet.slots)}% of ${count(fleet.slots, "core")}` : "no machines are up"],
-      ["Jobs running", number(running), `${number(fleet.queue.length)} waiting to start or grow`],
+      ["Jobs running", number(fleet.running), `${number(fleet.waiting)} waiting to start or grow`],
       ["Billed", number(fleet.machine_minutes), "machine-minutes" + (speed === 1 ? "" : " of cloud time")],
       [
         "Against fixed size",
@@ -162,7 +170,7 @@ class FleetView {
     const order = found.jobs.length < MOST_ENDED ? "newest first" : `the newest ${number(MOST_ENDED)}; the filter searches them all`;
     this.endedNote.textContent = words !== found.words ? "searching" : found.error ? `not up to date: ${found.error.message}` : order;
     this.endedCard.hidden = ended.length === 0 && !words && !found.error;
-    const unseen = Math.max(0, queue.length - short) + Math.max(0, running.length - this.rows) + Math.max(0, ended.length - short);
+    const unseen = this.fleet.omitted + Math.max(0, queue.length - short) + Math.max(0, running.length - this.rows) + Math.max(0, ended.length - short);
     this.more.hidden = unseen === 0;
     this.more.textContent = `Show more (${count(unseen, "row")} hidden)`;
   }

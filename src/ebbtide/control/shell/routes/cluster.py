@@ -38,7 +38,8 @@ async def change_pool(call: Call) -> api.PoolLimits:
 
 
 async def fleet(call: Call) -> api.Fleet:
-    return await in_slices(views.fleet(call.core, call.now))
+    limit, text = call.number("limit", None), call.request.query.get("match", "").lower()
+    return await in_slices(views.fleet(call.core, call.now, None if limit is None else int(limit), text))
 
 
 async def fleet_series(call: Call) -> list[api.FleetSample]:

@@ -1,0 +1,184 @@
+"""Three times the usual fleet, sharing cores, through a long queue, a wave of preemptions and a crash.
+
+The cluster is replicated, and its machines are stand-ins of 16 cores. 1,200 jobs have 8 to 120 workers, and use 30 to
+90% of that. Once they share cores, 10,000 more are queued. Then a fifth of the machines get two minutes' notice. Last,
+the leader and a twentieth of the machines die at once. The live page is open throughout.
+
+A stand-in moves and restores at once, so each time is the controller's part alone. It needs about six quiet cores. It
+exits with 1 if a job rolled back needlessly or the controller met an error.
+"""
+
+import asyncio
+import contextlib
+import json
+import math
+import multiprocessing
+import random
+import threading
+import time
+import urllib.request
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.connection import Connection
+from pathlib import Path
+from typing import Any
+
+from benchmarks.common import percentiles
+from benchmarks.controller_scale.many_hosts import many_hosts
+from benchmarks.controller_scale.rig import (
+    BOOT_S,
+    Figures,
+    ask_cloud,
+    child_process,
+    leader_figures,
+    machineless_cluster,
+    parse_metrics,
+    run_watcher,
+    slowest_pass_ms,
+)
+from ebbtide.cloud.simulated import messages as m
+from ebbtide.cluster import Cluster, attach
+from ebbtide.job.spec import JobSpec, Limits
+from ebbtide.protocol import api
+
+SLOTS = 16
+QUEUED_FOR_EACH = 10_000 / 1200
+NOTICE_S = 120.0
+SETTLE_S = 30.0
+
+
+def run_page(directory: Path, pipe: Connection) -> None:
+    """Asks for what an open page asks for, as often as it does."""
+    client = attach(directory).client()
+    pipe.send(pipe.recv())
+    while True:
+        client.machines()
+        for _ in range(15):
+            client.fleet(limit=50)
+            time.sleep(1)
+
+
+class Crowded:
+    """One run. Each phase prints its figures."""
+
+    def __init__(self, cluster: Cluster, hosts: Any, sizes: list[int]) -> None:
+        self.broken: list[str] = []
+        self._cluster, self._client, self._hosts, self._sizes = cluster, cluster.client(), hosts, sizes
+        self._draw = random.Random(1)
+
+    def run(self) -> None:
+        room = [(0.0, sum(self._sizes))]
+        ask_cloud(self._cluster, lambda cloud: cloud.set_terms(m.Terms((2.0, 20.0), room, 0)))
+        jobs = self._submit("job", self._sizes)
+        self._until(lambda: self._client.fleet(limit=0).running == len(jobs))
+        ask_cloud(self._cluster, lambda cloud: cloud.set_terms(m.Terms(BOOT_S, room, 0)))
+        with (
+            child_process(run_watcher, self._cluster.directory, jobs) as self._calls,
+            child_process(run_page, self._cluster.directory),
+        ):
+            with self._measuring("share"):
+                self._hosts.tell({"calibrating": False})
+                self._until(lambda: self._metrics()["ebbtide_jobs_sharing"] >= 0.9 * len(jobs))
+                time.sleep(SETTLE_S)
+            with self._measuring("queue") as figures:
+                count = round(QUEUED_FOR_EACH * len(jobs))
+                figures["queued"] = len(self._submit("queued", job_sizes(count)))
+            with self._measuring("steady"):
+                time.sleep(SETTLE_S / 2)
+            self._preempt()
+            self._crash()
+
+    def _submit(self, name: str, sizes: list[int]) -> list[str]:
+        def submit(number: int, size: int) -> str:
+            limits = Limits(size, max(1, size // 4), 2 * size)
+            spec = JobSpec(f"{name}-{number}", "job.py:Job", {}, 8 * size, limits, "adaptive")
+            return self._client.send(api.Submission(spec, b"0")).id
+
+        with ThreadPoolExecutor(48) as threads:
+            return list(threads.map(submit, range(len(sizes)), sizes))
+
+    def _victims(self, part: float) -> list[api.MachineView]:
+        machines = [machine for machine in self._client.machines() if machine.state == "up"]
+        return self._draw.sample(machines, math.ceil(part * len(machines)))
+
+    def _kill(self, machines: set[str]) -> None:
+        async def kill_all(cloud: Any) -> None:
+            await asyncio.gather(*(cloud.strike(m.KillMachine(machine)) for machine in machines))
+
+        ask_cloud(self._cluster, kill_all)
+
+    def _preempt(self) -> None:
+        left = {machine.id for machine in self._victims(0.2)}
+        with self._measuring("preemption") as figures:
+            figures["notices"], deadline = len(left), time.time() + NOTICE_S
+            self._hosts.give_notice(left)
+            while left and time.time() < deadline:
+                time.sleep(min(5, max(deadline - time.time(), 0)))
+                left &= {machine.id for machine in self._client.machines() if machine.jobs}
+            figures["not_emptied"] = len(left)
+            self._kill(left)
+        if left:
+            self.broken.append(f"{len(left)} machines still had tasks at the end of their notice")
+            time.sleep(SETTLE_S)
+
+    def _crash(self) -> None:
+        victims, leader, before = self._victims(0.05), self._cluster.leader(), self._metrics()["ebbtide_rollbacks"]
+        killed_at = time.time()
+        leader.kill()
+        hit = self._hosts.jobs_on({machine.id for machine in victims})
+        self._kill({machine.id for machine in victims})
+        self._client.pool()
+        led_s = time.time() - killed_at
+        with self._measuring("crash") as figures:
+            self._until(lambda: hit <= self._hosts.begun_since(killed_at).keys(), NOTICE_S)
+            back = self._hosts.begun_since(killed_at)
+            figures |= {"machines_killed": len(victims), "leads_s": round(led_s, 1), "jobs_hit": len(hit)}
+            figures["not_back"] = len(hit - back.keys())
+            figures["iterates_again_s"] = percentiles([at - killed_at for at in back.values()], unit=1.0)
+        time.sleep(max(0.0, killed_at + SETTLE_S - time.time()))
+        if (needless := self._metrics()["ebbtide_rollbacks"] - before - len(hit)) > 0:
+            self.broken.append(f"{needless:.0f} needless rollbacks")
+
+    def _until(self, done: Callable[[], bool], most_s: float = 300.0) -> None:
+        deadline = time.time() + most_s
+        while not done() and time.time() < deadline:
+            time.sleep(2)
+
+    def _metrics(self) -> dict[str, float]:
+        self._client.pool()  # finds the leader, since a standby would answer too
+        return parse_metrics(self._client.metrics())
+
+    @contextlib.contextmanager
+    def _measuring(self, name: str) -> Iterator[Figures]:
+        figures: Figures = {"phase": name}
+        before, began = self._metrics(), time.time()
+        yield figures
+        after, took_s = self._metrics(), time.time() - began
+        figures |= leader_figures(before, after, took_s) | {
+            "workers": int(after["ebbtide_workers"]),
+            "machines": int(after["ebbtide_slots"]) // SLOTS,
+            "waiting": int(after["ebbtide_jobs_waiting"]),
+            "rollbacks": int(after["ebbtide_rollbacks"]),
+            "status_ms": percentiles([ended - at for at, ended in self._calls() if at >= began]),
+            "slowest_pass_ms": slowest_pass_ms(self._cluster.directory.parent),
+        }
+        print(json.dumps(figures), flush=True)
+        if figures["errors"]:
+            self.broken.append(f"the controller met errors in the phase {name}")
+
+
+def job_sizes(count: int) -> list[int]:
+    draw = random.Random(count)
+    return [round(math.exp(draw.uniform(math.log(8), math.log(120)))) for _ in range(count)]
+
+
+def run(folder: Path, jobs: int) -> Figures:
+    sizes = job_sizes(jobs)
+    cap = math.ceil(sum(sizes) / SLOTS)
+    with (
+        machineless_cluster(folder, cap, 1.0, SLOTS) as (cluster, cloud, controllers),
+        many_hosts(cloud, controllers, SLOTS, 2 * cap) as hosts,
+    ):
+        crowded = Crowded(cluster, hosts, sizes)
+        crowded.run()
+    return {"broken": crowded.broken}
