@@ -12,11 +12,8 @@ import asyncio
 import contextlib
 import json
 import math
-import multiprocessing
 import random
-import threading
 import time
-import urllib.request
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.connection import Connection

@@ -17,7 +17,6 @@ from benchmarks.controller_scale.hosts import LOOK_EVERY_S, MACHINES_A_HOST, SAV
 from benchmarks.controller_scale.load import poster
 from ebbtide.base.job_ids import plain_id
 from ebbtide.cloud.provider import Instance
-from ebbtide.cloud.simulated.settings import HostSettings
 from ebbtide.cloud.spec import SimulatedSpec
 from tests.control.crowd import Crowd
 

@@ -11,7 +11,7 @@ import msgspec
 import pytest
 
 from ebbtide.cluster import Cluster
-from ebbtide.control.core import planning, records, rollcall, uploads
+from ebbtide.control.core import records, uploads
 from ebbtide.control.core.commands import BusyError
 from ebbtide.control.core.outbox import Adopt, Discard
 from ebbtide.control.core.store_requests import Measure

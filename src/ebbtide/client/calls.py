@@ -289,8 +289,8 @@ class Client(DataCalls):
     ) -> api.Cost:
         return self._get("/v1/cost", api.Cost, since=since, until=until, period=period_s)
 
-    def fleet(self) -> api.Fleet:
-        return self._get("/v1/fleet", api.Fleet)
+    def fleet(self, limit: int | None = None) -> api.Fleet:
+        return self._get("/v1/fleet", api.Fleet, limit=limit)
 
     def next_handoff(
         self, wait_s: float, *, resize_only: bool = True, phase: str | None = None
