@@ -48,6 +48,17 @@ HOSTS = {
 }
 
 
+def deny(denied):
+    """Makes each of these system calls fail with its error, in this process and all that it starts."""
+    libc = ctypes.CDLL(None)
+    code = [(0x20, 0, 0, 0)]
+    for call, number in denied.items():
+        code += [(0x15, 0, 1, CALL_NUMBERS[call]), (6, 0, 0, 0x50000 | number)]
+    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *op) for op in [*code, (6, 0, 0, 0x7FFF0000)]))
+    assert not libc.prctl(38, 1, 0, 0, 0)  # PR_SET_NO_NEW_PRIVS
+    assert not libc.prctl(22, 2, struct.pack("HP", len(code) + 1, ctypes.addressof(program)))  # PR_SET_SECCOMP
+
+
 def main():
     faulthandler.dump_traceback_later(280, exit=True)
     as_root, denied, module, name, arguments = pickle.load(sys.stdin.buffer)
@@ -58,12 +69,7 @@ def main():
         os.setgid(NOBODY)
         os.setuid(NOBODY)
         libc.prctl(4, 1, 0, 0, 0)  # PR_SET_DUMPABLE, as a process that the user had started is
-    code = [(0x20, 0, 0, 0)]
-    for call, number in denied.items():
-        code += [(0x15, 0, 1, CALL_NUMBERS[call]), (6, 0, 0, 0x50000 | number)]
-    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *op) for op in [*code, (6, 0, 0, 0x7FFF0000)]))
-    assert not libc.prctl(38, 1, 0, 0, 0)  # PR_SET_NO_NEW_PRIVS
-    assert not libc.prctl(22, 2, struct.pack("HP", len(code) + 1, ctypes.addressof(program)))  # PR_SET_SECCOMP
+    deny(denied)
     pickle.dump(asyncio.run(function(*arguments)), sys.stdout.buffer)
 
 

@@ -1,4 +1,4 @@
-"""Jobs that `make_stored_habits.py` suspends with release 0.4.0. Each needs something that it did not save."""
+"""Jobs that `make_stored_habits.py` suspends with releases 0.4.0 and 0.5.0. Each keeps more than its state."""
 
 import ctypes
 import functools
@@ -19,10 +19,8 @@ RATE = 1.0
 
 
 class Base(ebbtide.Job):
-    """It can go on from its checkpoint."""
-
     blocks = 1
-    lost = ""
+    writes = False  # any file
 
     def __init__(self, label=1):
         self.label = label
@@ -44,6 +42,8 @@ class Base(ebbtide.Job):
 
 
 class Log(Base):
+    writes = True
+
     def build(self):
         self.log = open("log.txt", "w")  # noqa: SIM115
 
@@ -52,6 +52,8 @@ class Log(Base):
 
 
 class Deck(Base):
+    writes = True
+
     def build(self):
         Path("deck.txt").write_text(str(self.label))
 
@@ -83,7 +85,7 @@ class UnusedMethod(Base):
 
 
 class ReadsBack(Base):
-    lost = "history.txt"
+    writes = True
 
     def see(self, block):
         with open("history.txt", "a") as file:
@@ -100,7 +102,7 @@ class FailedReader(ReadsBack):
 
 
 class CountsInAFile(Base):
-    lost = "count.txt"
+    writes = True
 
     def build(self):
         Path("count.txt").write_text("0")
@@ -111,7 +113,7 @@ class CountsInAFile(Base):
 
 
 class Database(Base):
-    lost = "rows.db"
+    writes = True
 
     def build(self):
         self.db = sqlite3.connect("rows.db", isolation_level=None)
@@ -123,7 +125,7 @@ class Database(Base):
 
 
 class MemoryMap(Base):
-    lost = "field.bin"
+    writes = True
 
     def build(self):
         self.field = np.memmap("field.bin", float, "w+", shape=2)
@@ -134,8 +136,6 @@ class MemoryMap(Base):
 
 
 class Cursor(Base):
-    lost = "self.cursor"
-
     def build(self):
         self.cursor = sqlite3.connect(":memory:").execute("values (1), (2)")
 
@@ -144,8 +144,6 @@ class Cursor(Base):
 
 
 class OnceValue(Base):
-    lost = "self.shared"
-
     def build(self):
         self.shared = ebbtide.once(lambda: types.SimpleNamespace(cell=Cell()))
 
@@ -155,8 +153,6 @@ class OnceValue(Base):
 
 
 class FactorisesADraw(Base):
-    lost = "block.cache"
-
     def build(self):
         self.diagonal = 1 + np.random.default_rng().random(3)
 
@@ -170,8 +166,6 @@ class FactorisesADraw(Base):
 
 
 class OverwritesConstant(Base):
-    lost = "block.constant"
-
     def constant(self, block):
         return np.asfortranarray([[1.0, 2.0], [4.0, 6.0]])
 
@@ -185,8 +179,6 @@ class OverwritesConstant(Base):
 
 
 class AlignedBuffers(Base):
-    lost = "aligned buffer"
-
     def build(self):
         raws = [np.zeros(2200 + 16 * n, np.uint8) for n in range(12)]
         self.fields = [raw[-raw.ctypes.data % 2048 :][:8] for raw in raws]
@@ -199,8 +191,6 @@ class AlignedBuffers(Base):
 
 
 class ViewOfObjects(Base):
-    lost = "views of self.cells"
-
     def build(self):
         self.cells = np.zeros(3, object)
         self.inner = self.cells[1:]
@@ -212,7 +202,6 @@ class ViewOfObjects(Base):
 
 class NewShape(Base):
     blocks = 2
-    lost = "shape or dtype of self.table"
 
     def build(self):
         self.table = np.arange(2400.0)
@@ -231,8 +220,6 @@ def first_rate():
 
 
 class LaggedMemo(Base):
-    lost = "RATE"
-
     def see(self, block):
         global RATE
         RATE += 1
@@ -240,8 +227,6 @@ class LaggedMemo(Base):
 
 
 class FrozenGlobal(Base):
-    lost = "RATE"
-
     def build(self):
         import numba
 
@@ -254,6 +239,8 @@ class FrozenGlobal(Base):
 
 
 class LateLog(Base):
+    writes = True
+
     def setup(self, block):
         Log.build(self)
         return super().setup(block)
@@ -262,7 +249,7 @@ class LateLog(Base):
 
 
 class MeasuresAFile(Base):
-    lost = "history.txt"
+    writes = True
 
     def build(self):
         import sizes
@@ -276,7 +263,7 @@ class MeasuresAFile(Base):
 
 
 class EmptyFolder(Base):
-    lost = "results/sum"
+    writes = True
 
     def setup(self, block):
         os.mkdir("results")

@@ -1,0 +1,46 @@
+"""Runs the corpus, or the jobs whose names match the patterns, and prints each that does not end as it should."""
+
+import argparse
+import sys
+import tempfile
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from contextlib import ExitStack
+from pathlib import Path
+
+from tests.corpus import traits
+from tests.corpus.harness import HABITS, companies, judge
+from tests.corpus.sites import SITES, cluster_at
+
+
+def main():
+    parser = argparse.ArgumentParser("python -m tests.corpus", description=__doc__)
+    parser.add_argument("patterns", nargs="*", default=["*"], help="such as 'openmp.*'")
+    parser.add_argument("--site", choices=SITES, default="here")
+    parser.add_argument("--jobs", type=int, default=4, help="companies at once")
+    options = parser.parse_args()
+    names = [name for name in HABITS if traits.has(name, options.patterns)]
+    counts, faults, began = Counter(), 0, time.monotonic()
+
+    def start(stack):
+        return stack.enter_context(cluster_at(options.site, Path(stack.enter_context(tempfile.TemporaryDirectory()))))
+
+    def run(members):
+        with ExitStack() as own:
+            cluster, meanwhile = common or start(own)
+            return judge(own.enter_context(cluster.client()), members, meanwhile)
+
+    with ExitStack() as stack, ThreadPoolExecutor(options.jobs) as pool:
+        common = None if options.site == "reboot" else start(stack)
+        for done in as_completed([pool.submit(run, members) for members in companies(names)]):
+            for name, (word, details) in done.result().items():
+                counts[word] += 1
+                if word != traits.expected(name, options.site):
+                    faults += 1
+                    print(f"{name}: {word}: {' '.join(details.split())[-900:]}")
+            print(f"{counts.total()} of {len(names)} in {time.monotonic() - began:.0f} s: {dict(counts)}", flush=True)
+    sys.exit(f"{faults} did not end as they should" if faults else 0)
+
+
+main()

@@ -1,0 +1,254 @@
+"""Runs jobs of the corpus as plain processes and on a cluster that disturbs them, and compares all that they leave."""
+
+import contextlib
+import gzip
+import importlib
+import json
+import os
+import re
+import shutil
+import signal
+import socket
+import tempfile
+import time
+from collections import defaultdict
+from fnmatch import fnmatchcase
+from pathlib import Path
+from subprocess import DEVNULL
+from typing import Literal, NamedTuple
+
+from ebbtide.job.api import JobError
+from ebbtide.job.params import same
+from ebbtide.job.spec import JobSpec, Limits
+from ebbtide.rank.local import LocalRanks
+from tests.corpus import company, traits
+from tests.corpus.writing import HABITS
+
+for _file in sorted(Path(__file__).with_name("habits").glob("*.py")):
+    importlib.import_module(f"tests.corpus.habits.{_file.stem}")
+
+WAIT_S = 120
+_PART = re.compile(r"\.rank-\d+")  # in the name of one rank's part of a common file
+
+
+class Verdict(NamedTuple):
+    """A job is `unmoved` if its snapshots were refused by name, and it ran on to the right answer."""
+
+    word: Literal["right", "unmoved", "needs a shared folder", "differs", "stopped", "fails undisturbed"]
+    details: str = ""
+
+
+def companies(names, size=16):
+    """Jobs go together if the cluster should treat them alike."""
+    alike = defaultdict(list)
+    for name in names:
+        alike[traits.group_of(name)].append(name)
+    return [group[first : first + size] for group in alike.values() for first in range(0, len(group), size)]
+
+
+def _files_under(folder):
+    """Contents by name. Ranks add to a common file in any order, so its parts are joined and its lines sorted."""
+    found = defaultdict(bytes)
+    for path in sorted(folder.rglob("*")):
+        if path.is_file() and "__pycache__" not in path.parts:
+            read = gzip.decompress if path.suffix == ".gz" else bytes  # whose head has the time
+            found[_PART.sub("", str(path.relative_to(folder)))] += read(path.read_bytes())
+    return found
+
+
+class Trial:
+    """The files of one company, and its two runs. Each run returns, for each member, all that it has left."""
+
+    def __init__(self, names, top):
+        self.names, self.top, self.shipped = names, top, top / "shipped"
+        self.elsewhere = [top / "elsewhere" / str(member) for member in range(len(names))]
+        sizes = []
+        for name, place in zip(names, self.elsewhere, strict=True):
+            (folder := place / "job").mkdir(parents=True)
+            HABITS[name](folder)
+            sizes.append(json.loads((folder / "plan.json").read_text())["size"])
+            shutil.move(folder, self.shipped / place.name)
+        shutil.copy(company.__file__, self.shipped)
+        shutil.copytree(top / "elsewhere", top / "original")
+        # Workers hold runs of blocks. So each member has blocks on several, and some of them go at every resize.
+        seats = [(member, index) for member, size in enumerate(sizes) for index in range(size)]
+        self.seats = sorted(seats, key=lambda seat: (seat[1] + 0.5) / sizes[seat[0]])
+        self.params = {"seats": self.seats, "elsewhere": list(map(str, self.elsewhere))}
+
+    def blamed_in(self, error):
+        named = re.search(r"(?:block|rank) (\d+)", error)
+        return named and self.names[self.seats[int(named[1])][0]]
+
+    def run_plainly(self):
+        folder = shutil.copytree(self.shipped, self.top / "plain")
+        (printed := self.top / "printed").mkdir()
+        params = self.params | {"printed": str(printed)}
+        spec = JobSpec("plain", "company.py:Company", params, len(self.seats), Limits(1, 1, 1), "fixed")
+        with LocalRanks(spec.blocks, DEVNULL) as ranks:
+            for end in ranks.ends:
+                end.start(spec, str(folder), ranks.shared_folder)
+            ranks.wait()
+            ranks.setup()
+            iteration = 0
+            while not ranks.step(iteration):
+                iteration += 1
+            outcome = ranks.finish(iteration + 1)
+        streams = {tuple(map(int, path.name.split("."))): path.read_bytes() for path in printed.iterdir()}
+        left = self._by_member(outcome.result, outcome.states, outcome.outputs, streams, folder)
+        shutil.rmtree(self.top / "elsewhere")
+        shutil.copytree(self.top / "original", self.top / "elsewhere")
+        return left
+
+    def fetch(self, client, job):
+        streams = defaultdict(bytes)
+        for line in client.logs(job):
+            streams[line.rank, line.stream] += line.data
+        states = [client.state(job, block) for block in range(len(self.seats))]
+        if client.files(job):
+            client.save_files(job, self.top / "fetched")
+        return self._by_member(client.result(job), states, client.outputs(job), streams, self.top / "fetched")
+
+    def _by_member(self, results, states, outputs, streams, folder):
+        left = [{"emitted": []} for _ in self.names]
+        for block, (member, index) in enumerate(self.seats):
+            left[member].setdefault("result", results[block])
+            left[member][f"state {index}"] = states[block]
+            left[member][f"stdout {index}"] = streams.get((block, 1), b"")
+            left[member][f"stderr {index}"] = streams.get((block, 2), b"")
+        for _, block, (iteration, value) in outputs:
+            member, index = self.seats[block]
+            left[member]["emitted"].append((iteration, index, value))
+        places = {"file": (folder, self.shipped), "elsewhere": (self.top / "elsewhere", self.top / "original")}
+        for member, things in enumerate(left):
+            for kind, (now, before) in places.items():
+                written = _files_under(now / str(member)).items() - _files_under(before / str(member)).items()
+                things |= {f"{kind} {name}": contents for name, contents in written}
+        return left
+
+
+class _RefusedError(Exception):
+    pass
+
+
+class Disturber:
+    """Takes one job through a checkpoint, a killed worker, a shrink, a suspension and a growth, with work between."""
+
+    def __init__(self, client, trial, meanwhile):
+        self._client, self._trial, self._meanwhile = client, trial, meanwhile
+        self._gates, self._workers = trial.top / "gates", min(3, len(trial.seats))
+
+    def run(self):
+        """Returns the job once it has completed, and why it could not be disturbed, if it could not."""
+        self._gates.mkdir()
+        with socket.socket(type=socket.SOCK_DGRAM) as self._news:
+            self._news.bind(("127.0.0.1", 0))
+            params = self._trial.params | {"gates": str(self._gates), "port": self._news.getsockname()[1]}
+            include = [place.name for place in self._trial.elsewhere]
+            target = f"{self._trial.shipped}/company.py:Company"
+            self._job = self._client.submit(target, params, include=include, workers=self._workers, policy="fixed").id
+            refusal = None
+            try:
+                self._disturb()
+            except _RefusedError as error:
+                refusal = str(error)
+            for phase in range(company.PHASES + 1):
+                (self._gates / str(phase)).touch()
+            self._await("its end", lambda status: status.state == "completed", may_be_refused=False)
+        return self._job, refusal
+
+    def _disturb(self):
+        client, job = self._client, self._job
+        self._work(1)
+        self._await("a checkpoint", lambda status: status.saved is not None)
+        self._work(2)
+        attempt = client.job(job).term
+        os.kill(max(task.pid for task in client.seats(job) if task.role == "worker" and task.pid), signal.SIGKILL)
+        self._await("a rollback", lambda status: status.term > attempt)
+        self._work(3)
+        self._resize(1)
+        self._work(4)
+        client.suspend(job)
+        self._await("the suspension", lambda status: status.state == "suspended")
+        self._meanwhile()
+        client.resume(job)
+        self._work(5)
+        self._resize(self._workers)
+
+    def _work(self, phase):
+        def is_done(_):
+            with contextlib.suppress(BlockingIOError):
+                while self._news.recv(1, socket.MSG_DONTWAIT)[0] != phase:
+                    pass
+                return True
+
+        (self._gates / str(phase)).touch()
+        self._await(f"phase {phase}", is_done)
+
+    def _resize(self, workers):
+        def has_moved(_):
+            return any(one.to_workers == workers and one.moved_blocks for one in self._client.resizes(self._job)[seen:])
+
+        seen = len(self._client.resizes(self._job))
+        self._client.scale(self._job, workers)
+        self._await(f"a move to {workers} workers", has_moved)
+
+    def _await(self, what, is_there, may_be_refused=True):
+        deadline = time.monotonic() + WAIT_S
+        while not is_there(status := self._client.job(self._job)):
+            if status.state == "failed":
+                raise JobError(status.error)
+            if status.save_trouble and may_be_refused:
+                raise _RefusedError(status.save_trouble)
+            if time.monotonic() > deadline:
+                self._client.cancel(self._job)
+                raise JobError(f"it never got to {what}: {status.state}, {status.reason}")
+            time.sleep(0.1)
+
+
+def _difference(name, plain, disturbed):
+    for thing in sorted(plain | disturbed):
+        right, found = plain.get(thing), disturbed.get(thing)
+        if traits.has(name, traits.RETURNS_WHAT_IT_EMITS) and thing in ("emitted", "result"):
+            right, found = disturbed["result"], disturbed["emitted"]
+        elif any(fnmatchcase(thing, pattern) for pattern in traits.listed(name, traits.VARIES)):
+            continue
+        elif right and found and any(fnmatchcase(thing, one) for one in traits.listed(name, traits.IN_ANY_ORDER)):
+            right, found = sorted(right.splitlines()), sorted(found.splitlines())
+        if not same(right, found):
+            return f"{thing} is {found!r:.400}, and not {right!r:.400}"
+    return None
+
+
+def _judge_together(client, names, meanwhile):
+    """A verdict for each job, and None. Or the verdict of a company that has stopped, and the job that it names."""
+    with tempfile.TemporaryDirectory() as top:
+        trial = Trial(names, Path(top))
+        try:
+            plain = trial.run_plainly()
+        except JobError as error:
+            return Verdict("fails undisturbed", str(error)), trial.blamed_in(str(error))
+        try:
+            job, refusal = Disturber(client, trial, meanwhile).run()
+        except JobError as error:
+            word = "needs a shared folder" if "stores.shared" in str(error) else "stopped"
+            return Verdict(word, str(error)), trial.blamed_in(str(error))
+        differences = list(map(_difference, names, plain, trial.fetch(client, job)))
+        client.delete(job)
+    alike = Verdict("unmoved", refusal) if refusal else Verdict("right")
+    return dict(zip(names, [Verdict("differs", one) if one else alike for one in differences], strict=True)), None
+
+
+def judge(client, names, meanwhile=lambda: None):
+    """A verdict for each job. `meanwhile` is called while they are suspended.
+
+    A company that stops is split, to find the cause. If both parts then pass, all its members count as stopped.
+    """
+    together, blamed = _judge_together(client, names, meanwhile)
+    if not isinstance(together, Verdict):
+        return together
+    if len(names) > 1:
+        part = [blamed] if blamed else names[: len(names) // 2]
+        apart = judge(client, part, meanwhile) | judge(client, [one for one in names if one not in part], meanwhile)
+        if any(verdict.word == together.word for verdict in apart.values()):
+            return apart
+    return dict.fromkeys(names, together)
