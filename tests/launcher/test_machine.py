@@ -92,8 +92,16 @@ async def test_time_is_counted_once_and_memory_for_each_rank(machine):
     job = machine.submit("busy", 2, None, {"blocks": 6, "iterations": 20, "block_s": 0.02})
     await machine.result("busy")
     assert job.load.used_s == pytest.approx(job.load.iterations * 6 * 0.02, rel=0.15)
-    assert 6 * 10 * MIB < job.load.state_bytes < 6 * 50 * MIB
-    assert job.load.worker_bytes > job.load.state_bytes / 2
+    assert 6 * 10 * MIB < job.load.overhead_bytes < 6 * 50 * MIB and job.load.state_bytes < 6 * 3 * MIB
+    assert job.load.worker_bytes > job.load.whole_bytes / 2
+
+
+async def test_only_what_a_rank_has_allocated_since_its_start_counts_as_state(machine):
+    await machine.boot(2)
+    params = {"blocks": 3, "iterations": 5, "megabytes": 40}
+    job = machine.submit("large", 2, None, params, target=f"{JOBS}:Until")
+    await machine.result("large")
+    assert job.load.state_bytes == pytest.approx(3 * 40 * MIB, rel=0.15)
 
 
 async def test_ranks_stay_on_their_workers_core_and_get_nothing_else_of_it(machine):

@@ -430,6 +430,7 @@ class Usage:
     spans: Sequence[tuple[float, float]] = ()  # when the worker had a core, for the history
     on_core_s: float = 0.0  # the part of `timings` that lies within `spans`
     stale_files: Sequence[str] = ()
+    empty_rank_bytes: int = 0
 
 
 @dataclass(frozen=True)

@@ -104,6 +104,7 @@ class Meter:
             memory_bytes=memory_bytes,
             spans=use.spans,
             on_core_s=max(on_core_s, 0.0),
+            empty_rank_bytes=RING_BYTES + min((one.empty_bytes for one in self._residents.values()), default=0),
         )
 
     def activity(self) -> Activity:

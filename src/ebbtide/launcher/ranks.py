@@ -6,6 +6,7 @@ from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
+from ebbtide.base import linux
 from ebbtide.directory.errors import Unmounted
 from ebbtide.fabric.port import Waiting
 from ebbtide.job.process.position import Position
@@ -43,6 +44,7 @@ class ProcessRanks:
         self._household = Household(settings, self._background, self._core, self._follow_ranks)
         self._departures, self._arrivals = Departures(self._household), Arrivals(self._household)
         self._hold: Hold | None = None
+        self._template: Template | None = None  # it ends with the worker
         self._reserving: asyncio.Task[None] | None = None
         soon, emit = asyncio.get_running_loop().call_soon_threadsafe, self._background.emit
         settings.directory.first_makers.ask = lambda rank, name: soon(emit, MakesFolder(name, rank))
@@ -177,12 +179,12 @@ class ProcessRanks:
         settings = self._settings
         # Even one rank is forked, since the tracer would stop each look for a module if the rank did the imports.
         forks = founders and settings.spec.program is None and settings.host.mode is not Mode.UNTRACED
-        template = python_template(settings) if forks else None
+        self._template = template = python_template(settings) if forks else None
         starts = [resident.then(partial(resident.start, template)) for resident in founders]
         for resident in founders:
             self._seat(resident)
         if template:
-            self._background.run(_close_after(template, starts))
+            self._background.run(_retire_after(template, starts))
 
     def _restore(self, order: interface.Restore) -> None:
         records = {copy.rank: Record.decode(copy.saved.record) if copy.saved else Record() for copy in order.copies}
@@ -222,7 +224,10 @@ class ProcessRanks:
 
     async def _reserve(self) -> None:
         for resident in list(self._residents.values()):
-            if resident.process and not resident.is_held and not (resident.hooks and resident.hooks.is_state_only):
+            is_ready = len(resident.buffer) > sum(map(linux.private_bytes, resident.pids()))
+            if resident.process and not (
+                is_ready or resident.is_held or (resident.hooks and resident.hooks.is_state_only)
+            ):
                 with suppress(SnapshotError):  # the capture will name it
                     await resident.process.prepare(resident.buffer)
 
@@ -255,6 +260,6 @@ class ProcessRanks:
             resident.ports.fabric.set_waiting(waiting)
 
 
-async def _close_after(template: Template, starts: list[asyncio.Task[None]]) -> None:
+async def _retire_after(template: Template, starts: list[asyncio.Task[None]]) -> None:
     await asyncio.wait(starts)
-    await asyncio.to_thread(template.close)
+    template.retire()

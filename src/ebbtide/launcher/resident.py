@@ -49,6 +49,7 @@ class Record(Struct, frozen=True):
     status: int | None = None  # if the rank has ended
     mpi_process: int | None = None  # the id, as the rank sees it, of the process that is in MPI
     is_state_only: bool = False
+    empty_bytes: int = 0  # its memory when it first joined MPI, which is mostly its interpreter and libraries
 
     @classmethod
     def decode(cls, encoded: bytes) -> "Record":
@@ -85,7 +86,7 @@ class Resident:
     """Whatever takes time goes through `then`, so that a rank's operations never overlap."""
 
     def __init__(self, rank: int, household: Household, record: Record) -> None:
-        self.rank, self.status = rank, record.status
+        self.rank, self.status, self.empty_bytes = rank, record.status, record.empty_bytes
         self.process: Rank | None = None
         self.buffer = Buffer()  # for checkpoints
         self.is_held = False  # frozen for a capture or by a restore, until the next placement
@@ -246,7 +247,8 @@ class Resident:
                 raise Unsavable("it has not joined the other ranks")
             self.holds_locks = (await self.process.capture()).holds_locks
         mpi_process = self._mpi_pid and linux.innermost_pid(self._mpi_pid)
-        record = Record(self.ports.save(), self.status, mpi_process, bool(self.hooks and self.hooks.is_state_only))
+        is_state_only = bool(self.hooks and self.hooks.is_state_only)
+        record = Record(self.ports.save(), self.status, mpi_process, is_state_only, self.empty_bytes)
         return msgspec.msgpack.encode(record)
 
     async def copy(self, buffer: Buffer) -> Image:
@@ -311,7 +313,7 @@ class Resident:
             return
         match event:
             case events.Joined(pid):
-                self._mpi_pid = pid
+                self._mpi_pid, self.empty_bytes = pid, self.empty_bytes or linux.private_bytes(pid)
                 if failure := endings.launched_again(pid):
                     self._emit(failure)
             case events.Left():

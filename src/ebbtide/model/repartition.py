@@ -36,7 +36,8 @@ class Repartitioner:
         self.neighbours = Neighbours(blocks)
         self.rebalances = True  # if false, every map divides the blocks evenly, whatever their weights
         self.state_bytes = self.overhead_bytes = 0
-        self._block_bytes = np.zeros(blocks)  # of state
+        self._block_bytes = np.zeros(blocks)
+        self._empty_bytes = np.zeros(blocks)  # the part of those that is not state
         self._state, self._weights = state, state.weights
         self._review_wanted = False
         self._review_interval, self._review_at = FIRST_REVIEW, 0  # in samples
@@ -52,8 +53,10 @@ class Repartitioner:
     ) -> None:
         self.neighbours.update(partners)
         if block_bytes:
-            self._block_bytes[list(block_bytes)] = [max(size - empty_bytes, 0) for size in block_bytes.values()]
-            self.state_bytes, self.overhead_bytes = int(self._block_bytes.sum()), empty_bytes * len(self._block_bytes)
+            self._block_bytes[list(block_bytes)] = list(block_bytes.values())
+            self._empty_bytes[list(block_bytes)] = [min(size, empty_bytes) for size in block_bytes.values()]
+            self.overhead_bytes = int(self._empty_bytes.sum())
+            self.state_bytes = int(self._block_bytes.sum()) - self.overhead_bytes
 
     @property
     def _whole_bytes(self) -> int:

@@ -312,7 +312,7 @@ class Done(_Message, frozen=True):
     outsiders: list[int] = []  # those of them that never used MPI
     ending: Ending | None = None  # why the program is cut short, in every round from then on
     stale_files: list[str] = []  # a few that lie outside the job's directory, and have not followed it
-    empty_rank_bytes: int = 0  # with `sizes`: the part of each that a rank had before its work began
+    empty_rank_bytes: int = 0  # the part of each of `sizes` that the rank had before its work began
 
 
 class Blocked(_Message, frozen=True):
