@@ -72,6 +72,13 @@ def test_a_crowd_of_callers_excuses_only_those_who_have_to_dial() -> None:
     assert redialling.run(0.25) == Silence(machines=["victim"], jobs=["job"])
 
 
+def test_a_crowd_of_callers_does_not_excuse_a_machine_that_the_cloud_lists_as_gone() -> None:
+    listener = Listener()
+    listener.detector.hung_up("victim")
+    listener.detector.cloud_answered(0.0, ["victim"])
+    assert listener.run(5, listener.detector.crowded).machines == ["victim"]
+
+
 def test_a_tick_that_waited_for_a_long_step_is_no_pause_but_a_real_one_is_not_forgotten() -> None:
     detector = Listener().detector
     for tick in range(1, 21):

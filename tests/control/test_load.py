@@ -10,9 +10,11 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from ebbtide.base.work import finish
 from ebbtide.cluster import Cluster
-from ebbtide.control.core import records, uploads
+from ebbtide.control.core import planning, records, rollcall, uploads, views
 from ebbtide.control.core.commands import BusyError
+from ebbtide.control.core.job import Job
 from ebbtide.control.core.outbox import Adopt, Discard
 from ebbtide.control.core.store_requests import Measure
 from ebbtide.control.shell.connections import _Connection
@@ -46,6 +48,44 @@ def test_no_recovery_waits_for_a_later_pass(world: World, monkeypatch: pytest.Mo
         world.kill_task(job, *world.tasks(job, "coordinator"))
     world.until(lambda: world.noted("term"))
     assert [facts["term"] for facts in world.noted("assignment")] == [1, 1, 1, 2, 2, 2]
+
+
+def test_many_rollbacks_come_in_batches_and_each_job_gets_its_own_cores_back(world: World, monkeypatch) -> None:
+    jobs = [world.start(3) for _ in range(4)]
+    before = [world.status(job).machines for job in jobs]
+    monkeypatch.setattr(rollcall, "MOST_TASKS", 1)
+    world.notes.clear()
+    for job in jobs:
+        world.kill_task(job, *world.tasks(job, "coordinator"))
+    world.until(lambda: len(world.noted("assignment")) == 4, within_s=3)
+    assert [event for event, _ in world.notes if event in ("term", "assignment")] == ["term", "assignment"] * 4
+    world.run(3)
+    assert [world.status(job).machines for job in jobs] == before
+
+
+def test_a_pass_sees_only_the_front_of_a_long_queue_which_still_moves_up_in_order(monkeypatch) -> None:
+    monkeypatch.setattr(planning, "_LOOKAHEAD", 2)
+    world, asked, demand = World(max_machines=5), set(), Job.demand
+    jobs = [world.submit() for _ in range(20)]
+    world.until(lambda: world.status(jobs[4]).state == "running")
+    monkeypatch.setattr(Job, "demand", lambda job, now: asked.add(job.id) or demand(job, now))
+    world.run(3)
+    assert asked == set(jobs[:7])
+    assert all("older jobs wait" in world.status(job).reason for job in jobs[5:])
+    for job in jobs:
+        world.until(lambda job=job: world.status(job).state == "running")
+        world.commands.cancel(world.now, world.key(), job)
+    assert [facts["job"] for facts in world.noted("assignment") if facts["number"] == 1] == jobs
+
+
+def test_the_fleet_can_be_limited_and_filtered_and_still_counts_every_job() -> None:
+    world = World(max_machines=2)
+    jobs = [world.submit(name=f"Job {number}") for number in range(12)]
+    world.until(lambda: world.status(jobs[1]).state == "running")
+    fleet = finish(views.fleet(world.core, world.now, 3))
+    assert (fleet.unfinished, fleet.running, fleet.waiting, fleet.omitted) == (12, 2, 10, 9 + 7)
+    assert {job.id for job in fleet.jobs} == set(jobs[:3]) and [job.id for job in fleet.queue] == jobs[2:5]
+    assert [job.id for job in finish(views.fleet(world.core, world.now, 3, "job 11")).jobs] == jobs[11:]
 
 
 def test_jobs_do_not_all_save_their_series_at_once_after_a_takeover(world: World) -> None:

@@ -9,7 +9,7 @@ from ebbtide.job.api import JobError
 from ebbtide.job.inputs import anchored, portable_names
 from ebbtide.job.values import checksum
 from ebbtide.runtime import store_io
-from ebbtide.runtime.loading import InputsByPath
+from ebbtide.runtime.stored_inputs import StoredInputs
 from ebbtide.store.bundle import StoredInput
 from ebbtide.store.chunks import put_chunked
 from ebbtide.transport.network import Network
@@ -23,11 +23,11 @@ def test_a_job_waits_for_an_input_that_is_missing_for_a_while(tmp_path, monkeypa
     world.blobs.put(world.core.jobs[job].code_key, [b"code"])  # which the controller looks for with the input
     monkeypatch.setattr(store_io, "open_store", lambda _: world.blobs)
     span = structs.replace(put_chunked(world.blobs, "code.zip.files/a", [b"abcd"]), key="a")
-    inputs = InputsByPath(SimpleNamespace(code_key="code.zip", blobs=None), Network(), tmp_path, tmp_path)
+    inputs = StoredInputs(SimpleNamespace(code_key="code.zip", blobs=None), Network(), tmp_path)
     names = tuple(portable_names(anchored("a.npy", str(tmp_path), tmp_path), tmp_path))
     inputs.by_name[names[0], None] = StoredInput(names, None, (4,), "u1", False, span)
     away = take_away(world, world.blobs.keys("code.zip.files/"))
-    opened = inputs.open("a.npy", None, str(tmp_path))
+    opened = inputs.find("a.npy", names, None)
     with pytest.raises(JobError, match="is missing") as failure:
         opened.read((range(4),))
     world.coordinator(job).failed = str(failure.value)

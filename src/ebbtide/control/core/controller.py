@@ -454,7 +454,7 @@ class Controller:
 
     def _set_heartbeats(self) -> None:
         heartbeats, before = self.heartbeats, (self.heartbeats.machines, self.heartbeats.jobs)
-        heartbeats.follow(len(self.agents.known) + len(self.active))
+        heartbeats.follow(len(self.agents.known) + self.detector.expected_jobs)
         if heartbeats.machines != before[0]:
             self.agents.resend_all()
         if heartbeats.jobs != before[1]:

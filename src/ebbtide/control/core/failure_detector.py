@@ -23,7 +23,7 @@ _MANY = 8  # this many silent machines, if they are the majority, point to the c
 _RESIGN_AFTER_S = 15.0  # beyond the time that machines need to dial in
 _SLOW = 2  # heartbeats between reports, in a large fleet
 _JOBS_SLOW_FROM = 3000  # machines and jobs together
-_MACHINES_SLOW_FROM = 6000
+_MACHINES_SLOW_FROM = 3500
 _QUICK_AGAIN = 0.8  # of those, so that a fleet at the edge is not told afresh at every tick
 
 
@@ -48,7 +48,7 @@ class Heartbeats:
         return self.jobs * HEARTBEAT_S
 
     def follow(self, peers: int) -> None:
-        """`peers` is the number of machines and unfinished jobs."""
+        """`peers` is the number of machines, and of jobs that have tasks."""
         self.jobs = self._choose(self.jobs, peers / _JOBS_SLOW_FROM)
         self.machines = self._choose(self.machines, peers / _MACHINES_SLOW_FROM)
 
@@ -124,6 +124,10 @@ class FailureDetector:
             self._job_due.pop(job, None)
         else:
             self._job_due[job] = by
+
+    @property
+    def expected_jobs(self) -> int:
+        return len(self._job_due)
 
     def cloud_answered(self, now: float, unlisted: list[str]) -> None:
         """`unlisted` are machines that the listing lacks, though they are too old for its lag to explain that."""
