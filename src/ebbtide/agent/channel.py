@@ -42,7 +42,7 @@ class JobSettings(Struct, frozen=True):
 
 
 class Announce(Struct, frozen=True, tag=True):
-    """A process's first message. A task sends it before it runs any of the job's code."""
+    """A process's first message. A task sends it before it starts any rank."""
 
     pid: int
     supervisor: int = 0  # the pid of a task's supervisor
@@ -50,7 +50,7 @@ class Announce(Struct, frozen=True, tag=True):
 
 
 class Listening(Struct, frozen=True, tag=True):
-    """The task has loaded the job, or knows why it cannot, and accepts links."""
+    """The task accepts links."""
 
     port: int
 
@@ -77,9 +77,9 @@ class StoreCalled(Struct, frozen=True, tag=True):
 
 
 class Printed(Struct, frozen=True, tag=True):
-    """One of a worker's ranks has printed this, which is for the live log."""
+    """What a worker's ranks have printed, for the live log."""
 
-    printout: Printout
+    printouts: list[Printout]
 
 
 class Crashed(Struct, frozen=True, tag=True):

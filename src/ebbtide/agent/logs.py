@@ -18,7 +18,7 @@ MACHINE_BYTES = 64 << 10  # the most from all running tasks in a heartbeat
 MAX_TASKS = 256  # the most tasks with buffered output; beyond that the oldest is dropped
 UNSENT_CHARS = 2 << 20  # the most that waits for a controller; beyond it each task keeps only its newest `TASK_BYTES`
 RESENT_HEARTBEATS = 90  # a leader records a log within a minute, so one that stops may lack what it was sent since
-_RECORD_BYTES = 64  # about what a `Printout` costs, beside its data
+RECORD_BYTES = 64  # about what a `Printout` costs, beside its data
 
 
 @dataclass
@@ -50,7 +50,7 @@ class _Tail:
 
     def trim_printouts(self, limit: int) -> None:
         """Their offsets show a reader what is gone."""
-        while (excess := self.printout_bytes + _RECORD_BYTES * len(self.printouts) - limit) > 0:
+        while (excess := self.printout_bytes + RECORD_BYTES * len(self.printouts) - limit) > 0:
             oldest = self.printouts.popleft()
             self.printout_bytes -= min(excess, len(oldest.data))
             if excess < len(oldest.data):
@@ -131,4 +131,4 @@ class Logs:
 
 
 def _size(chunks: list[LogChunk]) -> int:
-    return sum(len(chunk.text) + sum(len(one.data) + _RECORD_BYTES for one in chunk.printouts) for chunk in chunks)
+    return sum(len(chunk.text) + sum(len(one.data) + RECORD_BYTES for one in chunk.printouts) for chunk in chunks)

@@ -138,8 +138,9 @@ class Agent:
                 self._machine.serving(now)
             case channel.Coordinated(address, task):
                 self._machine.coordinated(number, address, task)
-            case channel.Printed(printout):
-                self._logs.add_printout(*self._log_owners[number], printout)
+            case channel.Printed(printouts):
+                for printout in printouts:
+                    self._logs.add_printout(*self._log_owners[number], printout)
             case channel.StoreCalled(trouble):
                 self._machine.store_called(number, trouble, now)
 
@@ -193,8 +194,7 @@ class Agent:
         if self._machine.ends_at is None and (notice := self._directory / PREEMPTED_FILE).exists():
             self._machine.preempted(time.monotonic(), float(notice.read_text() or USUAL_NOTICE_S))
             self._history.note("preempted")
-        table, positions = self._core_table, self._children.positions()
-        self._act(self._machine.tick(time.monotonic(), positions, table.suspended(), table.time_suspended()))
+        self._act(self._machine.tick(time.monotonic(), self._children.positions()))
         struct.pack_into(LEASE_FORMAT, self._lease_note, 0, self._heartbeats + 1, self._machine.lease_left_s)
         self._core_table.review()
         self._children.heartbeat()

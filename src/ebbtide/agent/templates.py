@@ -15,7 +15,6 @@ import sys
 import time
 import traceback
 from collections.abc import Callable, Iterator
-from functools import partial
 from os import _exit as exit_at_once  # a task wraps `os._exit`, to record where the job calls it
 from pathlib import Path
 from typing import NoReturn
@@ -32,18 +31,16 @@ from ebbtide.agent.channel import (
     JobSettings,
     Listening,
     Preload,
-    Printed,
     Ready,
     Serving,
     StoreCalled,
     tell,
 )
 from ebbtide.agent.job_folder import JobFolder
-from ebbtide.agent.logs import MACHINE_BYTES
+from ebbtide.agent.outbox import Outbox
 from ebbtide.base import history, linux
 from ebbtide.cloud.simulated import slowdown
 from ebbtide.job.api import JobError
-from ebbtide.job.printed import Printout
 from ebbtide.job.process import crashes, supervisor
 from ebbtide.protocol.control import HEARTBEAT_S
 from ebbtide.runtime import store_settings
@@ -107,21 +104,22 @@ def _run_task(
 ) -> NoReturn:
     order, told_at, had_trouble = request.order, -HEARTBEAT_S, False
     assert order is not None
+    outbox = Outbox(channel)
 
     def serving() -> None:
         nonlocal told_at
         if (now := time.monotonic()) - told_at >= HEARTBEAT_S:
             told_at = now
-            _mention(channel, Serving())
+            outbox.tell(Serving())
 
     def store_called(trouble: str | None) -> None:
         nonlocal had_trouble
         if trouble or had_trouble:
             had_trouble = bool(trouble)
-            _mention_store(channel, trouble)
+            outbox.tell(_store_called(trouble))
 
     def coordinated_by(address: str, task: int) -> None:
-        _mention(channel, Coordinated(address, task))
+        outbox.tell(Coordinated(address, task))
 
     def check_folders(has_failed: bool) -> None:
         if order.role == "worker":  # a job that goes on well may have removed its temporary folder itself
@@ -153,27 +151,15 @@ def _run_task(
             scratch=scratch,
             coordinated_by=coordinated_by,
             slowdown=lambda: factor[0],
-            show=partial(_show, channel),
+            show=outbox.show,
             check_folders=check_folders,
         )
     )
     _exit(0)
 
 
-def _mention(channel: socket.socket, message: msgspec.Struct) -> None:
-    """Never waits for the agent."""
-    with contextlib.suppress(OSError):
-        tell(channel, message, socket.MSG_DONTWAIT)
-
-
-def _show(channel: socket.socket, printout: Printout) -> None:
-    step = MAX_MESSAGE_BYTES // 2
-    for start in range(max(printout.offset, printout.end - MACHINE_BYTES), printout.end, step):
-        _mention(channel, Printed(printout.between(start, start + step)))
-
-
-def _mention_store(channel: socket.socket, trouble: str | None) -> None:
-    _mention(channel, StoreCalled(trouble and trouble[:_TROUBLE_CHARS]))
+def _store_called(trouble: str | None) -> StoreCalled:
+    return StoreCalled(trouble and trouble[:_TROUBLE_CHARS])
 
 
 def _preload(settings: JobSettings) -> None:
@@ -192,7 +178,7 @@ def _fetch_in_child(channel: socket.socket, settings: JobSettings, network: Netw
     pid = os.fork()
     if pid == 0:
         with _process(None, "ebb-fetch"):
-            report_calls_to(partial(_mention_store, channel))
+            report_calls_to(lambda trouble: tell(channel, _store_called(trouble)))
             try:
                 code.fetch(settings.launch, network, Path(settings.folder))
             except JobError as error:
