@@ -74,7 +74,7 @@ class StandInAgent:
 
 
 class StandInCoordinator:
-    is_storing, unreachable, unsavable = False, (), None
+    is_storing, unreachable, unsavable, is_immovable = False, (), None, False
 
     """Runs one iteration a second. `peers` is how it finds a successor."""
 
@@ -166,6 +166,7 @@ class StandInCoordinator:
             changes=self._changes[-4:],
             offer=None if self.unsavable else self.offer,
             unsavable=self.unsavable,
+            is_immovable=self.is_immovable,
             save_trouble=self.trouble,
             is_storing=self.is_storing,
             unreachable=self.unreachable,

@@ -32,3 +32,18 @@ def test_a_shutdown_waits_for_it_until_told_not_to_save(world: World, job: str) 
     assert (world.status(job).state, world.status(job).workers) == ("suspending", 2)
     world.commands.tear_down(world.now, world.key(), save=False)
     world.until(lambda: world.status(job).state == "suspended")
+
+
+def test_once_its_ranks_have_refused_to_move_no_machine_boots_for_it_until_they_may(world: World, job: str) -> None:
+    coordinator = world.coordinator(job)
+    coordinator.decline = "its ranks cannot move: rank 1 has a socket"
+    world.scale(job, 8)
+    world.until(lambda: coordinator.declined, 300)
+    coordinator.is_immovable = True
+    world.run(300)
+    before = len(world.noted("assignment")), len(world.noted("launched"))
+    world.run(900)
+    assert (len(world.noted("assignment")), len(world.noted("launched"))) == before and before[1]
+    assert len(world.core.ledger.reachable) == 1
+    coordinator.decline, coordinator.unsavable, coordinator.is_immovable = None, None, False
+    world.until(lambda: world.status(job).workers == 8, 300)

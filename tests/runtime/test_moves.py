@@ -160,3 +160,17 @@ def test_ranks_that_share_files_stand_still_until_every_mover_is_restored(model)
     newcomer.resume()
     stage.finish_right()
     assert stage.term == 1 and stage.report.changes[0].pause_s >= 5
+
+
+@pytest.mark.parametrize("can_be_saved", [False, True])
+def test_a_job_that_has_refused_to_move_wants_no_resize_until_that_may_have_changed(can_be_saved):
+    stage = six_ranks("python", iterations=2000)
+    stage.run_to(1)
+    stage.habits.refusal = refuse_moves if can_be_saved else lambda *_: "it has a socket"
+    assert not stage.report.is_immovable
+    stage.resize(6)
+    stage.settle()
+    assert not stage.run(50, until=lambda: not stage.report.is_immovable)
+    assert stage.run(100, until=lambda: not stage.report.is_immovable) == can_be_saved
+    stage.habits.refusal = lambda *_: None
+    assert stage.run(70, until=lambda: not stage.report.is_immovable)

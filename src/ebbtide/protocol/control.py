@@ -228,6 +228,7 @@ class JobReport(Struct, frozen=True, tag=True):
     save_trouble: str | None = None  # why saving is delayed
     stale_files: list[str] = []  # some outside the job's directory, which have not followed a move or a rollback
     unsavable: str | None = None  # why its ranks were refused, the last time that it tried to save them
+    is_immovable: bool = False  # its ranks have refused to move, and would probably refuse again
     is_storing: bool = False  # a checkpoint has been copied, and is on its way to the store
     # Tasks whose machines the network has parted, if that has broken the attempt or kept a new worker from joining.
     # The last is the likeliest to be at fault.

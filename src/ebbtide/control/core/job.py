@@ -312,22 +312,25 @@ class Job:
             others = [tasks.by_number[number].machine for number in tasks.coordinators if number != in_charge]
             unsteady = record.state != "running" or self.phase != "running" or self.broken is not None
             busy = unsteady or tasks.in_flight or bool(others) or now < self.sizing.retry_at
+        # A job whose ranks cannot move wants what it has, so that no machine boots in vain.
+        stays = self.has_tasks and self.sizing.is_immovable and not tasks.in_flight
         demand = demand_of(
             self.id,
             record.limits,
             stage,
             self.submitted.submitted_at * self.context.speed,
-            self.sizing.recommendation,
+            None if stays else self.sizing.recommendation,
             members,
             tasks.held,
             coordinator,
             other_coordinators=others,
-            busy=busy,
-            size=pinned,
+            busy=busy or stays,
+            size=None if stays and pinned != self.size else pinned,
             anchored=not self.sizing.policy.rebalances,
             memory_floor=record.memory_floor,
             claim=tasks.record.claim,
         )
+        demand.immovable = stays
         demand.granted_pin = record.granted_pin or 0
         demand.awaits_store = self.awaits_store(now)
         advised = self.sizing.recommendation.size if self.sizing.recommendation else record.limits.workers

@@ -20,6 +20,7 @@ from ebbtide.transport.sockets import split_address
 # large files that the ranks have mapped.
 PREPARE_S = 20.0
 REFUSED_S = 10.0  # a handoff is dropped once its ranks have refused to move for this long
+IMMOVABLE_S = 60.0, 3600.0  # and no other is wanted for this long, which doubles each time within these bounds
 CHANGES_KEPT = 8
 LENGTHY_S = 10.0  # a checkpoint waits for the end of a handoff whose waves take longer
 
@@ -48,6 +49,7 @@ class Reconfiguration:
         self._waves: dict[int, tuple[float, float]] = {}  # by iteration: expected seconds, and the longest so far
         self._prepare_s = PREPARE_S
         self._resized_at = -math.inf
+        self._refused_at, self._immovable_s = 0.0, 0.0  # the second is 0 unless the last move was refused for good
 
     @property
     def pending(self) -> Assignment | None:
@@ -172,6 +174,11 @@ class Reconfiguration:
             if handoff.switching:
                 self._record_change(handoff, len(self.layout.members), self.layout.epoch.first, meter)
             self._decline(f"its ranks cannot move: {cause}")
+            self._refused_at, self._immovable_s = now, min(max(2 * self._immovable_s, IMMOVABLE_S[0]), IMMOVABLE_S[1])
+
+    def is_immovable(self, now: float, is_unsavable: bool) -> bool:
+        """Each try at a checkpoint tests the ranks for free. Failing that, only a handoff can, which costs machines."""
+        return bool(self._immovable_s) and (is_unsavable or now < self._refused_at + self._immovable_s)
 
     @property
     def _ready_handoff(self) -> Handoff | None:
@@ -205,6 +212,7 @@ class Reconfiguration:
         if handoff and wave:
             owners, moved = wave.owners, wave.owners != old.owners
             self.unacknowledged[iteration] = set(old.owners[moved].tolist())
+            self._immovable_s = 0.0
             self._waves[iteration] = wave.expected_s, 0.0
             if not handoff.moved_blocks:
                 handoff.first = iteration

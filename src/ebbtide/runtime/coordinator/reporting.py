@@ -64,7 +64,8 @@ class Reporter:
         # Reporting a failure ends the job at once, so that waits until the newest checkpoint can be offered with it.
         failed = None if has_newer or checks_files else attempt.failed
         broken = None if checks_files else attempt.broken
-        trouble = checkpointer.trouble, attempt.holds.unsavable, attempt.stale_files, broken, failed
+        is_immovable = reconfig.is_immovable(now, attempt.holds.unsavable is not None)
+        trouble = is_immovable, checkpointer.trouble, attempt.holds.unsavable, attempt.stale_files, broken, failed
         times = self._started_at, self._load_read_at
         summary = phase, seen, reconfig.settled, self.holding, offer, has_newer, trouble, times
         changed, self._reported = summary != self._reported, summary
@@ -93,6 +94,7 @@ class Reporter:
             save_trouble=checkpointer.trouble,
             stale_files=attempt.stale_files,
             unsavable=attempt.holds.unsavable,
+            is_immovable=is_immovable,
             is_storing=not checkpointer.idle,
             unreachable=reconfig.unreachable,
             broken=broken,
