@@ -32,3 +32,10 @@ class Network:
     def call_store(self, request: Callable[[], T]) -> T:
         """Makes a blocking request to the checkpoint store, whose client opens its own connections."""
         return request()
+
+    def holds_ranks(self, span_machines: bool) -> bool:
+        """Ranks open their own links too. A worker asks now and then whether this network keeps its ranks waiting.
+
+        `span_machines` says whether they may be sending to other machines.
+        """
+        return False

@@ -7,14 +7,17 @@ other machines nor hear from them. Their traffic is held, as TCP would hold it, 
 import asyncio
 import mmap
 import os
+import signal
 import socket
 import time
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TypeVar, cast
 
+from ebbtide.base.linux import with_descendants
 from ebbtide.transport.link import Link
 from ebbtide.transport.network import Network
 from ebbtide.transport.stream import Stream
@@ -37,6 +40,7 @@ class Cable(Network):
     def __init__(self) -> None:
         with open(os.environ[FILE_VARIABLE], "rb") as file:
             self._cut = mmap.mmap(file.fileno(), 1, access=mmap.ACCESS_READ)
+        self._holds_ranks = False
 
     async def dial_link(self, link: Link, host: str, port: int) -> None:
         if not link.crosses_machines:
@@ -58,6 +62,15 @@ class Cable(Network):
     def call_store(self, request: Callable[[], T]) -> T:
         _wait_while(self._cut, True)
         return request()
+
+    def holds_ranks(self, span_machines: bool) -> bool:
+        """The ranks' sockets are out of reach, so the ranks themselves are stopped. Other machines see the same."""
+        if self._holds_ranks != (holds := bool(self._cut[0]) and (span_machines or self._holds_ranks)):
+            self._holds_ranks = holds
+            for pid in list(with_descendants(os.getpid()))[1:]:
+                with suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGSTOP if holds else signal.SIGCONT)
+        return holds
 
 
 def _wait_while(cut: mmap.mmap, crosses_machines: bool) -> None:

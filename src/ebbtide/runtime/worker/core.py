@@ -87,6 +87,12 @@ class Worker:
         self._after_keeping: list[WorkerAction] | None = None  # what waits while `KeepOutput` is carried out
         self._given_up: int | None = None  # the iteration of the last checkpoint that was given up
 
+    @property
+    def ranks_span_machines(self) -> bool:
+        """Whether the ranks are free to send, and some of the job's are on another machine."""
+        owners = set(self.epoch.owners) if self.epoch and self._is_attached and not self._absent else ()
+        return len({self._places[task].machine for task in owners}) > 1
+
     def take_actions(self) -> list[WorkerAction]:
         actions = self._out[:]
         self._out.clear()

@@ -89,7 +89,8 @@ class WorkerShell(Shell):
         A wait for the store is no stall, so the coordinator is told of it too.
         """
         self._next_watch = self._loop.call_later(WATCH_EVERY_S, self._watch)
-        positions = self._ranks.positions()
+        are_held = self._context.network.holds_ranks(self._core.ranks_span_machines)
+        positions = [] if are_held else self._ranks.positions()
         self._shown = positions[int(self._loop.time() / (2 * HEARTBEAT_S)) % len(positions)] if positions else None
         tracker.show(self._shown)
         is_fetching = self._fetching is not None and self._fetching.is_alive()
