@@ -32,9 +32,9 @@ import os, signal, subprocess, sys, time
 import ebbtide
 {on_import}
 class Probe(ebbtide.Job):
-    blocks = 4
-    def setup(self, block): ...
-    def step(self, block, state): ...
+    blocks = {blocks}
+    def setup(self, block): return {{}}
+    def step(self, block, state): return self.act(None) or time.sleep(600)
     def act(self, context):
 {act}
 """
@@ -101,10 +101,14 @@ class Rig:
         if self.link:
             self.link.close()
 
+    def write_probe(self, name: str, act: str, on_import: str, blocks: int) -> str:
+        """Returns the target of a job that runs `act` once, and then sleeps unless that returns True."""
+        source, act = self.folder / f"{name}.py", textwrap.indent(textwrap.dedent(act), " " * 8)
+        source.write_text(JOB.format(on_import=on_import, act=act, blocks=blocks))
+        return f"{source}:Probe"
+
     def add_job(self, name: str = "j", act: str = "pass", on_import: str = "", **spec: Any) -> None:
-        source = self.folder / f"{name}.py"
-        source.write_text(JOB.format(on_import=on_import, act=textwrap.indent(textwrap.dedent(act), " " * 8)))
-        archive, entry = bundles.bundle(f"{source}:Probe")
+        archive, entry = bundles.bundle(self.write_probe(name, act, on_import, 4))
         key = f"jobs/{name}/code.zip"
         open_blobs(self.blobs).put(key, [archive])
         job = JobSpec(name, entry, {}, 4, Limits(2, 1, 4), "fixed", **spec)
@@ -159,7 +163,8 @@ class Rig:
     def _on_report(self, frame: bytes) -> None:
         self.report = msgspec.msgpack.decode(frame, type=MachineReport)
         for chunk in self.report.logs:
-            self.logs[chunk.task] = self.logs.get(chunk.task, "") + chunk.text
+            printed = b"".join(one.data for one in chunk.printouts).decode(errors="replace")
+            self.logs[chunk.task] = self.logs.get(chunk.task, "") + chunk.text + printed
         self._send_orders()
         self._reported.set()
 

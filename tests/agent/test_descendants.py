@@ -1,77 +1,83 @@
-"""Whatever a worker starts or leaves in its folders ends with it, however the worker ends."""
+"""Whatever a rank starts or leaves in its folders ends with its worker, however that ends."""
 
+import contextlib
 import os
 import signal
 import threading
+from functools import partial
+from pathlib import Path
 
 import pytest
 
 from ebbtide.agent import children
+from ebbtide.base import linux
 from tests.agent.rig import is_running, parent_of
 
 # A child, a grandchild, and a daemon that has left the session, cleared its environment and ignores SIGTERM.
 STARTS_PROGRAMS = r"""
     import tempfile
-    subprocess.Popen(["sh", "-c", "echo pid $$; sleep 600 & echo pid $!; wait"])
-    daemon = "trap '' TERM; echo pid $$; exec sleep 600"
-    subprocess.run(["sh", "-c", 'env -i setsid sh -c "$0" &', daemon])
-    open("written", "w").close()
-    print("file", os.path.abspath("written"))
-    print("file", tempfile.mkstemp()[1])
+    subprocess.Popen(["sh", "-c", "sleep 600 & wait"])
+    subprocess.run(["sh", "-c", 'env -i setsid sh -c "$0" &', "trap '' TERM; exec sleep 600"])
+    open("left-here", "w").close()
+    tempfile.mkstemp(prefix="left-")
+    print("started")
 """
 
-
-async def printed(rig, task, label, count):
-    def words():
-        found = [line.split()[1] for line in rig.logs.get(task, "").splitlines() if line.startswith(f"{label} ")]
-        return found if len(found) == count else None
-
-    return await rig.until(words)
-
-
+# The workers are tasks 2 and 3.
 ENDS = {
-    "dismissed": lambda rig: rig.order(2),
-    "worker killed": lambda rig: os.kill(rig.task(1).pid, signal.SIGKILL),
-    "supervisor killed": lambda rig: os.kill(parent_of(rig.task(1).pid), signal.SIGKILL),
-    "supervisor stopped": lambda rig: (os.kill(parent_of(rig.task(1).pid), signal.SIGSTOP), rig.order(2)),
+    "dismissed": lambda rig: rig.order(3),
+    "worker killed": lambda rig: os.kill(rig.task(2).pid, signal.SIGKILL),
+    "supervisor killed": lambda rig: os.kill(parent_of(rig.task(2).pid), signal.SIGKILL),
+    "supervisor stopped": lambda rig: (os.kill(parent_of(rig.task(2).pid), signal.SIGSTOP), rig.order(3)),
     "agent killed": lambda rig: rig.agent.kill(),
     "power cut": lambda rig: os.killpg(rig.agent.pid, signal.SIGKILL),
 }
 
 
+def family_once_asleep(worker):
+    """All that descends from the worker's supervisor, once two of them run `sleep`."""
+    family = list(linux.with_descendants(parent_of(worker.pid)))[1:]
+    with contextlib.suppress(OSError):  # a shell has just ended
+        return family if [Path(f"/proc/{pid}/comm").read_text() for pid in family].count("sleep\n") == 2 else None
+
+
 @pytest.mark.parametrize("end", ENDS)
-async def test_children_grandchildren_daemons_and_files_end_with_their_worker(rig, end):
-    rig.add_job(act=STARTS_PROGRAMS)
-    await rig.start()
-    rig.order(1, 2)
-    own, others = [[int(pid) for pid in await printed(rig, task, "pid", 3)] for task in (1, 2)]
-    files = await printed(rig, 1, "file", 2)
-    assert all(map(is_running, own + others)) and all(map(os.path.exists, files))
+async def test_children_grandchildren_daemons_and_files_end_with_their_worker(machine, end):
+    machine.act("j", STARTS_PROGRAMS, workers=2)
+    await machine.until(lambda: all("started" in machine.logs.get(task, "") for task in (2, 3)))
+    own, others = [await machine.until(partial(family_once_asleep, machine.task(task))) for task in (2, 3)]
+    files = list((machine.folder / "machine").rglob("left-*"))
+    assert all(map(is_running, own + others)) and len(files) == 4
 
-    ENDS[end](rig)
-    await rig.until(lambda: not any(map(is_running, own)))
-    await rig.until(lambda: not any(map(os.path.exists, files)))
+    ENDS[end](machine)
+    await machine.until(lambda: not any(map(is_running, own)))
     if end in ("agent killed", "power cut"):
-        await rig.until(lambda: not any(map(is_running, others)))
+        await machine.until(lambda: not any(map(is_running, others)) and not any(map(os.path.exists, files)))
     else:
-        await rig.until(lambda: not rig.task(1) or rig.task(1).ended)
-        assert all(map(is_running, others)) and not rig.task(2).ended
+        await machine.until(lambda: sum(map(os.path.exists, files)) == 2)
+        await machine.until(lambda: not machine.task(2) or machine.task(2).ended)
+        assert all(map(is_running, others)) and not machine.task(3).ended
 
 
-async def test_shared_memory_that_a_killed_worker_made_is_removed(rig):
+async def test_shared_memory_that_a_killed_workers_rank_made_is_removed(machine):
     act = """
         from multiprocessing.shared_memory import SharedMemory
         self.memory = SharedMemory(create=True, size=4096)
         time.sleep(0.5)
-        print("file", "/dev/shm/" + self.memory.name)
+        print(self.memory.name)
     """
-    rig.add_job(act=act)
-    await rig.start()
-    rig.order(1)
-    (file,) = await printed(rig, 1, "file", 1)
-    assert os.path.exists(file)
-    rig.order()
-    await rig.until(lambda: not os.path.exists(file))
+    (worker,) = machine.act("j", act).workers
+    name = (await machine.until(lambda: machine.logs.get(worker))).strip()
+    family = list(linux.with_descendants(machine.task(worker).pid))
+
+    def copies():
+        """A rank may have a /dev/shm of its own, which lies in its worker's folder."""
+        seen = [f"{root}/dev/shm/{name}" for root in ("", *(f"/proc/{pid}/root" for pid in family))]
+        return [*filter(os.path.exists, seen), *(top for top, _, files in os.walk(machine.folder) if name in files)]
+
+    assert copies()
+    machine.cancel("j")
+    await machine.until(lambda: not copies())
 
 
 def test_the_agent_removes_folders_off_its_event_loop(monkeypatch, tmp_path):

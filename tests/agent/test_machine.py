@@ -69,10 +69,10 @@ class Driver:
         del self.live[process]
         self.do(self.machine.gone(process, m.Ending("killed by SIGKILL"), self.now))
 
-    def wait(self, seconds, step=1, positions=None, suspended=()):
+    def wait(self, seconds, step=1, positions=None):
         for _ in range(seconds // step):
             self.now += step
-            self.do(self.machine.tick(self.now, positions or {}, suspended, dict.fromkeys(suspended, self.now)))
+            self.do(self.machine.tick(self.now, positions or {}))
 
     def tasks(self):
         return {a.order.task: process for process, a in self.live.items() if isinstance(a, m.StartTask)}
@@ -298,20 +298,7 @@ def test_a_crash_keeps_its_cause_though_the_task_was_dismissed_meanwhile():
     assert driver.all(m.Note)[-1].facts["why"] == "killed by SIGSEGV in block 2"
 
 
-def test_a_worker_that_is_suspended_for_want_of_a_core_is_neither_stopped_nor_stalled():
-    driver = Driver()
-    driver.order(1)
-    driver.announce(worker := driver.tasks()[1])
-    driver.machine.stopped(worker, True, driver.now)
-    for _ in range(round(LAUNCH_SPEC.spec.stall_s)):
-        driver.machine.serving(driver.now)
-        driver.wait(2, positions={worker: Position(0, 0, "step")}, suspended={1000 + worker})
-    assert not driver.all(m.Kill)
-    driver.wait(5)
-    assert driver.all(m.Kill) == [m.Kill(worker)]
-
-
-def test_only_time_on_a_core_counts_towards_a_stall_though_every_tick_finds_the_worker_running():
+def test_only_time_on_a_core_counts_towards_a_stall():
     driver, stall_s = Driver(), round(LAUNCH_SPEC.spec.stall_s)
     driver.order(1)
     driver.announce(worker := driver.tasks()[1])
@@ -319,7 +306,7 @@ def test_only_time_on_a_core_counts_towards_a_stall_though_every_tick_finds_the_
         assert second > 4 * stall_s or not driver.all(m.Kill)
         driver.machine.serving(driver.now)
         driver.now += 1
-        driver.do(driver.machine.tick(driver.now, {worker: Position(0, 0, "step")}, (), {1000 + worker: 0.75 * second}))
+        driver.do(driver.machine.tick(driver.now, {} if second % 4 else {worker: Position(0, 0, "step")}))
     assert driver.all(m.Kill) == [m.Kill(worker, with_stack=True)]
 
 

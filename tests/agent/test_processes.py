@@ -9,7 +9,6 @@ import re
 import resource
 import signal
 import socket
-import textwrap
 import zipfile
 from pathlib import Path
 from types import SimpleNamespace
@@ -30,7 +29,9 @@ from ebbtide.transport.network import Network
 
 
 async def test_tasks_start_listen_and_leave_with_their_orders(rig):
-    rig.add_job(on_import="print('loading')", act="print(context.order.role, context.machine, os.listdir())")
+    rig.add_job(
+        on_import="print('loading')", act="print(context.order.role, context.machine, os.listdir(context.code))"
+    )
     await rig.start(linger_s=1)
     rig.order(1, 2)
     first, second = await rig.running(1), await rig.running(2)
@@ -55,47 +56,9 @@ async def test_tasks_start_listen_and_leave_with_their_orders(rig):
     await rig.until(lambda: rig.report.preempted)
 
 
-async def figure(rig, act, label):
-    """The number that a task prints after `label` when it runs `act`."""
-    rig.add_job(act=textwrap.dedent(act))
-    await rig.start()
-    rig.order(1)
-    await rig.until(lambda: rig.logs.get(1, "").endswith("\n"))
-    return int(rig.logs[1].removeprefix(label))
-
-
-async def test_a_fresh_task_keeps_the_pages_of_its_temporaries(rig):
-    act = """
-        import numpy, resource
-        for _ in range(3):
-            before = resource.getrusage(resource.RUSAGE_THREAD).ru_minflt
-            sum([numpy.ones(400_000) for _ in range(30)])
-        print("faults", resource.getrusage(resource.RUSAGE_THREAD).ru_minflt - before, flush=True)
-    """
-    assert await figure(rig, act, "faults") < 100, "the arrays fill 23,000 pages"
-
-
-async def test_a_tasks_threads_reuse_the_memory_that_its_other_threads_freed(rig):
-    act = """
-        import numpy, resource, threading
-        filled, over = threading.Semaphore(0), threading.Event()
-        def fill(filled=filled, over=over, ones=numpy.ones):
-            ones(2_000_000)
-            filled.release()
-            over.wait()
-        before = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
-        for _ in range(8):
-            threading.Thread(target=fill).start()
-            filled.acquire()
-        over.set()
-        print("grew", resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - before, flush=True)
-    """
-    assert await figure(rig, act, "grew") < 48_000, "each of the eight arrays takes 16,000 kB"
-
-
 async def test_a_signal_ends_only_the_worker_that_gets_it(rig):
     """SIGINT, SIGTERM and SIGKILL each go to one worker. That one goes and is reported, and nothing else changes."""
-    rig.add_job(on_import="signal.signal(signal.SIGTERM, signal.SIG_IGN)")
+    rig.add_job()
     await rig.start()
     rig.order(1, 2, 3, 4)
     for task, number in enumerate([signal.SIGINT, signal.SIGTERM, signal.SIGKILL], start=1):
@@ -152,27 +115,6 @@ async def test_nothing_outlives_the_agent(rig, number):
     os.kill((await rig.running(1)).pid, signal.SIGSTOP)
     rig.agent.send_signal(number)
     await rig.until(lambda: not rig.family())
-
-
-async def test_a_job_that_will_not_load_gives_its_workers_the_cause(rig):
-    rig.add_job(on_import="raise ValueError('no mesh')")
-    await rig.start()
-    rig.order(1)
-    assert await rig.ended(1) == "exited"
-    await rig.until(lambda: "ValueError: no mesh" in rig.logs.get(1, ""))
-
-
-@pytest.mark.parametrize(
-    ("on_import", "cause"),
-    [("os.abort()", "killed by SIGABRT"), ("time.sleep(600)", "stalled for 2 s (the job's stall_s)")],
-)
-async def test_a_worker_that_dies_or_stalls_as_it_loads_is_reported_with_the_line(rig, on_import, cause):
-    rig.add_job(on_import=on_import, stall_s=2 if "sleep" in on_import else 600)
-    await rig.start()
-    rig.order(1)
-    first, *_, last = (await rig.ended(1)).splitlines()
-    assert (first, last) == (f"{cause} in the job's import or constructor", '  File "j.py", line 4, in <module>')
-    assert (rig.task(1).blame, rig.task(1).port) == ("job", 0)
 
 
 async def test_a_damaged_bundle_is_never_run(rig):
@@ -303,19 +245,6 @@ async def test_an_agent_that_fails_gives_its_tasks_the_cause(rig):
     assert "the agent failed: [Errno 24] Too many open files" in rig.task(1).ended
 
 
-async def test_a_job_that_signals_its_process_group_ends_only_its_own_worker(rig):
-    rig.add_job()
-    rig.add_job("careless", act="subprocess.run(\"trap 'kill 0' EXIT\", shell=True)")
-    await rig.start()
-    rig.order(1)
-    neighbour = await rig.running(1)
-    rig.order(1, ("careless", 2))
-    assert await rig.ended(2) == "killed by SIGTERM"
-    rig.order(1, 3)
-    await rig.running(3)
-    assert rig.task(1) == neighbour
-
-
 async def test_a_bundle_that_no_machine_could_unpack_is_the_jobs_error(rig, tmp_path):
     await rig.start()
     archive, blobs = io.BytesIO(), rig.blobs
@@ -326,13 +255,6 @@ async def test_a_bundle_that_no_machine_could_unpack_is_the_jobs_error(rig, tmp_
     launch = SimpleNamespace(blobs=blobs, code_key="code.zip", code_checksum=values.checksum([data]))
     with pytest.raises(JobError, match="cannot be unpacked"):
         code.fetch(launch, Network(), tmp_path / "code")
-
-
-async def test_a_job_may_start_a_session(rig):
-    rig.add_job(act="os.setsid(); return True")
-    await rig.start()
-    rig.order(1)
-    assert await rig.ended(1) == "exited"
 
 
 async def test_a_coordinator_is_told_whether_a_worker_that_is_long_in_a_hook_computes_even_in_a_child(rig):

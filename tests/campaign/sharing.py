@@ -141,7 +141,8 @@ def _await_worker(state: str, tables: list[CoreTable], pids: set[int], draw: ran
     for _ in range(200):
         for table in tables:
             holders = {int(table.pid[int(place)]) for place in table.holder}
-            if found := pids & (holders if state == "holder" else table.suspended()):
+            suspended = {int(pid) for pid, waits in zip(table.pid, table.waiting, strict=True) if waits}
+            if found := pids & (holders if state == "holder" else suspended):
                 return draw.choice(sorted(found))
         time.sleep(0.005)
     return None

@@ -1,12 +1,12 @@
 """Jobs for the tests of the core scheduler."""
 
-import os
 import subprocess
 import sys
 import threading
 import time
 
 import ebbtide
+from ebbtide.rank import channel
 
 
 def burn(seconds):
@@ -18,15 +18,14 @@ def burn(seconds):
 class Busy(ebbtide.Job):
     """Each block computes for `block_s`, or from iteration `slow_from` on for `slow_s`, and then they all reduce."""
 
-    def __init__(self, blocks=8, iterations=10**9, block_s=0.002, slow_from=10**9, slow_s=0.0, helper=None, cpus=None):
-        self.blocks, self.iterations, self.helper, self.cpus = blocks, iterations, helper, cpus
+    def __init__(self, blocks=8, iterations=10**9, block_s=0.002, slow_from=10**9, slow_s=0.0, helper=None, pieces=1):
+        self.blocks, self.iterations, self.helper, self.pieces = blocks, iterations, helper, pieces
         self.block_s, self.slow_from, self.slow_s = block_s, slow_from, slow_s
 
     def setup(self, block):
         return {"sum": float(block.index)}
 
     def step(self, block, state):
-        assert self.cpus in (None, sorted(os.sched_getaffinity(0)))
         seconds = self.slow_s if block.iteration >= self.slow_from else self.block_s
         if self.helper == "thread":
             (thread := threading.Thread(target=burn, args=(seconds,))).start()
@@ -34,6 +33,9 @@ class Busy(ebbtide.Job):
         elif self.helper == "child":
             code = f"import time\nwhile time.process_time() < {seconds}: pass"
             subprocess.run([sys.executable, "-S", "-c", code], check=True)
+        elif self.helper == "spend":  # a sleep that holds a turn on a core, however busy the host is
+            for _ in range(self.pieces):
+                channel.current().spend(seconds)
         elif self.helper == "sleep":
             time.sleep(seconds)
         else:

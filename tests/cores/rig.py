@@ -12,7 +12,7 @@ from ebbtide.lab.audit.checks import new_checks
 from ebbtide.lab.audit.cores import CoreUse
 from ebbtide.lab.audit.reading import HistoryFiles
 from ebbtide.model.load import Load
-from ebbtide.protocol.control import Assignment, Directive, JobReport, LaunchSpec, TaskOrder
+from ebbtide.protocol.control import SAVE_EVERY_S, Assignment, Directive, JobReport, LaunchSpec, TaskOrder
 from ebbtide.store.blobs import open_blobs
 from ebbtide.store.checkpoint import CheckpointStore
 from tests import bundles
@@ -70,6 +70,11 @@ class SharedMachine(Rig):
         self._order([TaskOrder(name, 1, task, "worker") for task in tasks])
         self._order([TaskOrder(name, 1, coordinator, "coordinator")])
         return job
+
+    def act(self, name, act="pass", on_import="", workers=1, **options):
+        """Submits a job with one rank on each worker, which runs `act`."""
+        target = self.write_probe(name, act, on_import, workers)
+        return self.submit(name, workers, None, target=target, blocks=workers, **options)
 
     def cancel(self, name):
         self.tasks = [order for order in self.tasks if order.job != name]
@@ -131,6 +136,7 @@ class SharedMachine(Rig):
             keep_from=0,
             limits=self.launch_specs[report.job].spec.limits,
             rebalance=False,
+            save_every_s=SAVE_EVERY_S * self.launch_specs[report.job].speed,  # each save holds the ranks
             claim=job.claim,
             lag_s=job.lag_s,
         )

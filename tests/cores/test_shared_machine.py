@@ -48,8 +48,8 @@ async def test_jobs_share_cores_and_never_deadlock_even_if_whole_cores_do_not_fi
 
 
 async def test_a_job_switches_between_whole_and_shared_cores_as_it_runs(machine):
-    switching = machine.submit("switching", 1, None, {"helper": "sleep"}, lag_s=RELAXED)
-    neighbour = machine.submit("neighbour", 4, 1.0, {"helper": "sleep", "block_s": 0.01})
+    switching = machine.submit("switching", 1, None, {"helper": "spend"}, lag_s=RELAXED)
+    neighbour = machine.submit("neighbour", 4, 1.0, {"helper": "spend", "block_s": 0.01})
     for claim in (None, 0.2, None, 0.2):
         switching.claim, neighbour.claim = claim, 2 - (claim or 1)
         await machine.advance(neighbour, 1)
@@ -66,14 +66,14 @@ async def test_a_job_switches_between_whole_and_shared_cores_as_it_runs(machine)
     [
         pytest.param({"params": {"block_s": 0.01}}, id="greedy"),
         pytest.param({"params": {"block_s": 0.01}, "lag_s": 1e3}, id="hopeless"),
-        pytest.param({"params": {"blocks": 512, "block_s": 0, "slow_from": 2, "slow_s": 0.04}}, id="long-iteration"),
+        pytest.param({"params": {"pieces": 64, "block_s": 0, "slow_from": 2, "slow_s": 0.04}}, id="long-iteration"),
         pytest.param({"params": {"slow_from": 2, "slow_s": 1e3}}, id="endless-block"),
     ],
 )
 async def test_a_claim_holds_against_a_neighbour_with_a_nearer_deadline(machine, neighbour):
-    neighbour = neighbour | {"params": neighbour["params"] | {"helper": "sleep"}}
+    neighbour = neighbour | {"params": neighbour["params"] | {"helper": "spend"}}
     machine.submit("neighbour", 8, 1.0, speed=10, **neighbour)
-    job = machine.submit("job", 2, 1.0, {"helper": "sleep", "block_s": 0.02}, lag_s=RELAXED, speed=10)
+    job = machine.submit("job", 2, 1.0, {"helper": "spend", "block_s": 0.02}, lag_s=RELAXED, speed=10)
     await machine.until(lambda: len(machine.events("iteration", "neighbour")) >= 2)
     await machine.advance(job, 5)
     assert await cores_had(machine, "job", 4) > 0.7
@@ -83,12 +83,12 @@ async def test_a_claim_holds_against_a_neighbour_with_a_nearer_deadline(machine,
 async def test_a_suspended_replay_sleeps_its_whole_cost_on_a_core_and_is_no_stall(machine):
     spec = {"name": "r", "kind": "sweep", "submit_s": 0, "workers": 2, "min_workers": 1, "max_workers": 2, "blocks": 2}
     spec |= {"iterations": 3, "block_bytes": 64, "work_s": [[0, 0.4]], "serial_s": 0}
-    urgent = machine.submit("urgent", 2, 1.8, {"helper": "sleep", "block_s": 0.01})
+    urgent = machine.submit("urgent", 2, 1.8, {"helper": "spend", "block_s": 0.01})
     await machine.advance(urgent, 1)
     params = {"job": spec, "seed": 1, "speed": 1}
     job = machine.submit("replay", 2, 0.2, params, RELAXED, f"{synthetic.__file__}:Synthetic", stall_s=1, blocks=2)
     await machine.result("replay")
-    assert machine.events("core_taken")
+    assert job.load.core_wait_s > 1
     steps = [event["work_s"] for event in machine.events("computed", "replay") if event["iteration"] >= 0]
     assert sum(steps) == pytest.approx(1.2, rel=0.1)
     assert job.load.used_s >= 1.19
@@ -97,7 +97,7 @@ async def test_a_suspended_replay_sleeps_its_whole_cost_on_a_core_and_is_no_stal
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=lambda fault: fault.name)
 async def test_others_finish_when_the_holders_of_every_core_are_killed_or_stopped(machine, fault):
-    victim = machine.submit("victim", 2, 1.0, {"slow_from": 1, "slow_s": 1e3, "helper": "sleep"})
+    victim = machine.submit("victim", 2, 1.0, {"slow_from": 1, "slow_s": 1e3, "helper": "spend"})
     await machine.until(lambda: machine.events("iteration", "victim"))
     await asyncio.sleep(0.1)
     for task in victim.workers:
@@ -112,32 +112,30 @@ async def test_others_finish_when_the_holders_of_every_core_are_killed_or_stoppe
 
 
 @pytest.mark.parametrize("claim", [None, 2.0])
-@pytest.mark.parametrize(("helper", "cores"), [(None, 1), ("sleep", 1), ("thread", 2), ("child", 2)])
-async def test_use_is_the_time_on_a_core_and_the_cpu_of_threads_and_children(machine, claim, helper, cores):
+async def test_use_is_the_time_on_a_core(machine, claim):
     """One of the two workers has half as much to do, and its wait is not counted."""
+    job = machine.submit("job", 2, claim, {"blocks": 3, "iterations": 8, "block_s": 0.1, "helper": "spend"})
+    await machine.result("job")
+    timed_s = sum(event["work_s"] for event in machine.events("computed", "job") if event["iteration"] >= 0)
+    assert job.load.used_s == pytest.approx(timed_s, abs=0.5) and timed_s > 8 * 0.29
+
+
+@pytest.mark.parametrize("claim", [None, 2.0])
+@pytest.mark.parametrize("helper", [None, "thread", "child"])
+async def test_use_includes_the_cpu_of_threads_and_children(machine, claim, helper):
+    """They share their rank's core. On shared cores a job pays for its turns, which a busy host makes longer."""
     job = machine.submit("job", 2, claim, {"blocks": 3, "iterations": 8, "block_s": 0.1, "helper": helper})
     await machine.result("job")
-    timed_s = sum(event["work_s"] for event in machine.events("computed", "job"))
-    helpers_s = (cores - 1) * 8 * 0.3
-    assert job.load.used_s - timed_s == pytest.approx(helpers_s, abs=0.5, rel=0.5)
-
-
-async def test_a_worker_on_its_own_cpus_leaves_them_all_to_its_threads(tmp_path):
-    machine, cpus = SharedMachine(tmp_path), sorted(os.sched_getaffinity(0))[:2]
-    await machine.boot(len(cpus), cpus=cpus)
-    try:
-        machine.submit("job", 4, 1.0, {"iterations": 20, "cpus": cpus})
-        assert await machine.result("job") == right(20)
-    finally:
-        machine.close()
+    spans = [span for event in machine.events("computed", "job") if event["iteration"] >= 0 for span in event["spans"]]
+    held_s = sum(end - start for start, end in spans) if claim else 0.0
+    assert 0.8 * 8 * 0.3 < job.load.used_s < 1.5 * max(8 * 0.3, held_s)
 
 
 async def test_suspended_workers_end_with_their_agent_and_its_restart_has_every_core(machine):
-    endless = machine.submit("endless", 2, 0.2, {"slow_from": 1, "slow_s": 1e3, "helper": "sleep"}, lag_s=RELAXED)
+    machine.submit("endless", 2, 0.2, {"slow_from": 1, "slow_s": 1e3, "helper": "spend"}, lag_s=RELAXED)
     await machine.until(lambda: machine.events("iteration", "endless"))
-    machine.submit("whole", 2, None, {"helper": "sleep"})
-    pids = {machine.task(task).pid for task in endless.workers}
-    await machine.until(lambda: pids <= {event["pid"] for event in machine.events("core_taken")})
+    machine.submit("whole", 2, None, {"helper": "spend"})
+    await machine.advance(machine.jobs["whole"], 2)  # which has taken both cores
     family, incarnation = machine.family(), machine.report.incarnation
     machine.agent.kill()
     machine.agent.wait()

@@ -1,17 +1,14 @@
 """The table of cores, used by real processes that die or stop at the worst moment."""
 
-import math
 import multiprocessing
 import os
 import signal
-import subprocess
 import time
 from unittest import mock
 
 import pytest
 
 from ebbtide.autoscale.priority import Priority
-from ebbtide.base import linux
 from ebbtide.base.history import History
 from ebbtide.launcher.cores.table import Cores, CoreTable
 from ebbtide.launcher.cores.turns import Turns
@@ -43,7 +40,6 @@ def test_a_holder_that_fails_inside_the_lock_loses_the_lock_and_its_core(fault):
         time.sleep(0.1)
         table = CoreTable(cores, History("worker"))
         assert table.core_of(enqueue(table, 2, due_s=1)) == 0
-        assert not table.suspended()
     finally:
         holder.kill()
         holder.join()
@@ -62,94 +58,6 @@ def test_a_free_core_goes_to_the_eligible_waiter_with_the_nearest_deadline():
         with table.changing():
             table.release(holder)
     assert order == [0, 3, 2, 1, 4]
-
-
-def hold_a_core(cores):
-    enqueue(CoreTable(cores, History("worker")), 1, due_s=100)
-    time.sleep(100)
-
-
-@pytest.mark.parametrize("last_signal", [signal.SIGSTOP, signal.SIGCONT], ids=lambda number: number.name)
-def test_a_suspended_worker_goes_on_though_its_neighbour_dies_while_handing_out_its_core(last_signal):
-    """The neighbour dies just after it has sent SIGSTOP, or just before it would send SIGCONT."""
-    cores, send = Cores.create(1, None), os.kill
-    agents, neighbours = CoreTable(cores, History("agent")), CoreTable(cores, History("worker"))
-    holder = multiprocessing.get_context("spawn").Process(target=hold_a_core, args=(cores,))
-    holder.start()
-
-    def send_or_die(pid, number):
-        if number == signal.SIGSTOP:
-            send(pid, number)
-            os.waitid(os.P_PID, pid, os.WSTOPPED)
-        if number == last_signal:
-            raise SystemExit
-
-    try:
-        eventually(lambda: agents.holder[0] and time.perf_counter() > agents.turn_ends_at[1] > 0)
-        with mock.patch.object(os, "kill", send_or_die), pytest.raises(SystemExit):
-            place = enqueue(neighbours, 2, due_s=1)
-            with neighbours.changing():
-                neighbours.release(place)
-        agents.remove(os.getpid())
-        agents.review()
-        assert linux.is_running(holder.pid) and not agents.suspended()
-        assert agents.pid[int(agents.holder[0])] == holder.pid
-    finally:
-        holder.kill()
-        holder.join()
-
-
-def hold_a_core_for_children(cores, pids):
-    """A child in a session of its own, and that one's child."""
-    child = subprocess.Popen(["sh", "-c", "sleep 100 & echo $!; wait"], stdout=subprocess.PIPE, start_new_session=True)
-    pids.put([child.pid, int(child.stdout.readline())])
-    hold_a_core(cores)
-
-
-def test_a_workers_child_programs_are_suspended_and_continued_with_it():
-    cores, context = Cores.create(1, None), multiprocessing.get_context("spawn")
-    table, pids = CoreTable(cores, History("worker")), context.SimpleQueue()
-    holder = context.Process(target=hold_a_core_for_children, args=(cores, pids))
-    holder.start()
-    family = [holder.pid, *pids.get()]
-    try:
-        eventually(lambda: table.holder[0] and time.perf_counter() > table.turn_ends_at[1] > 0)
-        place = enqueue(table, 2, due_s=-100)
-        assert table.core_of(place) == 0
-        eventually(lambda: not any(map(linux.is_running, family)))
-        with table.changing():
-            table.release(place)
-        eventually(lambda: all(map(linux.is_running, family)))
-    finally:
-        for pid in reversed(family):
-            os.kill(pid, signal.SIGKILL)
-        holder.join()
-
-
-async def test_a_suspension_in_a_wait_does_not_come_off_the_time_computed():
-    table = CoreTable(Cores.create(1, None), History("worker"))
-    turns = Turns(table, "job", speed=1)
-    turns.prioritise(Priority(10, 0), 1.0)
-    assert turns.take(time.perf_counter())
-    time.sleep(0.05)
-    turns.keeps(time.perf_counter())
-    table.suspended_s[1] += 1.0
-    held_s, waited_s, *_ = turns.account(0)
-    assert held_s >= 0.05 and waited_s >= 1.0
-
-
-async def test_a_suspension_just_after_a_block_has_ended_does_not_come_off_its_time():
-    table = CoreTable(Cores.create(1, None), History("worker"))
-    turns = Turns(table, "job", speed=1)
-    turns.prioritise(Priority(10, 0), 1.0)
-    assert turns.take(time.perf_counter())
-    time.sleep(0.05)
-    ended = time.perf_counter()
-    time.sleep(0.5)
-    table.suspended_s[1] += 0.5
-    turns.keeps(ended)
-    held_s, waited_s, *_ = turns.account(0)
-    assert held_s >= 0.05 and waited_s >= 0.5
 
 
 async def test_a_priority_that_arrives_as_a_core_is_granted_does_not_move_the_start_of_the_turn():
@@ -181,7 +89,7 @@ def test_a_core_is_not_handed_over_as_of_a_time_at_which_its_last_holder_still_h
         held_until.append(time.perf_counter())
         return True
 
-    with mock.patch.object(second, "outranks", outranks), mock.patch.object(linux, "is_running", return_value=False):
+    with mock.patch.object(second, "outranks", outranks):
         waiter = enqueue(second, 2, due_s=1)
     assert second.core_of(waiter) == 0 and second.core_of(holder) is None
     (taken,) = (call.kwargs["at"] for call in history.note.call_args_list if call.args == ("core_taken",))
@@ -207,28 +115,3 @@ def test_choosing_a_waiter_survives_a_process_that_changes_the_table_after_losin
     finally:
         other.kill()
         other.join()
-
-
-def review_when_overdue(cores):
-    """As a worker does whose timer fires late, just after it was granted a core."""
-    table = CoreTable(cores, History("worker"))
-    place = enqueue(table, 1, due_s=100)
-    table.turn_ends_at[place] = math.inf
-    eventually(lambda: table.best_waiter[0])
-    table.turn_ends_at[place] = 0.0
-    table.review()
-
-
-def test_a_worker_never_suspends_itself_while_it_holds_the_lock():
-    cores = Cores.create(1, None)
-    table = CoreTable(cores, History("worker"))
-    holder = multiprocessing.get_context("spawn").Process(target=review_when_overdue, args=(cores,))
-    holder.start()
-    try:
-        eventually(lambda: table.turn_ends_at[1] == math.inf)
-        enqueue(table, 2, due_s=-100)
-        ending = os.waitid(os.P_PID, holder.pid, os.WEXITED | os.WSTOPPED | os.WNOWAIT)
-        assert (ending.si_code, ending.si_status) == (os.CLD_EXITED, 0)
-    finally:
-        holder.kill()
-        holder.join()

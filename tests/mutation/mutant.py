@@ -6,7 +6,6 @@ from pathlib import Path
 
 SEEDS = "seeds"  # the simulation's first seeds catch it, with no test written for the purpose
 CHATTY_SEEDS = "seeds --chatty"
-RANK_SEEDS = "seeds --ranks"
 
 
 @dataclass(frozen=True)

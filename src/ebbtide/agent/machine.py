@@ -4,7 +4,7 @@ A machine runs three kinds of process, each named here by a number that is never
 
     base        has imported the runtime, and forks templates
     template    one for each job: has fetched the job's files but run none of them, and forks the job's tasks
-    task        a worker, which loads the job for itself, or a coordinator
+    task        a worker, which starts ranks, or a coordinator
 
 The death of one of them does not end any other. A process announces itself before it does anything that could matter
 to a job. So one that ends unannounced has never run, and its task may be tried again. No task ever runs twice.
@@ -218,7 +218,6 @@ class TaskManager:
         self._tasks: dict[tuple[str, int], _Task] = {}
         self._retired: dict[tuple[str, int], None] = {}  # oldest first
         self._ticked_at = self._gathering_since = now
-        self._suspended_s: Mapping[int, float] = {}  # by pid, as of the last tick
         self._lease = Lease(timeouts, now, age_s)
         self._actions: list[Action] = []
         self.newer_store: S3Spec | None = None  # the checkpoint store's settings, once they differ from a job's
@@ -343,26 +342,17 @@ class TaskManager:
                 self._base_gone(ending.why)
         return self._advance(now)
 
-    def tick(
-        self,
-        now: float,
-        positions: Mapping[int, Position] = {},
-        suspended: Container[int] = (),
-        suspended_s: Mapping[int, float] = {},
-    ) -> list[Action]:
-        """Call at the start, and then every `HEARTBEAT_S`, with the positions of the tasks that are in the job's code.
+    def tick(self, now: float, positions: Mapping[int, Position] = {}) -> list[Action]:
+        """Call at the start, and then every `HEARTBEAT_S`, with the positions of the workers whose ranks compute.
 
-        `suspended` has the pids that the core scheduler has stopped, and `suspended_s` how long it has stopped each pid
-        in all. That is a wait for a core, and no stall.
+        A worker that waits for a core shows no position, so that wait is no stall.
         """
         if now - self._ticked_at > FROZEN_AFTER_S:
             self._after_freeze(now)
         else:
             for number, position in positions.items():
-                pid = (process := self._processes[number]).pid
-                waited_s = suspended_s.get(pid, 0.0) - self._suspended_s.get(pid, 0.0)
-                self._watch_for_stall(process, position, max(now - self._ticked_at - max(waited_s, 0.0), 0.0))
-        self._ticked_at, self._suspended_s = now, suspended_s
+                self._watch_for_stall(self._processes[number], position, now - self._ticked_at)
+        self._ticked_at = now
         if now >= self._lease.ends_at:
             return [PowerOff("no controller has been heard and no live job served")]
         self._ask_coordinators(now, positions)
@@ -372,9 +362,7 @@ class TaskManager:
                 process.awaits_store = now - process.store_called_at < FETCH_SILENT_S
             else:
                 process.awaits_store = process.number in positions and positions[process.number].waits
-            if process.pid in suspended:
-                process.stopped_since = process.stopped_since and now
-            elif process.stopped_since is not None and now - process.stopped_since >= self._timeouts.stopped_s:
+            if process.stopped_since is not None and now - process.stopped_since >= self._timeouts.stopped_s:
                 self._kill(process, f"it stayed stopped for {self._timeouts.stopped_s:g} s", "kill")
         in_use = {name for name, _ in self._tasks}
         for name, job in list(self._jobs.items()):

@@ -1,10 +1,10 @@
 """Holding, moving and saving ranks that are processes, and the end of a program."""
 
-from tests.mutation.mutant import COORDINATOR, JOB, RANK_SEEDS, RECONFIGURATION, mutant
+from tests.mutation.mutant import COORDINATOR, JOB, RECONFIGURATION, SEEDS, mutant
 
 HOLDS, WORKER, MOVES = "runtime/coordinator/holds.py", "runtime/worker/core.py", "runtime/worker/moves.py"
-MOVING, SAVING = "tests/rank_worker/test_moves.py::test_", "tests/rank_worker/test_saving.py::test_"
-PROGRAMS = "tests/rank_worker/test_programs.py::test_"
+MOVING, SAVING = "tests/runtime/test_moves.py::test_", "tests/runtime/test_saving.py::test_"
+PROGRAMS = "tests/runtime/test_programs.py::test_"
 
 MUTANTS = [
     mutant(
@@ -16,19 +16,19 @@ MUTANTS = [
     mutant(
         "placement-reused",
         "A successor uses no placement's number, and so no key, again",
-        RANK_SEEDS,
+        SEEDS,
         (COORDINATOR, "self._fences.number = state.placement, state.fence", "self._fences.number = 0, state.fence"),
     ),
     mutant(
         "fence-mid-capture",
         "No fence is passed while ranks are being captured",
-        RANK_SEEDS,
+        SEEDS,
         (COORDINATOR, "if self._holds.are_detached or not self._fences.waiting:", "if not self._fences.waiting:"),
     ),
     mutant(
         "fence-missed",
         "A rank that was moving when a fence was passed passes it too",
-        RANK_SEEDS,
+        SEEDS,
         (WORKER, "if self._passed and self._passed.fence == fence:", "if False:"),
     ),
     mutant(
@@ -70,13 +70,13 @@ MUTANTS = [
     mutant(
         "output-left-behind",
         "A rank's unsaved output moves with it",
-        RANK_SEEDS,
+        SEEDS,
         (MOVES, "            self._unsaved.unpack(head.block, body[end:])\n", ""),
     ),
     mutant(
         "position-forgotten",
         "A restored rank prints on from its saved position",
-        RANK_SEEDS,
+        SEEDS,
         (WORKER, "self._unsaved.unpack(rank, position)", "pass"),
     ),
     mutant(

@@ -3,7 +3,6 @@
 Times here are readings of one machine's monotonic clock, so no two clocks are compared.
 """
 
-import math
 from array import array
 from collections import defaultdict
 
@@ -22,10 +21,10 @@ class CoreUse:
         self._checks = checks
         self._cores: dict[str, int] = {}
         self._intervals: defaultdict[str, defaultdict[int, array[float]]] = defaultdict(lambda: defaultdict(_floats))
-        self._moves: defaultdict[tuple[str, int], list[tuple[float, str]]] = defaultdict(list)
+        self._taken_at: defaultdict[tuple[str, int], list[float]] = defaultdict(list)
 
     def read(self, head: Event, events: list[Event]) -> None:
-        """Reads a worker's or an agent's file. Either process may have preempted a worker, or returned its core."""
+        """Reads a worker's or an agent's file. Either process may have taken a worker's core."""
         machine, intervals = head["machine"], None
         for event in events:
             if (kind := event["e"]) == "computed" and intervals is not None:
@@ -39,8 +38,8 @@ class CoreUse:
                 )
             elif kind == "shares_cores":
                 self._cores[machine], intervals = event["cores"], self._intervals[machine][event["pid"]]
-            elif kind in ("core_taken", "core_returned"):
-                self._moves[machine, event["pid"]].append((event["at"], kind))
+            elif kind == "core_taken":
+                self._taken_at[machine, event["pid"]].append(event["at"])
 
     def judge(self) -> None:
         for machine, workers in self._intervals.items():
@@ -54,23 +53,14 @@ class CoreUse:
 
     def _held(self, machine: str, pid: int, times: "array[float]") -> np.ndarray:
         """The worker's intervals, without the parts in which its core had been taken from it."""
-        intervals, rests = np.array(times).reshape(-1, 2), []
-        intervals = intervals[
-            intervals[:, 0].argsort(kind="stable")
-        ]  # a pid may have been another worker's too, in another file
-        # A worker can lose one core and get another in the same instant, in that order.
-        moves = sorted(self._moves.get((machine, pid), ()), key=lambda move: (move[0], move[1] == "core_returned"))
-        places, cut = intervals[:, 0].searchsorted([at for at, _ in moves], "right") - 1, intervals.copy()
-        taken_at = math.inf
-        for (at, kind), place, (until, _) in zip(moves, places, [*moves[1:], (math.inf, "")], strict=False):
-            if place >= 0 and at < intervals[place, 1]:
-                # The signal takes a moment to land, in which the worker may have begun a new interval.
-                lost_at = max(min(taken_at, at), intervals[place, 0]) if kind == "core_returned" else at
-                cut[place, 1] = min(cut[place, 1], lost_at)
-                if kind == "core_returned":
-                    rests.append((at, min(until, intervals[place, 1])))
-            taken_at = at if kind == "core_taken" else math.inf
-        return np.concatenate([cut, np.reshape(rests, (-1, 2))])
+        intervals = np.array(times).reshape(-1, 2)
+        # A pid may have been another worker's too, in another file.
+        intervals = intervals[intervals[:, 0].argsort(kind="stable")]
+        taken_at = self._taken_at.get((machine, pid), [])
+        for at, place in zip(taken_at, intervals[:, 0].searchsorted(taken_at, "right") - 1, strict=True):
+            if place >= 0:
+                intervals[place, 1] = min(intervals[place, 1], at)
+        return intervals
 
 
 def _floats() -> "array[float]":

@@ -1,22 +1,20 @@
 """A machine's core scheduler: a table in shared memory of who holds each core and who waits for one.
 
 There is no scheduler process. Whoever changes the table then hands the free cores to the best waiters, in the order
-that `autoscale.priority` defines. A holder normally gives way between two blocks. One that stays in a block for over
-`TURN_S` while a better worker waits is suspended with SIGSTOP, with its child programs, and continued when it is the
-best waiter again. A worker whose ranks are processes pauses them itself, and is sent no signal. See
+that `autoscale.priority` defines. A holder looks at the table every few milliseconds, and pauses its ranks if a better
+worker waits. One that has not looked for `TURN_S`, because it is stopped or dead, loses its core. See
 journal/core-scheduler.md.
 
 No result depends on the table. If a process is killed or stopped in the middle of a change, at worst two workers share
-a core until their blocks end.
+a core until they next look.
 """
 
 import contextlib
 import mmap
 import os
-import signal
 import socket
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 
 import numpy as np
 from msgspec import Struct
@@ -32,7 +30,7 @@ REVIEW_GAP_S = 0.005  # however many workers wait, the table is reviewed no more
 NOBODY = 0  # places are numbered from 1
 WHOLE = -1e12  # the deadline of a worker that keeps a whole core
 _INELIGIBLE_S = 1e9  # added to the deadline of a worker whose job has used up its claim
-_COLUMNS = 16
+_COLUMNS = 13
 _WAITER_COLUMNS = [0, 1, 2, 6, 7, 9]  # those that order the waiters
 
 
@@ -69,26 +67,25 @@ class CoreTable:
         self.due_at, self.eligible_at = columns[:2]  # its job's priority
         # Its virtual clock, which runs 1/share as fast while it has a core.
         self.charged_until, self.share, self.charged_at = columns[2:5]
-        self.turn_ends_at = columns[5]  # from then on it may be suspended
+        self.turn_ends_at = columns[5]  # from then on its core may be taken
         self.progress = columns[6]  # orders the workers of one job: the iteration, and then the time computed in it
         # These change only under the lock.
-        self.waiting, self.pid, self.job, self.socket_name, self.suspended_at, self.suspended_s = columns[7:13]
-        self.holder = columns[13][: cores.count]  # by core
-        self.best_waiter, self.crowded, self._reviewed_at = (columns[14][word : word + 1] for word in range(3))
-        self._pauses_itself = columns[15]
+        self.waiting, self.pid, self.job, self.socket_name = columns[7:11]
+        self.holder = columns[11][: cores.count]  # by core
+        self.best_waiter, self.crowded, self._reviewed_at = (columns[12][word : word + 1] for word in range(3))
         self._words = words
         self.socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._to_wake: list[int] = []
         self._own_place = NOBODY
 
-    def join(self, job: int, pauses_itself: bool = False) -> int:
+    def join(self, job: int) -> int:
         """Returns this process's place. From now on, `socket` becomes readable when it should look at the table."""
         self.socket.bind("")  # the kernel picks a name of five hex digits, with no file
         self._history.note("shares_cores", pid=os.getpid(), cores=len(self.holder))
         with self.changing():
             self._own_place = place = self.pid.tolist().index(0, 1)
-            self.pid[place], self.job[place], self._pauses_itself[place] = os.getpid(), job, pauses_itself
-            self.socket_name[place], self.suspended_s[place] = int(self.socket.getsockname()[1:], 16), 0.0
+            self.pid[place], self.job[place] = os.getpid(), job
+            self.socket_name[place] = int(self.socket.getsockname()[1:], 16)
         return place
 
     def remove(self, pid: int) -> None:
@@ -98,20 +95,11 @@ class CoreTable:
                 self.release(place := pids.index(pid))
                 self.pid[place] = 0.0
 
-    def suspended(self) -> set[int]:
-        """The pids of the workers that the scheduler has stopped."""
-        return {int(pid) for pid, since in zip(self.pid, self.suspended_at, strict=True) if since}
-
-    def time_suspended(self) -> dict[int, float]:
-        """By pid, the seconds for which the scheduler has stopped each worker so far."""
-        now, rows = time.perf_counter(), zip(self.pid, self.suspended_s, self.suspended_at, strict=True)
-        return {int(pid): total_s + (since and now - since) for pid, total_s, since in rows if pid}
-
     def core_of(self, place: int) -> int | None:
         holders = self.holder.tolist()
         return holders.index(place) if place in holders else None
 
-    def rank(self, place: int, now: float) -> float:
+    def _queue_key(self, place: int, now: float) -> float:
         """The worker's place in the order for cores. The lowest goes first."""
         ineligible = self.eligible_at[place] > now or self.charged_until[place] > now
         return self.due_at[place] + _INELIGIBLE_S * ineligible
@@ -119,7 +107,7 @@ class CoreTable:
     def outranks(self, place: int, holder: int, now: float) -> bool:
         """Whether a waiter should get the holder's core. Within one job only eligibility counts."""
         margin_s = _INELIGIBLE_S / 2 if self.job[place] == self.job[holder] else MARGIN_S
-        return self.rank(place, now) < self.rank(holder, now) - margin_s
+        return self._queue_key(place, now) < self._queue_key(holder, now) - margin_s
 
     def lags(self, place: int, holder: int, by_s: float) -> bool:
         """Whether a waiter is this far behind a holder of the same job. By taking turns, the two finish together."""
@@ -133,7 +121,7 @@ class CoreTable:
 
     def release(self, place: int) -> None:
         """Within `changing`: the worker neither holds a core nor waits for one."""
-        self.waiting[place] = self.suspended_at[place] = 0.0
+        self.waiting[place] = 0.0
         while (core := self.core_of(place)) is not None:
             self.holder[core] = NOBODY
 
@@ -159,7 +147,7 @@ class CoreTable:
         while best and (core := self._free_core_for(best, now)) is not None:
             self._grant(core, best)
             best = self._find_best_waiter(now)
-        # A job never suspends its own workers, so its waiters must not stand in the way of another job's.
+        # A job takes no core from its own workers, so its waiters must not stand in the way of another job's.
         while best and (rival := self._find_best_waiter(now, self.job[best])):
             if (core := self._free_core_for(rival, now)) is None:
                 break
@@ -190,48 +178,29 @@ class CoreTable:
         if NOBODY in holders:
             usual = waiter % len(holders)
             return usual if holders[usual] == NOBODY else holders.index(NOBODY)
-        # A worker that stopped itself would do so with the lock, and stop its children only once it was continued.
-        stoppable = (place for place in map(int, holders) if place != self._own_place)
-        others = (place for place in stoppable if self.job[place] != self.job[waiter])
+        others = (
+            place for place in map(int, holders) if place != self._own_place and self.job[place] != self.job[waiter]
+        )
         overdue = [place for place in others if now > self.turn_ends_at[place] and self.due_at[place] != WHOLE]
         for place in overdue:
             self.charge(place, now)
-        worst = max(overdue, key=lambda place: self.rank(place, now), default=NOBODY)
+        worst = max(overdue, key=lambda place: self._queue_key(place, now), default=NOBODY)
         if not worst or not self.outranks(waiter, worst, now):
             return None
         pid, core = int(self.pid[worst]), holders.index(worst)
         self.holder[core] = NOBODY
         now = time.perf_counter()  # see `_grant`
         self._history.note("core_taken", pid=pid, at=round(now, 6))
-        # The scheduler must not continue a process that someone else has stopped.
-        if not self._pauses_itself[worst] and linux.is_running(pid):
-            self.suspended_at[worst], self.waiting[worst] = now, 1.0
-            _signal_all(linux.with_descendants(pid), signal.SIGSTOP)
         return core
 
     def _grant(self, core: int, place: int) -> None:
         # Each change of holder reads the clock afresh. A process that is short of CPU can take a second to hand out
         # the cores, during which the earlier holders still had them.
-        now, pid, since = time.perf_counter(), int(self.pid[place]), self.suspended_at[place]
+        now, pid = time.perf_counter(), int(self.pid[place])
         with contextlib.suppress(ProcessLookupError):  # the agent will remove it
             if self.cpus:
                 os.sched_setaffinity(pid, [self.cpus[core]])  # for its wake-up only; `Turns` undoes it
-            if since:
-                self._history.note("core_returned", pid=pid, at=round(now, 6))
-                self.suspended_s[place] += now - since
-                # While it is still a waiter, in case this process is killed here. Children go first, since one whose
-                # parent had ended would not be found again.
-                _signal_all(reversed(list(linux.with_descendants(pid))), signal.SIGCONT)
-                if self.cpus:
-                    os.sched_setaffinity(pid, self.cpus)
-            elif pid != os.getpid():
+            if pid != os.getpid():
                 self._to_wake.append(place)
-        # A continued worker has had its turn, so a better one need not wait for it again.
-        self.charged_at[place], self.turn_ends_at[place] = now, now if since else now + TURN_S
-        self.holder[core], self.waiting[place], self.suspended_at[place] = place, 0.0, 0.0
-
-
-def _signal_all(pids: Iterable[int], number: signal.Signals) -> None:
-    for pid in pids:
-        with contextlib.suppress(ProcessLookupError, PermissionError):  # it has ended, or runs as another user
-            os.kill(pid, number)
+        self.charged_at[place], self.turn_ends_at[place] = now, now + TURN_S
+        self.holder[core], self.waiting[place] = place, 0.0

@@ -10,7 +10,6 @@ from time import perf_counter
 from ebbtide.autoscale.priority import BURST_S, Priority
 from ebbtide.launcher.cores.table import TURN_S, WHOLE, CoreTable
 
-GRACE_S = 0.003  # for this long into a wait, a polling worker keeps its core from jobs with a worse priority
 SLICES, SHORTEST_SLICE_S = 4, 0.01  # a worker yields to its own job's workers this often in a stretch of computing
 ITERATION_S = 1e4  # what one iteration counts for in the table's `progress`
 LONGEST_REVIEW_GAP_S = 1.0  # between a waiter's reviews of the table
@@ -22,29 +21,18 @@ class Turns:
     It never blocks. `wake` is called when a core may have been granted, or when another worker needs this one's.
     """
 
-    def __init__(
-        self,
-        table: CoreTable,
-        job: str,
-        speed: float,
-        wake: Callable[[], None] = lambda: None,
-        pauses_itself: bool = False,
-    ) -> None:
+    def __init__(self, table: CoreTable, job: str, speed: float, wake: Callable[[], None] = lambda: None) -> None:
         self._wake = wake
         self.whole = True  # it keeps its core through its waits
         self.queued_since = 0.0  # when it began to wait for a core, or 0
         self._table, self._burst_s, self._loop = table, BURST_S / speed, asyncio.get_running_loop()
-        self._place = place = table.join(zlib.crc32(job.encode()), pauses_itself)
+        self._place = table.join(zlib.crc32(job.encode()))
         self._core: int | None = None
         self._review: asyncio.TimerHandle | None = None
-        self._busy_since = self._idle_since = 0.0  # of the stretch that counts as used, and of the wait within it; or 0
+        self._busy_since = 0.0  # when the present span began, or 0
         self._spans: list[tuple[float, float]] = []
-        self._held_s = self._waited_s = self._suspended_s = 0.0
-        # A worker can also be suspended as it wakes or waits. Only what falls within a stretch comes off its use.
-        self._stopped_s = self._suspended_before_s = 0.0
+        self._held_s = self._waited_s = 0.0
         self._turns, self._slice_s = 0, SHORTEST_SLICE_S
-        suspended_s = table.suspended_s
-        self.clock: Callable[[], float] = lambda: perf_counter() - suspended_s[place]  # stands still while suspended
         self._loop.add_reader(table.socket.fileno(), self._on_wake_up)
         self.prioritise(None, 1.0)
 
@@ -71,7 +59,7 @@ class Turns:
 
     def take(self, now: float) -> bool:
         """Returns whether the worker may compute. If not, it has joined the queue, and given up any core it had."""
-        if self.goes_on(now):
+        if self._goes_on(now):
             return True
         table, place = self._table, self._place
         if not self.queued_since:
@@ -90,12 +78,12 @@ class Turns:
                 self._review_after(TURN_S)
             return False
         self._leave_queue()
-        self._begin_span(table.charged_at[place])  # since the grant, no other job could have had the core
+        self._busy_since = table.charged_at[place]  # since the grant, no other job could have had the core
         table.turn_ends_at[place] = perf_counter() + TURN_S
         return True
 
-    def goes_on(self, now: float) -> bool:
-        """Whether the worker holds a core, and may run another block on it."""
+    def _goes_on(self, now: float) -> bool:
+        """Whether the worker holds a core, and may go on using it."""
         if self._core is None:
             return False
         table, place = self._table, self._place
@@ -106,32 +94,19 @@ class Turns:
                 table.outranks(best, place, now) or table.lags(best, place, self._slice_s)
             ):
                 return False
-        if table.holder[self._core] != place:  # it has been suspended, and is now on another core or on none
-            self._core = table.core_of(place)
-            return self._core is not None and self.goes_on(now)
-        if self._idle_since and now - self._idle_since > GRACE_S:
-            self._end_span(now)
-        if not self._busy_since:
-            self._begin_span(now)
-        self._idle_since = 0.0
+        if table.holder[self._core] != place:  # it was late to look, and the core has been taken
+            self._core = None
+            return False
+        self._busy_since = self._busy_since or now
         return True
 
-    def keeps(self, now: float) -> bool:
-        """Called while no block can run. Returns whether the worker holds a core that it need not give up yet."""
-        table, place = self._table, self._place
-        if self._busy_since and not self._idle_since:
-            self._idle_since, self._turns = now, self._turns + 1
-            if not self.whole:
-                self._count_stops(now)
-                table.charge(place, now)
-        if self._core is None or self.whole:
-            return self._core is not None and not table.crowded[0]
-        table.charged_at[place], table.turn_ends_at[place], best = now, now + TURN_S, int(table.best_waiter[0])
-        return not best or (now - self._idle_since < GRACE_S and table.outranks(place, best, now))
-
     def rest(self, now: float, member: bool = True) -> None:
-        """The worker has nothing to run, and stops polling. Only a member with a whole core keeps it."""
-        keeps = self.keeps(now) and self.whole and member
+        """The worker has nothing to run. Only a member with a whole core keeps it."""
+        if self._busy_since:
+            self._turns += 1
+            if not self.whole:
+                self._table.charge(self._place, now)
+        keeps = self._core is not None and self.whole and member and not self._table.crowded[0]
         self._end_span(now)
         if not keeps and (self._core is not None or self.queued_since):
             with self._table.changing():
@@ -143,30 +118,18 @@ class Turns:
         """Returns, since the last call: the seconds with a core, those waiting for one, the turns, and the spans."""
         now, busy = perf_counter(), self._busy_since
         self._end_span(now)
-        self._begin_span(busy and now)
-        suspended_s = self._table.suspended_s[self._place] - self._suspended_s
-        self._suspended_s += suspended_s
-        self._held_s = max(sum(end - start for start, end in self._spans) - self._stopped_s, 0.0)
-        counts = self._held_s, self._waited_s + suspended_s, max(self._turns, 1), self._spans
+        self._busy_since = busy and now
+        self._held_s = sum(end - start for start, end in self._spans)
+        counts = self._held_s, self._waited_s, max(self._turns, 1), self._spans
         self._slice_s = max(self._held_s / counts[2] / SLICES, SHORTEST_SLICE_S)
         self._table.progress[self._place] = (iteration + 1) * ITERATION_S
-        self._waited_s, self._stopped_s, self._turns, self._spans = 0.0, 0.0, 0, []
+        self._waited_s, self._turns, self._spans = 0.0, 0, []
         return counts
-
-    def _begin_span(self, now: float) -> None:
-        self._busy_since, self._suspended_before_s = now, self._table.suspended_s[self._place]
-
-    def _count_stops(self, now: float) -> None:
-        """Counts the suspensions up to `now`. One that came after `now` was read is no part of the span."""
-        before_s, self._suspended_before_s = self._suspended_before_s, self._table.suspended_s[self._place]
-        self._stopped_s += max(self._suspended_before_s - before_s - (perf_counter() - now), 0.0)
 
     def _end_span(self, now: float) -> None:
         if self._busy_since:
-            if not self._idle_since:
-                self._count_stops(now)
-            self._spans.append((round(self._busy_since, 6), round(min(now, (self._idle_since or now) + GRACE_S), 6)))
-        self._busy_since = self._idle_since = 0.0
+            self._spans.append((round(self._busy_since, 6), round(max(now, self._busy_since), 6)))
+        self._busy_since = 0.0
 
     def _leave_queue(self) -> None:
         if self._review:

@@ -56,7 +56,7 @@ class WorkerCore:
 
     def __init__(self, table: CoreTable, job: str, speed: float, tenants: Tenants) -> None:
         self._table, self._tenants, self._loop = table, tenants, asyncio.get_running_loop()
-        self._turns = Turns(table, job, speed, self._review, pauses_itself=True)
+        self._turns = Turns(table, job, speed, self._review)
         self._sleeps = Sleeps()
         self.only_sleeps = False  # the job's costs are sleeps, so its arithmetic needs no turn
         self.cpu: int | None = None
@@ -91,6 +91,7 @@ class WorkerCore:
         self._review()
 
     def account(self, iteration: int) -> CoreUse:
+        self._review()  # a core that has been taken must not count for the next round
         held_s, waited_s, turns, spans = self._turns.account(iteration)
         now, cpu_s, borrowed_s = perf_counter(), self._tenants.cpu_s(), self._borrowed_s
         if self._borrows_from_s is not None:
@@ -125,7 +126,7 @@ class WorkerCore:
         elif holds and self.cpu is None:
             self._pin(linux.current_cpu())
         self._sleeping_since = perf_counter() if holds and self._sleeps else None  # a grant is later than `now`
-        self._count_borrowing(holds)
+        self._count_borrowing(now, holds)
         if self.is_paused != (must_wait := wants and not holds and not self.only_sleeps):
             self.is_paused = must_wait
             self._tenants.follow_core()
@@ -138,12 +139,13 @@ class WorkerCore:
                 self._slept_s += slept_s
                 self._tenants.wake(rank, slept_s)
 
-    def _count_borrowing(self, holds: bool) -> None:
+    def _count_borrowing(self, now: float, holds: bool) -> None:
         if holds and self._borrows_from_s is not None:
             self._borrowed_s += self._tenants.cpu_s() - self._borrows_from_s
             self._borrows_from_s = None
         elif not holds and self._borrows_from_s is None:
-            self._borrows_from_s = self._tenants.cpu_s()
+            # The turn ended at `now`, and the ranks may have run ever since.
+            self._borrows_from_s = self._tenants.cpu_s() - (perf_counter() - now)
 
     def _set_timer(self, holds: bool) -> None:
         """A worker that waits for a core needs none, since `Turns` wakes it."""
