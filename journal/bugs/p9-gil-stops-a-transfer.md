@@ -1,6 +1,6 @@
 # A kernel that keeps the GIL stops a transfer of blocks
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the project's own [measurements](../links.md).
 
@@ -8,9 +8,9 @@ Status: partly fixed
 
 **Fix.** The sender now waits. Whether the other machine still answers is asked of the kernel, on the link between the same two workers.
 
-**Still open.** The transfer stands still until the call returns, so a resize can take one call longer. The cure is kernel TLS, which
-Python 3.11 does not expose, or a helper process for each transfer. Both are work on speed. A trial did move 64 MiB while the GIL was kept: one call of `BIO_read` or `BIO_write`
+**Later.** Until ranks became processes, the transfer still stood until the call returned. Now no job's code holds a worker's GIL. The other cures were kernel TLS, which
+Python 3.11 does not expose, or a helper process for each transfer. A trial did move 64 MiB while the GIL was kept: one call of `BIO_read` or `BIO_write`
 through ctypes, on OpenSSL's buffering filter, which loops over the records. It was not adopted, since it takes the `SSL` pointer from a private structure of CPython's and
-needs OpenSSL's symbols to be visible, and a mistake there would crash every move. Nothing is lost meanwhile.
+needs OpenSSL's symbols to be visible, and a mistake there would crash every move.
 
-**Test.** `tests/runtime/test_mesh.py`, and for the open part `tests/known_issues/test_runtime.py`.
+**Test.** `tests/runtime/test_mesh.py`.

@@ -68,7 +68,7 @@ def _try(original, mutant, seeds):
 
 
 def _run(copy, test, seeds, jobs=1):
-    simulate = ["tests.sim", "0", "--count", str(seeds), "--stop", "--jobs", str(jobs), *test.split()[1:]]
+    simulate = ["tests.sim", "0", "--count", str(seeds), "--stop", "--jobs", str(jobs)]
     command = [
         sys.executable,
         "-m",

@@ -5,7 +5,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 SEEDS = "seeds"  # the simulation's first seeds catch it, with no test written for the purpose
-CHATTY_SEEDS = "seeds --chatty"
 
 
 @dataclass(frozen=True)
@@ -39,6 +38,9 @@ CONTROLLER, JOB, TASKS = "control/core/controller.py", "control/core/job.py", "c
 DETECTOR, COMMANDS, AGENTS = "control/core/failure_detector.py", "control/core/commands.py", "control/core/agents.py"
 RUNTIME = "control/core/runtime.py"
 COORDINATOR, RECONFIGURATION = "runtime/coordinator/core.py", "runtime/coordinator/reconfiguration.py"
+ATTEMPT, BOUNDARIES = "runtime/coordinator/attempt.py", "runtime/coordinator/boundaries.py"
+FAILURES, SUCCESSION = "runtime/coordinator/failures.py", "runtime/coordinator/succession.py"
+MOVES, UNSAVED = "runtime/worker/moves.py", "runtime/worker/unsaved.py"
 WORKER, WATCHDOG = "runtime/worker/core.py", "runtime/coordinator/watchdog.py"
 OCCUPANCY, PLACEMENT = "scheduler/occupancy.py", "scheduler/place.py"
 LEDGER, AGENT, CHECKPOINT = "scheduler/ledger.py", "agent/machine.py", "store/checkpoint.py"

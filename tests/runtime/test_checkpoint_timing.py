@@ -30,6 +30,15 @@ def test_a_slow_copy_is_no_deadlock():
     assert stage.term == 1
 
 
+def test_a_copy_that_hangs_while_the_job_stands_for_a_suspension_is_a_stall():
+    stage = Stage(Ring(6, 150), 2, stall_s=30)
+    stage.run_to(1)
+    stage.save_now = True
+    hold_copy(stage, 1)
+    assert stage.run(45, until=lambda: stage.term == 2)
+    assert "were not copied" in stage.notes("broken")[0]["cause"]
+
+
 def test_the_result_hook_waits_until_the_final_states_are_stored():
     stage = Stage(Ring(6, 5), 2)
     concluded = stage.before(ranks.Conclude, lambda _: None)

@@ -5,7 +5,8 @@ import pytest
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
 from ebbtide.runtime.coordinator import waves
-from tests.runtime.stage import KINDS, six_ranks
+from tests.runtime.stage import KINDS, Stage, six_ranks
+from tests.sim.ring import Ring
 
 kinds = pytest.mark.parametrize("model", KINDS)
 
@@ -174,3 +175,26 @@ def test_a_job_that_has_refused_to_move_wants_no_resize_until_that_may_have_chan
     assert stage.run(100, until=lambda: not stage.report.is_immovable) == can_be_saved
     stage.habits.refusal = lambda *_: None
     assert stage.run(70, until=lambda: not stage.report.is_immovable)
+
+
+def test_a_move_in_many_waves_leaves_boundaries_for_checkpoints(monkeypatch):
+    monkeypatch.setattr(waves, "REMOTE_BYTES_PER_S", 50)
+    stage = Stage(Ring(36, 60), 2)
+    stage.run_to(1)
+    stage.resize(2, keep=0)
+    stage.settle()
+    assert stage.kernel.now > 20 and stage.notes("offer")[0]["t"] < 15
+    stage.finish_right()
+
+
+def test_the_job_does_not_end_until_the_last_moves_are_cleared():
+    stage = six_ranks("python", iterations=15)
+    stage.run_to(1)
+    (newcomer,) = stage.resize(4)
+    send, late = newcomer.send, []
+    newcomer.send = lambda *args, **how: late.append(args) if type(args[1]) is peer.Acknowledge else send(*args, **how)
+    assert not stage.run(60)
+    assert late and stage.report.phase == "finishing" and not stage.notes("copied")
+    for args in late:
+        send(*args)
+    stage.finish_right()

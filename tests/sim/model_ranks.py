@@ -378,4 +378,5 @@ class WorkerShell(TaskShell):
 
     def _store(self, part):
         stored = self._writer.store(self.checkpoints, part)
-        self.core.on_stored(part, structs.replace(stored, cpu_s=part.copy_s, files_s=0.0))  # real time must not count
+        # Real time must not count, and all of a model rank is state.
+        self.core.on_stored(part, structs.replace(stored, cpu_s=part.copy_s, files_s=0.0, state_share=1.0))

@@ -55,13 +55,13 @@ MUTANTS = [
         "memory-from-claim",
         "A job's memory is not inferred from its claim",
         SHARING + "the_memory_of_a_job_that_waits_for_whole_cores_is_not_inferred_from_its_claim",
-        (OCCUPANCY, "max(self.size, 1), demand.memory_share)", "max(self.size, 1), 1 / 16)"),
+        ("scheduler/tenant.py", "max(self.size, 1), demand.memory_share)", "max(self.size, 1), 1 / 16)"),
     ),
     mutant(
         "memory-ignored",
         "No machine holds more workers than its memory allows",
         STORM,
-        (OCCUPANCY, "min(self.sharing.least_share, 1.0)", "1 / 16"),
+        ("scheduler/tenant.py", "min(self.sharing.least_share, 1.0)", "1 / 16"),
     ),
     mutant(
         "whole-too-soon",
@@ -100,8 +100,8 @@ MUTANTS = [
         CONTROL + "a_new_claim_reaches_the_coordinator_and_moves_no_worker",
         (
             TASKS,
-            "self.record.claim = claim\n        self._changed()",
-            "self.record.claim = claim\n        self._outbox.resend_directives([self._job])",
+            "= claim\n        self._count_slots()\n        self._save()",
+            "= claim\n        self._count_slots()\n        self._outbox.resend_directives([self._job])",
         ),
     ),
 ]

@@ -1,18 +1,19 @@
 """The core scheduler: claims hold, failures cost no core, and waiting for one is neither work nor a stall."""
 
-from tests.mutation.mutant import AGENT, COORDINATOR, WATCHDOG, mutant
+from tests.mutation.mutant import SUCCESSION, WATCHDOG, mutant
 
 TABLE, TURNS = "launcher/cores/table.py", "launcher/cores/turns.py"
+WORKER_CORE = "launcher/cores/worker_core.py"
 LIVE, UNIT = "tests/cores/test_shared_machine.py::test_", "tests/cores/test_table.py::test_"
 CLAIM_HOLDS = LIVE + "a_claim_holds_against_a_neighbour_with_a_nearer_deadline"
 REPLAY = LIVE + "a_suspended_replay_sleeps_its_whole_cost_on_a_core_and_is_no_stall"
 
 MUTANTS = [
     mutant(
-        "runs-on-after-a-wait",
-        "After a wait, no block runs until the worker has been told that it may keep its core",
-        "tests/cores/test_driver.py::test_after_a_wait_no_block_runs_without_the_leave_of_the_core_scheduler",
-        ("runtime/worker/driver.py", "self._core.engine.interrupt()", "pass"),
+        "runs-without-a-core",
+        "Ranks stand still while their worker waits for a core",
+        "tests/launcher/test_machine.py::test_a_neighbour_that_never_ends_its_step_must_still_give_way",
+        (WORKER_CORE, "wants and not holds and not self.only_sleeps", "False"),
     ),
     mutant(
         "always-eligible",
@@ -28,15 +29,15 @@ MUTANTS = [
     ),
     mutant(
         "endless-turn",
-        "A long block loses its core to a better waiter",
-        CLAIM_HOLDS,
+        "A holder that does not look at the table loses its core to a better waiter",
+        UNIT + "a_holder_that_fails_inside_the_lock_loses_the_lock_and_its_core",
         (TABLE, "if not worst or not self.outranks(waiter, worst, now):", "if True:"),
     ),
     mutant(
         "suspension-is-work",
-        "A block is not timed while its worker is suspended",
+        "A replay's sleep does not pass while its worker waits for a core",
         REPLAY,
-        (TURNS, "perf_counter() - suspended_s[place]", "perf_counter()"),
+        (WORKER_CORE, "perf_counter() if holds and self._sleeps else None", "perf_counter() if self._sleeps else None"),
     ),
     mutant(
         "whole-cores-deadlock",
@@ -45,22 +46,10 @@ MUTANTS = [
         (TABLE, "crowded = bool(best) and", "crowded = False and"),
     ),
     mutant(
-        "suspended-for-ever",
-        "A suspended worker stays in the queue until it has been continued",
-        UNIT + "a_suspended_worker_goes_on_though_its_neighbour_dies_while_handing_out_its_core",
-        (TABLE, "_signal_all(reversed(", "self.waiting[place] = 0.0; _signal_all(reversed("),
-    ),
-    mutant(
         "stopped-in-lock",
         "The table's lock is taken from a process that is stopped",
         UNIT + "a_holder_that_fails_inside_the_lock_loses_the_lock_and_its_core",
         ("launcher/cores/shared_lock.py", "max(self._given_up[0], number + 1)", "number"),
-    ),
-    mutant(
-        "suspended-is-stopped",
-        "The agent does not end a worker that the core scheduler has suspended",
-        "tests/agent/test_machine.py::test_a_worker_that_is_suspended_for_want_of_a_core_is_neither_stopped_nor_stalled",
-        (AGENT, "if process.pid in suspended:", "if False:"),
     ),
     mutant(
         "queue-is-stall",
@@ -72,6 +61,6 @@ MUTANTS = [
         "core-overuse-forgotten",
         "A coordinator's successor inherits the job's use of cores beyond its claim",
         "tests/cores/test_claim.py::test_use_of_cores_beyond_the_claim_outlasts_a_change_of_coordinator",
-        (COORDINATOR, "now + state.eligible_s", "now"),
+        (SUCCESSION, "now + state.eligible_s", "now"),
     ),
 ]

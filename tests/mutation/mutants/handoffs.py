@@ -1,6 +1,6 @@
 """The four steps of a handoff: ask, prepare, switch and release."""
 
-from tests.mutation.mutant import COORDINATOR, OCCUPANCY, RECONFIGURATION, SEEDS, TASKS, WORKER, mutant
+from tests.mutation.mutant import ATTEMPT, OCCUPANCY, RECONFIGURATION, SEEDS, TASKS, WORKER, mutant
 
 MUTANTS = [
     mutant(
@@ -56,9 +56,9 @@ MUTANTS = [
     ),
     mutant(
         "early-messages",
-        "Switch: a message that is early is kept",
+        "Switch: a rank that arrives before its `Go` is kept",
         SEEDS,
-        (WORKER, "self._early[message.iteration].append((sender, message))", "pass"),
+        (WORKER, "            self._moves.unpack(go.iteration)\n", ""),
     ),
     mutant(
         "release-unacknowledged",
@@ -70,7 +70,7 @@ MUTANTS = [
         "release-unsaved",
         "Release: and until its part of a checkpoint is stored",
         SEEDS,
-        (COORDINATOR, "{self._task} | self.checkpointer.unstored |", "{self._task} |"),
+        (ATTEMPT, " | checkpointer.unstored |", " |"),
     ),
     mutant(
         "release-occupied",

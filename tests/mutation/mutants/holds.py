@@ -1,8 +1,19 @@
-"""Holding, moving and saving ranks that are processes, and the end of a program."""
+"""Holding, moving, saving and restoring ranks, and the end of a program."""
 
-from tests.mutation.mutant import COORDINATOR, JOB, RECONFIGURATION, SEEDS, mutant
+from tests.mutation.mutant import (
+    BOUNDARIES,
+    COORDINATOR,
+    FAILURES,
+    JOB,
+    MOVES,
+    RECONFIGURATION,
+    SEEDS,
+    SUCCESSION,
+    WORKER,
+    mutant,
+)
 
-HOLDS, WORKER, MOVES = "runtime/coordinator/holds.py", "runtime/worker/core.py", "runtime/worker/moves.py"
+HOLDS = "runtime/coordinator/holds.py"
 MOVING, SAVING = "tests/runtime/test_moves.py::test_", "tests/runtime/test_saving.py::test_"
 PROGRAMS = "tests/runtime/test_programs.py::test_"
 
@@ -17,13 +28,13 @@ MUTANTS = [
         "placement-reused",
         "A successor uses no placement's number, and so no key, again",
         SEEDS,
-        (COORDINATOR, "self._fences.number = state.placement, state.fence", "self._fences.number = 0, state.fence"),
+        (SUCCESSION, "= state.placement, state.fence", "= 0, state.fence"),
     ),
     mutant(
         "fence-mid-capture",
         "No fence is passed while ranks are being captured",
         SEEDS,
-        (COORDINATOR, "if self._holds.are_detached or not self._fences.waiting:", "if not self._fences.waiting:"),
+        (COORDINATOR, "if attempt.holds.are_detached or not", "if not"),
     ),
     mutant(
         "fence-missed",
@@ -59,7 +70,7 @@ MUTANTS = [
         "hold-uncleared",
         "No rank is held until the last moves are cleared",
         MOVING + "no_rank_is_held_until_the_last_moves_are_cleared",
-        (COORDINATOR, "stands and may_begin and not reconfig.unacknowledged", "stands and may_begin"),
+        (BOUNDARIES, "may_begin and not reconfig.unacknowledged", "may_begin"),
     ),
     mutant(
         "run-before-restored",
@@ -93,13 +104,13 @@ MUTANTS = [
         "abort-rolled-back",
         "The links that an abort breaks cause no rollback",
         PROGRAMS + "the_links_that_an_aborting_rank_breaks_cause_no_rollback",
-        (COORDINATOR, 'if crash.is_unfit or crash.is_of_files or crash.blame != "machine":', "if True:"),
+        (FAILURES, 'elif message.is_unfit or message.is_of_files or message.blame != "machine":', "elif True:"),
     ),
     mutant(
         "cut-ends-program",
         "A cut that holds a rank's last message is not taken for an early end",
         PROGRAMS + "a_cut_that_holds_the_last_message_of_a_rank_that_has_ended_does_not_end_the_job",
-        (COORDINATOR, " and self._program.has_outsider:", ":"),
+        (FAILURES, " and program.has_outsider:", ":"),
     ),
     mutant(
         "hang-is-progress",
@@ -118,5 +129,88 @@ MUTANTS = [
         "A shutdown does not stop a job that cannot be saved",
         "tests/control/test_unsavable.py::test_a_shutdown_waits_for_it_until_told_not_to_save",
         (JOB, "elif self.unsavable and record.stop_by is None and", "elif False and"),
+    ),
+    mutant(
+        "held-in-mid-step",
+        "Ranks are held only once every worker is at the boundary",
+        SEEDS,
+        (BOUNDARIES, "stands and may_begin and", "may_begin and"),
+    ),
+    mutant(
+        "examined-early",
+        "No rank is captured while another still runs",
+        SEEDS,
+        (HOLDS, "if not hold.running:", "if True:"),
+    ),
+    mutant(
+        "attached-unopened",
+        "Ranks attach only to a placement that every worker has opened",
+        SEEDS,
+        (HOLDS, "placement.is_chosen and not placement.unopened:", "placement.is_chosen:"),
+    ),
+    mutant(
+        "stale-answer",
+        "An answer to an earlier hold counts for nothing",
+        SEEDS,
+        (HOLDS, " or answer.number != self.placement_number", ""),
+    ),
+    mutant(
+        "round-ends-unrestored",
+        "No round ends before its worker has all its ranks, and has attached them",
+        SEEDS,
+        (WORKER, "is State.IN_ROUND and is_whole and", "is State.IN_ROUND and"),
+    ),
+    mutant(
+        "dropped-unacknowledged",
+        "A rank that moves is kept until its new owner has it",
+        MOVING + "only_movers_are_captured_and_each_stays_until_it_is_acknowledged",
+        (
+            MOVES,
+            "            case ranks.Dropped(rank):",
+            "                self._out.append(OrderRanks(ranks.Drop([rank])))\n            case ranks.Dropped(rank):",
+        ),
+    ),
+    mutant(
+        "unfit-machine-joins",
+        "A machine that cannot run a rank is refused before any rank is held",
+        MOVING + "a_machine_that_cannot_run_a_rank_is_found_before_any_rank_is_held",
+        (MOVES, "peer.Unready(order.handoff_id, self._unfit) if self._unfit else ", ""),
+    ),
+    mutant(
+        "sharers-run-on",
+        "Ranks that stay wait for a mover whose files they share",
+        MOVING + "ranks_that_share_files_stand_still_until_every_mover_is_restored",
+        (HOLDS, " and not (hold.wave and hold.shares_files)", ""),
+    ),
+    mutant(
+        "suspension-runs-on",
+        "A job that is being suspended stands still until its checkpoint is recorded",
+        SAVING + "a_job_that_is_being_suspended_stands_still_at_its_checkpoint",
+        (BOUNDARIES, " or awaits_record:", ":"),
+    ),
+    mutant(
+        "states-pass-for-images",
+        "No job goes on from final states whose images were refused",
+        SAVING + "final_states_without_images_are_never_offered_for_a_job_to_go_on_from",
+        (BOUNDARIES, "            if hold.images:", "            if True:"),
+    ),
+    mutant(
+        "killed-rank-unreported",
+        "A rank that is killed ends the attempt with its cause",
+        SAVING + "a_rank_that_is_killed_rolls_the_job_back_to_its_checkpoint",
+        (WORKER, "        self._tell_coordinator(crash)\n", ""),
+    ),
+    mutant(
+        "stall-waits-twice",
+        "A stall is reported without a second wait for the silent worker",
+        "tests/runtime/test_handoff.py::test_a_stuck_recipient_ends_the_handoff_in_bounded_time",
+        ("runtime/coordinator/file_checks.py", "self._silent_since.get(task, now)", "now"),
+    ),
+    mutant(
+        "immovable-resized",
+        "No machine boots for a job whose ranks have refused to move",
+        "tests/control/test_unsavable.py::"
+        "test_once_its_ranks_have_refused_to_move_no_machine_boots_for_it_until_they_may",
+        (JOB, "and self.sizing.is_immovable and", "and False and"),
     ),
 ]

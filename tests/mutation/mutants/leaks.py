@@ -5,6 +5,7 @@ from tests.mutation.mutant import (
     AGENTS,
     CONTROLLER,
     COORDINATOR,
+    FAILURES,
     LEDGER,
     RECORDS,
     SCENARIOS,
@@ -119,9 +120,9 @@ MUTANTS = [
         "With no controller, a job that has ended keeps no machine on",
         SCENARIOS + "with_no_controller_a_job_keeps_its_machines_while_it_iterates_and_no_longer",
         (
-            COORDINATOR,
+            FAILURES,
             "current is None:\n            return False",
-            'current is None:\n            return self.phase == "finishing"',
+            'current is None:\n            return attempt.phase == "finishing"',
         ),
     ),
     mutant(
@@ -129,9 +130,9 @@ MUTANTS = [
         "Nor does an attempt that cannot begin",
         SCENARIOS + "an_attempt_that_cannot_begin_without_a_controller_keeps_no_machine",
         (
-            COORDINATOR,
+            FAILURES,
             "current is None:\n            return False",
-            'current is None:\n            return self.phase == "starting"',
+            'current is None:\n            return attempt.phase == "starting"',
         ),
     ),
     mutant(
@@ -148,13 +149,13 @@ MUTANTS = [
         "unled-stalls",
         "Waiting for a controller is not a stall",
         SCENARIOS + "an_attempt_that_waits_for_a_controller_to_begin_has_not_stalled",
-        (COORDINATOR, " or controller_away):", "):"),
+        (FAILURES, " or attempt.is_controller_away(now)", ""),
     ),
     mutant(
         "restore-stalls",
         "Nor is waiting for the store in mid-restore",
         SCENARIOS + "an_attempt_that_waits_for_the_store_in_mid_restore_has_not_stalled",
-        (COORDINATOR, "if self.rounds.in_first:", "if False:"),
+        (COORDINATOR, "if attempt.rounds.in_first:", "if False:"),
     ),
     mutant(
         "stale-launch",

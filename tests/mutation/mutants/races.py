@@ -2,11 +2,14 @@
 
 from tests.mutation.mutant import (
     AGENT,
+    ATTEMPT,
     ATTEMPTS,
+    BOUNDARIES,
     CHECKPOINT,
     CONTROLLER,
     COORDINATOR,
     DETECTOR,
+    FAILURES,
     JOB,
     LEDGER,
     LIFECYCLE,
@@ -83,7 +86,7 @@ MUTANTS = [
         "coordinator-obeys-older",
         "So does a coordinator",
         "tests/runtime/test_fencing.py::test_a_coordinator_ignores_an_older_controller",
-        (COORDINATOR, "if older or directive.term != self._attempt:", "if directive.term != self._attempt:"),
+        (COORDINATOR, "if older or directive.term !=", "if directive.term !="),
     ),
     mutant(
         "old-attempt-saves",
@@ -129,7 +132,7 @@ MUTANTS = [
         "predecessor-dropped",
         "It is kept until every worker has turned to its successor",
         "tests/runtime/test_handoff.py::test_a_coordinator_is_held_until_every_worker_has_turned_to_its_successor",
-        (COORDINATOR, "return tasks if predecessor is None else tasks | {predecessor}", "return tasks"),
+        (ATTEMPT, " if self.predecessor is None else tasks | {self.predecessor}", ""),
     ),
     mutant(
         "succession-mid-save",
@@ -138,19 +141,16 @@ MUTANTS = [
         (RECONFIGURATION, "and may_succeed and not self.unacknowledged:", "and not self.unacknowledged:"),
     ),
     mutant(
-        "copy-after-move",
-        "At a switch, a block's old owner copies it for the checkpoint",
-        SEEDS,
-        (WORKER, "order_copy(held, blocks,", "order_copy(held, [one for one in blocks if owners[one] == self.task],"),
+        "moves-starve-saves",
+        "A checkpoint that is due goes before the next wave of moves",
+        "tests/runtime/test_moves.py::test_a_move_in_many_waves_leaves_boundaries_for_checkpoints",
+        (BOUNDARIES, "may_move = not saves and ", "may_move = "),
     ),
     mutant(
-        "run-before-copy", "No block runs before it is copied", SEEDS, (WORKER, "withhold=copying", "withhold=False")
-    ),
-    mutant(
-        "copy-deadlocks",
-        "A block that waits for its copy is not blocked",
-        "tests/runtime/test_copies.py::test_a_slow_copy_is_no_deadlock",
-        (WORKER, "elif not self.engine.expecting:", "elif len(self.engine.held) == len(self._mine):"),
+        "copy-hangs-unseen",
+        "A copy that hangs counts as a stall",
+        "tests/runtime/test_checkpoint_timing.py::test_a_copy_that_hangs_while_the_job_stands_for_a_suspension_is_a_stall",
+        (WORKER, "if self._absent or (self._awaited_copies and not self._is_concluding):", "if self._absent:"),
     ),
     mutant(
         "final-unsaved",
@@ -180,7 +180,7 @@ MUTANTS = [
         "no-watchdog",
         "A watchdog ends an attempt that makes no progress",
         "tests/runtime/test_handoff.py::test_a_stuck_recipient_ends_the_handoff_in_bounded_time",
-        (COORDINATOR, "self.broken = Broken(finding.cause, blame=finding.blame)", "pass"),
+        (FAILURES, "attempt.broken = self._explain(finding)", "pass"),
     ),
     mutant(
         "stopped-for-good",
@@ -256,7 +256,7 @@ MUTANTS = [
         "cause-unawaited",
         "A broken attempt waits for an agent to name its cause, so that healthy machines are not suspected",
         "tests/control/test_attempts.py::test_a_kill_that_is_first_seen_as_a_broken_link_counts_only_against_its_machine",
-        (CONTROLLER, "awaits_cause=not job.tasks.lost()", "awaits_cause=False"),
+        (CONTROLLER, "awaits_cause=not tasks.lost()", "awaits_cause=False"),
     ),
     mutant(
         "any-transition",

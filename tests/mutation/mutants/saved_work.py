@@ -1,6 +1,6 @@
 """Rules that keep a job's saved work until its owner deletes it, in the records and then in the archive."""
 
-from tests.mutation.mutant import COMMANDS, COORDINATOR, JOB, SEEDS, WORKER, mutant
+from tests.mutation.mutant import BOUNDARIES, COMMANDS, JOB, SEEDS, mutant
 
 ARCHIVE, SAVED_WORK = "tests/control/test_archive.py::test_", "tests/control/test_saved_work.py::test_"
 FILES = "tests/runtime/test_files.py::test_"
@@ -81,28 +81,10 @@ MUTANTS = [
         ("control/core/job_log.py", "chunk.number > last[1]", "True"),
     ),
     mutant(
-        "leaver-loses-files",
-        "A leaver is released only after it has stored the job's files",
-        FILES + "the_job_ends_only_after_leavers_and_members_have_stored_their_files",
-        (WORKER, "if leaving and not self._mine and (", "if False and ("),
-    ),
-    mutant(
         "ends-before-leaver",
-        "A job does not end while a leaver stores its files",
-        FILES + "the_job_ends_only_after_leavers_and_members_have_stored_their_files",
-        (COORDINATOR, "if self.reconfig.unacknowledged:", "if False:"),
-    ),
-    mutant(
-        "suspends-before-leaver",
-        "A checkpoint waits for the files of leavers",
-        FILES + "each_checkpoint_has_the_files_of_its_boundary_from_members_and_leavers",
-        (COORDINATOR, "in tasks.difference(members)]", "in ()]"),
-    ),
-    mutant(
-        "suspension-loses-files",
-        "Each checkpoint holds the job's files",
-        FILES + "each_checkpoint_has_the_files_of_its_boundary_from_members_and_leavers",
-        (WORKER, "self._copy_files(closing=False)", "pass"),
+        "The final states are not saved until the last moves are cleared",
+        "tests/runtime/test_moves.py::test_the_job_does_not_end_until_the_last_moves_are_cleared",
+        (BOUNDARIES, "if self._reconfig.unacknowledged:", "if False:"),
     ),
     mutant(
         "damage-drops-output",
