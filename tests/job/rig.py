@@ -1,10 +1,18 @@
-"""Runs a job on several engines whose blocks move at every boundary, as workers would, but in one process."""
+"""Runs small jobs as plain processes, and on the workers of three pretend hosts."""
 
+import os
 import shutil
 import subprocess
+import tempfile
 from pathlib import Path
 
 import ebbtide
+from ebbtide.job import values
+from ebbtide.job.copying.carrying import pack
+from ebbtide.job.spec import JobSpec, Limits
+from ebbtide.local.check_job import outcome_of
+from ebbtide.local.messages import Disturbance, Request
+from ebbtide.local.run import run_locally
 
 EXAMPLES = Path(ebbtide.__file__).with_name("examples")
 
@@ -32,3 +40,54 @@ def each_block(blocks, function):
         return True
 
     return [state["value"] for state in ebbtide.run(job_of(blocks, step)).states]
+
+
+# Lets workers build a job that a test has made of local functions. Its steps are slow while the brake exists.
+CARRIER = """
+import os, time, ebbtide
+from ebbtide.job.copying.carrying import unpack
+
+class Carrier(ebbtide.Job):
+    def __new__(cls):
+        with open("packed", "rb") as packed:
+            job = unpack(packed.read())
+        step = job.step
+        job.step = lambda block, state: time.sleep({pause_s} * os.path.exists({brake!r})) or step(block, state)
+        return job
+"""
+
+
+def _on_workers(job, workers, disturbance=None, pause_s=0):
+    with tempfile.TemporaryDirectory() as scratch:
+        (code := Path(scratch, "code")).mkdir()
+        (brake := Path(scratch, "brake")).touch()
+        (code / "packed").write_bytes(pack(job))
+        (code / "carrier.py").write_text(CARRIER.format(pause_s=pause_s, brake=os.fspath(brake)))
+        workers = min(workers, job.blocks)
+        spec = JobSpec("job", "carrier.py:Carrier", {}, job.blocks, Limits(workers, 1, workers), "fixed")
+        request = Request(spec, str(code), 3, disturbance)
+        with run_locally(request, lambda summary: summary.is_well_tried and brake.unlink(missing_ok=True)) as ended:
+            return outcome_of(ended), ended.summary
+
+
+def run_on_workers(job, workers=3):
+    """As `ebbtide.run`, but with traced ranks, and with links between hosts."""
+    return _on_workers(job, workers)[0]
+
+
+def _bits(outcome):
+    return values.dumps((outcome.result, outcome.iterations, list(map(tuple, outcome.outputs)), outcome.digest))
+
+
+def assert_same_bits_anywhere(make):
+    """Compares the plain run with one on workers, in which blocks move if the job has enough iterations for that."""
+    plain = ebbtide.run(make())
+    if plain.iterations < 4:
+        assert _bits(run_on_workers(make())) == _bits(plain)
+        return plain
+    for slowed_s in 5, 20, 80:
+        moved, summary = _on_workers(make(), 4, Disturbance(easing=2), slowed_s / plain.iterations)
+        assert _bits(moved) == _bits(plain)
+        if summary.moves:
+            return plain
+    raise AssertionError(f"the job never moved: {summary}")

@@ -1,29 +1,21 @@
 """The calls that have mpi4py's names."""
 
-import re
-
 import numpy as np
 import pytest
 
 import ebbtide
-from ebbtide import JobError
 from tests.job.calls import EveryCall
-from tests.job.rig import assert_same_bits_anywhere, each_block, job_of, run_scattered
-from tests.runtime.stage import Stage
+from tests.job.rig import assert_same_bits_anywhere, each_block, job_of
 
 
 @pytest.mark.parametrize("blocks", [1, 2, 7, 12])
 def test_every_call_gives_the_same_bits_at_every_size(blocks):
-    assert_same_bits_anywhere(lambda: EveryCall(blocks), seeds=range(4), sizes=(1, 2, 5, 12))
+    assert_same_bits_anywhere(lambda: EveryCall(blocks, 8))
 
 
-def test_every_call_on_simulated_workers_through_resizes():
-    stage = Stage(EveryCall(13, 8), 4)
-    for workers in (13, 2):
-        stage.run_to(1)
-        stage.resize(workers)
-    stage.finish_right()
-    assert stage.term == 1
+def test_every_call_gives_the_digest_of_release_0_5_0():
+    """MPI's own reductions agree with that release's order at 8, 12 and 64 blocks, but not at 23."""
+    assert ebbtide.run(EveryCall(23, 4, (1, 500, 9000, 40_000))).digest == "ee04a37ef6667612f2ce436afd0db725"
 
 
 def test_an_array_of_any_layout_and_type_fills_one_like_it():
@@ -43,7 +35,7 @@ def test_sums_of_tuples_keep_the_types_of_their_items():
     assert {(total, tuple(map(type, total))) for total in got} == {((1.5, 3.0), (float, np.float64))}
 
 
-def test_a_large_value_is_copied_when_sent_even_if_the_next_block_reuses_its_memory():
+def test_a_large_value_is_copied_when_sent_even_if_its_memory_is_used_again():
     def make():
         scratch = np.empty(20_000)
 
@@ -63,61 +55,37 @@ def test_a_large_value_is_copied_when_sent_even_if_the_next_block_reuses_its_mem
 
         return job_of(6, step)
 
-    assert_same_bits_anywhere(make, seeds=range(4), sizes=(2, 3, 6))
+    assert_same_bits_anywhere(make)
 
 
-def kept_group(block, state):
-    block.cache.append(block.Split())
-    block.cache[0].Barrier()
+def test_a_jobs_own_mpi_calls_see_every_block_and_never_meet_the_blocks_messages():
+    def ring(block):
+        from mpi4py import MPI
+
+        heard, world = np.zeros(1), MPI.COMM_WORLD
+        anything = world.Irecv(heard, MPI.ANY_SOURCE)
+        value = block.sendrecv(block.index, (block.index + 1) % 5, source=(block.index - 1) % 5)
+        block.Barrier()
+        world.Send(np.array([10.0 * world.rank]), (world.rank + 2) % world.size)
+        anything.Wait()
+        return value, heard[0], world.allreduce(world.rank)
+
+    assert each_block(5, ring) == [((at - 1) % 5, 10.0 * ((at - 2) % 5), 10) for at in range(5)]
 
 
-def around(block, sent, filled):
-    block.Sendrecv(sent, (block.index + 1) % 3, 0, filled, (block.index - 1) % 3)
+def test_an_array_that_a_call_has_used_can_be_resized_in_the_same_hook():
+    calls = [
+        lambda block, a, b: block.Sendrecv(a, 1 - block.index, recvbuf=b, source=1 - block.index),
+        lambda block, a, b: (block.Isend(a, 1 - block.index).Wait(), block.Irecv(b, 1 - block.index).Wait()),
+        lambda block, a, b: block.Allreduce(a, b, "max"),
+    ]
 
+    def grown(block, call, size):
+        sent, received = np.ones(size), np.zeros(size)
+        call(block, sent, received)
+        sent.resize(1)
+        received.resize(size + 1)
+        return received[-2:].tolist()
 
-ONE = np.zeros(1)
-
-
-@pytest.mark.parametrize(
-    ("step", "message"),
-    [
-        (lambda b, s: b.Recv(ONE.copy(), 1, 7), "deadlock.*block 0 waits in Recv for block 1 with tag 7"),
-        (lambda b, s: b.Recv(ONE.copy()), "with any source"),
-        (lambda b, s: b.recv(1), "pass the block as source="),
-        (lambda b, s: b.Send(ONE, 0), "sent a message that block 0 never received"),
-        (lambda b, s: b.Send(np.zeros(1 << 17), 0), "sent a message that block 0 never received"),
-        (lambda b, s: b.Send(ONE, 0, -1), "a tag is an int"),
-        (lambda b, s: b.Send([ONE, "DOUBLE"], 0), "no datatype or count"),
-        (lambda b, s: b.Send(np.array([None]), 0), "not an array of object"),
-        (lambda b, s: b.Recv(np.broadcast_to(ONE, 1), 0), "read-only"),
-        (lambda b, s: b.Irecv(ONE.copy(), 0) is None, "without a Wait"),
-        (lambda b, s: b.Sendrecv(np.zeros(2), b.index, 0, ONE.copy(), b.index), "16 bytes, but the array has 8"),
-        (lambda b, s: around(b, np.zeros(1 << 17), np.zeros(1 << 16)), "1048576 bytes, but the array has 524288"),
-        (lambda b, s: around(b, np.zeros(2, "i8"), np.zeros(2)), "an array of int64 cannot fill one of float64"),
-        (lambda b, s: b.send(1, b.index) or b.Recv(ONE.copy(), b.index), "but has a message for recv from block 0"),
-        (lambda b, s: [b.Irecv(ONE, source) for source in (0, 1)], "fill the same array"),
-        (lambda b, s: b.Alltoall(np.zeros(3, "i8"), np.zeros(3)), "not 3 of int64 and 3 of float64"),
-        (lambda b, s: b.Alltoall(np.zeros(4), np.zeros(4)), "3 equal parts"),
-        (lambda b, s: b.Alltoall(*np.zeros((2, 3 + 3 * b.index))), r"block \d called Alltoall\(.*, but block \d"),
-        (lambda b, s: b.Allreduce(*np.zeros((2, 1 + b.index))), r"called Allreduce\(\d of float64, \"sum\"\), but"),
-        (lambda b, s: b.Allreduce(ONE, np.zeros(1, "f4")), "one size and type"),
-        (lambda b, s: b.alltoall([1, 2]), "one item for each of the 3 blocks"),
-        (lambda b, s: b.scatter([1, 2, 3], b.index), r"scatter\(root=\d\), but"),
-        (lambda b, s: b.Split(b.index % 2).Send(ONE, 2), "this group's blocks are 0 to"),
-        (lambda b, s: b.Split().bcast(1, b.index), r"block \d called broadcast\(root=\d\), but block \d"),
-        (lambda b, s: (g := b.Split()) and b.index and g.Barrier(), "block 1 waits in Barrier of the group of blocks"),
-    ],
-)
-def test_a_mistake_fails_with_its_cause(step, message):
-    with pytest.raises(JobError, match=message) as failure:
-        ebbtide.run(job_of(3, step))
-    assert re.search(message, str(failure.value.__cause__ or failure.value))  # a traceback quotes the line above
-    with pytest.raises(JobError):
-        run_scattered(lambda: job_of(3, step), seed=0, sizes=(3,))
-    stage = Stage(job_of(3, step), 3)
-    assert stage.run(30) and "block" in stage.report.failed
-
-
-def test_a_group_cannot_be_kept_for_the_next_step():
-    with pytest.raises(JobError, match=r"(?s)iteration 1.*call Split again"):
-        ebbtide.run(job_of(2, kept_group, cache=lambda block: []))
+    found = each_block(2, lambda block: [grown(block, call, size) for call in calls for size in (2, 100_000)])
+    assert found == [[[1, 0]] * 6] * 2

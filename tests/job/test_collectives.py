@@ -3,30 +3,15 @@
 import math
 import random
 
-import msgspec
 import numpy as np
 import pytest
 
 from ebbtide import JobError
-from ebbtide.job.engine import collective_calls
-from ebbtide.job.engine.collectives import WORLD, Call, Collector
-from ebbtide.job.engine.fiber import Fiber
-from ebbtide.job.engine.local_group import LocalGroup
+from ebbtide.job import reductions
 from ebbtide.job.reductions import operand
 from ebbtide.job.values import dumps
+from tests.job.meanings import OPS
 from tests.job.rig import assert_same_bits_anywhere, each_block, job_of
-
-
-def over_the_wire(message):
-    return msgspec.msgpack.decode(msgspec.msgpack.encode(message), type=type(message))
-
-
-def contribute(blocks, call, values, iteration=0):
-    """The contribution of a worker whose blocks pass these values."""
-    local_group = LocalGroup(WORLD, range(blocks), values)
-    for block, value in values.items():
-        local_group.offer(block, Call(call), value)
-    return local_group.contribute(iteration, 0.0)
 
 
 def pairwise_sum(items):
@@ -37,50 +22,48 @@ def pairwise_sum(items):
 
 @pytest.mark.parametrize("blocks", [1, 2, 3, 5, 8, 13, 120, 129, 960])
 @pytest.mark.parametrize("shape", [None, (3,)])
-def test_a_sum_is_the_same_for_any_layout_and_order_of_arrival(blocks, shape):
+def test_a_sum_adds_neighbours_in_pairs(blocks, shape):
     numbers, chance = np.random.default_rng(blocks), random.Random(blocks)
     items = [numbers.normal(size=shape) * 10.0 ** chance.randint(-8, 8) for _ in range(blocks)]
-    collector = Collector(blocks)
-    for workers in (1, 2, 7, 120):
-        shares = {}
-        for block in chance.sample(range(blocks), blocks):
-            shares.setdefault(chance.randrange(workers), []).append(block)
-        *early, last = [
-            collector.add(over_the_wire(contribute(blocks, "sum", {i: items[i] for i in own})))
-            for own in shares.values()
-        ]
-        assert not any(early)
-        assert dumps(over_the_wire(last).reduced()) == dumps(pairwise_sum(items))
+    assert dumps(reductions.reduce_all("sum", [operand(item, "sum") for item in items])) == dumps(pairwise_sum(items))
 
 
-def test_a_worker_sends_one_number_for_a_whole_subtree():
-    contribution = contribute(960, "sum", dict.fromkeys(range(16, 24), 1.0))
-    assert contribution.values == [8.0]
+def operands(index):
+    x = float(np.sin(index + 1) * 10.0 ** (index % 7))
+    zero = (-0.0, 0.0)[index % 3 == 1]
+    return [x, zero, np.float32(x), index, (x, index), {"a": np.full(3, x)}, index % 5 > 0, np.arange(9000) * x]
 
 
-@pytest.mark.parametrize(
-    ("op", "value", "expected"),
-    [
-        ("sum", lambda i: i, 10),
-        ("sum", lambda i: 2**70, 5 * 2**70),
-        ("sum", lambda i: 1j, 5j),
-        ("sum", lambda i: 0.5, 2.5),
-        ("sum", lambda i: np.float64(1) if i == 3 else 1.0, np.float64(5)),
-        ("sum", lambda i: np.float32(0.5), np.float32(2.5)),
-        ("sum", lambda i: np.array([True, i == 0]), np.array([5, 1])),
-        ("sum", lambda i: (1, {"a": [0.5]}), (5, {"a": [2.5]})),
-        ("prod", lambda i: i + 1, 120),
-        ("min", lambda i: np.array([i, -i], "i2"), np.array([0, -4], "i2")),
-        ("max", lambda i: float(i), 4.0),
-        ("max", lambda i: math.nan if i == 1 else 1.0, math.nan),
-        ("min", lambda i: math.nan if i == 2 else 1.0, math.nan),
-        ("all", lambda i: i < 4, False),
-        ("any", lambda i: i == 4, True),
-    ],
-)
-def test_reductions_give_the_expected_value_and_type(op, value, expected):
-    for got in each_block(5, lambda block: block.allreduce(value(block.index), op)):
-        assert dumps(got) == dumps(expected)
+@pytest.mark.parametrize("blocks", [1, 9, 67])
+def test_reductions_follow_one_binary_tree(blocks):
+    found = each_block(blocks, lambda block: [block.allreduce(x, op) for op in OPS for x in operands(block.index)])
+    by_kind = list(zip(*map(operands, range(blocks)), strict=True))
+    right = [reductions.reduce_all(op, [reductions.operand(x, op) for x in kind]) for op in OPS for kind in by_kind]
+    assert {dumps(one) for one in found} == {dumps(right)}
+
+
+REDUCTIONS = [
+    ("sum", lambda i: i, 10),
+    ("sum", lambda i: 2**70, 5 * 2**70),
+    ("sum", lambda i: 1j, 5j),
+    ("sum", lambda i: 0.5, 2.5),
+    ("sum", lambda i: np.float64(1) if i == 3 else 1.0, np.float64(5)),
+    ("sum", lambda i: np.float32(0.5), np.float32(2.5)),
+    ("sum", lambda i: np.array([True, i == 0]), np.array([5, 1])),
+    ("sum", lambda i: (1, {"a": [0.5]}), (5, {"a": [2.5]})),
+    ("prod", lambda i: i + 1, 120),
+    ("min", lambda i: np.array([i, -i], "i2"), np.array([0, -4], "i2")),
+    ("max", lambda i: float(i), 4.0),
+    ("max", lambda i: math.nan if i == 1 else 1.0, math.nan),
+    ("min", lambda i: math.nan if i == 2 else 1.0, math.nan),
+    ("all", lambda i: i < 4, False),
+    ("any", lambda i: i == 4, True),
+]
+
+
+def test_reductions_give_the_expected_value_and_type():
+    for found in each_block(5, lambda block: [block.allreduce(value(block.index), op) for op, value, _ in REDUCTIONS]):
+        assert list(map(dumps, found)) == [dumps(expected) for *_, expected in REDUCTIONS]
 
 
 def test_broadcast_gather_and_allgather_deliver_every_value():
@@ -99,7 +82,7 @@ def test_mixed_types_and_layouts_reduce_alike_anywhere():
             block.emit([block.allreduce(mixed, op), block.allreduce(grid.T if block.index else grid.T.copy(), op)])
         return block.iteration == 6
 
-    assert_same_bits_anywhere(lambda: job_of(11, step), seeds=range(4), sizes=(1, 2, 5, 11))
+    assert_same_bits_anywhere(lambda: job_of(11, step))
 
 
 @pytest.mark.parametrize(
@@ -123,30 +106,20 @@ def test_only_numbers_can_be_reduced():
             operand(value, "sum")
 
 
-def test_workers_in_different_calls_are_named():
-    collector = Collector(2)
-    collector.add(contribute(2, "sum", {0: 1.0}, 4))
-    with pytest.raises(JobError, match=r'iteration 4: block 0 called allreduce\("sum"\), but block 1 called gather'):
-        collector.add(contribute(2, "gather", {1: dumps(1)}, 4))
-
-
 @pytest.mark.parametrize("layout", ["C", "F", "strided", "shifted"])
-def test_large_arrays_go_in_pieces_and_arrive_as_if_whole(layout, monkeypatch):
-    def arrays(block):
-        whole = np.random.default_rng(block.index).random((31, 40))
-        given = {"C": whole, "F": whole.T, "strided": whole[:, ::2], "shifted": whole[:-1]}[layout]
+def test_large_arrays_go_in_pieces_and_arrive_as_if_whole(layout):
+    def arrays_of(index):
+        whole = np.random.default_rng(index).random((311, 400))
+        return whole, {"C": whole, "F": whole.T, "strided": whole[:, ::2], "shifted": whole[:-1]}[layout]
+
+    def calls(block):
+        whole, given = arrays_of(block.index)
         summed = whole[1:] if layout == "shifted" else np.zeros_like(given)
         shared = given.copy("K") if layout != "strided" else whole.copy()[:, ::2]
         block.Allreduce(given, summed)
         block.Bcast(shared, 2)
-        return summed.tolist(), shared.tolist()
+        return summed.copy(), shared.copy()
 
-    as_one, sizes, collect = each_block(3, arrays), [], Fiber.collect
-
-    def noting_size(fiber, group, call, offer=None):
-        sizes.append(np.size(offer) * 8 if call.name == "sum" else len(offer or b"") * (call.name == "Bcast"))
-        return collect(fiber, group, call, offer)
-
-    monkeypatch.setattr(collective_calls, "PIECE_BYTES", 1000)
-    monkeypatch.setattr(Fiber, "collect", noting_size)
-    assert each_block(3, arrays) == as_one and 1000 <= max(sizes) < 1500
+    given = [arrays_of(index)[1] for index in range(3)]
+    for summed, shared in each_block(3, calls):
+        assert np.array_equal(summed, pairwise_sum(given)) and np.array_equal(shared, given[2])

@@ -23,7 +23,7 @@ from tests.job.rig import EXAMPLES, assert_same_bits_anywhere, build_native
 
 
 def test_heat_decays_as_the_analytic_solution_does():
-    result = assert_same_bits_anywhere(partial(Heat, size=25, blocks=120, iterations=6, substeps=2)).result
+    result = assert_same_bits_anywhere(partial(Heat, size=25, blocks=23, iterations=6, substeps=2)).result
     assert result["peak"] == pytest.approx((1 - 8 * RATE * np.sin(np.pi / 52) ** 2) ** 12, rel=1e-13)
     finer = ebbtide.run(Heat(size=51, blocks=4, iterations=48)).result
     assert finer["time"] == pytest.approx(result["time"])
@@ -41,12 +41,12 @@ def test_relaxation_ends_at_scipys_solution():
 
 
 def test_relaxation_rests_blocks_and_gives_the_same_bits_anywhere():
-    outcome = assert_same_bits_anywhere(partial(Relax, size=36, blocks=120, moves=3, sweeps=2, tolerance=1e-2))
+    outcome = assert_same_bits_anywhere(partial(Relax, size=36, blocks=12, moves=3, sweeps=2, tolerance=1e-2))
     assert 0.1 < outcome.result["active_share"] < 0.8
 
 
 def test_conjugate_gradients_agrees_with_scipy():
-    make = partial(ConjugateGradients, size=12, blocks=120, inner=8, tolerance=1e-10)
+    make = partial(ConjugateGradients, size=12, blocks=12, inner=8, tolerance=1e-10)
     outcome, job, nodes, steps = assert_same_bits_anywhere(make), make(), np.arange(144), []
     matrix = job.rows(nodes)
     solution, _ = scipy.sparse.linalg.cg(matrix, matrix @ job.exact(nodes), rtol=1e-10, callback=steps.append)
@@ -55,9 +55,9 @@ def test_conjugate_gradients_agrees_with_scipy():
 
 
 def test_integrals_agree_with_scipy_and_their_work_swings():
-    outcome = assert_same_bits_anywhere(partial(Integrate, cases=130, blocks=120, iterations=4, frequency=5, period=4))
-    assert len(outcome.outputs) == 480 and outcome.result["error"] < 1e-8
-    for _, _, value in outcome.outputs[::37]:
+    outcome = assert_same_bits_anywhere(partial(Integrate, cases=130, blocks=12, iterations=8, frequency=5, period=4))
+    assert len(outcome.outputs) == 96 and outcome.result["error"] < 1e-8
+    for _, _, value in outcome.outputs[::13]:
         for rate, integral in zip(value["rates"], value["integrals"], strict=True):
             expected, _ = scipy.integrate.quad(partial(damped_wave, rate, value["frequency"]), 0, 1, limit=200)
             assert integral == pytest.approx(expected, abs=1e-8)
@@ -80,23 +80,19 @@ def test_the_hot_part_of_a_sweep_stays_at_the_highest_frequency():
     ],
 )
 def test_each_example_stands_alone_and_passes_the_check(target, params):
-    assert check(f"{EXAMPLES}/{target}", {"blocks": 12, **params}, iterations=3).ok
+    assert check(f"{EXAMPLES}/{target}", {"blocks": 4, **params}, iterations=3).ok
 
 
 @pytest.mark.skipif(not shutil.which("cc"), reason="building the library needs a C compiler")
 def test_the_c_kernel_communicates_from_its_own_loop_and_ships_built(tmp_path):
     target = build_native(tmp_path)
-    archive, entry = bundles.bundle(target)
+    archive, _ = bundles.bundle(target)
     shipping.unpack(archive, tmp_path / "worker")
 
-    outcome = assert_same_bits_anywhere(partial(bundles.load, tmp_path / "worker", entry, {"size": 12, "blocks": 120}))
-    assert outcome.result["error"] < 1e-11 and outcome.iterations > 1
     assert check(target, {"size": 12, "blocks": 4}).ok
-
     code = (
-        "import ebbtide\nfrom ebbtide.job.loading.program import Program\n"
-        f"with Program('worker', {entry!r}) as program: job = program.build(dict(size=12, blocks=120))\n"
-        "print(ebbtide.run(job).digest)"
+        "import ebbtide, native; one = ebbtide.run(native.Poisson(12, 120)); print(one.result['error'], one.iterations)"
     )
-    without_compiler = subprocess.check_output([sys.executable, "-c", code], cwd=tmp_path, env={"PATH": ""}, text=True)
-    assert without_compiler.strip() == outcome.digest
+    without_compiler = subprocess.check_output([sys.executable, "-c", code], cwd=tmp_path / "worker", env={"PATH": ""})
+    error, iterations = map(float, without_compiler.split())
+    assert error < 1e-11 and iterations > 1

@@ -70,8 +70,8 @@ def test_a_jumped_generator_keeps_its_digest_however_many_others_come_and_go():
     def step(block, state):
         for _ in range(5000):
             np.random.SeedSequence()
+        assert len(numerics._drawn) < 2500
         return True
 
     job = job_of(1, step, lambda block: {"stream": np.random.Generator(np.random.PCG64(7).jumped())})
     assert ebbtide.run(job).digest == ebbtide.run(job).digest
-    assert len(numerics._drawn) < 2500

@@ -1,16 +1,18 @@
 """A job on real workers behaves as it does under `python job.py`, whatever its import and constructor do."""
 
 import json
-import os
+import secrets
 import subprocess
 import sys
+import tempfile
 import textwrap
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
 from ebbtide import JobError
-from tests.agent.rig import is_running
-from tests.conftest import eventually, quick_cluster, run_command
+from tests.conftest import eventually, found_under, globbed, quick_cluster, run_command
 
 JOB = """
 import os, sys
@@ -75,10 +77,10 @@ HABITS = {
         "self.file.seek(block.index); block.allreduce(0); self.file.seek(0); __import__('time').sleep(0.05)\n"
         "state['seen'] = self.file.read(20).decode()",
     ),
-    "a scratch file with a fixed name": (
-        "",
-        "self.file, self.mark = open('scratch', 'w+'), str(os.getpid()); self.file.write(self.mark); self.file.flush()",
-        "state['seen'] = open('scratch').read() == self.mark",
+    "a temporary file with a fixed name": (
+        "import pathlib, tempfile\nSCRATCH = pathlib.Path(tempfile.gettempdir(), 'scratch')",
+        "self.mark = os.urandom(8); SCRATCH.write_bytes(self.mark)",
+        "state['seen'] = SCRATCH.read_bytes() == self.mark",
     ),
     "a bare fork": (
         "def forked():\n    return os.waitpid(os.fork() or sys.exit(0), 0)[1]",
@@ -169,7 +171,7 @@ def test_a_stall_names_the_block_the_iteration_and_the_stack(start_cluster, tmp_
 
 
 ODD = {"huge": "'x\\n' * (10 << 20)", "not UTF-8": "os.fsdecode(b'mesh-\\xe9.dat')"}
-ON_A_WORKER = "'process-' in os.getcwd()"
+ON_A_WORKER = "'PMI_RANK' in os.environ"
 
 
 @pytest.mark.parametrize("message", ODD.values(), ids=ODD)
@@ -193,19 +195,27 @@ def test_a_build_that_goes_wrong_is_refused_and_spares_the_submitting_program(ru
         run_job(write_job(tmp_path, "import ebbtide.job.loading.first_build", build))
 
 
+def daemons(notes):
+    """Those that follow this file. A rank's own process ids would mean nothing outside its namespace."""
+    found = []
+    for command in globbed(Path("/proc"), "[0-9]*/cmdline"):
+        with suppress(OSError):
+            found += [command] * (command.read_bytes() == b"tail\0-f\0%s\0" % bytes(notes))
+    return found
+
+
 def test_the_build_at_submission_leaves_no_daemon_behind(run_job, tmp_path):
-    notes = tmp_path / "pids"
-    run_job(write_job(tmp_path, build=f"os.system('setsid sleep 600 & echo $! >> {notes}')"))
-    pids = [int(pid) for pid in notes.read_text().split()]
-    assert len(pids) >= 5, "one for the build at submission, and one for each worker"
-    eventually(lambda: not any(map(is_running, pids)))
+    notes = tmp_path / "notes"
+    run_job(write_job(tmp_path, build=f"os.system('echo started >> {notes}; setsid tail -f {notes} > /dev/null &')"))
+    assert len(notes.read_text().split()) >= 5, "one for the build at submission, and one for each block"
+    eventually(lambda: not daemons(notes))
 
 
 def test_down_leaves_no_daemon_or_temporary_file(tmp_path):
-    notes = tmp_path / "notes"
-    daemon = f"""env -i setsid sh -c 'trap "" TERM; echo $$ $0 >> {notes}; exec sleep 600' $TMPDIR &"""
+    notes, name = tmp_path / "notes", secrets.token_hex(8)
+    daemon = f"""env -i setsid sh -c 'trap "" TERM; touch $0/{name} {notes}; exec tail -f {notes}' $TMPDIR &"""
     target = write_job(tmp_path, step=f"os.system({daemon!r}); __import__('time').sleep(600)")
     with quick_cluster(tmp_path) as cluster, cluster.client() as client:
         client.submit(target, workers=1)
-        pid, folder = eventually(lambda: notes.exists() and notes.read_text().split())
-    assert not is_running(int(pid)) and not os.path.exists(folder)
+        eventually(lambda: len(daemons(notes)) == 4)
+    assert not daemons(notes) and not found_under(tmp_path, name) + found_under(Path(tempfile.gettempdir()), name)

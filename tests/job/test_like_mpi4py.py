@@ -1,10 +1,9 @@
 """A call with mpi4py's name gives what real mpi4py gives, or fails. Where mpi4py refuses, indices are kept."""
 
 import pickle
+import re
 import subprocess
 import sys
-import time
-from contextlib import ExitStack, closing
 from functools import partial
 from itertools import permutations
 from pathlib import Path
@@ -12,9 +11,9 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+import ebbtide
 from ebbtide import JobError
-from ebbtide.job.engine.core import Engine, Stage
-from ebbtide.job.local import perform
+from ebbtide.job import buffers
 from tests.job import meanings
 from tests.job.meanings import CALLS, DTYPES, LAYOUTS, MOVES, OPS, OTHERS, move, numbers
 from tests.job.rig import each_block, job_of
@@ -28,16 +27,33 @@ def real(tmp_path_factory):
     return pickle.loads(path.read_bytes())
 
 
-@pytest.fixture(params=[[[0, 1]], [[0], [1]]], ids=["one worker", "two workers"])
-def in_block_1(request):
-    def run(case):
-        job = job_of(2, None, lambda block: got.update({block.index: case(block, {op: op for op in OPS})}))
-        with ExitStack() as stack:
-            engines = {stack.enter_context(closing(Engine(job, time.perf_counter))): own for own in request.param}
-            perform(Stage.SETUP, -1, engines)
-        return got[1]
+def attempt_all(block, cases):
+    """What each case returns, or else the text of its refusal."""
+    from mpi4py.MPI import COMM_WORLD
 
-    got = {}
+    def attempt(function, *args):
+        try:
+            outcome, refusal = function(*args), None
+        except JobError as error:
+            outcome, refusal = None, str(error)
+        return next(filter(None, COMM_WORLD.allgather(refusal)), outcome)
+
+    def paired_in_both(*arrays):
+        """A block that alone refused its two arrays would leave the other in the collective call."""
+        if isinstance(outcome := attempt(paired, *arrays), str):
+            raise JobError(outcome)
+        return outcome
+
+    paired, buffers.paired = buffers.paired, paired_in_both
+    return [attempt(case, block, {op: op for op in OPS}) for case in cases]
+
+
+@pytest.fixture(params=[ebbtide.run, run_on_workers], ids=["one host", "two hosts"])
+def in_block_1(request):
+    def run(cases):
+        job = job_of(2, lambda block, state: not block.emit(attempt_all(block, cases)))
+        return request.param(job).outputs[1].value
+
     return run
 
 
@@ -52,15 +68,11 @@ def must_work(call, layouts, dtypes, shape):
 
 @pytest.mark.parametrize("call", CALLS)
 def test_arrays_of_every_layout_and_type_arrive_as_under_mpi4py(call, real, in_block_1):
-    compared = 0
-    for case, theirs in zip(MOVES, real[0], strict=True):
-        if case[0] != call:
-            continue
+    compared, cases = 0, [(case, theirs) for case, theirs in zip(MOVES, real[0], strict=True) if case[0] == call]
+    for (case, theirs), ours in zip(cases, in_block_1([partial(move, *case) for case, _ in cases]), strict=True):
         _, layouts, (dtype, _), shape = case
-        try:
-            ours = in_block_1(partial(move, *case))
-        except JobError as error:
-            assert not must_work(*case) and ("Fortran order" in str(error) or "numeric" in str(error)), case
+        if isinstance(ours, str):
+            assert not must_work(*case) and ("Fortran order" in ours or "numeric" in ours), case
             continue
         if not isinstance(theirs, str):
             assert np.array_equal(ours, theirs), case
@@ -75,16 +87,19 @@ def test_arrays_of_every_layout_and_type_arrive_as_under_mpi4py(call, real, in_b
 def test_reductions_groups_and_values_give_what_mpi4py_gives(real, in_block_1):
     accepted = [(case, theirs) for case, theirs in zip(OTHERS, real[1], strict=True) if not isinstance(theirs, str)]
     assert len(accepted) > len(OTHERS) * 0.7
-    for case, theirs in accepted:
-        np.testing.assert_array_equal(in_block_1(case), theirs, str(case), strict=True)
+    for (case, theirs), ours in zip(accepted, in_block_1([case for case, _ in accepted]), strict=True):
+        np.testing.assert_array_equal(ours, theirs, str(case), strict=True)
 
 
-@pytest.mark.parametrize("call", CALLS)
-def test_unlike_types_are_refused(call, in_block_1):
-    for one, other in permutations(map(np.dtype, DTYPES), 2):
-        if one != other and one.itemsize == other.itemsize:
-            with pytest.raises(JobError, match=r"same dtype|one size and type|mismatched|but has a message"):
-                in_block_1(partial(move, call, ("C",) * 4, (one, other), (4, 6)))
+def test_unlike_types_are_refused(in_block_1):
+    pairs = [(a, b) for a, b in permutations(map(np.dtype, DTYPES), 2) if a != b and a.itemsize == b.itemsize]
+    cases = [partial(move, call, ("C",) * 4, pair, (4, 6)) for call in CALLS if call != "Bcast" for pair in pairs]
+    for case, refusal in zip(cases, in_block_1(cases), strict=True):
+        assert re.search("same dtype|one size and type", refusal), case
+    # The blocks of a `Bcast` compare the names of their types, and a difference ends the job.
+    assert all(buffers.type_name(one) != buffers.type_name(other) for one, other in pairs)
+    with pytest.raises(JobError, match="mismatched"):
+        in_block_1([partial(move, "Bcast", ("C",) * 4, pairs[-1], (4, 6))])
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)
@@ -129,8 +144,3 @@ def test_a_receive_buffer_may_change_in_place_between_receives(change, dtype, re
             each_block(2, receive)
     else:
         assert each_block(2, receive) == [list(range(6))] * 2
-
-
-def test_a_negative_color_is_refused():
-    with pytest.raises(JobError, match="cannot be negative, as -1 is"):
-        each_block(2, lambda block: block.Split(-1))

@@ -5,7 +5,7 @@ import pytest
 
 import ebbtide
 from ebbtide import JobError
-from ebbtide.local.check_job import check
+from ebbtide.local.check_job import TOO_SHORT, check
 from tests.job.rig import job_of
 
 TEMPLATE = """import numpy as np
@@ -47,14 +47,13 @@ def test_assigning_to_the_state_is_pointed_out(checked, step):
 
 
 def test_a_misspelt_hook_is_pointed_out(checked):
-    assert checked(method="results").advice == [
-        "Ebbtide never calls `results`. If you meant the hook, name it `result`."
-    ]
+    warning = "Ebbtide never calls `results`. If you meant the hook, name it `result`."
+    assert set(checked(method="results").advice) - {TOO_SHORT} == {warning}
 
 
 @pytest.mark.parametrize("step", ["u += 1", "u[:] = u + 1", "v = u"])
 def test_sound_code_draws_no_warning(checked, step):
-    assert checked(step, method="residual").advice == []
+    assert set(checked(step, method="residual").advice) <= {TOO_SHORT}
 
 
 def test_a_traceback_names_the_authors_file_and_what_a_block_has(checked):

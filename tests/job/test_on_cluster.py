@@ -5,8 +5,6 @@ import shutil
 
 import pytest
 
-import ebbtide
-from tests import bundles
 from tests.conftest import run_command
 from tests.job.rig import build_native
 from tests.job.test_docs import FILES, TEXT
@@ -26,4 +24,7 @@ def test_the_c_kernel_gives_the_same_bits_on_workers(shared_cluster, tmp_path):
     with shared_cluster.client() as client:
         job = client.wait(client.submit(target, params, workers=5).id, timeout_s=50)
         assert job.state == "completed", job.error
-        assert client.answer(job.id).digest == ebbtide.run(bundles.load(None, target, params)).digest
+        code = f"import ebbtide, native; print(ebbtide.run(native.Poisson(**{params})).digest, end='')"
+        assert client.answer(job.id).digest == subprocess.check_output(
+            [sys.executable, "-c", code], cwd=tmp_path, text=True
+        )

@@ -5,7 +5,7 @@ import pytest
 
 import ebbtide
 from ebbtide import JobError, Request
-from tests.job.rig import assert_same_bits_anywhere, job_of, run_scattered
+from tests.job.rig import assert_same_bits_anywhere, job_of, run_on_workers
 
 SIZES = [4, 1 << 15]  # a message that is copied, and one that is read in place
 
@@ -17,16 +17,14 @@ def final(function):
         state["value"] = function(block, (block.index - 1) % 3, (block.index + 1) % 3)
         return True
 
-    outcome = assert_same_bits_anywhere(lambda: job_of(3, step), seeds=range(4), sizes=(1, 2, 3))
+    outcome = assert_same_bits_anywhere(lambda: job_of(3, step))
     return [state["value"] for state in outcome.states]
 
 
 def fails_anywhere(step, message):
-    with pytest.raises(JobError, match=message):
-        ebbtide.run(job_of(3, step))
-    for seed in range(4):
+    for run in ebbtide.run, run_on_workers:
         with pytest.raises(JobError, match=message):
-            run_scattered(lambda: job_of(3, step), seed, sizes=(3,))
+            run(job_of(3, step))
 
 
 @pytest.mark.parametrize("size", SIZES)

@@ -3,12 +3,9 @@
 import ast
 import gc
 import inspect
-import sys
 from contextlib import contextmanager
-from types import ModuleType
 
 from ebbtide.examples import heat
-from ebbtide.job import mpi_guard
 from ebbtide.job.loading.project import plan
 
 
@@ -33,10 +30,3 @@ def collections_that_parse():
 def test_planning_survives_other_code_that_parses_during_a_collection():
     with collections_that_parse():
         assert plan(f"{inspect.getfile(heat)}:Heat").entry == "heat.py:Heat"
-
-
-def test_the_search_for_mpi_calls_survives_it_too(monkeypatch):
-    monkeypatch.setitem(sys.modules, "mpi4py.MPI", ModuleType("mpi4py.MPI"))
-    job = heat.Heat()
-    with collections_that_parse():
-        mpi_guard.refuse_earlier_calls(job)

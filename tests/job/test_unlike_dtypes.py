@@ -26,22 +26,26 @@ def gatherers():
 
 
 @pytest.fixture(params=[1, 1 << 20], ids=["in rounds", "at once"])
-def round_cells(request, monkeypatch):
-    for module in (grid, graph):
-        monkeypatch.setattr(module, "ROUND_CELLS", request.param)
+def gathered(request):
+    round_cells = request.param
+
+    def in_block(gather, parts, block):
+        grid.ROUND_CELLS = graph.ROUND_CELLS = round_cells
+        return gather(block, parts[block.index])
+
+    return in_block
 
 
-@pytest.mark.usefixtures("round_cells")
-@pytest.mark.parametrize(("parts", "gather"), list(product(JOINED, gatherers())))
-def test_a_gather_holds_every_blocks_values(parts, gather):
-    assert each_block(2, lambda block: gather(block, parts[block.index]))[0].tolist() == [*parts[0], *parts[1]]
+def test_a_gather_holds_every_blocks_values(gathered):
+    cases = list(product(gatherers(), JOINED))
+    found = each_block(2, lambda block: [gathered(*case, block) for case in cases])[0]
+    assert [whole.tolist() for whole in found] == [[*parts[0], *parts[1]] for _, parts in cases]
 
 
-@pytest.mark.usefixtures("round_cells")
 @pytest.mark.parametrize(("parts", "gather"), list(product(REFUSED, gatherers())))
-def test_a_gather_that_would_change_a_value_fails(parts, gather):
+def test_a_gather_that_would_change_a_value_fails(gathered, parts, gather):
     with pytest.raises(JobError, match="same dtype"):
-        each_block(2, lambda block: gather(block, parts[block.index]))
+        each_block(2, lambda block: gathered(gather, parts, block))
 
 
 def test_a_ghost_cell_takes_a_neighbours_value_only_exactly():

@@ -7,7 +7,6 @@ import pytest
 
 import ebbtide
 from ebbtide.cluster import ConfigError
-from ebbtide.job import selection
 from tests.conftest import copy_of, eventually, found_under
 from tests.rank import jobs
 
@@ -64,17 +63,3 @@ def test_a_job_starts_from_anothers_states_unless_that_plainly_kept_more(client,
     assert client.result(run({"iterations": 6}, from_job=longer.id, variables="new").id)[0] == 6 * 2 + 1 + 2 + 1
     with pytest.raises(ConfigError, match="--variables saved is impossible"):
         run({}, from_job=longer.id, variables="saved")
-
-
-def test_a_job_starts_from_one_that_greenlets_ran_unless_that_kept_variables_or_files(client, tmp_path):
-    def run(runtime, params, **options):
-        with selection.using(runtime):
-            job = client.submit(f"{copy_of(jobs, tmp_path)}:Counts", params, workers=1, **options)
-        return client.wait(job.id, 100)
-
-    def extended(**habits):
-        return run("processes", {"iterations": 6}, from_job=run("greenlets", {"iterations": 3, **habits}).id)
-
-    assert client.answer(extended().id).digest == ebbtide.run(jobs.Counts()).digest
-    assert ": self.count. " in extended(on_self=True).error
-    assert "files that cannot be given to processes, such as log" in extended(log=True).error

@@ -57,6 +57,7 @@ _NOT_STATE_ONLY = (
     "The job declares `state_only`, but it comes out differently when new processes begin from its states. "
     "Remove the declaration, or keep in `state` all that later steps read."
 )
+TOO_SHORT = "the job ended before it could be moved. Give it more iterations."
 _OUTSIDE = "Something outside its processes affects it: look for the clock, or for a file outside the job's folder."
 
 
@@ -260,7 +261,7 @@ def _check_moves(runs: Runs, advice: list[str]) -> Report:
             return _failure(runs, f"The job cannot be moved, so it would keep its first size: {acts.refusals[0]}")
         advice += runs.warnings_about_files()
         advice += [f"a move or a checkpoint was put off: {cause}" for cause in acts.refusals]
-        advice += [] if acts.moves else ["the job ended before it could be moved. Give it more iterations."]
+        advice += [] if acts.moves else [TOO_SHORT]
     return report(runs.blocks, runs.iterations, runs.stopped, difference, hint, advice)
 
 
