@@ -66,7 +66,7 @@ def _on_workers(job, workers, disturbance=None, pause_s=0):
         workers = min(workers, job.blocks)
         spec = JobSpec("job", "carrier.py:Carrier", {}, job.blocks, Limits(workers, 1, workers), "fixed")
         request = Request(spec, str(code), 3, disturbance)
-        with run_locally(request, lambda summary: summary.is_well_tried and brake.unlink(missing_ok=True)) as ended:
+        with run_locally(request, lambda summary: summary.moves and brake.unlink(missing_ok=True)) as ended:
             return outcome_of(ended), ended.summary
 
 

@@ -25,13 +25,13 @@ PLAIN_KERNELS = {
     "NPY_DISABLE_CPU_FEATURES": " ".join(np._core._multiarray_umath.__cpu_dispatch__),
     "GLIBC_TUNABLES": "glibc.cpu.hwcaps=-AVX2,-FMA,-FMA4",
 }
-# Each job's call, and the text in its file that sets the number of blocks. The glider's torus has no room for 23.
+# Each job's call, and the text in its file that sets the number of blocks. Two of them are too small for 23.
 JOBS = {
     "rod": ("Rod()", "blocks=8"),
     "walk": ("Walk()", "blocks=64"),
     "life": ("Life()", None),
     "chain": ("Chain()", "blocks=4"),
-    "roots": ("Roots()", "blocks=4"),
+    "roots": ("Roots()", None),
     "jacobi": ("Jacobi()", "blocks=16"),
     "blur": ("Blur()", "blocks=(8, 1)"),
     "heat": ("Heat(blocks=8)", "blocks=8"),

@@ -90,9 +90,7 @@ def test_the_c_kernel_communicates_from_its_own_loop_and_ships_built(tmp_path):
     shipping.unpack(archive, tmp_path / "worker")
 
     assert check(target, {"size": 12, "blocks": 4}).ok
-    code = (
-        "import ebbtide, native; one = ebbtide.run(native.Poisson(12, 120)); print(one.result['error'], one.iterations)"
-    )
+    code = "import ebbtide, native; o = ebbtide.run(native.Poisson(12, 120)); print(o.result['error'], o.iterations)"
     without_compiler = subprocess.check_output([sys.executable, "-c", code], cwd=tmp_path / "worker", env={"PATH": ""})
     error, iterations = map(float, without_compiler.split())
     assert error < 1e-11 and iterations > 1

@@ -86,7 +86,7 @@ OWN_MISTAKES = [
     (lambda b, s: b.exchange({}, [-1]), "-1 is not a block"),
     (lambda b, s: b.gather(1, root="0"), "'0' is not a block"),
     (lambda b, s: b.exchange({0: [{1}]}), r"message\[0\] is a set"),
-    (lambda b, s: b.allreduce(1, "mean"), "choose from sum"),
+    (lambda b, s: b.allreduce(1, "mean"), "choose from 'sum'"),
     (lambda b, s: ThreadPoolExecutor().submit(b.Barrier).result(), "only by the hook that it was passed to"),
 ]
 ENDINGS = {
@@ -113,19 +113,25 @@ BETWEEN_BLOCKS = {
         lambda b, s: b.allreduce(1, "max" if b.index == 2 else "sum") > 9
     ),
     "block [12] called Barrier, but block 0 returned without": lambda b, s: b.index and b.Barrier(),
-    r"block . called gather\(root=0\), but block 2 returned without": lambda b, s: b.index < 2 and b.gather(1),
-    r"called Alltoall.*, but block 2 returned without": lambda b, s: b.index < 2 and alltoall(b, 1 << 16),
+    r"block . called gather\(root=0\), but block 2 returned without|block 0 waits in gather.* for block 2": (
+        lambda b, s: b.index < 2 and b.gather(1)
+    ),
+    r"called Alltoall.*, but block 2 returned without|block 0 waits in Alltoall.* for block 2": (
+        lambda b, s: b.index < 2 and alltoall(b, 1 << 16)
+    ),
     "in iteration 0, block 1 sent a message that block 0 never received": sends_late,
     "block . sent a message that block 0 never received": lambda b, s: b.index and b.Send(np.zeros(1 << 17), 0),
-    "deadlock in iteration 0: block 1 waits in recv for block 2 with tag 7": (
+    "deadlock in iteration 0: .*block 1 waits in recv for block 2 with tag 7": (
         lambda b, s: b.recv(source=2, tag=7) if b.index == 1 else b.Barrier()
     ),
-    "deadlock in iteration 0: block 1 waits in exchange for block 2": lambda b, s: b.index == 1 and b.exchange({}, [2]),
+    "deadlock in iteration 0: .*block 1 waits in exchange for block 2": (
+        lambda b, s: b.index == 1 and b.exchange({}, [2])
+    ),
     "deadlock.*block 0 waits in Recv for block 1 with tag 7": lambda b, s: b.Recv(ONE.copy(), 1, 7),
-    "block 0 waits in Recv for block 0, but has a message for recv from block 0": (
+    "block 0 waits in Recv for block 0, after sending to recv in block 0": (
         lambda b, s: b.send(1, b.index) or b.Recv(ONE.copy(), b.index)
     ),
-    "block 0 waits in recv for block 2 with tag 7, but has a message for recv from block 2 with tag 8": (
+    "block 0 waits in recv for block 2 with tag 7, after sending to recv in block 1 with tag 8": (
         lambda b, s: b.sendrecv(1, (b.index + 1) % 3, 8, None, (b.index - 1) % 3, 7)
     ),
     r"deadlock in iteration 0: .*block 0 waits in an MPI call at test_failures.py:\d+": waits_in_mpi,

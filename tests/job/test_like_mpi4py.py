@@ -16,7 +16,7 @@ from ebbtide import JobError
 from ebbtide.job import buffers
 from tests.job import meanings
 from tests.job.meanings import CALLS, DTYPES, LAYOUTS, MOVES, OPS, OTHERS, move, numbers
-from tests.job.rig import each_block, job_of
+from tests.job.rig import each_block, job_of, run_on_workers
 
 
 @pytest.fixture(scope="module")

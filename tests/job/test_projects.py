@@ -4,7 +4,6 @@ import io
 import os
 import re
 import shutil
-import subprocess
 import sys
 import zipfile
 
@@ -13,6 +12,8 @@ import pytest
 from ebbtide import JobError
 from ebbtide.client.submission import as_file
 from ebbtide.job.loading import first_build, shipping
+from ebbtide.job.spec import JobSpec, Limits
+from ebbtide.rank.local import LocalRanks
 from tests import bundles
 from tests.job.test_shipping import write
 
@@ -78,13 +79,6 @@ LAYOUTS = {
         {"tool": "#!/bin/sh\necho 42"},
     ),
 }
-RUN = """
-import sys, ebbtide, ebbtide.runtime.main
-from ebbtide.job.loading.program import Program
-run, program = ebbtide.run, Program(*sys.argv[1:])
-with program:
-    print(run(program.build({})).result)
-"""
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)
@@ -102,7 +96,10 @@ def test_a_project_runs_from_its_bundle(tmp_path, monkeypatch, layout):
     monkeypatch.chdir(tmp_path)
     shutil.rmtree(project)
     assert not list(worker.rglob("unused.py"))
-    assert subprocess.check_output([sys.executable, "-P", "-c", RUN, worker, chosen.entry], text=True) == "42\n"
+    with LocalRanks(1) as ranks:
+        ranks.ends[0].start(JobSpec("job", chosen.entry, {}, 1, Limits(1, 1, 1), "fixed"), str(worker))
+        ranks.setup()
+        assert ranks.finish(0).result == 42
 
 
 def test_a_bundle_that_records_no_modes_still_loads(tmp_path):

@@ -73,3 +73,24 @@ class ReadsAndShares(ebbtide.Job):
         block.write("corners", state["corner"][:1], slice(block.index, block.index + 1), 4)
         cells = self.table["cells"]
         return block.gather((state["sum"], cells[0] / block.iteration, cells[-1], self.table["maker"]))
+
+
+def burn(seconds):
+    until = time.process_time() + seconds
+    while time.process_time() < until:
+        pass
+
+
+class Delegates(ebbtide.Job):
+    """Each step has 0.2 s computed by a pool that it keeps, and as much by a process that ends."""
+
+    blocks = 1
+
+    def setup(self, block):
+        self.pool = multiprocessing.get_context("fork").Pool(1)
+        return {}
+
+    def step(self, block, state):
+        self.pool.apply(burn, [0.2])
+        (child := multiprocessing.get_context("fork").Process(target=burn, args=[0.2])).start()
+        child.join()

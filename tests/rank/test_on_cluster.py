@@ -63,3 +63,10 @@ def test_a_job_starts_from_anothers_states_unless_that_plainly_kept_more(client,
     assert client.result(run({"iterations": 6}, from_job=longer.id, variables="new").id)[0] == 6 * 2 + 1 + 2 + 1
     with pytest.raises(ConfigError, match="--variables saved is impossible"):
         run({}, from_job=longer.id, variables="saved")
+
+
+def test_a_jobs_work_includes_that_of_its_child_processes(client, tmp_path):
+    job = client.submit(f"{copy_of(jobs, tmp_path)}:Delegates", workers=1, policy="fixed").id
+    status = eventually(lambda: (now := client.job(job)).iteration > 8 and now.work_s and now, 100)
+    client.cancel(job)
+    assert 0.35 < status.work_s < 0.6

@@ -7,13 +7,21 @@ import textwrap
 
 import pytest
 
+from ebbtide.job.process.environment import ENVIRONMENT
+
 SCRIPT = """
-import atexit, json, random, sys, threading, types
+import atexit, ctypes, dataclasses, decimal, functools, json, os, random, sys, threading, types
+from numpy.random import rand
 import numpy as np
 import ebbtide
 
 RATE, OPTIONS, MADE = 1, {"n": 1}, []
 NOISE, LOCK = np.random.default_rng(), threading.Lock()
+LIBC = ctypes.CDLL(None)
+RUN = {"pid": os.getpid(), "n": 1}
+SCHEME = {"grid": ebbtide.Grid((4,), 2), "wave": np.sin}
+
+def scaled(x, options=OPTIONS): return x * options["n"]
 
 class Job(ebbtide.Job):
     blocks, gain = 2, 1
@@ -22,6 +30,7 @@ class Job(ebbtide.Job):
         self.see, self.rate, self.drawn = see, RATE, given and given.random()
         self.settings = types.SimpleNamespace(tolerance=1)
         self.tools = {"lock": threading.Lock(), "size": 1}
+        self.chance = {"generator": np.random.default_rng()}
         self.u = np.zeros(4)
         self.inner = self.u[1:]
     def setup(self, block): return {}
@@ -76,16 +85,120 @@ def test_seeded_generators_are_carried_and_others_are_each_blocks_own(tmp_path):
     assert first[0] != second[0] and first[1] == second[1] == pytest.approx(0.134364, abs=1e-6)
 
 
+# A main block, and what each block then sees.
+MAIN_BLOCKS = {
+    "settings of libraries": (
+        """
+        decimal.getcontext().prec = 3
+        job = Job(lambda job, block: [str(decimal.Decimal(1) / 3), np.geterr()["over"], ctypes.CDLL(None).rand()])
+        np.seterr(over="raise")
+        ctypes.CDLL(None).srand(7)
+        show(job)
+        """,
+        ["0.333", "raise", 1045618677],
+    ),
+    "a seed and an imported draw": ("np.random.seed(1); show(Job(lambda job, block: round(rand(), 3)))", 0.417),
+    "an object within a changed and an unchanged variable": (
+        """
+        class Sharing(Job):
+            def __init__(self, see):
+                super().__init__(see)
+                self.settings.notes = []
+                self.other = {"notes": self.settings.notes}
+        job = Sharing(lambda job, block: [job.settings.notes is job.other["notes"], job.settings.tolerance])
+        job.settings.tolerance = 2
+        show(job)
+        """,
+        [True, 2],
+    ),
+    "an array that has changed outside its view": (
+        "job = Job(lambda job, block: [job.u[0], np.shares_memory(job.u, job.inner)]); job.u[0] = 1; show(job)",
+        [1, True],
+    ),
+    "a default that is a global": (
+        "OPTIONS['n'] = 3; show(Job(lambda job, block: [scaled(2), scaled.__defaults__[0] is OPTIONS]))",
+        [6, True],
+    ),
+    "another grid and ufunc": (
+        """
+        SCHEME.update(grid=ebbtide.Grid((6,), 2), wave=np.cos)
+        show(Job(lambda job, block: [*SCHEME["grid"].shape, SCHEME["wave"](0)]))
+        """,
+        [6, 1],
+    ),
+    "an unseeded global": ("show(Job(lambda job, block: NOISE and len({*block.allgather(job.drawn)}), NOISE))", 2),
+    "a patched method and a cached function": (
+        """
+        @functools.cache
+        def twice(x): return 2 * RATE * x
+        Job.step, RATE = lambda job, block, state: block.emit(twice(2)) is None, 3
+        show(Job(None))
+        """,
+        12,
+    ),
+    "a dataclass": (
+        """
+        @dataclasses.dataclass
+        class Drawn(Job):
+            blocks: int
+            def __post_init__(self): self.drawn = os.urandom(8)
+            def see(self, job, block): return len({*block.allgather(self.drawn)})
+        show(Drawn(2))
+        """,
+        2,
+    ),
+    "an input as an argument": (
+        """
+        np.save("field.npy", [7.0])
+        class Reads(Job):
+            def __init__(self, field): self.see = lambda job, block: field[0]
+        show(Reads(ebbtide.Input("field.npy")))
+        """,
+        7,
+    ),
+    "a second job that uses a C function": (
+        """
+        class Calls(Job):
+            def __init__(self, x): self.see = lambda job, block, y=LIBC.abs(x): y
+        Calls(-1)
+        show(Calls(-2))
+        """,
+        2,
+    ),
+}
+
+
+@pytest.mark.parametrize("case", MAIN_BLOCKS)
+def test_what_a_main_block_has_set_is_carried(tmp_path, case):
+    main, expected = MAIN_BLOCKS[case]
+    assert seen(tmp_path, main) == [expected] * 2
+
+
+def test_a_set_of_strings_has_the_order_that_it_has_on_a_cluster(tmp_path, monkeypatch):
+    letters = "[*set('abcdefghij')]"
+    right = subprocess.check_output([sys.executable, "-c", f"print({letters}, end='')"], env=ENVIRONMENT, text=True)
+    monkeypatch.setenv("PYTHONHASHSEED", "5")
+    assert list(map(str, seen(tmp_path, f"show(Job(lambda job, block: {letters}))"))) == [right] * 2
+
+
+def test_a_script_that_has_started_mpi_and_seeds_by_rank_gives_each_block_its_own(tmp_path):
+    top = "from mpi4py import MPI\nRANK = MPI.COMM_WORLD.rank\nnp.random.seed(RANK)\nif __name__ == '__main__':"
+    main = "show(Job(lambda job, block: [RANK, round(rand(), 3), MPI.COMM_WORLD.allreduce(1)]))"
+    assert seen(tmp_path, main, guard=top) == [[0, 0.549, 2], [1, 0.417, 2]]
+
+
 @pytest.mark.parametrize(
     ("change", "name"),
     [
         ("job.log = open('log', 'w')", "self.log"),
         ("job.tools['size'] = 2", "self.tools"),
         ("OPTIONS['lock'] = threading.Lock()", "OPTIONS"),
+        ("RUN['n'] = 2", "RUN"),
+        ("job.chance['n'] = 2", "self.chance"),
     ],
 )
 def test_a_change_that_cannot_be_carried_is_refused_by_name(tmp_path, change, name):
-    done = run_script(tmp_path, f"job = Job(lambda job, block: len(OPTIONS))\n{change}\nshow(job)")
+    done = run_script(tmp_path, f"job = Job(lambda job, block: len(OPTIONS) + len(RUN), NOISE)\n{change}\nshow(job)")
     assert f"ebbtide.run cannot carry {name} to" in done.stderr
 
 
@@ -95,8 +208,8 @@ def test_a_script_needs_no_main_block_and_its_ranks_exit_as_scripts_do(tmp_path)
             job.log = open(f"log-{block.index}", "w")
             job.log.write("step ")
             atexit.register(job.log.write, "exit")
-            return [name for name in sys.modules if name.startswith(("ebbtide.job.ranks", "ebbtide.job.engine"))]
+            return block.index
         show(Job(see))
     """
-    assert seen(tmp_path, main, guard="if True:") == [[], []]
+    assert seen(tmp_path, main, guard="if True:") == [0, 1]
     assert [path.read_text() for path in tmp_path.glob("log-*")] == ["step exit"] * 2

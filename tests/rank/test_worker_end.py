@@ -10,7 +10,7 @@ from ebbtide.job.output import Emitted
 from ebbtide.rank import messages
 from ebbtide.rank.local import LocalRanks
 from ebbtide.rank.messages import Finished, frame
-from ebbtide.rank.worker_end import ResultValue, WorkerEnd, measure
+from ebbtide.rank.worker_end import ResultValue, WorkerEnd
 from tests.job.rig import job_of
 
 
@@ -60,7 +60,5 @@ def test_a_rank_reports_its_own_processor_time_by_phase_without_waits_or_other_r
         ranks.start_copy(pack(job_of(2, step, lambda block: np.zeros(1000))))
         ranks.setup()
         ranks.step(0)
-        both, first = measure(ranks.finished), measure({0: ranks.finished[0]})
-    assert np.frombuffer(both.timings, np.float32).tolist() == pytest.approx([0.15, 0, 0, 0.15], abs=0.06)
-    assert both.partners == {0: [1], 1: [0]} and both.sizes == {0: 8064, 1: 8064} and not both.stop
-    assert both.sent_bytes == 0 and 10_000 < first.sent_bytes < 11_000
+        first, second = ranks.finished[0], ranks.finished[1]
+    assert first.seconds + second.seconds == pytest.approx([0.15, 0, 0, 0.15], abs=0.06)

@@ -61,7 +61,6 @@ class JobSpec(Struct, frozen=True):
     # Those of `params` that JSON changes: see `job/params.py`. None if the submitter knew only JSON, as 0.4.0 did.
     exact_params: dict[str, bytes] | None = None
     program: Program | None = None
-    runtime: str = "processes"
 
     @property
     def code(self) -> str:

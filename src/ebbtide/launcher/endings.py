@@ -29,9 +29,9 @@ def cut_short(rank: int, status: int) -> Aborted:
     return Aborted(abs(status) or 1, f"rank {rank} {how}")
 
 
-def block_crashed(rank: int, status: int, position: Position | None) -> Crashed:
+def block_crashed(rank: int, status: int, position: Position | None, stacks: bytes) -> Crashed:
     where = f"in {position}" if position else f"in block {rank}, between two hooks"
-    return Crashed(f"the job's process ended, {_describe(status)} {where}", "job")
+    return Crashed(f"the job's process ended, {_describe(status)} {where}{crashes.users_stacks(stacks)}", "job")
 
 
 def ran_alone(pid: int) -> Failed | None:

@@ -7,7 +7,7 @@ is counted once.
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
-from os import getpid
+from os import getpid, sysconf
 from time import perf_counter, process_time
 from typing import NamedTuple
 
@@ -35,6 +35,7 @@ class _Account:
     cpu_s: float = 0.0
     cpu_at_round_s: float = 0.0
     cpu_at_activity_s: float = 0.0
+    children_at_round_s: float = 0.0
     unhindered_s: float = 0.0  # up to the last round: free to run, and not queued for a processor
     own_s: float = 0.0  # in this epoch: its work, and its own sleeps and waits for files
     polled_at_activity_s: float = 0.0
@@ -144,11 +145,21 @@ class Meter:
         leaving = sum(other not in self._residents for other in partners) / len(partners) if partners else 1.0
         hooks = resident.hooks
         return _Round(
-            timings=hooks.finished.seconds if hooks and hooks.finished else [computed_s],
+            timings=self._with_children(resident, hooks.finished.seconds) if hooks and hooks.finished else [computed_s],
             ideal_s=now.clock_s if hooks and hooks.has_slept else max(now.clock_s, account.own_s),
             waits=now.waits - before.waits,
             sent_bytes=round((now.bytes_sent - before.bytes_sent) * leaving),
         )
+
+    def _with_children(self, resident: Resident, timings: list[float]) -> list[float]:
+        """A block times only its own process. What its children have used in the round is spread over its phases."""
+        account, children_s = self._accounts[resident.rank], 0.0
+        for pid in resident.pids():
+            with suppress(OSError):
+                is_child = resident.process and pid != resident.process.pid
+                children_s += _reaped_cpu_s(pid) + (linux.process_cpu_s(pid) if is_child else 0.0)
+        used_s, account.children_at_round_s = max(children_s - account.children_at_round_s, 0.0), children_s
+        return [seconds + used_s / len(timings) for seconds in timings]
 
     def _read_memory(self) -> int:
         """The worker's own memory includes the buffers. Pages that ranks share count for each, as after a move."""
@@ -158,10 +169,15 @@ class Meter:
         return linux.private_bytes(getpid()) + sum(self._accounts[rank].memory_bytes for rank in self._residents)
 
 
+def _reaped_cpu_s(pid: int) -> float:
+    """The processor time of the descendants that a process has waited for."""
+    return sum(map(int, linux.status_fields(pid)[13:15])) / sysconf("SC_CLK_TCK")
+
+
 def _wait_of(resident: Resident, counters: Counters) -> tuple[bool, int, str]:
     """Ranks in a collective are seldom the cause of a deadlock, and so sort last."""
     rank = resident.rank
     if resident.hooks and (waiting := resident.hooks.waiting):
-        return waiting.collective, rank, f"block {rank} waits in {waiting.call}"
+        return waiting.collective, rank, waiting.describe(rank)
     awaited = f" for rank {counters.awaited}" if counters.awaited >= 0 else ""
     return False, rank, f"{'block' if resident.hooks else 'rank'} {rank} waits in MPI{awaited}"

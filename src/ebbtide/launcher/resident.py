@@ -390,7 +390,8 @@ class Resident:
             return crash
         if self.hooks:
             is_orderly = self.hooks.is_exiting and status == 0
-            return None if is_orderly else endings.block_crashed(self.rank, status, self.hooks.position)
+            crash = endings.block_crashed(self.rank, status, self.hooks.position, self.ports.stacks)
+            return None if is_orderly else crash
         if status < 0 or self._mpi_status is not None:
             return endings.cut_short(self.rank, status or self._mpi_status or 0)
         return None

@@ -243,7 +243,7 @@ class Collectives(PointToPoint):
     @call
     def Alltoall(self, sendbuf: Array, recvbuf: Array) -> None:
         given, filled, dtype = buffers.paired(sendbuf, recvbuf)
-        count, sent_bytes = self.count, self._hook.sent_bytes
+        count = self.count
         if given.size % count:
             raise JobError(
                 f"Alltoall takes arrays that can be cut into {count} equal parts, not {given.size} of {dtype}"
@@ -254,8 +254,6 @@ class Collectives(PointToPoint):
         self._wire.comm.Alltoall(buffers.bytes_of(given), buffers.bytes_of(target))
         if not in_place:
             filled[...] = target
-        for partner in self._wire.members:
-            sent_bytes[partner] = sent_bytes.get(partner, 0) + given.nbytes // count
 
     @call
     def Barrier(self) -> None:

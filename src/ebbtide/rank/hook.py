@@ -57,8 +57,6 @@ class Hook:
         self._reset()
 
     def _reset(self) -> None:
-        self.sent_bytes: dict[int, int] = {}
-        self.waits = 0
         self._seconds, self._phase = [0.0], 0
 
     def begin(self, iteration: int) -> None:
@@ -73,10 +71,10 @@ class Hook:
         if self._phase < MAX_PHASES:
             self._seconds.append(0.0)
 
-    def end(self, stop: bool = False, state_bytes: int | None = None) -> Finished:
+    def end(self, stop: bool = False) -> Finished:
         self._close_phase()
         self._add_work(0)
-        self.thread, finished = None, Finished(self._seconds, stop, self.waits, self.sent_bytes, state_bytes)
+        self.thread, finished = None, Finished(self._seconds, stop)
         self._reset()
         return finished
 
@@ -121,8 +119,7 @@ def call(method: Callable[Concatenate[Caller, P], T]) -> Callable[Concatenate[Ca
             return method(self, *args, **kwargs)
         finally:
             hook.in_calls_ns += clock_gettime_ns(_THREAD_CPU) - hook.spun_ns() - began_ns
-            if hook.awaited:
-                hook.awaited, hook.waits = None, hook.waits + 1
+            hook.awaited = None
             if hook.phase_is_over:
                 hook.next_phase()
 

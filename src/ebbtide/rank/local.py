@@ -142,7 +142,7 @@ class LocalRanks:
     def step(self, iteration: int) -> bool:
         """Returns whether every block has voted to stop."""
         self._iteration = iteration
-        self._order(messages.Step(iteration, describe=iteration == 0))  # which reports a faulty state early
+        self._order(messages.Step(iteration, checks_state=iteration == 0))
         return all(finished.stop for finished in self.finished.values())
 
     def states(self) -> list[bytes]:

@@ -181,7 +181,9 @@ class Rank:
         self._block._conclude()
         flush_open_files()
         finished = self._hook.end(vote(stop))
-        return replace(finished, state_bytes=sum(map(len, self._encode_state()))) if order.describe else finished
+        if order.checks_state:
+            self._encode_state()
+        return finished
 
     def _encode_state(self) -> values.Parts:
         try:

@@ -64,7 +64,7 @@ class Step(_Message, frozen=True):
     """Iteration k + 2 may be ordered only once every rank of the job has finished k."""
 
     iteration: int
-    describe: bool = False  # report the block's partners and the size of its state too
+    checks_state: bool = False  # fail at once if the state could not be saved
 
 
 class Result(_Message, frozen=True):
@@ -95,9 +95,6 @@ class Finished(_Message, frozen=True):
     # at p % MAX_PHASES. Those of `Setup` and `Adopt` include the import and the constructor.
     seconds: list[float]
     stop: bool = False  # the step has voted to stop
-    waits: int = 0  # calls in which it had to wait for other blocks
-    sent_bytes: dict[int, int] = {}  # to each partner, outside the small messages of collectives
-    state_bytes: int | None = None  # if the order asked for it
     new_libraries: tuple[str, ...] = ()  # those of `arithmetic.libraries` that the job has just begun to use
 
 
@@ -132,6 +129,10 @@ class Waiting(_Message, frozen=True):
 
     call: str  # such as "Recv for block 3 with tag 7"; empty if its hook has returned, and it waits for the others
     collective: bool = False  # it is a collective call of all blocks
+    detail: str = ""  # the rest of the sentence
+
+    def describe(self, block: int) -> str:
+        return f"block {block} waits in {self.call}{self.detail}" if self.call else f"block {block} has returned"
 
 
 # Requests, and their answers.

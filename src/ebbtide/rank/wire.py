@@ -52,6 +52,7 @@ class Wire:
         self.comm, self.members, self.is_world = comm, members, is_world
         self.collective = b""  # the latest collective call
         self._hook, self._rank, self._mpi, self._byte = hook, comm.rank, MPI, MPI.BYTE
+        self._last_sent: tuple[int | None, int, int] = None, 0, 0  # iteration, peer and tag
         self._into_inbox = _inbox, MPI.BYTE
         self._to_self: dict[int, deque[tuple[bytes, bytearray]]] = {}  # MPICH would make these wait for their receive
 
@@ -67,12 +68,11 @@ class Wire:
         """If requests are returned, the body must stay as it is until they are complete."""
         hook, size = self._hook, len(body)
         hook.unreceived += 1
+        if tag < ROUND:
+            self._last_sent = hook.iteration, peer, tag
         if peer == self._rank:
             self._to_self.setdefault(tag, deque()).append((label, bytearray(body)))
             return None
-        if tag != ROUND:
-            partner = self.members[peer]
-            hook.sent_bytes[partner] = hook.sent_bytes.get(partner, 0) + size
         head = _HEAD.pack(hook.iteration, size, len(label)) + label
         if size <= SHORT_BYTES:
             self.comm.Send((head + body, self._byte), peer, tag)
@@ -127,13 +127,21 @@ class Wire:
 
     def _describe(self, peer: int, tag: int) -> Waiting:
         if tag < ROUND:
-            kind, own_tag = divmod(tag, MAX_TAG + 1)
-            call = f"{('Recv', 'recv', 'exchange')[kind]} for block {self.members[peer]}"
-            return Waiting(f"{call} with tag {own_tag}" if own_tag else call)
+            # A message that nobody takes was often sent with another call or tag than its receiver expects.
+            iteration, sent_to, sent_tag = self._last_sent
+            is_unlike = iteration == self._hook.iteration and sent_tag != tag
+            detail = f", after sending to {_name_call(sent_tag, f'in block {self.members[sent_to]}')}" * is_unlike
+            return Waiting(_name_call(tag, f"for block {self.members[peer]}"), detail=detail)
+        awaited = f" for block {self.members[peer]}" * (peer > self._rank)  # a child in the tree has not come
         if self.is_world:
-            return Waiting(self.collective.decode(), collective=True)
+            return Waiting(self.collective.decode(), collective=True, detail=awaited)
         named = ", ".join(map(str, self.members[:_BLOCKS_NAMED])) + ", ..." * (len(self.members) > _BLOCKS_NAMED)
-        return Waiting(f"{self.collective.decode()} of the group of blocks {named}")
+        return Waiting(f"{self.collective.decode()} of the group of blocks {named}", detail=awaited)
+
+
+def _name_call(tag: int, block: str) -> str:
+    kind, own_tag = divmod(tag, MAX_TAG + 1)
+    return f"{('Recv', 'recv', 'exchange')[kind]} {block}" + f" with tag {own_tag}" * bool(own_tag)
 
 
 def _never_received(iteration: int, source: int, destination: int) -> str:

@@ -7,12 +7,11 @@ from an image gets a new socket under the same descriptor and a new `WorkerEnd`,
 
 import sys
 from collections import deque
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from itertools import starmap
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
 
 from ebbtide.job import params, values
 from ebbtide.job.api import JobError
@@ -161,35 +160,7 @@ def read_input(request: ReadInput, open_stored: Callable[[ReadInput], Opened]) -
     return messages.InputRead(shape, describe_dtype(dtype)), payload
 
 
-class Measured(NamedTuple):
-    """What one worker's ranks have done in a round. The fields are those of `peer.Done`."""
-
-    stop: bool
-    timings: bytes
-    partners: dict[int, list[int]] | None
-    sizes: dict[int, int] | None  # of the states alone; an image is larger
-    edge_bytes: int
-    turns: int
-    sent_bytes: int
-
-
-def measure(replies: Mapping[int, Finished]) -> Measured:
-    """Sums up the replies of all of a worker's ranks, by block."""
-    ordered = [replies[block] for block in sorted(replies)]
-    leaving = [size for reply in ordered for partner, size in reply.sent_bytes.items() if partner not in replies]
-    sizes = {block: reply.state_bytes for block, reply in replies.items() if reply.state_bytes is not None}
-    return Measured(
-        stop=all(reply.stop for reply in ordered),
-        timings=np.array([reply.seconds for reply in ordered], np.float32).tobytes(),
-        partners={block: sorted(reply.sent_bytes) for block, reply in replies.items()} if sizes else None,
-        sizes=sizes or None,
-        edge_bytes=sum(leaving) // max(len(leaving), 1),
-        turns=1 + max(reply.waits for reply in ordered),
-        sent_bytes=sum(leaving),
-    )
-
-
 def waits(ends: Sequence[WorkerEnd]) -> list[str]:
-    """What each rank last waited for, for `peer.Blocked`. Blocks in a collective are seldom the cause, so come last."""
-    waiting = sorted((end.waiting.collective, end.block, end.waiting.call) for end in ends if end.waiting)
-    return [f"block {block} waits in {call}" for _, block, call in waiting if call]
+    """What each rank last waited for. Blocks in a collective are seldom the cause, so come last."""
+    waiting = sorted((end.waiting.collective, end.block, end.waiting) for end in ends if end.waiting)
+    return [one.describe(block) for _, block, one in waiting if one.call]
