@@ -13,17 +13,7 @@ The names are worked out at each checkpoint, so a fingerprint never calls the us
 
 ## `ebbtide.run`
 
-| option | outcome |
-| --- | --- |
-| Fork the caller | In a prototype 225 of 233 jobs were right. Eight hung on OpenMP or a pool, and unseeded generators were equal in all blocks. |
-| Pickle the job | Not tried. It would refuse a job with a file or a lock, and drop what its constructor did to the process. |
-| Repeat the import and the constructor, and carry later changes | Chosen. The job sees what it would see on a cluster. |
-
-A script's main block may also set globals. Nothing records them as they were at import, so a fresh process imports the modules, and the caller's are compared with its. A global that differs between that
-process and a rank, such as an unseeded generator, stays the rank's own. We first left functions of the main block to cloudpickle. It gives each a copy of its globals, so all blocks drew the same numbers.
-
-The ranks are untraced, with no worker or store, because the manual promises that they write in the caller's own directory. That also makes them an independent reference for `check`.
-Ten iterations of an example take 0.5-0.7 s with 3 blocks. With 23 they take 0.9-2.0 s when the ranks are forked, against 3.0-4.5 s when each is executed (one run of each of four examples).
+Each rank repeats the import and the constructor, and gets what the caller has changed. That has [its own entry](running-a-job-object.md).
 
 ## Checkpoints of earlier releases
 

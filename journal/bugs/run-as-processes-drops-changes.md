@@ -1,6 +1,6 @@
 # `ebbtide.run` as processes misses three kinds of change
 
-Status: open
+Status: partly fixed
 
 **Found by** a model, by reading `job/copying.py`, and confirmed by running each. What the caller has set should be [carried or refused](../starting-from-a-state.md#ebbtiderun). These are neither.
 
@@ -12,4 +12,10 @@ Status: open
 
 A job on a cluster is not affected, since it has no main block.
 
-**Test.** `tests/known_issues/test_blocks_as_processes.py`.
+**Fix.** Variables that share an object now travel together, and the settings of Python, NumPy and the C library count as variables. So all three examples are carried.
+
+**What remains.** What a main block changes inside any other library or in compiled code is dropped, and so is the position of a file or generator that it has advanced.
+So is its change to a global that differs in every process, if the job's code could not reach that global when its class was defined.
+[Forking the caller, and replaying the script, were worse](../running-a-job-object.md).
+
+**Test.** `tests/rank/test_run.py`. `tests/known_issues/test_run.py` has a library's setting; the rest of what remains has no test of its own.

@@ -102,6 +102,7 @@ ENDINGS = {
     ),
     r"block 0 called Alltoall\(3 .*, but block 1 called Alltoall\(6": lambda b, s: alltoall(b, 1 + b.index),
     r"called Alltoall.*block 2 called allreduce": lambda b, s: alltoall(b, 1 << 16) if b.index < 2 else b.allreduce(1),
+    "mismatched.*in Fortran order": lambda b, s: b.Allreduce(*2 * [np.ones((2, 3), order="CFF"[b.index])]),
     r"scatter\(root=0\), but": lambda b, s: b.scatter([1, 2, 3], b.index),
     r"block 0 called broadcast\(root=0\), but block 1": lambda b, s: b.Split().bcast(1, b.index),
     r'allreduce\("sum"\) failed in iteration 0: one block gave': lambda b, s: b.allreduce([1] * b.index),

@@ -42,6 +42,8 @@ def attempt_all(block, cases):
         """A block that alone refused its two arrays would leave the other in the collective call."""
         if isinstance(outcome := attempt(paired, *arrays), str):
             raise JobError(outcome)
+        if len(names := {*COMM_WORLD.allgather(outcome[-1])}) > 1:  # the call would end the job as a mismatch
+            raise JobError(str(names))
         return outcome
 
     paired, buffers.paired = buffers.paired, paired_in_both

@@ -10,9 +10,9 @@ from msgspec import Struct
 
 from ebbtide.job import values
 from ebbtide.job.advice import advise
-from ebbtide.job.api import Block, Job
+from ebbtide.job.api import Block, Job, JobError
 from ebbtide.job.inputs import InputFile
-from ebbtide.rank.hook import vote
+from ebbtide.rank.hook import unsavable, vote
 
 PARAMETER = "<check>"  # holds the `Watch` among the job's parameters. No constructor can take such a name.
 # What the wrapper emits is a tuple of one of these marks and a value.
@@ -75,7 +75,11 @@ class CheckedJob(Job):
         return self._job.result(block, state)
 
     def _compare(self, block: Block, state: Any, stop: bool) -> None:
-        checksum = int(values.checksum([*values.dump_state(state), bytes([stop])])[:15], 16)
+        try:
+            parts = values.dump_state(state)
+        except JobError as error:
+            raise JobError(unsavable(block.index, block.iteration, error)) from None
+        checksum = int(values.checksum([*parts, bytes([stop])])[:15], 16)
         if self._expected is None:
             block.emit((CHECKSUM, checksum))
         elif not self._has_differed and checksum != self._expected[block.iteration + 1]:

@@ -8,7 +8,7 @@ from typing import Any, Concatenate, NoReturn, ParamSpec, Protocol, TypeVar
 
 import numpy as np
 
-from ebbtide.job.api import Array, JobError
+from ebbtide.job.api import Array, JobError, when
 from ebbtide.rank.messages import MAX_PHASES, Finished, Waiting
 
 P = ParamSpec("P")
@@ -27,6 +27,10 @@ def vote(stop: object) -> bool:
         f"`step` returned a value of type {type(stop).__name__}. Return True to stop, and False or None to go on; "
         "change `state` in place"
     )
+
+
+def unsavable(block: int, iteration: int, error: JobError) -> str:
+    return f"block {block} cannot be moved or saved after {when(iteration)}: {error}"
 
 
 class Hook:

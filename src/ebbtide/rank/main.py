@@ -26,7 +26,7 @@ from ebbtide.rank import adopting, messages
 from ebbtide.rank.block import RankBlock
 from ebbtide.rank.channel import Channel, current
 from ebbtide.rank.checked import CheckedJob, take_watch
-from ebbtide.rank.hook import Hook, vote
+from ebbtide.rank.hook import Hook, unsavable, vote
 from ebbtide.rank.inputs import InputsFromWorker, RelayedInputs
 from ebbtide.rank.listings import mark_listings_by_imports
 from ebbtide.rank.messages import Failed, Finished, Reply, StateLocated, Waiting
@@ -189,7 +189,7 @@ class Rank:
         try:
             return values.dump_state(self._state)
         except JobError as error:
-            self._fail(f"block {self._hook.block} cannot be moved or saved after {when(self._hook.iteration)}: {error}")
+            self._fail(unsavable(self._hook.block, self._hook.iteration, error))
 
     def _locate_state(self, send: bool) -> tuple[Reply, Sequence[values.Buffer]]:
         variables = self._variables.describe() if self._variables else encode_names([])

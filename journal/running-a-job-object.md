@@ -1,0 +1,49 @@
+# Giving the object of `ebbtide.run` to new processes
+
+`ebbtide.run(job)` gets one object in one process, and needs a process for each block. A block must have what the caller has set, and it must otherwise see what it would on a
+cluster: its own import and constructor, its own threads and files, an MPI that has not started, and hash seed 0. The first version repeated the import and the constructor, and
+pickled the variables that had changed. It [dropped three kinds of change](bugs/run-as-processes-drops-changes.md) without a word.
+
+## The options
+
+We ran 17 small scripts with two blocks each. Forking and replaying were prototypes of ten lines, without MPI. We wrote the scripts knowing each option's weak points, so the counts show kinds of fault, not rates.
+
+| option | right | what went wrong |
+| --- | --- | --- |
+| Fork the caller | 12 | Unseeded generators of the import and of the constructor were equal in both blocks. The blocks shared a file's position. A thread pool hung. Sets of strings had the caller's order. |
+| Run the whole script in each rank, as `mpiexec` does | 15 | Each block drew its own copy of an input that the main block had drawn. A line that the main block appended to a file was written three times. |
+| The first copying | 10 | Settings of libraries were dropped (two scripts). A shared object, a view and a function's default were parted from what they belonged to. A new grid or ufunc in a dict was dropped. A cached function failed aloud. |
+| Copying, as it is now | 16 | A setting inside mpmath was dropped. |
+
+Forking carries everything, and that is its fault: four of its five failures were silent, and nothing can list the generators in a process. It also cannot serve a script that imports mpi4py or PETSc,
+since MPI has then started with one rank and cannot start again. An earlier prototype hung in 8 of 233 jobs, on OpenMP or a pool.
+
+Replaying is right about every setting, but it repeats whatever the main block does to files or to a cluster, which can lose data. It has no meaning in a notebook, or for a script's second `run`.
+
+So we kept copying. Its remaining fault is the mildest: the blocks compute what a cluster would, since a cluster never runs a main block either.
+
+## The rules
+
+- **Every variable that the job's code can reach has a name,** down to a function's defaults and cells. The settings of Python, NumPy and the C library are variables too, from one table.
+- **Variables that share a mutable object travel together,** in one pickle. We first meant to refer to a part of an unchanged variable by its path, but a set has no stable paths.
+- **A variable that differs from one process to the next stays the block's own,** as a rank's number or an unseeded generator does. If the caller has changed it in place, no copy can be right, so it is refused.
+  Before, the change was dropped, or every block got block 0's value.
+- **What cannot be pickled is refused by name,** unless only an earlier job's constructor has changed it.
+
+Nothing records the globals as they were at import, so a fresh process imports the modules, and the caller's are compared with its. That cannot show a change to a variable that differs in every process.
+So the caller also marks the variables when the job's class is defined. Its constructor is wrapped at the first call and not at the definition, which had missed the constructors that `dataclass` adds.
+
+## Why the last case is not refused
+
+| a rule | why not (none was built) |
+| --- | --- |
+| Compare libraries' globals with those of a fresh import | Caches differ in nearly every script, and only a guess tells them from settings. |
+| Refuse if the main block and the job use one library | That refuses a main block that writes the job's input with h5py. |
+| Refuse a main block's bare calls into a library | `np.save` looks like `np.seterr`, and a helper function hides both. |
+| Compare the static memory of the user's compiled code | A second job, or a serial reference solution, changes it harmlessly. |
+
+## The ranks
+
+They are untraced, with no worker or store, because the manual promises that they write in the caller's own directory. That also makes them an independent reference for `check`.
+Ten iterations of an example took 0.5-0.7 s with 3 blocks. With 23 they took 0.9-2.0 s when the ranks were forked from a fresh parent, against 3.0-4.5 s when each was executed (one run of each of four examples).
+The seven jobs of 0.5.0's manual and the five examples give that release's digests, and so do the ten of them that can have 23 blocks (`tests/job/test_digests.py`).
