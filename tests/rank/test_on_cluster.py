@@ -68,6 +68,6 @@ def test_a_job_starts_from_anothers_states_unless_that_plainly_kept_more(client,
 def test_a_jobs_work_includes_that_of_its_child_processes(client, tmp_path):
     job = client.submit(f"{copy_of(jobs, tmp_path)}:Delegates", workers=1, policy="fixed").id
     eventually(lambda: client.job(job).iteration > 8, 100)
-    work_s = eventually(lambda: (samples := client.detail(job).samples) and samples[-1].work_s)
+    work_s = eventually(lambda: (samples := client.series(job).samples) and samples[-1].work_s)
     client.cancel(job)
     assert 0.35 < work_s < 0.6
