@@ -6,8 +6,10 @@ from ebbtide.protocol.agent_settings import Timeouts
 from ebbtide.runtime.coordinator import checkpointer
 from ebbtide.runtime.coordinator.failures import CAUSE_S
 from ebbtide.runtime.coordinator.watchdog import Watchdog
+from ebbtide.store.checkpoint import CheckpointStore, Piece
 from tests.runtime.stage import Stage
 from tests.sim.ring import Ring
+from tests.sim.tasks import MemoryBlobs
 
 
 @pytest.mark.parametrize("seed", range(30))
@@ -96,6 +98,13 @@ def test_old_checkpoints_are_collected():
     stage.run(2)
     kept = {int(key.split("/")[3].split("-")[0]) for key in stage.ground.blobs.keys("jobs/j/state/")}
     assert kept == {save.iteration for save in stage.saves[-2:]}
+
+
+def test_constant_data_that_an_older_release_stored_outlasts_its_checkpoint():
+    store, pieces = CheckpointStore(MemoryBlobs(), "j"), [Piece("constant", 0, memoryview(b"mesh"))]
+    extents = store.store(1, 1, pieces)
+    store.sweep(5)
+    assert list(store.read(extents)) == pieces
 
 
 def assert_a_stall_ends_service(stage, coordinator, worker):

@@ -354,9 +354,7 @@ class Part(_Message, frozen=True):
     files_s: float = 0.0  # how long storing the job's files took
     trees: list[SavedTree] = []  # the job's files, stored already
     digests: list[str] = []  # at a program's end: of those trees, and of each rank's standard output
-    state_share: float = (
-        1.0  # of the bytes that `cpu_s` was spent on. The rest is the ranks' interpreters and libraries
-    )
+    state_share: float = 1.0  # of the bytes that `cpu_s` was spent on. The rest is interpreters and libraries
 
 
 class SaveDelayed(_Message, frozen=True):

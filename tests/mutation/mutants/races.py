@@ -108,8 +108,8 @@ MUTANTS = [
     ),
     mutant(
         "sweep-constants",
-        "Constant data is never deleted",
-        SEEDS,
+        "An older release's constant data is never deleted",
+        "tests/runtime/test_recovery.py::test_constant_data_that_an_older_release_stored_outlasts_its_checkpoint",
         (CHECKPOINT, '"constant": "constant",', '"constant": "state",'),
     ),
     mutant(

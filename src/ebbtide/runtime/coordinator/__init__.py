@@ -9,30 +9,31 @@ Terms
     assignment  The tasks that the controller wants the job to have. It arrives in a `Directive`.
 
 How a resize proceeds. The steps are numbered as in docs/architecture.md, where 1 to 3 are the controller's. The
-messages are in `protocol/peer.py`, and the worker's side is in `worker/migration.py`.
+messages are in `protocol/peer.py`, and the worker's side is in `worker/moves.py`.
     3. Record. The controller starts any new workers, and sends an assignment with a higher number.
        `Coordinator.on_directive` (core.py) hands it to `Reconfiguration` (reconfiguration.py).
     4. Prepare. Once the new workers listen, `Reconfiguration.advance` gets a target map from the performance model.
        `Handoff.orders` (handoff.py) turns that into a `Prepare` for each worker that is involved.
-       While the job iterates, workers connect to their future peers and build the blocks that they will take.
+       While the job iterates, workers get ready for the ranks that they will take.
        Each answers `Ready`. If one is late or lost, the assignment is declined and the job goes on at its old size.
-    5. Switch. `Coordinator._schedule` sends the `Go` for iteration k+1 when every member has finished k-1. That `Go`
-       now carries a new epoch from `Reconfiguration.next_epoch`, so all workers change maps at the same boundary.
+    5. Switch. `Boundaries` (boundaries.py) keeps an iteration's `Go` back, and has the ranks held. That `Go` then
+       carries a new epoch from `Reconfiguration.next_epoch`, so all workers change maps at the same boundary.
        waves.py decides how many blocks move at each boundary. From here on, losing a participant ends the attempt.
-    6. Migrate. At the boundary each old owner sends a block's state to the new owner, who acknowledges it. The old
+    6. Migrate. At the boundary each old owner sends a rank's image to the new owner, who acknowledges it. The old
        owner reports `Cleared` once all its blocks are acknowledged.
-    7. Release. `Coordinator._needed` keeps a departing worker until it is cleared and its part of any checkpoint is
+    7. Release. `Attempt.needed` keeps a departing worker until it is cleared and its part of any checkpoint is
        stored. Then the next report (reporting.py) omits it from `holding`, which alone lets the controller end it.
 If the assignment names another coordinator, that one takes over at a later boundary (succession.py).
 
 The other modules
+    attempt.py       the state that all parts share
+    failures.py      when the attempt cannot go on, and who is to blame
     rounds.py        the iterations in progress, and which workers have finished them
     checkpointer.py  when to take a checkpoint, and the one in progress; unrecorded.py holds it until it is recorded
-    holds.py         drains and captures ranks that are processes, before a wave or a checkpoint is announced
+    holds.py         drains and captures the ranks, before a wave or a checkpoint is announced
     fences.py        the exchanges in which all ranks wait for each other, such as PMI's
     program.py       whether an MPI program gets anywhere, and its exit status
     file_checks.py   whether a rank that fails or waits has missed another rank's file
-    file_list.py     the job's files in each checkpoint, and who gets them back at a restore
     notices.py       saves before a preempted machine ends, or gives up a save that would hold the job on it
     limit.py         the job's limit on time or cost, while no controller enforces it
     meter.py         turns the workers' timings into input for the performance model; work_units.py does a program's
