@@ -20,7 +20,8 @@ with open(f"{folder}/count-{world.rank}", "wb", buffering=0) as count:
 
 
 def test_a_program_stands_still_while_one_of_its_machines_is_cut_off(start_cluster, tmp_path):
-    client, counts = start_cluster().client(), [tmp_path / f"count-{rank}" for rank in range(6)]
+    client = start_cluster(tuning={"silence_s": 120, "coordinator_s": 120}).client()
+    counts = [tmp_path / f"count-{rank}" for rank in range(6)]
     (project := tmp_path / "project").mkdir()
     job = client.run([sys.executable, "-c", PROGRAM, tmp_path], 6, directory=project, policy="fixed").id
     eventually(lambda: all(file.exists() and file.stat().st_size for file in counts), 120)
@@ -37,7 +38,7 @@ def test_a_program_stands_still_while_one_of_its_machines_is_cut_off(start_clust
     set_cut(cable, True)
     try:
         eventually(stands_still)
-        assert client.job(job).rollbacks == 0, "it stood still only once the controller had given the machine up"
+        assert client.job(job).rollbacks == 0
     finally:
         set_cut(cable, False)
     (tmp_path / "enough").touch()

@@ -96,13 +96,13 @@ async def test_a_link_that_the_other_end_has_opened_takes_what_waits_for_a_hands
 @on_uvloop
 async def test_a_task_whose_machine_does_not_answer_is_lost(authority, monkeypatch):  # noqa: F811
     monkeypatch.setattr(mesh, "CHECK_EVERY_S", 0.01)
-    monkeypatch.setattr(mesh, "UNANSWERED_S", 0.1)
+    monkeypatch.setattr(sockets, "UNANSWERED_S", 0.1)
     causes = []
     cut_off, _, _ = await pair("127.0.0.1", authority.issue("job-1"), NeverConnects(), linked=False)
     cut_off._on_lost = lambda *lost: causes.append(lost)
     cut_off.connect([1])
     await until(lambda: causes)
-    monkeypatch.setattr(mesh, "UNANSWERED_S", 30.0)
+    monkeypatch.setattr(sockets, "UNANSWERED_S", 30.0)
     linked, _, _ = await pair("127.0.0.1", authority.issue("job-1"))
     linked._on_lost = cut_off._on_lost
     monkeypatch.setattr(link, "is_unanswered", lambda connection, for_s: True)

@@ -2,7 +2,9 @@
 
 import pytest
 
+from ebbtide.launcher import interface as ranks
 from ebbtide.protocol.agent_settings import Timeouts
+from ebbtide.runtime.actions import SendReport
 from ebbtide.runtime.coordinator import checkpointer
 from ebbtide.runtime.coordinator.failures import CAUSE_S
 from ebbtide.runtime.coordinator.watchdog import Watchdog
@@ -51,6 +53,28 @@ def test_messages_that_never_arrive_start_a_new_attempt():
     stage.run_to(5)
     stage.kernel.cuts.add(("host1", "host2"))
     assert stage.run(45, until=lambda: stage.term == 2)
+    stage.finish_right()
+
+
+def test_a_long_message_is_not_given_up_while_its_bytes_arrive():
+    stage = Stage(Ring(), 6)
+    stage.run_to(5)
+    stage.kernel.cuts.add(("host1", "host2"))
+    stage.habits.received_bytes = lambda shell: 1000 * stage.kernel.now * (shell.host == "host2")
+    assert not stage.run(120, until=lambda: stage.term == 2)
+    stage.kernel.cuts.clear()
+    stage.finish_right()
+
+
+def test_ranks_that_cannot_reach_each_other_name_both_their_machines():
+    stage = Stage(Ring(), 6)
+    stage.run_to(5)
+    one, *_, other = stage.members
+    reports = []
+    stage.before(SendReport, None, lambda _, action: reports.append(action.report))
+    one.after(0, one.core.on_event, ranks.Crashed("no route to host", "machine", unreached=min(other.ranks.here)))
+    assert stage.run(1, until=lambda: stage.term == 2)
+    assert next(report for report in reports if report.broken).unreachable == [one.order.task, other.order.task]
     stage.finish_right()
 
 

@@ -37,6 +37,7 @@ class Habits:
     cost_s: object = lambda shell, rank, step: shell.ranks.job.step_s
     has_typo: object = lambda shell: False  # in the job's `result`
     file_uses: object = lambda ranks: b""  # of the ranks of one worker; this one is not given the shell
+    received_bytes: object = lambda shell: 0  # so far, with the parts of messages that are still on their way
     shares_files: bool = False
     message_bytes: int = 0
 
@@ -103,7 +104,7 @@ class ModelRanks:
         running = {rank: memory for rank, memory in self.here.items() if self._is_in_step(rank, memory)}
         waits = [] if self._computing is not None else [f"rank {rank} waits in MPI_Recv" for rank in running]
         sums = (sum(getattr(memory, count) for memory in memories) for count in ("sent", "received", "busy_s"))
-        return ranks.Activity(*sums, waits)
+        return ranks.Activity(*sums, waits, round(self.habits.received_bytes(self.shell)))
 
     def file_uses(self):
         return self.habits.file_uses(self.here)

@@ -378,6 +378,7 @@ class Crashed:
     cause: str
     blame: Blame
     is_of_files: bool = False  # neither: this machine cannot keep the job's files
+    unreached: int | None = None  # the rank to which no link could be made
 
 
 Event = (
@@ -441,6 +442,7 @@ class Activity:
     received: int
     busy_s: float  # processor time outside MPI's waits and polls
     waits: Sequence[str] = ()  # what each rank waits for; empty unless every rank that could run is blocked in MPI
+    received_bytes: int = 0  # rises while a long message is on its way
 
 
 class Ranks(Protocol):

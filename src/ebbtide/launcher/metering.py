@@ -123,7 +123,8 @@ class Meter:
         waits = sorted(_wait_of(resident, counters[resident.rank]) for resident in active) if are_blocked else []
         sent = sum(counts.messages_sent for counts in counters.values())
         received = sum(counts.messages_taken for counts in counters.values())
-        return Activity(sent, received, self._busy_s, [words for *_, words in waits])
+        received_bytes = sum(counts.bytes_taken for counts in counters.values())
+        return Activity(sent, received, self._busy_s, [words for *_, words in waits], received_bytes)
 
     def positions(self) -> list[Position]:
         """Where a Python job's ranks are, of those that wait neither for another rank nor for a core."""

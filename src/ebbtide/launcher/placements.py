@@ -10,6 +10,7 @@ import msgspec
 from ebbtide.fabric.placement import Place, Placement, Segment, listen
 from ebbtide.launcher.interface import Attach, Open
 from ebbtide.launcher.settings import Settings
+from ebbtide.transport.sockets import patience_s
 
 _decode_contact = msgspec.msgpack.Decoder(tuple[str, dict[int, int]]).decode  # an address, and each rank's port
 
@@ -43,7 +44,9 @@ class Placements:
             for rank, task in enumerate(opened.owners)
         ]
         epoch = zlib.crc32(msgspec.msgpack.encode(opened.owners))
-        placement = Placement(order.placement, places, epoch, len(settings.cores.holder))
+        placement = Placement(
+            order.placement, places, epoch, len(settings.cores.holder), patience_s(settings.spec.stall_s)
+        )
         spent = ExitStack()
         if self._segment:
             spent.callback(self._segment.close)

@@ -282,7 +282,7 @@ class Crashed(_Message, frozen=True):
 
     cause: str
     blame: Blame
-    is_unfit: bool = False  # the next attempt should avoid the worker's machine
+    avoid: list[int] = []  # tasks whose machines cannot run the ranks, or reach each other. See `JobReport.unreachable`
     is_of_files: bool = False  # the job's files cannot be kept. Unlike a broken link, no abort explains that
 
 

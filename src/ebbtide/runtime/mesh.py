@@ -13,7 +13,7 @@ from ebbtide.protocol.peer import Notice, PeerMessage, Place, Slice
 from ebbtide.runtime.context import TaskContext
 from ebbtide.transport.handshake import only
 from ebbtide.transport.link import DialledLink, Link, Server
-from ebbtide.transport.sockets import UNANSWERED_S
+from ebbtide.transport.sockets import patience_s
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(list[PeerMessage]).decode
@@ -21,7 +21,6 @@ _decode = msgspec.msgpack.Decoder(list[PeerMessage]).decode
 # A longer message is cut up, and a link is given no more while it holds this much that the kernel has not taken.
 SLICE_BYTES = 4 << 20
 CHECK_EVERY_S = 2.0  # whether the other end of each link can still be reached
-LEAST_UNANSWERED_S = 4.0
 _LATE_S = 0.25
 # A handshake or a transfer may have to wait while the other task is paused, or its machine is overloaded. A task
 # that is gone or out of reach is found out much sooner, by its link.
@@ -109,7 +108,6 @@ class Mesh:
         on_lost: Callable[[int, str], None],
         stall_s: float = math.inf,
     ) -> None:
-        """A machine that does not answer is given up well within the job's `stall_s`, so that the job is not blamed."""
         self.places: dict[int, Place] = {}
         self._context = context
         self._on_messages, self._on_connected, self._on_lost = on_messages, on_connected, on_lost
@@ -121,7 +119,7 @@ class Mesh:
         self._lost: set[int] = set()
         self._outbox: dict[int, Outgoing] = {}
         self._dialled_s: dict[int, float] = {}  # how long each link that is not open yet has waited
-        self._unanswered_s = min(max(stall_s / 2, LEAST_UNANSWERED_S), UNANSWERED_S)
+        self._unanswered_s = patience_s(stall_s)
         self._joiner = Joiner()
         self._loop = asyncio.get_running_loop()
         # Takes a link on which an agent asks about the job, and whether that agent sees the job computing.

@@ -7,6 +7,7 @@ from typing import Any
 
 BACKLOG = 4096  # a new leader is dialled by every machine and job at once
 UNANSWERED_S = 30.0  # a host whose kernel answers nothing for this long cannot be reached
+LEAST_UNANSWERED_S = 4.0
 _KEEPALIVE_S, _KEEPALIVES = 5, 4
 _ANSWER_MS = 500
 # Of Linux's tcp_info: retransmits, probes, last_data_sent, last_ack_recv, bytes_acked and bytes_received.
@@ -70,6 +71,11 @@ def keep_alive(connection: socket.socket) -> None:
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, int(UNANSWERED_S) - _KEEPALIVES * _KEEPALIVE_S)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, _KEEPALIVE_S)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, _KEEPALIVES)
+
+
+def patience_s(stall_s: float) -> float:
+    """A machine that does not answer is given up well within a job's `stall_s`, so that the job is not blamed."""
+    return min(max(stall_s / 2, LEAST_UNANSWERED_S), UNANSWERED_S)
 
 
 def is_unanswered(connection: socket.socket, for_s: float) -> bool:

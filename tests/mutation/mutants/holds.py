@@ -104,7 +104,7 @@ MUTANTS = [
         "abort-rolled-back",
         "The links that an abort breaks cause no rollback",
         PROGRAMS + "the_links_that_an_aborting_rank_breaks_cause_no_rollback",
-        (FAILURES, 'elif message.is_unfit or message.is_of_files or message.blame != "machine":', "elif True:"),
+        (FAILURES, 'elif message.avoid or message.is_of_files or message.blame != "machine":', "elif True:"),
     ),
     mutant(
         "cut-ends-program",

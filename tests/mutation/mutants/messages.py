@@ -6,7 +6,7 @@ MUTANTS = [
     mutant(
         "arrival-order",
         "Reductions combine in an order fixed by block number",
-        "tests/job/test_collectives.py::test_a_sum_is_the_same_for_any_layout_and_order_of_arrival",
+        "tests/rank/test_calls.py::test_reductions_follow_one_binary_tree",
         (
             "job/reductions.py",
             "_all_leaves(len(values)), values)[1][0]",

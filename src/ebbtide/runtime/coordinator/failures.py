@@ -65,9 +65,9 @@ class Failures:
             reconfig.exclude(sender, f"failed while joining: {message.cause}")
         elif isinstance(message, peer.Failed):
             attempt.failed, attempt.loss = message.cause, message.loss
-        elif message.is_unfit or message.is_of_files or message.blame != "machine":
+        elif message.avoid or message.is_of_files or message.blame != "machine":
             attempt.broken = Broken(message.cause, blame=message.blame)
-            reconfig.unreachable = [sender] if message.is_unfit else reconfig.unreachable
+            reconfig.unreachable = message.avoid or reconfig.unreachable
         else:
             self._broken_link = self._broken_link or (message.cause, now)
 

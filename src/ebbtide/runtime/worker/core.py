@@ -198,9 +198,13 @@ class Worker:
             case ranks.Aborted(status, cause):
                 self._ending = self._ending or Ending(status, cause)
             case ranks.Unfit(rank, cause) if rank in self._mine:
-                self._report_crash(peer.Crashed(f"rank {rank} cannot be restored: {cause}", "machine", is_unfit=True))
+                self._report_crash(
+                    peer.Crashed(f"rank {rank} cannot be restored: {cause}", "machine", avoid=[self.task])
+                )
             case ranks.Unfit():
                 self._moves.found_unfit(event)
+            case ranks.Crashed(cause, blame, unreached=int(rank)) if self.epoch:
+                self._report_crash(peer.Crashed(cause, blame, avoid=[self.task, self.epoch.owners[rank]]))
             case ranks.Crashed(cause, blame):
                 self._report_crash(peer.Crashed(cause, blame, is_of_files=event.is_of_files))
             case ranks.Damaged(cause):
@@ -382,7 +386,8 @@ class Worker:
         has_finished = self.state in (State.BETWEEN, State.ASKING) and self.iteration >= probe.iteration
         if has_finished or (is_running and activity.waits):
             waits = [] if has_finished else list(activity.waits[:MOST_WAITS])
-            self._out.append(Send([sender], peer.Blocked(probe.probe_id, activity.sent, activity.received, waits)))
+            blocked = peer.Blocked(probe.probe_id, activity.sent, activity.received, waits, activity.received_bytes)
+            self._out.append(Send([sender], blocked))
         self._out.append(Send([sender], peer.Listening(probe.probe_id, is_running and self._has_progressed)))
 
     # Holds and checkpoints.
