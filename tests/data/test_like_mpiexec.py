@@ -226,3 +226,29 @@ def test_another_program_may_read_a_running_jobs_log(tmp_path):
 def test_a_job_that_holds_a_named_pipe_is_moved_and_saved(in_mode, tmp_path):
     job = submit(in_mode, tmp_path, common_files.HasANamedPipe)
     complete(in_mode, job, tmp_path / "until", (3, SUSPEND, 1))
+    complete(in_mode, job, tmp_path / "until", [lambda: eventually(lambda: "named pipe" in str(in_mode.job(job)), 100)])
+
+
+PACKS_ITS_INPUT = """
+import errno, os, subprocess, tempfile, ebbtide
+BUNDLE = ["input"]
+class Job(ebbtide.Job):
+    blocks = 2
+    def setup(self, block): return {}
+    def step(self, block, state): return True
+    def result(self, block, state):
+        if block.index == 0:
+            links = [os.stat("input").st_nlink, int(subprocess.check_output(["stat", "-c%h", "input"]))]
+            subprocess.run(["gzip", "input"], check=True)
+            with tempfile.NamedTemporaryFile() as still_open:
+                try: os.rename(still_open.name, "draft")
+                except OSError as error: return [*links, errno.errorcode[error.errno]]
+"""
+
+
+@pytest.mark.parametrize("mode", ["private"], indirect=True)
+def test_a_large_shipped_file_has_one_link_and_an_open_file_is_never_renamed_by_copying(in_mode, tmp_path):
+    (tmp_path / "job.py").write_text(PACKS_ITS_INPUT)
+    (tmp_path / "input").write_bytes(bytes(5 << 20))
+    job = in_mode.wait(in_mode.submit(f"{tmp_path}/job.py:Job").id, 100).id
+    assert (in_mode.result(job), list(in_mode.files(job))) == ([1, 1, "EXDEV"], ["input.gz"])

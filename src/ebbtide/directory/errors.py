@@ -26,8 +26,12 @@ class CannotKeepFiles(Exception):
     """No rollback would help, so the job fails, and keeps its saved work."""
 
 
-def disk_full(path: str | PathLike[str]) -> CannotKeepFiles:
-    return CannotKeepFiles(f"the disk that holds {path} is full; make room there, and resume the job")
+class DiskFull(CannotKeepFiles):
+    """Unless `JobDirectory.blames_machine`, in which case the job is rolled back."""
+
+    def __init__(self, path: str | PathLike[str]) -> None:
+        super().__init__(f"the disk that holds {path} is full; make room there, and resume the job")
+        self.path = str(path)
 
 
 @contextmanager
@@ -38,4 +42,4 @@ def naming_trouble(path: str | PathLike[str]) -> Iterator[None]:
     except PermissionError as error:
         raise CannotKeepFiles(f"the job's files cannot be kept, for want of permission: {path}: {error}") from None
     except OSError as error:
-        raise disk_full(path) if is_full(error) else DirectoryError(f"{path} cannot be kept: {error}") from error
+        raise DiskFull(path) if is_full(error) else DirectoryError(f"{path} cannot be kept: {error}") from error

@@ -26,19 +26,20 @@ from ebbtide.base.folders import remove_tree
 from ebbtide.directory.attempts import FENCED, JOURNAL, remove_attempts, taking_over
 from ebbtide.directory.building import Fill, Restorer, build_tree, write_file
 from ebbtide.directory.elsewhere import Carried, Elsewhere, Point
-from ebbtide.directory.errors import CannotKeepFiles, Fenced, naming_trouble
+from ebbtide.directory.errors import CannotKeepFiles, DiskFull, Fenced, naming_trouble
 from ebbtide.directory.first_makers import FirstMakers
 from ebbtide.directory.journal import Journal, Past, interval_after, iteration_before, pieces_between
 from ebbtide.directory.merging import Parts, merged, parts_of
 from ebbtide.directory.notices import give_notice, noticed
 from ebbtide.directory.noting import Noter
 from ebbtide.directory.rank_files import RankFiles
-from ebbtide.directory.room import Room
+from ebbtide.directory.room import Room, is_filled_by_others
 from ebbtide.directory.saving import Base, Survey, forget_before, store_tree, write_base
 from ebbtide.directory.shared_folder import ELSEWHERE_FOLDER, NO_SHARED_FOLDER, SharedFolder
 from ebbtide.directory.sharing import Uses, decode_uses, encode_uses
 from ebbtide.directory.shipped import SHIPPED_AT, Shipped
 from ebbtide.snapshot.file_events import END
+from ebbtide.snapshot.setup import is_within
 from ebbtide.store.blobs import Blobs, Buffer
 from ebbtide.store.checkpoint import CheckpointStore
 from ebbtide.store.chunks import ChunkReader
@@ -192,6 +193,14 @@ class JobDirectory:
             for noter in noters:
                 noter.note_set_up()
             return encode_uses(noter.uses for noter in noters)
+
+    def blames_machine(self, error: DiskFull) -> bool:
+        """Whether others have filled this machine's own disk, so that the job would do better on another."""
+        scratch = self._site.scratch.resolve()
+        is_own = (
+            is_within(os.path.realpath(error.path), str(scratch)) if os.path.isabs(error.path) else not self._common
+        )
+        return is_own and is_filled_by_others(scratch)
 
     def stale_files(self) -> list[str]:
         """The files outside the job's directory that have not followed a move or a rollback."""

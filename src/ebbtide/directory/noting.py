@@ -1,8 +1,6 @@
 """Turns one rank's file operations into the notes that `sharing.py` compares."""
 
-import fcntl
 import os
-import signal
 import stat
 from collections import Counter
 from collections.abc import Callable
@@ -13,6 +11,7 @@ from ebbtide.directory.journal import TOP, names_below, pieces_between, read_pie
 from ebbtide.directory.saving import checksum_of
 from ebbtide.directory.sharing import Use, Uses
 from ebbtide.rank.listings import IMPORT_FLAG
+from ebbtide.snapshot.crossing import is_open
 from ebbtide.snapshot.file_events import Create, FileEvent, List, Lock, Open, Read, Remove, Rename, SetAttributes, Write
 from ebbtide.snapshot.setup import is_within
 
@@ -105,8 +104,8 @@ class Noter:
                 self.note("imported" if flags & IMPORT_FLAG else "listed", path)
             case Create(path, folder, link_to):
                 self._create(path, folder, link_to)
-            case Lock(path):
-                self.note("locked", path)
+            case Lock(path, exclusive):
+                self.note("locked" if exclusive else "locked to read", path)
             case Write(path, handle, start, end, append, unlinked, mapped) if start < end and not unlinked:
                 if append:
                     self.note("appended", path)
@@ -230,17 +229,3 @@ def _checksums(path: str) -> bytes | None:
         if stat.S_ISREG((status := os.lstat(path)).st_mode) and status.st_size <= _LARGEST_SET_UP_BYTES:
             return b"".join(checksum_of(read_piece(path, number)) for number in pieces_between(0, status.st_size))
     return None
-
-
-def is_open(path: str) -> bool:
-    """Whether any process may have the file open or mapped. The kernel grants a lease only if none has."""
-    if not os.path.isfile(path):
-        return False
-    try:
-        with open(path, "rb") as file:
-            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # an open in this instant would otherwise send SIGIO
-            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
-    except OSError:
-        return True
-    return False

@@ -12,9 +12,10 @@ from ebbtide.directory.elsewhere import Elsewhere
 from ebbtide.directory.errors import Fenced, naming_trouble
 from ebbtide.directory.first_makers import FirstMakers
 from ebbtide.directory.journal import Journal, names_below
-from ebbtide.directory.noting import Noter, is_open
+from ebbtide.directory.noting import Noter
 from ebbtide.directory.room import Room, check_result
 from ebbtide.directory.shipped import Shipped
+from ebbtide.snapshot.crossing import is_open
 from ebbtide.snapshot.file_events import (
     END,
     Create,

@@ -5,11 +5,14 @@ Hearing a call's result costs the rank a second stop, so the tracer is asked for
 
 import errno
 import os
+import shutil
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from ebbtide.base.diskspace import lacks_room
-from ebbtide.directory.errors import disk_full
+from ebbtide.directory.errors import DiskFull
+from ebbtide.directory.journal import names_below
 
 _AMPLE_BYTES = 1 << 30
 _AMPLE_FILES = 10_000
@@ -18,7 +21,17 @@ _LOOK_EVERY_S = 0.1
 
 def check_result(path: str, result: int) -> None:
     if -result in (errno.ENOSPC, errno.EDQUOT):
-        raise disk_full(path)
+        raise DiskFull(path)
+
+
+def is_filled_by_others(folder: Path) -> bool:
+    """Whether the folder holds at most a quarter of what is on its disk."""
+    sizes = {}
+    for name in names_below(str(folder)):
+        with suppress(OSError):  # the ranks run on
+            status = os.lstat(f"{folder}{name}")
+            sizes[status.st_ino] = 512 * status.st_blocks
+    return 4 * sum(sizes.values()) <= shutil.disk_usage(folder).used
 
 
 class Room:
@@ -42,5 +55,5 @@ class Room:
     def check_quota(self) -> None:
         """A quota does not show in the free space, so it is tried before anything is saved."""
         if self._was_used and lacks_room(self._folder):
-            raise disk_full(self._folder)
+            raise DiskFull(self._folder)
         self._was_used = False

@@ -28,6 +28,7 @@ Use = Literal[
     "made",  # a folder
     "made first",  # and was given to understand that no other rank had
     "locked",
+    "locked to read",
     "removed",
     "discarded",  # made a file and removed it again, with no message received in between
     "read",  # depended on a file's contents or attributes, or on there being nothing of that name
@@ -45,6 +46,7 @@ _AFFECTED_BY: dict[Use, tuple[Use, ...]] = {
     "made": ("wrote", "removed"),
     "made first": ("made first",),
     "locked": ("locked",),
+    "locked to read": ("locked",),
 }
 _CHANGES: tuple[Use, ...] = ("wrote", "made", "removed")
 _ALL_CHANGES: tuple[Use, ...] = (*_CHANGES, "discarded", "made first", "locked")

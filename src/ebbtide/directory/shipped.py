@@ -7,6 +7,7 @@ from functools import cached_property
 from pathlib import Path
 
 from ebbtide.directory.journal import names_below
+from ebbtide.snapshot import procfs
 
 SHIPPED_AT = Path("_/_/_/code")  # they lie four levels down, so that `../results` is in the tree too
 _MOST_COPIED_BYTES = 4 << 20
@@ -20,7 +21,7 @@ class Shipped:
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder.resolve()
-        self._lent: set[int] = set()  # inodes
+        self.lent: set[procfs.Inode] = set()
 
     @cached_property
     def paths(self) -> dict[bytes, Path]:
@@ -32,7 +33,7 @@ class Shipped:
     def place(self, path: bytes, destination: Path, borrow: bool) -> None:
         found = (source := self.paths[path]).lstat()
         if borrow and found.st_size > _MOST_COPIED_BYTES and found.st_dev == destination.parent.stat().st_dev:
-            self._lent.add(found.st_ino)
+            self.lent.add(procfs.inode(found))
             os.link(source, destination)
         else:
             shutil.copy2(source, destination, follow_symlinks=False)
@@ -40,7 +41,7 @@ class Shipped:
     def is_borrowed(self, path: str) -> bool:
         """If so, the file must be replaced with a copy before anything changes it."""
         with suppress(OSError):
-            return bool(self._lent) and os.lstat(path).st_ino in self._lent
+            return bool(self.lent) and procfs.inode(os.lstat(path)) in self.lent
         return False
 
     def differences(self, tree: Path) -> list[bytes]:

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable, Coroutine
 from typing import Any
 
-from ebbtide.directory.errors import CannotKeepFiles, DirectoryError
+from ebbtide.directory.errors import CannotKeepFiles, DirectoryError, DiskFull
 from ebbtide.launcher.interface import Aborted, Crashed, Damaged, Ended, Event, Failed
 from ebbtide.snapshot.errors import CannotGoOn, RankGone
 from ebbtide.store.blobs import BlobsError
@@ -14,8 +14,14 @@ from ebbtide.store.redundancy import DamagedError
 class Background:
     """After an error that ends the attempt, whatever waits for the failed coroutine is cancelled."""
 
-    def __init__(self, on_event: Callable[[Event], None], flush_output: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        on_event: Callable[[Event], None],
+        flush_output: Callable[[], None],
+        blames_machine: Callable[[DiskFull], bool],
+    ) -> None:
         self._on_event, self._flush_output, self._loop = on_event, flush_output, asyncio.get_running_loop()
+        self._blames_machine = blames_machine
         self._tasks: set[asyncio.Task[None]] = set()  # the event loop holds only weak references
 
     def emit(self, event: Event) -> None:
@@ -31,6 +37,8 @@ class Background:
     def report(self, error: Exception) -> None:
         """Turns an error into an event. Any that is not foreseen goes to the event loop, and so ends the worker."""
         match error:
+            case DiskFull() if self._blames_machine(error):
+                self.emit(Crashed("others have filled its machine's disk", "machine", is_of_files=True))
             case CannotKeepFiles() | CannotGoOn():
                 self.emit(Failed(str(error)))
             case DirectoryError() | BlobsError():

@@ -286,6 +286,7 @@ class Resident:
             job_folder=str(files.job_folder),
             given=self.ports.given,
             watcher=_Except(str(settings.shared_arrays), files),
+            borrowed=frozenset(files.shipped.lent),
             stand_in=StandIn(names, str(files.cwd), str(settings.code)) if names else None,
             cores=None if cpu is None else frozenset([cpu]),
             on_process_end=self._on_process_end,

@@ -4,7 +4,18 @@ import errno
 import os
 import struct
 
-from ebbtide.snapshot import cpu_time, file_calls, map_origins, plain, plain_ids, printing, seccomp, table, x86_64
+from ebbtide.snapshot import (
+    cpu_time,
+    crossing,
+    file_calls,
+    map_origins,
+    plain,
+    plain_ids,
+    printing,
+    seccomp,
+    table,
+    x86_64,
+)
 from ebbtide.snapshot.path_calls import PATH_CALLS, named_paths
 from ebbtide.snapshot.ptrace import Task, as_int
 from ebbtide.snapshot.seccomp import ALWAYS, Test, When, has_any
@@ -21,7 +32,7 @@ _RARE_FLAGS: dict[str, When] = {
     **dict.fromkeys(table.RARE_FLAG_CALLS, ALWAYS),
 }
 _WRITE = x86_64.CALL_NUMBERS["write"]
-_STATX_INODE_AT, _STATX_DEVICE_AT = 32, 136
+_LINKS_AT, _STATX_INODE_AT, _STATX_DEVICE_AT = 16, 32, 136
 # The tracer meets these over a bad descriptor, pointer or path, on which the call itself then fails.
 _CALLERS_FAULT = errno.ENOENT, errno.EFAULT, errno.ENOTDIR, errno.ENAMETOOLONG, errno.ELOOP
 
@@ -38,7 +49,7 @@ def filter_for(tree: Tree) -> bytes:
         stops.append(cpu_time.STOPS)
     if tree.setup.before_process_end:
         stops.append({"exit_group": ALWAYS})
-    if tree.old_inodes:
+    if tree.old_inodes or tree.setup.borrowed:
         stops.append(dict.fromkeys(_STATS, ALWAYS))
     if tree.plain:
         stops.append(plain.FROM_THE_START)
@@ -74,12 +85,14 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
     if len(paths) == 2 and not paths[0].host.startswith("/proc/"):
         first, second = (tree.view.mount_of(path.host) for path in paths)
         if first != second:  # the same on every host, whatever its mode and its file systems
-            registers.number, registers.result = -1, -errno.EXDEV
+            is_rename = name in ("rename", "renameat") or (name == "renameat2" and not as_int(arguments[4]))
+            result = crossing.rename(tree, paths[0].host, paths[1].host) if is_rename else -errno.EXDEV
+            registers.number, registers.result = -1, result
             return task.set_registers(registers)
     for event in file_calls.events(tree, task, name, arguments, paths):
         tree.tell(event, task)
-    if name in _STATS and tree.old_inodes:
-        task.if_it_succeeds(lambda _: _show_old_inode(tree, task, name, arguments[_STATS[name]]))
+    if name in _STATS and (tree.old_inodes or tree.setup.borrowed):
+        task.if_it_succeeds(lambda _: _correct_status(tree, task, name, arguments[_STATS[name]]))
     elif seccomp.holds(cpu_time.STOPS.get(name, ()), arguments):
         cpu_time.on_call(tree, task, name, arguments)
     if tree.plain:
@@ -105,13 +118,20 @@ def _note_effect(tree: Tree, task: Task, name: str, option: int, value: int) -> 
         task.if_it_succeeds(note)
 
 
-def _show_old_inode(tree: Tree, task: Task, name: str, address: int) -> None:
-    """A restored file has a new inode, and SQLite for one would refuse to write to it."""
+def _correct_status(tree: Tree, task: Task, name: str, address: int) -> None:
+    """A restored file has a new inode, and SQLite for one would refuse to write to it.
+
+    A borrowed file has other ranks' links, and `gzip` would decline it.
+    """
     if name == "statx":
         device = os.makedev(*struct.unpack("2I", task.read(address + _STATX_DEVICE_AT, 8)))
-        device, number = tree.old_inode((device, struct.unpack("Q", task.read(address + _STATX_INODE_AT, 8))[0]))
+        inode = device, struct.unpack("Q", task.read(address + _STATX_INODE_AT, 8))[0]
+        device, number = tree.old_inode(inode)
         task.write(address + _STATX_DEVICE_AT, struct.pack("2I", os.major(device), os.minor(device)))
         task.write(address + _STATX_INODE_AT, struct.pack("Q", number))
     else:
-        device, number = struct.unpack("2Q", task.read(address, 16))
-        task.write(address, struct.pack("2Q", *tree.old_inode((device, number))))
+        inode = struct.unpack("2Q", task.read(address, 16))
+        if (old := tree.old_inode(inode)) != inode:
+            task.write(address, struct.pack("2Q", *old))
+    if inode in tree.setup.borrowed:
+        task.write(address + _LINKS_AT, struct.pack("I", 1))

@@ -1,5 +1,6 @@
 """Turns system calls into the events that a rank's watcher is told."""
 
+import fcntl
 import mmap
 import os
 import stat
@@ -7,7 +8,19 @@ from collections.abc import Iterator
 from contextlib import suppress
 
 from ebbtide.snapshot import procfs
-from ebbtide.snapshot.file_events import END, Create, FileEvent, List, Open, Read, Remove, Rename, SetAttributes, Write
+from ebbtide.snapshot.file_events import (
+    END,
+    Create,
+    FileEvent,
+    List,
+    Lock,
+    Open,
+    Read,
+    Remove,
+    Rename,
+    SetAttributes,
+    Write,
+)
 from ebbtide.snapshot.path_calls import PATH_CALLS, NamedPath, open_flags
 from ebbtide.snapshot.ptrace import Task, as_int
 from ebbtide.snapshot.seccomp import ALWAYS, Test, When, has_any
@@ -19,8 +32,9 @@ _FICLONE, _FICLONERANGE = 0x40049409, 0x4020940D
 _MAP_KIND = mmap.MAP_SHARED | mmap.MAP_ANONYMOUS
 _RWF_APPEND = 0x10
 _KEEP_SIZE = 1
+_SET_LOCK = fcntl.F_SETLK, fcntl.F_SETLKW, 37, 38  # the last two are F_OFD_SETLK and F_OFD_SETLKW
 _FIRST_IS_A_DESCRIPTOR = """write writev pwrite64 pwritev pwritev2 ftruncate fallocate sendfile ioctl fchmod fchown
-getdents getdents64"""
+getdents getdents64 flock fcntl"""
 # Which argument is the descriptor.
 _DESCRIPTORS = dict.fromkeys(_FIRST_IS_A_DESCRIPTOR.split(), 0) | {"splice": 2, "copy_file_range": 2, "mmap": 4}
 
@@ -30,7 +44,7 @@ CHANGES: dict[str, When] = {
     "mmap": [[Test(3, [mmap.MAP_SHARED], _MAP_KIND)]],
     "ioctl": [[Test(1, [_FICLONE, _FICLONERANGE])]],
 }
-READS = dict.fromkeys([*PATH_CALLS, "getdents", "getdents64"], ALWAYS)
+READS = dict.fromkeys([*PATH_CALLS, "getdents", "getdents64", "flock"], ALWAYS) | {"fcntl": [[Test(1, _SET_LOCK)]]}
 
 
 def events(
@@ -142,6 +156,8 @@ def _on_descriptor(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]
     unlinked = path.endswith(procfs.DELETED) and not os.path.lexists(path)
     if name in ("fchmod", "fchown"):
         return None if unlinked else SetAttributes(path)
+    if name in ("flock", "fcntl"):
+        return _on_lock(task, name, arguments, path) if tree.watches_reads and not unlinked else None
     position, flags = procfs.position_and_flags(task.tid, descriptor)
     if name.startswith("getdents"):
         return List(path, flags) if tree.watches_reads and not position and not unlinked else None
@@ -153,6 +169,13 @@ def _on_descriptor(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]
     start = status.st_size if append else max(start, 0)
     path = path.removesuffix(procfs.DELETED) if unlinked else path
     return Write(path, handle, start, min(start + size, END) if size >= 0 else END, append, unlinked, name == "mmap")
+
+
+def _on_lock(task: Task, name: str, arguments: tuple[int, ...], path: str) -> Lock | None:
+    if name == "flock":
+        return None if arguments[1] & fcntl.LOCK_UN else Lock(path, bool(arguments[1] & fcntl.LOCK_EX))
+    kind = task.read(arguments[2], 1)[0] if as_int(arguments[1]) in _SET_LOCK else fcntl.F_UNLCK
+    return None if kind == fcntl.F_UNLCK else Lock(path, kind == fcntl.F_WRLCK)
 
 
 def _extent(task: Task, name: str, arguments: tuple[int, ...], position: int, file_size: int) -> tuple[int, int]:

@@ -82,9 +82,10 @@ class List(Struct, frozen=True):
 
 
 class Lock(Struct, frozen=True):
-    """A file or folder is about to be locked against all others. This is told only where `Read` is."""
+    """A file or folder is about to be locked. This is told only where `Read` is."""
 
     path: str
+    exclusive: bool
 
 
 FileEvent = Open | Create | Remove | Rename | Write | SetAttributes | Read | List | Lock

@@ -30,6 +30,7 @@ class Setup(Struct, frozen=True, kw_only=True):
     job_folder: str  # not inside `home`; no file in it is in the image, so all must be in place before a restore
     given: Mapping[int, int]  # the rank's number for each of the worker's descriptors; the worker still owns these
     watcher: FileWatcher | None = None
+    borrowed: frozenset[tuple[int, int]] = frozenset()  # the device and inode of files that are to show one link
     stand_in: StandIn | None = None  # it costs a stop at every call that names a path, and needs a tracer
     cores: frozenset[int] | None = None  # by default, the worker's
     count_received: Callable[[], int] | None = None  # the messages that it has had from other ranks

@@ -1,0 +1,91 @@
+"""Renames between a rank's temporary folder, its job's folder and the rest of the host, by copying.
+
+They may lie on one file system on one host and on three on the next, and a program that renames a draft from TMPDIR
+works on its author's computer. Where a copy could be told from the original, the call fails with EXDEV on every host.
+"""
+
+import errno
+import fcntl
+import glob
+import os
+import secrets
+import shutil
+import signal
+import stat
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import partial
+
+from ebbtide.snapshot import procfs
+from ebbtide.snapshot.file_events import Create, Open, Read, Remove, Rename, SetAttributes
+from ebbtide.snapshot.tree import Tree
+
+
+def rename(tree: Tree, old: str, new: str) -> int:
+    """Returns the call's result."""
+    draft = f"{os.path.dirname(new)}/.{secrets.token_hex(8)}"
+    try:
+        if not _can_be_copied(tree, old):
+            return -errno.EXDEV
+        try:
+            for path in _walk(old):
+                _copy(tree, path, draft + path[len(old) :])
+            tree.act(Rename(draft, new), partial(os.rename, draft, new))
+        finally:
+            if os.path.lexists(draft):
+                _remove(tree, draft)
+        _remove(tree, old)
+    except OSError as error:
+        return -(error.errno or errno.EIO)
+    return 0
+
+
+def is_open(path: str) -> bool:
+    """Whether any process may have the file open or mapped. The kernel grants a lease only if none has."""
+    if not os.path.isfile(path):
+        return False
+    try:
+        with open(path, "rb") as file:
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # an open in this instant would otherwise send SIGIO
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+    except OSError:
+        return True
+    return False
+
+
+def _walk(path: str) -> Iterator[str]:
+    """A folder comes before its contents."""
+    yield path
+    for name in os.listdir(path) if stat.S_ISDIR(os.lstat(path).st_mode) else ():
+        yield from _walk(f"{path}/{name}")
+
+
+def _can_be_copied(tree: Tree, top: str) -> bool:
+    held = set()
+    for pid in tree.pids():
+        for link in (f"/proc/{pid}/cwd", *glob.glob(f"/proc/{pid}/fd/*")):
+            with suppress(OSError):  # it has just been closed
+                held.add(procfs.inode(os.stat(link)))
+    for path in _walk(top):
+        status = os.lstat(path)
+        is_plain = stat.S_ISLNK(status.st_mode) or (stat.S_ISREG(status.st_mode) and not is_open(path))
+        is_alone = stat.S_ISDIR(status.st_mode) or (is_plain and status.st_nlink == 1)
+        if not is_alone or procfs.inode(status) in held or not os.access(os.path.dirname(path), os.W_OK):
+            return False
+    return True
+
+
+def _copy(tree: Tree, old: str, new: str) -> None:
+    if stat.S_ISDIR(os.lstat(old).st_mode):
+        tree.act(Create(new, folder=True), partial(os.mkdir, new))
+        tree.act(SetAttributes(new), partial(shutil.copymode, old, new))
+    else:
+        tree.act(Read(old, opened=True))
+        tree.act(Open(new, os.O_WRONLY | os.O_CREAT | os.O_TRUNC))
+        tree.act(Create(new), partial(shutil.copy2, old, new, follow_symlinks=False))
+
+
+def _remove(tree: Tree, top: str) -> None:
+    for path in reversed(list(_walk(top))):
+        tree.act(Remove(path), partial(os.rmdir if stat.S_ISDIR(os.lstat(path).st_mode) else os.unlink, path))
