@@ -246,7 +246,7 @@ class LocksItsDatabase(Writes):
         if "exclusive" not in self.how and block.index == BLOCKS - 1:
             count = "print(*one.execute('select count(*) from steps').fetchone())"
             script = f"import sqlite3; one = sqlite3.connect('{block.index}.db'); {count}; one.close()"
-            assert int(subprocess.check_output([sys.executable, "-S", "-c", script])) == block.iteration + 1
+            assert int(subprocess.check_output([sys.executable, "-IS", "-c", script])) == block.iteration + 1
 
 
 class MapUnderItsOtherName(Writes):

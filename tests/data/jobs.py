@@ -96,7 +96,7 @@ class Snapshots(Shipped):
 class Heavy(ebbtide.Job):
     """A checkpoint of it takes 40 MiB, of which 16 are parity."""
 
-    blocks = 2
+    blocks, state_only = 2, True
 
     def __init__(self, until):
         self.until = until

@@ -52,7 +52,7 @@ with open(sys.argv[1], "rb+") as file:
 
 
 def test_a_database_stays_locked_while_a_checkpoint_copies_it(shared_cluster, tmp_path):
-    step = f"block.iteration or subprocess.Popen([sys.executable, '-Sc', {WATCH!r}, self.path, self.until])"
+    step = f"block.iteration or subprocess.Popen([sys.executable, '-ISc', {WATCH!r}, self.path, self.until])"
     run(shared_cluster, tmp_path, OWN, step, (), saves=2)
     assert not (tmp_path / "until-unlocked").exists()
 

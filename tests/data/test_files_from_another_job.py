@@ -44,8 +44,8 @@ def test_a_job_goes_on_in_the_others_files_unless_it_empties_them(in_mode, mode,
     (tmp_path / "job.py").write_text(preamble(mode) + KEEPER)
     job = in_mode.submit(target := f"{tmp_path}/job.py:Keeper", {"steps": 100_000}).id
     disturb(in_mode, job, (), mode)
-    in_mode.suspend(job)
-    done = eventually(lambda: (status := in_mode.job(job)).state == "suspended" and status.saved, 100)
+    in_mode.cancel(job)
+    done = eventually(lambda: (status := in_mode.job(job)).state == "cancelled" and status.saved, 100)
     for steps in done + 2, done + 4:
         status = in_mode.wait(in_mode.submit(target, {"steps": steps}, from_job=job, variables="new").id, 100)
         assert status.state == "completed", status.error

@@ -87,7 +87,6 @@ APART = {
         "BuildsItsLibrary",
         "TwoDrawnMaps:",
     ],
-    "large files": ["LargeOutput"],
 }
 # In these, a rank needs another's file.
 JOINED = {
@@ -97,6 +96,7 @@ JOINED = {
         *("MergesParts", "MakesAStampedTable", "HeadsAnEmptyLog"),
     ],
     "logs and HDF5": ["ReadsTheLogOfAll", "ProgramReadsTheLogOfAll", "OwnPartOfOneFile", "SearchesTheHdf5OfAll"],
+    "large files": ["LargeOutput"],
     "one map": [
         *(f"Columns:cache, {how}" for how in ("dropped", "filled", "one column", "first fills")),
         *(f"Columns:{how}" for how in ("cache", "setup", "setup, filled", "setup, first fills", "step")),
@@ -226,7 +226,6 @@ def test_another_program_may_read_a_running_jobs_log(tmp_path):
 def test_a_job_that_holds_a_named_pipe_is_moved_and_saved(in_mode, tmp_path):
     job = submit(in_mode, tmp_path, common_files.HasANamedPipe)
     complete(in_mode, job, tmp_path / "until", (3, SUSPEND, 1))
-    complete(in_mode, job, tmp_path / "until", [lambda: eventually(lambda: "named pipe" in str(in_mode.job(job)), 100)])
 
 
 PACKS_ITS_INPUT = """

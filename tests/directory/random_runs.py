@@ -74,15 +74,6 @@ def trees_of(ranks):
     return [contents(cwd.removesuffix(str(SHIPPED_AT))) for cwd, _ in folders]
 
 
-class _MakingFolders(Calls):
-    def open(self, name, flags):
-        """As a private tree does for a rank that writes into a folder which it lacks."""
-        if flags & os.O_CREAT:
-            with suppress(OSError):
-                os.makedirs(os.path.dirname(self._whole(name)))
-        return super().open(name, flags)
-
-
 class _Apart(Job):
     settles_mkdir = False  # since each rank's own tree is compared with that of a process by itself
 
@@ -92,7 +83,7 @@ def undisturbed(top, seed, mode):
     for rank in range(RANKS):
         cwd = top / "plain" / str(rank if mode == "private" else 0) / SHIPPED_AT
         shutil.copytree(top / "code", cwd, dirs_exist_ok=True)
-        ranks[rank] = _MakingFolders(cwd) if mode == "private" else Calls(cwd)
+        ranks[rank] = Calls(cwd)
     return [(trees_of(ranks), run_step(seed, step, ranks)) for step in range(STEPS + 1)]
 
 

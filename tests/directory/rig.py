@@ -8,7 +8,7 @@ import os
 import stat
 from pathlib import Path
 
-from ebbtide.directory.first_makers import first_makers_in
+from ebbtide.directory.first_makers import NOBODY, first_makers_in
 from ebbtide.directory.job_directory import JobDirectory, Site
 from ebbtide.directory.shared_folder import SharedFolder
 from ebbtide.directory.sharing import find_clash
@@ -161,7 +161,13 @@ class Job:
             JobDirectory(Site(job="job", attempt=self.attempt, **where, **self._site), self.store.blobs)
         )
         asked, firsts = self.workers[-1].first_makers, self.first_makers
-        asked.ask = lambda rank, name: asked.answer(name, rank if firsts is None else firsts.setdefault(name, rank))
+
+        def ask(rank, name):
+            if rank != NOBODY and self.settles_mkdir:
+                firsts.setdefault(name, rank)
+            asked.answer(name, firsts.get(name, rank))
+
+        asked.ask = ask
         return self.workers[-1]
 
     def _add(self, rank, worker, parcel=None):
@@ -175,7 +181,7 @@ class Job:
         self.attempt, self.iteration = self.attempt + 1, self.kept[-1].iteration if self.kept else 0
         self.workers, self.owners, self.ranks = [], {}, {}
         saved = (tree.uses for tree in trees or (self.kept[-1].trees if self.kept else []))
-        self.first_makers = first_makers_in(saved) if self.settles_mkdir else None
+        self.first_makers = first_makers_in(saved) if self.settles_mkdir else {}
         for _ in range(2):
             self._new_worker().begin(trees or (self.kept[-1].trees if self.kept else []), shares_files)
         for rank in range(self.size):

@@ -7,6 +7,7 @@ import pytest
 
 from ebbtide.directory.errors import CannotKeepFiles
 from ebbtide.directory.sharing import find_clash
+from ebbtide.directory.shipped import SHIPPED_AT
 from ebbtide.rank.listings import IMPORT_FLAG
 from tests.directory.rig import ANEW, Job
 
@@ -107,6 +108,10 @@ def test_an_import_needs_the_modules_that_other_ranks_write(job):
 
 
 def test_a_folder_that_no_rank_has_made_is_not_taken_for_granted(job):
+    with pytest.raises(FileNotFoundError):
+        job.ranks[1].write("typo/a", b"")
+    assert job.clash() is None
+    job.first_makers[bytes(SHIPPED_AT / "typo")] = 0  # as if that rank's call had failed
     job.ranks[1].write("typo/a", b"")
     assert job.clash() == "rank 1 needs to know whether another rank has made 'typo'"
 

@@ -1,7 +1,8 @@
 """In private mode, settles which rank's `mkdir` of a name came first, so that it fails for the others, as under MPI.
 
 Programs use that to choose one rank for a task, and the call does not show whether they do. So the worker asks the
-coordinator. Safety does not rest on the answer: two ranks that both take themselves for the first clash.
+coordinator. It also asks before a rank writes into a folder that it lacks. Safety does not rest on the answers, since
+they are checked with the rest of the ranks' notes.
 """
 
 from collections.abc import Callable, Iterable
@@ -10,6 +11,7 @@ from concurrent.futures import Future
 from ebbtide.directory.errors import DirectoryError
 from ebbtide.directory.sharing import decode_uses
 
+NOBODY = -1
 _ASK_EVERY_S, _MOST_ASKS = 2.0, 30
 
 
@@ -20,13 +22,13 @@ class FirstMakers:
         self.ask: Callable[[int, bytes], object] = lambda rank, name: self.answer(name, rank)
         self._awaited: dict[bytes, Future[int]] = {}
 
-    def is_first(self, rank: int, name: bytes) -> bool:
-        """Blocks."""
+    def of(self, name: bytes, maker: int = NOBODY) -> int:
+        """Blocks. The first rank to make the folder, which `maker` is about to do."""
         answer = self._awaited.setdefault(name, Future())
         for _ in range(_MOST_ASKS):
-            self.ask(rank, name)
+            self.ask(maker, name)
             try:
-                return answer.result(_ASK_EVERY_S) == rank
+                return answer.result(_ASK_EVERY_S)
             except TimeoutError:
                 continue
         raise DirectoryError("the coordinator has not said whether another rank has made a folder")
@@ -38,4 +40,6 @@ class FirstMakers:
 
 def first_makers_in(encoded: Iterable[bytes]) -> dict[bytes, int]:
     """The coordinator's table, from the ranks' notes in a checkpoint."""
-    return {name: uses.rank for data in encoded for uses in decode_uses(data) for name in uses.of("made first")}
+    ranks = [uses for data in encoded for uses in decode_uses(data)]
+    makers = {name: uses.rank for uses in ranks for name in uses.of("made")}
+    return makers | {name: uses.rank for uses in ranks for name in uses.of("made first")}

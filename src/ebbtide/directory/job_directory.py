@@ -31,7 +31,7 @@ from ebbtide.directory.first_makers import FirstMakers
 from ebbtide.directory.journal import Journal, Past, interval_after, iteration_before, pieces_between
 from ebbtide.directory.merging import Parts, merged, parts_of
 from ebbtide.directory.notices import give_notice, noticed
-from ebbtide.directory.noting import Noter
+from ebbtide.directory.noting import CONSTRUCTING, Noter
 from ebbtide.directory.rank_files import RankFiles
 from ebbtide.directory.room import Room, is_filled_by_others
 from ebbtide.directory.saving import Base, Survey, forget_before, store_tree, write_base
@@ -123,7 +123,7 @@ class JobDirectory:
             since = noticed(self._blobs, site.job, began_from, site.attempt)
             elsewhere.expect([*self._inherited, *(state for state in since if state.path not in known)])
             self._trees = {tree.rank: tree for tree in trees if tree.rank != ELSEWHERE}
-            self._iteration = iteration_before(began_from[1])
+            self._iteration = iteration_before(began_from[1]) if trees else CONSTRUCTING
             if is_shared:
                 entries, self._parts = merged(self._reader, list(self._trees.values()), self._start)
                 self._open_shared(entries, began_from)

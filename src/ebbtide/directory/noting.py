@@ -15,6 +15,7 @@ from ebbtide.snapshot.crossing import is_open
 from ebbtide.snapshot.file_events import Create, FileEvent, List, Lock, Open, Read, Remove, Rename, SetAttributes, Write
 from ebbtide.snapshot.setup import is_within
 
+CONSTRUCTING = -2  # in place of an iteration. `setup` is -1, and begins once every rank has built the job.
 _POLLING_LOOKS = 8
 _LARGEST_SET_UP_BYTES = 256 << 20  # since the rank waits while the file is hashed
 

@@ -10,10 +10,11 @@ from functools import partial
 
 from ebbtide.directory.elsewhere import Elsewhere
 from ebbtide.directory.errors import Fenced, naming_trouble
-from ebbtide.directory.first_makers import FirstMakers
+from ebbtide.directory.first_makers import NOBODY, FirstMakers
 from ebbtide.directory.journal import Journal, names_below
 from ebbtide.directory.noting import Noter
 from ebbtide.directory.room import Room, check_result
+from ebbtide.directory.sharing import Use
 from ebbtide.directory.shipped import Shipped
 from ebbtide.snapshot.crossing import is_open
 from ebbtide.snapshot.file_events import (
@@ -71,18 +72,13 @@ class RankFiles:
         is_inside = is_within(path, self.job_folder)
         if isinstance(event, Read | List | Lock) and not (is_inside or self.elsewhere.stale):
             return None
-        is_first = self._ask_who_is_first(event) if is_inside else None
+        if self.noter and is_inside and self.is_private:
+            self._settle_folders(event, self.noter)
         with self.lock, naming_trouble(path):
             if self.noter and is_inside:
                 if self.is_private:
-                    self._prepare(event, self.noter)
+                    self._detach_if_changed(event, self.noter)
                 self.noter.before(event)
-                if is_first:
-                    self.noter.note("made first", path)
-                elif is_first is not None:
-                    self.journal.keep_name(path)
-                    with suppress(OSError):  # either way, the rank's own call now fails
-                        os.mkdir(path)
             if not is_inside:
                 self._check_fresh(event)
             if isinstance(event, Open | Read | List | Lock):
@@ -91,13 +87,24 @@ class RankFiles:
             size = event.end - event.start if isinstance(event, Write) and event.end != END else 0
             return partial(self._after, path, afters) if afters or self.room.is_tight(size) else None
 
-    def _ask_who_is_first(self, event: FileEvent) -> bool | None:
-        """Blocks, so the lock must be free. A rank that has been told that there is no such folder may make it."""
-        if isinstance(event, Create) and event.folder and self.is_private and self.noter:
-            would_succeed = not os.path.lexists(event.path) and os.path.isdir(os.path.dirname(event.path))
-            if would_succeed and not self.noter.has_looked_for(event.path):
-                return self.first_makers.is_first(self.rank, self.journal.relative(event.path))
-        return None
+    def _settle_folders(self, event: FileEvent, noter: Noter) -> None:
+        """Gives the rank a folder that another has made, if its call would tell. Blocks, so the lock must be free."""
+        match event:
+            case Open(path, flags, False) if flags & os.O_CREAT and not os.path.lexists(
+                folder := os.path.dirname(path)
+            ):
+                if self.first_makers.of(self.journal.relative(folder)) not in (NOBODY, self.rank):
+                    with self.lock, naming_trouble(path):
+                        self._make_folder(folder, noter, "assumed")
+            case Create(path, True) if not os.path.lexists(path) and os.path.isdir(os.path.dirname(path)):
+                first = self.first_makers.of(self.journal.relative(path), self.rank)
+                with self.lock, naming_trouble(path):
+                    if noter.has_looked_for(path):  # it was told that there is none, and must not now be told otherwise
+                        return
+                    if first == self.rank:
+                        noter.note("made first", path)
+                    else:
+                        self._make_folder(path, noter, "made")
 
     def _after(self, path: str, afters: list[After], result: int) -> None:
         with self.lock, naming_trouble(path):
@@ -173,24 +180,20 @@ class RankFiles:
                     os.makedirs(os.path.dirname(path), exist_ok=True)
                     open(path, "ab").close()
 
-    def _prepare(self, event: FileEvent, noter: Noter) -> None:
-        """Makes a rank's own tree behave as the common directory would."""
+    def _make_folder(self, folder: str, noter: Noter, use: Use) -> None:
+        if not os.path.lexists(folder):
+            self._make_folder(os.path.dirname(folder), noter, use)
+            self.journal.keep_name(folder)
+            with suppress(OSError):  # the rank's own call then fails
+                os.mkdir(folder)
+                noter.note(use, folder)
+
+    def _detach_if_changed(self, event: FileEvent, noter: Noter) -> None:
         match event:
-            case Open(path, flags, False) if flags & os.O_CREAT and not os.path.lexists(os.path.dirname(path)):
-                self._assume_folder(os.path.dirname(path), noter)
             case Open(path, flags) if flags & os.O_ACCMODE != os.O_RDONLY or flags & os.O_TRUNC:
                 self._detach(path, noter)
             case Write(path) | SetAttributes(path) | Rename(path) | Create(link_to=str(path)):
                 self._detach(path, noter)
-
-    def _assume_folder(self, folder: str, noter: Noter) -> None:
-        """Often one rank makes a folder for all. Whether one has is checked with the rest of the notes."""
-        if not os.path.lexists(folder):
-            self._assume_folder(os.path.dirname(folder), noter)
-            self.journal.keep_name(folder)
-            with suppress(OSError):  # the rank's own call then fails
-                os.mkdir(folder)
-                noter.note("assumed", folder)
 
     def _detach(self, path: str, noter: Noter) -> None:
         if is_within(path, self.job_folder) and self.shipped.is_borrowed(path):

@@ -28,6 +28,7 @@ from ebbtide.store.trees import PIECE_BYTES, Entry, SavedTree
 
 _BASE = "base"
 _SUM_BYTES = 8
+_SLACK_BYTES = 64 << 10  # a stream with less than this unused is not worth storing again
 
 
 class Base(Struct, frozen=True):
@@ -143,7 +144,7 @@ def _mostly_unused(entries: Iterable[Entry]) -> set[str]:
     used = Counter[tuple[str, int]]()
     for span in (span for entry in entries for span in entry.spans):
         used[span.key, span.stream_bytes] += span.length
-    return {key for (key, stream_bytes), length in used.items() if stream_bytes > 2 * length + PIECE_BYTES}
+    return {key for (key, stream_bytes), length in used.items() if stream_bytes > 2 * length + _SLACK_BYTES}
 
 
 def _joined(spans: Sequence[Span]) -> list[Span]:

@@ -13,6 +13,7 @@ import msgspec
 from msgspec import Struct
 
 from ebbtide.base import linux
+from ebbtide.directory.noting import CONSTRUCTING
 from ebbtide.directory.rank_files import RankFiles
 from ebbtide.directory.shipped import SHIPPED_AT
 from ebbtide.fabric import events
@@ -181,8 +182,8 @@ class Resident:
             self._emit(interface.Failed(f"{settings.spec.program.command[0]} cannot be started: {error.strerror}"))
             raise asyncio.CancelledError from error
         if self.hooks:
-            self._tell_directory(SETUP)
-            self.hooks.on_started = partial(self._tell_directory, SETUP)  # MPI's first messages are not the job's
+            self._tell_directory(CONSTRUCTING)
+            self.hooks.on_started = partial(self._tell_directory, SETUP)
             self.hooks.load(setup.inside(os.path.join(setup.job_folder, SHIPPED_AT)))
 
     async def restore(self, image: Image, parcel: memoryview | None, stored: Callable[[MappedFile], str]) -> None:
@@ -210,7 +211,8 @@ class Resident:
 
     def step(self, iteration: int) -> None:
         assert self.hooks
-        self._tell_directory(iteration)
+        if iteration != SETUP:  # which waits for the constructor
+            self._tell_directory(iteration)
         self.hooks.step(iteration)
 
     async def conclude(self, iteration: int) -> None:

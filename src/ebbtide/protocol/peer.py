@@ -188,7 +188,7 @@ class AskFileUses(_Message, frozen=True):
 
 
 class FirstMaker(_Message, frozen=True):
-    """The first rank that has sent `MakesFolder` for this name."""
+    """The first rank that has sent `MakesFolder` for this name, or -1."""
 
     name: bytes
     rank: int
@@ -269,7 +269,7 @@ class MakesFolder(_Message, frozen=True):
     """A rank in private mode is about to make a folder. The coordinator answers with `FirstMaker`."""
 
     name: bytes
-    rank: int
+    rank: int  # or -1, only to ask
 
 
 class FileUses(_Message, frozen=True):

@@ -30,7 +30,7 @@ from ebbtide.rank.hook import Hook, unsavable, vote
 from ebbtide.rank.inputs import InputsFromWorker, RelayedInputs
 from ebbtide.rank.listings import mark_listings_by_imports
 from ebbtide.rank.messages import Failed, Finished, Reply, StateLocated, Waiting
-from ebbtide.rank.open_files import flush_open_files, watch_open_files
+from ebbtide.rank.open_files import finish_open_files, flush_open_files, watch_open_files
 from ebbtide.rank.variables import Variables, encode_names
 
 if TYPE_CHECKING:
@@ -79,6 +79,7 @@ class Rank:
         self._doing: str | None = None  # as in "block 3 failed in iteration 7"; None at a boundary
         self._outer_unraisable_hook, sys.unraisablehook = sys.unraisablehook, self._on_unraisable
         os.register_at_fork(after_in_child=self._hook.refuse_calls)
+        atexit.register(self._let_go)  # so it runs after the job's own handlers
 
     def serve(self) -> None:
         """Returns when the rank is to exit."""
@@ -101,6 +102,13 @@ class Rank:
             channel.send(reply, payload)
         self._fabric.ebbtide_on_idle(None)  # `MPI_Finalize` waits, and by then the interpreter is gone
         channel.lock.release()
+
+    def _let_go(self) -> None:
+        """Left to the collector of cycles, a file could be closed before the finalizer that still writes to it."""
+        if current() and hasattr(self, "_block"):
+            self._block.cache = self._state = self._variables = None
+            del self._job
+            finish_open_files()
 
     def _next_order(self) -> tuple[object, bytearray]:
         if self._hook.has_begun:

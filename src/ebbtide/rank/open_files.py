@@ -10,6 +10,7 @@ of a common log. The job's own questions are therefore put to the file's name to
 import builtins
 import ctypes
 import functools
+import gc
 import io
 import os
 import sys
@@ -60,6 +61,21 @@ def flush_open_files() -> None:
     _libc.fflush(None)
     if hasattr(h5py := sys.modules.get("h5py"), "File"):
         _flush_hdf5(h5py)
+
+
+def finish_open_files() -> None:
+    """At its exit, Python would close a compressed stream's file before the stream had written its end."""
+    flush_open_files()
+    if any(isinstance(stream, io.BufferedWriter) and not stream.closed for stream in list(_written)):
+        streams = [one for one in gc.get_objects() if type(one) is io.TextIOWrapper or _is_compressed(one)]
+        for stream in sorted(streams, key=_is_compressed):
+            with suppress(OSError, ValueError):
+                if _is_compressed(stream) or _is_compressed(stream.buffer):
+                    stream.close()
+
+
+def _is_compressed(stream: object) -> bool:
+    return type(stream).__name__ in ("GzipFile", "BZ2File", "LZMAFile")
 
 
 def _flush_hdf5(h5py: Any) -> None:

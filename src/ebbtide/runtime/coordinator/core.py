@@ -9,7 +9,7 @@ import math
 
 from msgspec import structs
 
-from ebbtide.directory.first_makers import first_makers_in
+from ebbtide.directory.first_makers import NOBODY, first_makers_in
 from ebbtide.job.spec import CheckpointRef, JobSpec
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import Directive, TaskOrder
@@ -88,7 +88,9 @@ class Coordinator:
                 attempt.reconfig.ready(sender, message.handoff_id)
                 return
             case peer.MakesFolder(name, rank):
-                self._out.append(Send([sender], peer.FirstMaker(name, attempt.first_makers.setdefault(name, rank))))
+                if rank != NOBODY:
+                    attempt.first_makers.setdefault(name, rank)
+                self._out.append(Send([sender], peer.FirstMaker(name, attempt.first_makers.get(name, NOBODY))))
                 return
             case peer.AtFence():
                 attempt.fences.add(message)
