@@ -25,6 +25,8 @@ T = TypeVar("T")
 os.environ["PATH"] = f"{Path(__file__).parent.parent / '.tools' / 'bin'}{os.pathsep}{os.environ['PATH']}"
 # No test may reach a developer's own cluster.
 os.environ.pop("EBBTIDE_CLUSTER", None)
+# Each script that imports NumPy would otherwise spin for 0.1 s on every core.
+os.environ["OPENBLAS_THREAD_TIMEOUT"] = "4"
 
 
 def pytest_configure() -> None:

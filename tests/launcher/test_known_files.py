@@ -53,3 +53,11 @@ def test_an_entry_that_a_killed_worker_left_half_written_is_not_believed(library
     table, right = known_files._machines_hashes, hashlib.sha256(contents)
     table[table[:].index(right.digest())] ^= 1
     assert hash_of(library) == right.hexdigest()
+
+
+def test_a_worker_that_dies_while_it_hashes_holds_up_no_other(library, monkeypatch):
+    monkeypatch.setattr(known_files, "_SETTLED_NS", -(10**9))
+    with monkeypatch.context() as dying:
+        dying.setattr(hashlib, "file_digest", lambda *_: os._exit(1))
+        hash_in_another_worker(library)
+    assert hash_of(library) == hashlib.sha256(b"first").hexdigest()

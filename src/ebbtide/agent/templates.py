@@ -39,6 +39,7 @@ from ebbtide.agent.channel import (
 from ebbtide.agent.job_folder import JobFolder
 from ebbtide.agent.outbox import Outbox
 from ebbtide.base import history, linux
+from ebbtide.base.memory import kept_for_good
 from ebbtide.cloud.simulated import slowdown
 from ebbtide.job.api import JobError
 from ebbtide.job.process import crashes, supervisor
@@ -61,7 +62,9 @@ def run_base(channel: socket.socket) -> NoReturn:
     with _process(channel, BASE_NAME):
         signal.signal(signal.SIGINT, signal.SIG_DFL)
         tell(channel, Announce(os.getpid()))
-        entry = pkgutil.resolve_name(msgspec.msgpack.decode(channel.recv(MAX_MESSAGE_BYTES), type=Preload).task_entry)
+        preload = msgspec.msgpack.decode(channel.recv(MAX_MESSAGE_BYTES), type=Preload)
+        with kept_for_good():
+            entry = pkgutil.resolve_name(preload.task_entry)
         _, channel, settings = _fork_on_request(channel)
         if os.fork():  # the agent adopts the orphaned template, and so hears of its end from the kernel itself
             exit_at_once(0)

@@ -1,8 +1,10 @@
-"""Gets memory that is about to be filled. See journal/fixed-costs.md."""
+"""Spares processes the costs of fresh pages and of needless collections. See journal/fixed-costs.md."""
 
 import ctypes
+import gc
 import mmap
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 
 # Huge pages are the quickest to find. But a virtual machine may have lent its free ones to its host, and they then take
 # six times as long as small ones. So they are asked for only where small ones would take too long.
@@ -22,3 +24,12 @@ def fresh_bytes(size: int) -> memoryview:
         memory.madvise(_MADV_HUGEPAGE)
     ctypes.memset(ctypes.addressof(ctypes.c_char.from_buffer(memory)), 0, size)
     return memoryview(memory)
+
+
+@contextmanager
+def kept_for_good() -> Iterator[None]:
+    """For imports: the collector never looks at what they make. After a fork it would write to every shared page."""
+    gc.disable()
+    yield
+    gc.freeze()
+    gc.enable()

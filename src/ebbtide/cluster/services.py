@@ -177,6 +177,7 @@ class Service:
 
     def _environment(self) -> dict[str, str]:
         environment = {**os.environ, MARK_VARIABLE: self.manifest.deployment, "PYTHONUNBUFFERED": "1"}
+        environment["OPENBLAS_NUM_THREADS"] = "1"  # or importing NumPy spins for 0.1 s on every core
         if paths := environment.get("PYTHONPATH"):  # the service runs in another folder
             environment["PYTHONPATH"] = os.pathsep.join(map(os.path.abspath, paths.split(os.pathsep)))
         return environment

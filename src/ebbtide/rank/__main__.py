@@ -3,14 +3,15 @@
 The template loads a fixed list of libraries, and never the job's code: see journal/blocks-on-mpi.md.
 """
 
-import gc
 import sys
 
-from ebbtide.rank.main import main
+from ebbtide.base.memory import kept_for_good
+
+with kept_for_good():
+    from ebbtide.rank.main import main
 
 if len(sys.argv) == 1:
     from ebbtide.snapshot.forking import serve_forks
 
-    gc.freeze()  # or a rank's first collection would write to every object that it shares with the others
     serve_forks()
 main(int(sys.argv[-1]))  # a forked rank has the whole command line

@@ -16,6 +16,7 @@ from ebbtide.snapshot.head import FileVersion, KnownFile
 from ebbtide.snapshot.image import MappedFile
 
 _SLOTS, _DIGEST_BYTES, _SLOT_BYTES = 1 << 16, 32, 48
+_AWAITED_BYTES_PER_S = 250e6  # a worker that hashes more slowly than this may have been stopped or killed
 _SETTLED_NS = 3 * 10**9  # a file that has changed more recently could change again, and keep its times
 
 _machines_hashes = mmap.mmap(-1, _SLOTS * _SLOT_BYTES)
@@ -43,13 +44,17 @@ def _digest(file: io.BufferedReader, found: FileVersion) -> bytes:
         return digest + xxhash.xxh3_128_digest(repr(found).encode() + digest)
 
     at = hash(found) % _SLOTS * _SLOT_BYTES
-    slot = _machines_hashes[at : at + _SLOT_BYTES]
-    if slot == entry(slot[:_DIGEST_BYTES]):
-        return slot[:_DIGEST_BYTES]
-    is_settled = time.time_ns() - found.changed_ns > _SETTLED_NS
+    slot, under_way = slice(at, at + _SLOT_BYTES), entry(b"").ljust(_SLOT_BYTES)
+    deadline = time.monotonic() + found.size / _AWAITED_BYTES_PER_S
+    while (known := _machines_hashes[slot]) == under_way and time.monotonic() < deadline:
+        time.sleep(0.001)
+    if known == entry(known[:_DIGEST_BYTES]):
+        return known[:_DIGEST_BYTES]
+    if is_settled := time.time_ns() - found.changed_ns > _SETTLED_NS:
+        _machines_hashes[slot] = under_way
     digest = hashlib.file_digest(file, "sha256").digest()
     if is_settled and version(os.fstat(file.fileno())) == found:
-        _machines_hashes[at : at + _SLOT_BYTES] = entry(digest)
+        _machines_hashes[slot] = entry(digest)
     return digest
 
 

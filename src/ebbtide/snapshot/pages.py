@@ -66,8 +66,8 @@ class Pagemap:
     def own_runs(self, start: int, end: int) -> list[Run]:
         """The pages of a private mapping that the process has a copy of its own of. Ask in rising order."""
         runs = []
-        for at, size in whole_runs(start, end):
-            page, count = at // PAGE_BYTES, size // PAGE_BYTES
+        for at in range(start, end, _MOST_BYTES):
+            page, count = at // PAGE_BYTES, min(end - at, _MOST_BYTES) // PAGE_BYTES
             if page + count > self._first + len(self._own):
                 entries = os.pread(self._descriptor, 8 * max(count, _PAGES_AHEAD), 8 * page)
                 self._first, self._own = page, entries[7::8].translate(_IS_OWN)

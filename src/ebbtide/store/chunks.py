@@ -238,7 +238,7 @@ class ChunkWriter:
         self._storing.append((self._threads.submit(store), buffer))
 
     def _free_buffer(self) -> NDArray[np.uint8]:
-        if len(self._storing) >= TRANSFERS_AT_ONCE:
+        if len(self._storing) >= TRANSFERS_AT_ONCE or (self._storing and self._storing[0][0].done()):
             return self._await_oldest()
         return np.frombuffer(mmap.mmap(-1, CHUNK_BYTES, mmap.MAP_PRIVATE), np.uint8)
 

@@ -123,6 +123,14 @@ def _report(channel: socket.socket, event: Stopped | Ended) -> None:
         channel.send(msgspec.msgpack.encode(event))
 
 
+def _children() -> list[int]:
+    """The kernel's own list is exact while nothing is being reaped, and far quicker than a search. Some lack it."""
+    with contextlib.suppress(OSError), open("/proc/thread-self/children") as listing:
+        if pids := listing.read().split():
+            return list(map(int, pids))
+    return [pid for pid, _ in linux.children()]
+
+
 def end_descendants() -> None:
     """Each child that dies leaves its own children to the supervisor, so this goes on until the supervisor has none."""
     deadline, warned = time.monotonic() + GRACE_S, set()
@@ -133,7 +141,7 @@ def end_descendants() -> None:
         except ChildProcessError:
             return
         late = time.monotonic() > deadline
-        for pid, _ in linux.children():
+        for pid in _children():
             if late or pid not in warned:
                 warned.add(pid)
                 with contextlib.suppress(PermissionError):  # it runs as another user, and can only be waited for
