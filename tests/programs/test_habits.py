@@ -13,7 +13,13 @@ from tests.launcher.rig import OFTEN, program_spec, run, under_mpiexec
 HABITS = Path(__file__).with_name("habits")
 COMPILERS = {".c": "mpicc", ".cpp": "mpicxx", ".f90": "mpif90"}
 SOURCES = sorted(path.name for path in HABITS.iterdir() if path.suffix in (*COMPILERS, ".py"))
-ON_OPEN_MPI = ["file_views.c", "late_receives.c", "open_epochs.c", "threadprivate_deck.f90"]
+ON_OPEN_MPI = [
+    "file_views.c",
+    "late_receives.c",
+    "open_epochs.c",
+    "talking_threads.c",
+    "threadprivate_deck.f90",
+]
 RANKS, STEPS = 4, "60"
 
 

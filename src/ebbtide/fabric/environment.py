@@ -29,7 +29,8 @@ _MPICH = {
 }
 _OPEN_MPI = {
     "FLUX_JOB_ID": "1",  # its component for the Flux scheduler loads any library that speaks PMI-1
-    "OMPI_MCA_pmix": "flux",
+    # It then asks for all addresses at its start. Threads that asked later would take each other's answers.
+    "OMPI_MCA_mpi_add_procs_cutoff": str(formats.MAX_RANKS + 1),
     "OMPI_MCA_pml": "cm",
     "OMPI_MCA_mtl": "ofi",
     "OMPI_MCA_btl": "self",

@@ -16,6 +16,7 @@ enum {
     SHORT_LAP_NS = 100 * MICROSECOND, YIELD_NS = 2 * MICROSECOND,
     TURN_NS = 10 * MICROSECOND,  /* MPI comes back sooner than this from a poll that found nothing, if it is waiting */
     SHORTEST_SLEEP_NS = 50 * MICROSECOND, /* the kernel's usual timer slack */
+    LONGEST_DOZING_TURN_NS = 500 * MICROSECOND,
     /* An interrupt is charged to the thread, and makes one turn long. Short turns earn the credit that excuses it. */
     LONGEST_INTERRUPT_NS = MILLISECOND, INTERRUPT_CREDIT = 8, MOST_CREDIT = 3 * INTERRUPT_CREDIT,
 };
@@ -27,7 +28,7 @@ static PER_THREAD struct {
     int64_t wall_ns, cpu_ns; /* at the thread's last entry or exit */
     int64_t turn_ns;         /* an absence shorter than this is part of a wait */
     int64_t read_at_ns, credit;
-    bool has_slept; /* in its last stretch of work; if only once, it may just have lost its core */
+    int64_t awake_ns[2]; /* the processor time that the program has used since its last sleep, and before that one */
 } thread;
 bool is_threaded;
 static int64_t network_free_ns; /* when the rank's last message to another machine would have left */
@@ -84,20 +85,28 @@ static void count_wait(struct lap lap) {
     own->counters.wait_cpu_ns += lap.cpu_ns;
 }
 
+/* Whether the program does next to nothing between its sleeps. One that has only lost its core does more. */
+static bool dozes(struct lap lap) {
+    thread.awake_ns[0] += lap.cpu_ns;
+    if (lap.wall_ns >= SHORTEST_SLEEP_NS && lap.cpu_ns < lap.wall_ns / 2) {
+        thread.awake_ns[1] = thread.awake_ns[0];
+        thread.awake_ns[0] = 0;
+    }
+    return larger(thread.awake_ns[0], thread.awake_ns[1]) < LONGEST_DOZING_TURN_NS;
+}
+
 int64_t clock_enter(void) {
     static void* last_thread;
     is_threaded |= last_thread && last_thread != &thread;
     last_thread = &thread;
     struct lap lap = end_lap(PROGRAM);
-    bool has_slept = lap.wall_ns >= SHORTEST_SLEEP_NS && lap.cpu_ns < lap.wall_ns / 2;
-    bool is_turn = lap.cpu_ns < thread.turn_ns || (has_slept && thread.has_slept);
-    thread.credit = smaller(thread.credit + (is_turn ? 1 : -INTERRUPT_CREDIT), MOST_CREDIT);
-    if (thread.turn_ns && thread.credit >= 0 && lap.cpu_ns < LONGEST_INTERRUPT_NS) {
+    bool is_dozing = dozes(lap);
+    thread.credit = smaller(thread.credit + (lap.cpu_ns < thread.turn_ns ? 1 : -INTERRUPT_CREDIT), MOST_CREDIT);
+    if (thread.turn_ns && (is_dozing || (thread.credit >= 0 && lap.cpu_ns < LONGEST_INTERRUPT_NS))) {
         count_wait(lap);
         return 0;
     }
     thread.credit = 0;
-    thread.has_slept = has_slept;
     own->counters.work_ns += lap.cpu_ns;
     advance(lap.cpu_ns);
     return lap.cpu_ns;

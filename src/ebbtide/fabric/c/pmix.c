@@ -1,6 +1,7 @@
 /* The calls with which Open MPI 5 asks its launcher who it is. They stand before those of its libpmix, which would need
  * a server. Nothing is exchanged: an address is a rank number, and all else that ranks publish is alike. */
 #include "fabric.h"
+#include <dlfcn.h>
 #include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -11,7 +12,7 @@ enum { SUCCESS = 0, NOT_FOUND = -46 };
 enum { STRING = 3, UINT16 = 13, UINT32 = 14, BYTES = 27 };
 struct process { char job[256]; uint32_t rank; };
 struct value { uint16_t type; uint64_t number_or_address, size, unused; };
-static bool is_started;
+static int users;
 
 /* Speaks to the worker as MPICH does. */
 static int say(const char* line) {
@@ -29,11 +30,14 @@ static int give(struct value** found, int type, uint64_t number, const void* byt
 
 #pragma GCC visibility push(default)
 
-int PMIx_Initialized(void) { return is_started; }
+int PMIx_Initialized(void) { return users > 0; }
 
 int PMIx_Init(struct process* self) {
     if (self) *self = (struct process){"ebbtide@1", atoi(getenv("PMI_RANK"))};
-    is_started = true;
+    if (users++) return SUCCESS;
+    /* Open MPI packs data with libpmix, which must be set up for that, though it then finds no server. */
+    int (*set_up)(void*, void*, size_t) = dlsym(dlopen("libpmix.so.2", RTLD_LAZY | RTLD_NOLOAD), "PMIx_Init");
+    if (set_up != (void*)PMIx_Init) set_up(NULL, NULL, 0);
     return say("cmd=init");
 }
 
@@ -76,4 +80,4 @@ int PMIx_Put(void) { return SUCCESS; }
 int PMIx_Store_internal(void) { return SUCCESS; }
 int PMIx_Commit(void) { return SUCCESS; }
 int PMIx_Spawn(void) { return say("mcmd=spawn"); }
-int PMIx_Finalize(void) { return say("cmd=finalize"); }
+int PMIx_Finalize(void) { return --users ? SUCCESS : say("cmd=finalize"); }
