@@ -86,7 +86,7 @@ def cluster(
             host = f"host{number}"
             _plug_in(host, f"192.0.2.{number + 2}", links, stack)
             settings = msgspec.json.decode((running.service("cloud-host").folder / "settings.json").read_bytes())
-            settings |= {"name": host, "directory": str(folder / host)}
+            settings |= {"name": host, "directory": str(folder / host), "history": config.history}
             (folder / f"{host}.json").write_bytes(msgspec.json.encode(settings))
             confine = ["taskset", "-c", ",".join(map(str, cores[number]))] if cores else []
             serve = [sys.executable, "-m", "ebbtide.cloud.simulated.host", folder / f"{host}.json"]

@@ -73,6 +73,7 @@ def _try(cluster: Cluster, recipe: Recipe, folder: Path, right: outcomes.Outcome
             return False
         status = client.wait(job)
         seen = outcomes.of_job(client, job, recipe, folder, time.monotonic() - began)
+        client.delete(job)
     faults = outcomes.differences(recipe, right, seen)
     if (status.state, status.rollbacks) != ("completed", KILLS):
         faults.append(f"it {status.state} after {status.rollbacks} rollbacks: {status.error or status.reason}")

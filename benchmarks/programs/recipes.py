@@ -78,7 +78,8 @@ RECIPES = {
         "/usr/lib/mrbayes-mpi/mb-mpi tree.nex",
         '"$PYTHON" sequences.py > tree.nex',
         uses_open_mpi=True,
-        timings=r"\[ID: \d+\]| -- [\d:]+$|Analysis (completed in|used) .*",
+        # A rank speaks of overwriting if rank 0 has been quicker, which varies under mpiexec too.
+        timings=r"(\[ID:|MCMC stamp =) \d+| -- [\d:]+$|Analysis (completed in|used) .*|^ +Overwriting file.*\n",
     ),
 }
 

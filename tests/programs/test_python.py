@@ -7,6 +7,7 @@ import venv
 import pytest
 from msgspec import structs
 
+from ebbtide.client import RefusedError
 from ebbtide.client.program import plan_program
 from ebbtide.client.submission import JobConfig, prepare
 from tests.launcher.rig import BIN, program_spec, run
@@ -57,4 +58,6 @@ def test_the_log_names_a_package_that_differs_in_a_python_of_the_programs_own(tm
     shutil.move(site / "mesher-1.0.dist-info", site / "mesher-2.0.dist-info")
     job = client.send(submission).id
     assert client.wait(job, 120).state == "completed"
+    with pytest.raises(RefusedError, match="is a program, and returns no value"):
+        client.result(job)
     assert any("mesher is 2.0, not 1.0" in line.text for line in client.logs(job))

@@ -91,6 +91,7 @@ def test_the_program_is_found_as_mpiexec_finds_it(case, monkeypatch):
     ("command", "options", "cause"),
     [
         (["./solvr"], {}, "no program ./solvr"),
+        (["./solver", ":", "-n", "2", "./solver"], {}, "cannot start a second program"),
         (["./input.dat"], {}, "not executable"),
         (["./solver", "../mesh.dat"], {}, "lies outside"),
         (["./solver", "--in=CASE/.git/HEAD"], {}, "not shipped"),

@@ -118,9 +118,9 @@ def submit(
     if parsable:
         click.echo(job.id)
     elif not as_json:
-        limits = job.limits
+        limits, part = job.limits, "rank" if job.spec.program else "block"
         click.echo(
-            f"Submitted {job.id} ({output.one_line(job.name)}): {output.count(job.spec.blocks, 'block')} on "
+            f"Submitted {job.id} ({output.one_line(job.name)}): {output.count(job.spec.blocks, part)} on "
             f"{output.count(limits.workers, 'worker')}, free to take {limits.min_workers} to {limits.max_workers}.",
             err=wait,
         )

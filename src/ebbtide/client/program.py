@@ -35,6 +35,8 @@ def plan_program(
     for word in *command, *(names := _names_of(root, directory)):
         if "\0" in word or word != word.encode(errors="replace").decode():
             raise ConfigError(f"{word!r} is not text in UTF-8")
+    if ":" in command:  # it would reach every rank of the first program as an argument
+        raise ConfigError("`:` cannot start a second program, as under mpiexec; let a script choose one by $PMI_RANK")
     program = _find(command[0], root)
     files = plan_folder(root, include)
     shipped = {root, *files.files, *files.links}

@@ -55,10 +55,16 @@ class SavedData:
             value = published.result()
             return value.read(0, value.size), published.manifest.digest, published.manifest.iteration
 
-        return self.final(read)
+        return self._with_result(read)
 
     def result_size(self) -> int:
-        return self.final(lambda published: published.result().size)
+        return self._with_result(lambda published: published.result().size)
+
+    def _with_result(self, use: Callable[[Published], T]) -> T:
+        if self._newest.ref and self._newest.ref.ending:
+            where = "`ebbtide logs` has its output, and `ebbtide result --files FOLDER` its files"
+            raise RefusedError(409, f"job {self._job} is a program, and returns no value; {where}")
+        return self.final(use)
 
     def state(self, block: int, use: Callable[[StoredValue], T]) -> T:
         try:
@@ -107,7 +113,7 @@ class SavedData:
                 elif block is not None:
                     self.state(block, lambda value: write(value.outline()))
                 else:
-                    self.final(lambda published: write(_result_to_save(path, published)))
+                    self._with_result(lambda published: write(_result_to_save(path, published)))
             except DamagedDataError as error:
                 if error.intact is None:
                     raise

@@ -50,6 +50,8 @@ _LINKS_BYTES = 2000
 # without an error, so the wait must still end.
 _STORING_FACTOR = 20
 _SHORT_STEP_S = CANCEL_S / 3  # a stop takes up to two steps, and then a checkpoint
+# A program's rounds end by the clock, so even a hung one ends a few more in each attempt. Those are no progress.
+_IDLE_ROUNDS = 10
 _HIDDEN_STATE = "hidden state"  # begins the error of a job that release 0.3.0 failed for keeping variables
 
 _STOP_PURPOSES: dict[StopCause, str] = {
@@ -551,7 +553,8 @@ class Job:
         again = record.saved is not None and ref.iteration < record.saved
         if record.saved is None or ref.iteration > record.saved:
             record.saved = ref.iteration
-            self._reset_backoff()
+            if not (self.spec.program and record.fruitless and ref.iteration <= record.furthest):
+                self._reset_backoff()
         record.iteration = max(record.iteration, ref.iteration)
         self._left_for_store, self._saved_at = 0, now
         self._outbox.note("resaved" if again else "saved", job=self.id, **structs.asdict(ref))
@@ -819,6 +822,8 @@ class Job:
             record.furthest, record.fruitless, record.kills, record.fruitless_s = record.iteration, 0, 0, 0.0
         elif blame == "job":
             record.fruitless_s += self.attempt_s(now)
+        if self.spec.program and blame == "job":
+            record.furthest = max(record.furthest, record.iteration + _IDLE_ROUNDS)
         record.setbacks += 1
         record.fruitless += blame == "job"
         record.kills += blame == "kill"

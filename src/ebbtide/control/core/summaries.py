@@ -13,6 +13,7 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
     record, advice = job.record, None if job.is_stopped else job.sizing.recommendation
     resumes_from = job.saved_iteration if job.resume_point else None
     at_limit = job.is_stopped and job.limit_reached(now) is not None
+    how = _how_to_resume(job.id, record.state, resumes_from, at_limit, job.spec.program is not None)
     summary = api.JobSummary(
         id=job.id,
         name=job.spec.name,
@@ -42,7 +43,7 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
         time_s=job.time_s(now) * job.context.speed,
         late=job.lateness(now),
         claim=job.tasks.record.claim if job.has_tasks else None,
-        how_to_resume=None if job.exit_status else _how_to_resume(job.id, record.state, resumes_from, at_limit),
+        how_to_resume=None if job.exit_status else how,
         exit_status=job.exit_status,
         unsavable=_unsavable(job),
     )
@@ -63,14 +64,17 @@ def archived_summary(job: api.JobSummary) -> api.JobSummary:
     return structs.replace(job, load=None, upper=None, lower=None, slack_s=None, how_to_resume=how)
 
 
-def _how_to_resume(id: str, state: api.JobState, saved: int | None, at_limit: bool) -> str | None:
+def _how_to_resume(
+    id: str, state: api.JobState, saved: int | None, at_limit: bool, is_program: bool = False
+) -> str | None:
     if state not in ("suspended", "failed", "cancelled"):
         return None
     resume = f"`ebbtide resume {id}`" + (" and a higher limit" if at_limit else "")
     if saved is None:
         return f"nothing is saved; start it again with {resume}"
     amount = "1 iteration" if saved == 1 else f"{saved} iterations"
-    return f"{amount} saved; go on with {resume}, or with other code or parameters: `ebbtide submit --from {id} ...`"
+    otherwise = "" if is_program else f", or with other code or parameters: `ebbtide submit --from {id} ...`"
+    return f"{amount} saved; go on with {resume}{otherwise}"
 
 
 def _unsavable(job: Job) -> str | None:

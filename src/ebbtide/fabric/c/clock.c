@@ -15,6 +15,7 @@ enum {
     NETWORK_BITS_PER_NS = 10,
     SHORT_LAP_NS = 100 * MICROSECOND, YIELD_NS = 2 * MICROSECOND,
     TURN_NS = 10 * MICROSECOND,  /* MPI comes back sooner than this from a poll that found nothing, if it is waiting */
+    TESTS_TURN_NS = MICROSECOND,
     SHORTEST_SLEEP_NS = 50 * MICROSECOND, /* the kernel's usual timer slack */
     LONGEST_DOZING_TURN_NS = 500 * MICROSECOND,
     /* An interrupt is charged to the thread, and makes one turn long. Short turns earn the credit that excuses it. */
@@ -100,7 +101,7 @@ int64_t clock_enter(void) {
     is_threaded |= last_thread && last_thread != &thread;
     last_thread = &thread;
     struct lap lap = end_lap(PROGRAM);
-    bool is_dozing = dozes(lap);
+    bool is_dozing = dozes(lap) && thread.turn_ns == TESTS_TURN_NS;
     thread.credit = smaller(thread.credit + (lap.cpu_ns < thread.turn_ns ? 1 : -INTERRUPT_CREDIT), MOST_CREDIT);
     if (thread.turn_ns && (is_dozing || (thread.credit >= 0 && lap.cpu_ns < LONGEST_INTERRUPT_NS))) {
         count_wait(lap);
@@ -116,7 +117,7 @@ int64_t clock_enter(void) {
 int64_t clock_leave(bool waited) {
     struct lap lap = end_lap(waited ? WAIT : LIBRARY);
     if (waited) count_wait(lap);
-    thread.turn_ns = !waited || has_news() ? 0 : test_depth ? MICROSECOND : TURN_NS;
+    thread.turn_ns = !waited || has_news() ? 0 : test_depth ? TESTS_TURN_NS : TURN_NS;
     return thread.wall_ns;
 }
 

@@ -176,6 +176,9 @@ class Failures:
         if ending := attempt.program.early_end():
             # A message may have been sent to that rank, or its own last one may be lost. Only a repeat can tell.
             return Broken(f"{stall.cause}: {ending.cause}", blame="job")
+        if attempt.program.is_quiet and stall.blame == "job":
+            quiet = f"no rank has computed, sent or printed for {attempt.spec.stall_s:g} s (the job's stall_s)"
+            return Broken(f"{quiet}: they only sleep, wait, or poll MPI in vain", blame="job")
         if attempt.phase == "starting" and reconfig.assignment:
             reconfig.unreachable = sorted(reconfig.assignment.workers.keys() - reconfig.places.keys())
         return Broken(stall.cause, blame=stall.blame)
