@@ -37,4 +37,4 @@ We did not build the general form, which would stop only the numbers at which a 
 would have to stop too, and one missed route is a silent wrong answer. Writes to files, which cost most, would still stop. A job that makes 2,000 of
 them a second on a core loses a tenth of it.
 
-After a restore, reading a CPU clock stops too, since the tracer adds the time used before. The clock ids -2 and -6 pass, and start again from zero.
+After a restore, reading a CPU clock stops too, [unless it is polled](cpu-time-after-a-move.md). The clock ids -2 and -6 pass, and start again from zero.

@@ -17,7 +17,7 @@ its mode by saving and restoring an empty rank, in 40 ms.
 | Let it jump | Going back stretches every deadline by the difference in uptime. |
 | Hide the vdso, and stop at each reading | A stop costs over 20 µs, and a reading 0.07. |
 | Preload a library | It misses static programs, and glibc's own calls. |
-| **Patch the process's copy of the vdso** | Chosen. 73 bytes make the system call, with a mark that the filter passes, and add the offset. |
+| **Patch the process's copy of the vdso** | Chosen. It jumps to code that makes the system call, with a mark that the filter passes, and adds the offset. |
 
 Absolute deadlines stop at the tracer, which takes the offset off again. An `exec` is patched too. A test moves ranks between hosts whose clocks are 35 days apart.
 
@@ -27,12 +27,29 @@ A rank's folders differ on each host and attempt. With namespaces they are mount
 folder in `/`. The prototype mounted over `/var/tmp`, which hid users' files. A mount point made in `/tmp` could be removed by a cleaner.
 
 In plain mode the tracer walks each path, and rewrites those that lead there. So `stat` takes 46-53 µs against 2.2, and starting Python with NumPy
-and SciPy takes 680-710 ms against 270-350. A [template](rank-templates.md) imports untraced, and avoids that. The kernel shows a script its real
-path, so that prefix is kept in the image, and translated from then on.
+and SciPy takes 680-710 ms against 270-350. A [template](rank-templates.md) imports untraced, and avoids that. The kernel passes a script its real
+path. At first that prefix was kept in the image and translated. But `mkdir -p` and `readlink -f` walk a path one folder at a time, and the folders above
+the prefix are not on the next host. Now the tracer puts the given name back into the script's arguments after the `exec`.
 
 ## Ids
 
-The prototype killed a rank if a new thread got an id that a restored one remembered. Containers all count from 1, so that would be common. Now the
-newborn ends before its first instruction, and its parent calls `clone` again.
+At first a rank with child processes was refused. Their ids pass through `wait`, signals, groups and `/proc`, and we could not show that list to be closed.
+That shut out every wrapper script and process pool in Docker and on Ubuntu 24.04. But the table of system calls is closed, so the list is too:
+going through the calls that it lets pass gave about 50 that take or give an id. `snapshot/plain_ids.py` has them.
 
-Child processes are refused. Their ids pass through `wait`, signals, process groups and `/proc`, and we could not show that list to be closed.
+| a new task in a restored rank | outcome |
+| --- | --- |
+| keeps the host's id, and a clash kills the rank (the prototype) | Containers all count from 1, so clashes would be common. |
+| keeps the host's id, and after a clash ends unseen while its parent tries again | It served for threads. A process would send a stray `SIGCHLD`, and could get the id of one that ended before the move, so `tmp.$$` would come twice. |
+| **gets the next id of the rank's share** | Chosen. The shares lie above the kernel's largest id, so they meet no host's, and still have 7 digits. The parent waits until the tracer has written the id where `clone` put the host's. |
+| has such an id from the rank's start | Every `getpid` would stop, and priority-inheriting mutexes would break in ranks that never move. |
+
+Any other id gives `ESRCH`, as in a namespace. Before, it went to the kernel as it was, so `kill $pid` for a child that was long gone could hit a stranger on
+the new host. `getppid` had also changed silently at a move, which a watchdog takes for its parent's death.
+
+`/proc` could not be left out. `while ps -p $solver` would end at the first move, and the script would go on with half a result. So listings are rewritten,
+and `stat`, `status` and `children` are opened as translated copies. Rewriting each `read` would keep those fresh, but every read of the rank would stop.
+That price is paid only by a rank that has a `signalfd`.
+
+Left out: the ids in a socket's credentials and in `/proc/locks`, and mutexes whose words the kernel reads. A script that runs `ps` without a pause is nearly
+always in the middle of a listing on a busy host, and was refused 50 times in a row.

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from ebbtide.job.api import JobError
 from ebbtide.local.messages import Disturbance, Summary
-from ebbtide.snapshot.errors import RankGone, Unsavable
+from ebbtide.snapshot.errors import RankGone, Unfit, Unsavable
 from tests.drawn import program
 from tests.launcher.rig import program_spec, run, under_mpiexec
 from tests.launcher.test_hosts import AS_A_USER
@@ -54,6 +54,8 @@ async def _compare_ranks(source, arguments, seed):
                 await asyncio.wait_for(_disturb(run, top / "found", random.Random(seed), summary), 240)
             except TimeoutError:
                 return Verdict([f"it hangs after {run.output[-300:]}"], summary)
+            except Unfit as error:
+                return Verdict([str(error)], summary)
             except RankGone:
                 pass
             ending = await run.rank.ended
@@ -71,16 +73,21 @@ async def _disturb(run, elsewhere, chance, summary):
         try:
             if not saved or chance.random() < 0.2:
                 checkpoint = await run.save()
-                shutil.rmtree(kept, ignore_errors=True), copy_folder(elsewhere, kept)
+                for spent in (kept, saved[1]) if saved else ():
+                    shutil.rmtree(spent)
+                copy_folder(elsewhere, kept)
                 saved, summary.checkpoints = checkpoint, summary.checkpoints + 1
                 run.rank.thaw()
             elif chance.random() < 0.8:
+                left = run.setup.job_folder
                 await run.move()
+                shutil.rmtree(left)
                 summary.moves += 1
             else:
                 await run.kill()
-                shutil.rmtree(elsewhere), copy_folder(kept, elsewhere)
+                shutil.rmtree(run.setup.job_folder), shutil.rmtree(elsewhere), kept.rename(elsewhere)
                 await run.restore(*saved)
+                shutil.rmtree(saved[1])
                 saved, summary.rollbacks = None, summary.rollbacks + 1
         except Unsavable as refusal:
             summary.refusals.append(refusal.cause.name if refusal.cause.name != "UNREADABLE" else str(refusal))

@@ -114,6 +114,7 @@ class Run:
     async def move(self, change=lambda image: image):
         image, files, output = await self.save()
         await self.restore(change(image), files, output)
+        shutil.rmtree(files)
 
     async def finish(self):
         """Opens the gate. Returns what the program has printed, which must end well."""

@@ -155,6 +155,10 @@ CASE(advice, RESTORED, RESTORED) {
   CHECK(memory[0] == 5 && memory[PAGE] == 5);
   CHECK(mapping_has(memory, " dc") && mapping_has(memory + PAGE, " wf") && mapping_has(memory + 2 * PAGE, " lo"));
 }
+CASE(locked_guard_page, RESTORED, RESTORED) { /* as every thread has after mlockall */
+  char* memory = map(PAGE, READ_WRITE, MAP_PRIVATE);
+  CHECK(!mlock(memory, PAGE) && !mprotect(memory, PAGE, PROT_NONE)), gate(), CHECK(mapping_has(memory, " lo"));
+}
 CASE(scattered_pages, RESTORED, RESTORED) {
   char* memory = map(6000 * PAGE, READ_WRITE, MAP_PRIVATE);
   for (int page = 0; page < 6000; page += 2) memory[page * PAGE] = page % 101, mprotect(memory + page * PAGE, PAGE, PROT_READ);
@@ -379,6 +383,11 @@ CASE(passed_descriptor, IN_FLIGHT, IN_FLIGHT) {
   socketpair(AF_UNIX, SOCK_STREAM, 0, ends);
   CHECK(sendmsg(ends[0], &(struct msghdr){0, 0, &(struct iovec){"x", 1}, 1, &control, sizeof control}, 0) == 1);
   gate();
+}
+CASE(spent_epoll, STALE_EPOLL, STALE_EPOLL) {
+  int set = epoll_create1(0);
+  epoll_ctl(set, EPOLL_CTL_ADD, eventfd(1, 0), &(struct epoll_event){EPOLLIN | EPOLLONESHOT});
+  CHECK(epoll_wait(set, &(struct epoll_event){0}, 1, 0) == 1), gate();
 }
 CASE(stale_epoll, STALE_EPOLL, STALE_EPOLL) {
   int watched = eventfd(0, 0), set = epoll_create1(0);
@@ -697,6 +706,14 @@ CASE(shell_commands, RESTORED, RESTORED) {
   int child = idle_child();
   UNTIL_THE_GATE_OPENS CHECK(system("exit 3") == 3 << 8);
   status_of(child);
+}
+CASE(killed_children, RESTORED, RESTORED) {
+  UNTIL_THE_GATE_OPENS {
+    int children[20];
+    for (int each = 0; each < 20; each++) children[each] = idle_child();
+    for (int each = 0; each < 20; each++) kill(children[each], SIGKILL);
+    for (int each = 0; each < 20; each++) status_of(children[each]);
+  }
 }
 CASE(ended_children, RESTORED, RESTORED) {
   int exited, killed;

@@ -1,7 +1,9 @@
 """Each kind of kernel state is restored, or is refused by name and runs on unharmed."""
 
 import asyncio
+import os
 import re
+import signal
 import traceback
 from contextlib import suppress
 from pathlib import Path
@@ -64,3 +66,14 @@ async def test_each_kind_of_wait_ends_though_the_rank_is_moved_more_often_than_i
                     await run.move()
             raise AssertionError("the waits do not end")
         assert await run.finish() == "right"
+
+
+async def test_a_freeze_awaits_the_end_of_a_child_that_is_killed_once_it_is_held():
+    """Its parent can do that in the moment before it is held itself."""
+    async with Run("/bin/sh", "-c", "sleep 600 & echo ready; wait $! 2> /dev/null; echo $?") as run:
+        await run.until_printed()
+        await run.rank.freeze()
+        [child] = set(run.rank.pids()) - {run.rank.pid}
+        os.kill(child, signal.SIGKILL)
+        await run.move()
+        assert await run.finish() == "137"

@@ -1,9 +1,12 @@
 """A script that wraps a solver is moved with it, also where there are no namespaces."""
 
+import os
 import shutil
 
 import pytest
 
+from tests.launcher.rig import OFTEN, SEAMS, build, program_spec, run, steps_of, touching, under_mpiexec
+from tests.snapshot.hosts import HOSTS
 from tests.snapshot.test_python import disturbed
 
 WRAPPER = r"""#!/bin/SHELL -e
@@ -38,3 +41,20 @@ def test_a_wrapper_that_watches_its_children_cannot_tell_that_it_is_moved(host, 
     start = ["/bin/sh", "-c", f'install {public / shell} run.sh; exec "$PWD/run.sh"']
     expected = "status 3\nsolved\nstatus 143\n/ebbtide-rank/job/run.sh /ebbtide-rank/job/out/deep\nended"
     assert host.run(disturbed, start, shell, 12) == expected
+
+
+def wrapped(steps=""):
+    return ["bash", "-c", f'set -o pipefail; timeout 900 ./seams plain {steps} | tee "log.$PMI_RANK"; echo status $?']
+
+
+async def run_wrapped(folder, scratch):
+    os.dup2(os.open(scratch / "log", os.O_WRONLY | os.O_CREAT), 2)
+    os.environ["SEAMS_STOP"] = str(stop := scratch / "stop")
+    return run(program_spec(wrapped(), 2), folder, OFTEN, touching(stop, 2, 1))[0]
+
+
+def test_without_namespaces_a_wrapped_mpi_program_gives_what_it_gives_under_mpiexec(tmp_path):
+    (folder := tmp_path / "code").mkdir()
+    build(SEAMS, folder / "seams")
+    found = HOSTS["root_in_docker"].run(run_wrapped, folder, tmp_path)
+    assert found.files and found == under_mpiexec(wrapped(steps_of(found)), 2, folder)

@@ -112,13 +112,6 @@ def private_bytes(pid: int) -> int:
     return 0
 
 
-def innermost_pid(pid: int) -> int | None:
-    """The id that a process has in its own namespace. None if it has ended."""
-    with suppress(OSError, IndexError):
-        return int(Path(f"/proc/{pid}/status").read_bytes().partition(b"\nNSpid:")[2].splitlines()[0].split()[-1])
-    return None
-
-
 def name_process(name: str) -> None:
     """Sets the name that `ps` and `top` show."""
     with suppress(OSError):

@@ -192,7 +192,7 @@ class Resident:
         if self.status is None:
             self.is_held = True
             self._adopt(process := await Rank.restore(setup, image, stored))
-            in_mpi = (pid for pid in process.pids() if linux.innermost_pid(pid) == self._record.mpi_process)
+            in_mpi = (pid for pid in process.pids() if process.inner_id(pid) == self._record.mpi_process)
             self._mpi_pid = next(in_mpi, process.pid) if self.ports.fabric.is_joined else None
         else:
             self._emit(interface.Ended(self.rank, self.status, bool(self.ports.fabric.generation)))
@@ -248,7 +248,7 @@ class Resident:
             if self.check_company():
                 raise Unsavable("it has not joined the other ranks")
             self.holds_locks = (await self.process.capture()).holds_locks
-        mpi_process = self._mpi_pid and linux.innermost_pid(self._mpi_pid)
+        mpi_process = self.process.inner_id(self._mpi_pid) if self.process and self._mpi_pid else None
         is_state_only = bool(self.hooks and self.hooks.is_state_only)
         record = Record(self.ports.save(), self.status, mpi_process, is_state_only, self.empty_bytes)
         return msgspec.msgpack.encode(record)
@@ -283,6 +283,7 @@ class Resident:
         names = settings.spec.program.directory if settings.spec.program else []
         setup = Setup(
             number=self.rank,
+            ranks=settings.spec.blocks,
             mode=settings.host.mode,
             home=str(settings.scratch / f"home-{self.rank}-{os.urandom(4).hex()}"),
             job_folder=str(files.job_folder),
@@ -291,6 +292,7 @@ class Resident:
             borrowed=frozenset(files.shipped.lent),
             stand_in=StandIn(names, str(files.cwd), str(settings.code)) if names else None,
             cores=None if cpu is None else frozenset([cpu]),
+            count_received=self._count_received,
             on_process_end=self._on_process_end,
             before_process_end=self._before_process_end,
             after_exec=self._after_exec,
@@ -305,7 +307,10 @@ class Resident:
 
     def _tell_directory(self, iteration: int) -> None:
         assert self._files
-        self._files.step(iteration, lambda: self.ports.fabric.counters().messages_taken)
+        self._files.step(iteration, self._count_received)
+
+    def _count_received(self) -> int:
+        return self.ports.fabric.counters().messages_taken
 
     def _thaw_if_free(self) -> None:
         if self.process and not (self.is_held or self._household.core.is_paused):

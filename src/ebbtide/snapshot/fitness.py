@@ -29,8 +29,8 @@ def check_decoded(head: Head) -> None:
         raise Unfit(f"this host's processor differs in {', '.join(sorted(differences))}")
     ids = [each.id for process in head.processes for each in process.threads]
     ids += [each.id for process in head.processes for each in process.ended_children]
-    if head.mode is Mode.NAMESPACES and (highest := max([head.last_id, *ids])) >= limits.pid_max():
-        raise Unfit(f"the rank has the process id {highest}, which is beyond this host's kernel.pid_max")
+    if head.mode is Mode.NAMESPACES and (highest := max([head.id_share[1] - 1, *ids])) >= limits.pid_max():
+        raise Unfit(f"the rank has process ids up to {highest}, which is beyond this host's kernel.pid_max")
     most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     for process in head.processes:
         limits.check(process.limits, head.inherited_limits)

@@ -14,6 +14,7 @@ from ebbtide.snapshot.stub import Call
 from ebbtide.snapshot.tree import Tree
 
 _MAP_DROPPABLE, _MAP_GROWSDOWN = 8, 0x100
+_MLOCK_ONFAULT = 1
 _MOVE_TO = 3  # MREMAP_MAYMOVE | MREMAP_FIXED
 _WORTH_HUGE_PAGES_BYTES = 16 << 20  # more than an interpreter's own heap; see `base/memory.py`
 
@@ -91,5 +92,5 @@ def _mapping_calls(mapping: Mapping, descriptor: int) -> Iterator[Call]:
 def _protecting_calls(mapping: Mapping) -> Iterator[Call]:
     if mapping.saved_bytes and _protection(mapping) != stub.READ_WRITE:
         yield "mprotect", mapping.start, mapping.end - mapping.start, _protection(mapping)
-    if "lo" in mapping.flags:
-        yield "mlock2", mapping.start, mapping.end - mapping.start, "lf" in mapping.flags
+    if "lo" in mapping.flags:  # locking at once would fail at a guard page, or beyond a file's end
+        yield "mlock2", mapping.start, mapping.end - mapping.start, _MLOCK_ONFAULT

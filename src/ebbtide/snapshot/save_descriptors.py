@@ -6,6 +6,7 @@ It uses neither `kcmp` nor `pidfd_getfd`, which Docker forbids. What /proc does 
 import fcntl
 import os
 import re
+import select
 import stat
 import struct
 import termios
@@ -212,7 +213,8 @@ def _pipe(link: str) -> Pipe:
 def _epoll(held: _Held) -> Epoll:
     watched = [(int(number), int(events, 16), int(data, 16)) for number, events, data in _WATCHED.findall(held.info)]
     numbers = {number for number, _, _ in watched}
-    if len(numbers) < len(watched) or not all(_is_watched(held, number) for number in numbers):
+    is_spent = any(not events & select.EPOLLHUP for _, events, _ in watched)  # every new watch has that event
+    if is_spent or len(numbers) < len(watched) or not all(_is_watched(held, number) for number in numbers):
         raise held.refusal(Refusal.STALE_EPOLL, "that set")
     return Epoll(watched)
 

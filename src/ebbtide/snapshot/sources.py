@@ -56,10 +56,12 @@ class Sources:
             return named
         if stat.S_ISDIR(status.st_mode):
             raise Unsavable(name, Refusal.DELETED_FOLDER)
-        source = self._without_name(name, inode, writes)
+        source = self._without_name(name, inode, writes, is_open=True)
         if not (file := self._head.nameless[source.index]).inode:
             file.size, file.parts = status.st_size, {0: self._plan.add_file(link, status.st_size)}
-            file.inode, file.may_get_name = self._tree.old_inode(inode), bool(_NEVER_NAMED.search(name))
+            file.inode = self._tree.old_inode(inode)
+            had_name = inode in (one.inode for one in self._tree.removals.values())
+            file.may_get_name = bool(_NEVER_NAMED.search(name)) and not had_name
             if not name.startswith("/memfd:"):
                 file.folder = os.fsencode(os.path.dirname(self._tree.view.read_proc_link(link)))
             file.attributes = stat.S_IMODE(status.st_mode), status.st_mtime_ns
@@ -69,7 +71,7 @@ class Sources:
         """Its path, unless that has been removed."""
         view, path = self._tree.view, self._path(name, inode)
         is_private = view.at_home(view.from_kernel(name))
-        if not is_private and ((path and not view.mount_of(path)) or _held_by_another_rank(inode)):
+        if not is_private and ((path and not view.mount_of(path)) or _held_by_another_rank(inode, can_map=False)):
             raise Unsavable(f"others may use the named pipe {view.inside(name)}", Refusal.DESCRIPTOR)
         return os.fsencode(view.inside(path or ""))
 
@@ -187,12 +189,13 @@ class Sources:
                 self._head.inputs.append(KnownFile(os.fsencode(path), version, sha256))
         return Named(os.fsencode(self._tree.view.inside(path)))
 
-    def _without_name(self, name: str, inode: Inode, writes: bool) -> Nameless:
+    def _without_name(self, name: str, inode: Inode, writes: bool, is_open: bool = False) -> Nameless:
         if inode not in self._nameless:
             view, path = self._tree.view, self._tree.view.from_kernel(name)
             removal = self._removal(path, inode)
             is_own = _NEVER_NAMED.search(name) or (removal and removal.is_own)
-            if name[0] == "/" and view.is_watched(path) and not is_own:
+            is_upgraded = not (writes or is_open or removal or view.mount_of(path))  # a library, too many to search for
+            if name[0] == "/" and view.is_watched(path) and not is_own and not is_upgraded:
                 if _held_by_another_rank(inode):
                     raise Unsavable(view.inside(path), Refusal.SHARED_DELETED_FILE)
                 if (writes or view.mount_of(path)) and _file_system(path) not in _OF_ONE_HOST:
@@ -218,7 +221,7 @@ def _file_system(path: str) -> int:
     return int(found[0])
 
 
-def _held_by_another_rank(inode: Inode) -> bool:
+def _held_by_another_rank(inode: Inode, can_map: bool = True) -> bool:
     """Whether a process of another tracer holds the file, and any holder can write it. Each would get a copy."""
     by_another = writable = False
     for process in glob.glob("/proc/[0-9]*"):
@@ -226,8 +229,8 @@ def _held_by_another_rank(inode: Inode) -> bool:
             if not (tracer := int(procfs.fields(f"{process}/status")["TracerPid"])):
                 continue
             pid = int(os.path.basename(process))
-            areas = (area for area in procfs.areas(pid) if area.inode == inode and area.permissions[3] == "s")
-            writes = ["mw" in area.flags for area in areas]
+            areas = procfs.areas(pid) if can_map else []
+            writes = ["mw" in area.flags for area in areas if area.inode == inode and area.permissions[3] == "s"]
             for number in os.listdir(f"{process}/fd"):
                 with suppress(FileNotFoundError):
                     if procfs.inode(os.stat(f"{process}/fd/{number}")) == inode:

@@ -142,7 +142,7 @@ class Refusal(enum.Enum):
     NETWORK = "it holds a network socket"
     FOREIGN_SOCKET = "it holds a Unix socket that is not connected within the rank"
     IN_FLIGHT = "a socket holds unread datagrams, descriptors or connections"
-    STALE_EPOLL = "an epoll set watches a descriptor that has been closed"
+    STALE_EPOLL = "an epoll set watches a descriptor that has been closed, or whose one shot is spent"
     KERNEL_FILE = "it has a device or a file of the kernel's open"
     LISTING = "it is in the middle of listing a folder"
     DELETED_FOLDER = "it is in a folder that has been deleted, or has one open"

@@ -60,7 +60,8 @@ class Tracer:
             if not task.held and not task.vforked:
                 with suppress(ProcessLookupError):
                     task.interrupt()
-        while late := [task for task in tree.tasks.values() if not task.held]:
+        # The rank itself may kill a task that is held already. That task's end is then awaited.
+        while late := [task for task in tree.tasks.values() if not task.held] or self._dying():
             if tree.killed:
                 raise RankGone("the rank was killed")
             tid, status = tree.stops.next()
@@ -148,6 +149,9 @@ class Tracer:
                 elif tid in stops.living - last:
                     _kill(tid)
         self.tree.set_init(None)
+
+    def _dying(self) -> list[Task]:
+        return [task for task in self.tree.tasks.values() if not task.is_stopped()]
 
     def _why_late(self, late: list[Task], too_late: bool) -> Unsavable | None:
         for task in late:

@@ -1,0 +1,32 @@
+# What a mapping or a deleted file holds
+
+**Problem.** [Several silent differences](bugs/ranks-can-tell-a-snapshot.md) had one cause: `/proc` does not show some fact about a mapping or a deleted file.
+
+## Which open file a mapping was made through
+
+A mapping keeps that open file's `flock` after the descriptor is closed. A restore opened the file anew, so the lock went too early.
+
+| option | verdict |
+| --- | --- |
+| Refuse a rank that has a file both locked and mapped | It misses a lock that is taken after the move, and would pin ordinary jobs. |
+| Assume the descriptor that has the same file, or the same number | A guess. `numpy.memmap` closes its file, and a later `open` gets the number. A lock would then linger, and the job would hang. |
+| Follow every `dup`, `close` and `recvmsg` | A stop at each `close`, and one missed route is a wrong answer. |
+| **Mark the open file itself, with `F_SETSIG`** | Chosen. The kernel carries the mark through all of those. |
+
+The same marks say exactly which locks only a mapping holds. That replaced `/proc/locks`, which took 27 to 40 ms and names no holder. The loader's mappings,
+and those of the system's files, are not marked. If a file has been mapped through several open files and `mremap` moves one mapping, its origin is unknown: the
+rank is refused while any of them is locked, and otherwise the mapping gets an open file of its own.
+
+## The bytes beneath a private mapping of a deleted file
+
+Only root can open such a file again, and every upgraded library is one, so refusing was no option. The process's own pages hide the file's. Forking to drop them
+would use up an id and make every page fault. `mremap` with `MREMAP_DONTUNMAP` moves them aside for a moment with no copy, and the file's bytes can then be read.
+
+## Other names, and other hosts
+
+A mapping shows no link count. So the tracer notes the count when the rank removes a name. If other names may be left, the job's directory is searched. Elsewhere
+the rank is refused, unless the job has not touched the file, as with a package that was upgraded.
+
+Nothing shows whether another host has a deleted file open. On a local disk none can, and on NFS its use fails aloud. On other file systems the rank is refused,
+unless it made the file with `O_EXCL` and removed it with no message received between: ranks that share a file must hear from each other before its name may go.
+Ranks that agree on that through other files are not seen. This was tested with a pretended type of file system, and not on Lustre.
