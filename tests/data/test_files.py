@@ -10,11 +10,10 @@ from msgspec import structs
 from ebbtide.client import ClientError
 from ebbtide.client import objects as relay
 from ebbtide.client.errors import DamagedDataError
+from ebbtide.client.saved import SavedData
 from ebbtide.cluster import up
 from ebbtide.store.chunks import Span
-from ebbtide.store.directory import DirectoryBlobs, DirectorySpec
-from ebbtide.store.legacy.files import INDEX_SUFFIX, Version, with_distinct_names
-from ebbtide.store.redundancy import write_document
+from ebbtide.store.legacy.files import StoredFiles, Version, with_distinct_names
 from tests.conftest import eventually, found_under, run_command
 from tests.data import writers
 
@@ -74,9 +73,7 @@ def test_files_are_named_fetched_counted_and_deleted(cluster, client, tmp_path, 
         client.save_files(job, tmp_path / "again")
     assert (len(caught.value.intact), large.read_text()) == (9, "older")
 
-    (folder,) = store.glob(f"jobs/{job}.*")
-    older = {"name": "../x", "seat": 9, "term": 1, "modified_ns": 0, "checksum": "", "span": Span("key", 1, 0, 1, b"")}
-    write_document(DirectoryBlobs(DirectorySpec(str(store))), f"jobs/{folder.name}/files/9/0-0{INDEX_SUFFIX}", [older])
+    monkeypatch.setattr(SavedData, "_stored_files", lambda _: StoredFiles([stored("../x", 0)], []))
     with pytest.raises(ClientError, match="outside"):
         client.save_files(job, got)
     client.delete(job)

@@ -1,5 +1,7 @@
 """A worker's own disk is full, or has no room for a copy of the job's files."""
 
+import re
+
 import numpy as np
 
 from tests.conftest import eventually, found_under
@@ -71,12 +73,11 @@ def test_files_that_each_step_rewrites_are_saved_with_no_room_for_a_copy(start_c
 @may_mount
 def test_a_job_that_fills_its_own_disk_does_not_try_other_machines(cluster, client, tmp_path):
     disk = machines_disk(cluster)
-    for how, state in (("only a log", "completed"), ("buffers too", "failed")):
+    for how in "only a log", "buffers too":
         job = client.submit(FillsItsDisk, {"until": str(tmp_path), "how": how}, workers=1, policy="fixed").id
         status = client.wait(job, 100)
-        assert (status.state, status.rollbacks) == (state, 0), status.error
+        assert (status.state, status.rollbacks) == ("failed", 0) and "debug.log is full" in status.error
         eventually(lambda: not found_under(disk.folder, "debug.log"))
-    assert "No space left" in status.error
 
 
 @may_mount
@@ -108,9 +109,9 @@ def test_a_job_with_large_files_does_not_complete_with_its_log_cut_short(cluster
 
 
 @may_mount
-def test_a_job_waits_for_room_for_its_temporary_files_at_a_restore(start_cluster, tmp_path, monkeypatch):
-    monkeypatch.setenv("TMPDIR", str((disk := SmallDisk(tmp_path / "tmp", 20)).folder))
-    with start_cluster().client() as client:
+def test_a_job_waits_for_room_for_its_temporary_files_at_a_restore(cluster, tmp_path):
+    disk = machines_disk(cluster)
+    with cluster.client() as client:
         job = client.submit(TemporaryTable, {"until": str(tmp_path / "until")}, workers=1, policy="fixed").id
         disturb(client, job, ())
         client.suspend(job)
@@ -119,9 +120,7 @@ def test_a_job_waits_for_room_for_its_temporary_files_at_a_restore(start_cluster
         disk.fill()
         spare.unlink()
         client.resume(job)
-        eventually(
-            lambda: client.job(job).state == "failed" or any("for room" in line.text for line in client.logs(job)), 100
-        )
+        eventually(lambda: (now := client.job(job)).state == "failed" or re.search("full|filled|space", str(now)), 100)
         disk.clear()
         (tmp_path / "until").touch()
         status = client.wait(job, 100)

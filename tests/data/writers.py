@@ -22,7 +22,7 @@ def noise():
 
 
 class AtTheEnd(ebbtide.Job):
-    blocks = 2
+    blocks, state_only = 2, True  # so that no images lie beside its files in the store
 
     def setup(self, block):
         return {}
@@ -114,7 +114,7 @@ class Bookkeeper(ebbtide.Job):
 class Rewriter(ebbtide.Job):
     """Replaces a large file in each step, and adds a small one."""
 
-    blocks = 1
+    blocks, state_only = 1, True  # so that no images lie beside its files in the store
 
     def setup(self, block):
         return {}

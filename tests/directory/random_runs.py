@@ -1,6 +1,6 @@
 """Random file operations, with checkpoints, moves, rollbacks, zombies and crashes, against an undisturbed run.
 
-python -m tests.directory.random_runs FIRST_SEED END_SEED
+python -m tests.directory.random_runs FIRST_SEED END_SEED [shared] [private] [elsewhere]
 """
 
 import os
@@ -14,7 +14,7 @@ from functools import partial
 from pathlib import Path
 
 from ebbtide.base.folders import remove_tree
-from ebbtide.directory.errors import DirectoryError
+from ebbtide.directory.errors import CannotKeepFiles, DirectoryError
 from ebbtide.directory.shipped import SHIPPED_AT
 from ebbtide.store.trees import PIECE_BYTES
 from tests.directory.rig import Calls, Job, contents
@@ -154,10 +154,52 @@ def run(top, seed, mode):
     return done
 
 
+class _NoHardLinks(Calls):
+    """Elsewhere a file with two names is never undone, so most runs would stop early."""
+
+    link = Calls.rename
+
+
+def run_elsewhere(top, seed):
+    """The ranks work outside their directory. The job may stop by name, and files that it names as stale may differ."""
+    job, rng, done = Job(top, ranks=RANKS), random.Random(seed), Counter()
+    kind, expected, step, saved_steps = Calls if seed % 4 == 0 else _NoHardLinks, [], 0, {}
+    for name in "plain", "outside":
+        (top / name / "work/d").mkdir(parents=True)
+    for number in range(STEPS):
+        outcomes = run_step(seed, number, dict.fromkeys(range(RANKS), kind(top / "plain/work")))
+        expected.append((outcomes, contents(top / "plain")))
+    try:
+        while step < STEPS:
+            job.ranks = {rank: kind(top / "outside/work", calls.files) for rank, calls in job.ranks.items()}
+            outcomes, files = expected[step]
+            assert run_step(seed, step, job.ranks) == outcomes, f"seed {seed}, in step {step}"
+            unlike = {f"{top}/outside/{name}" for name, _ in contents(top / "outside").items() ^ files.items()}
+            stale = {path for worker in job.owners.values() for path in worker.stale_files()}
+            assert unlike <= stale, f"seed {seed}, after step {step}: {unlike - stale}"
+            step += 1
+            if rng.random() < 0.5:
+                job.save()
+                saved_steps[job.iteration] = step
+            if rng.random() < 0.25:
+                roll_back(job, rng, how := rng.choice(["plain", "plain", "back two", "crashes"]), done)
+                step = saved_steps[job.iteration] if job.kept else 0
+                done[how] += 1
+            if rng.random() < 0.25:
+                job.move(rng.randrange(RANKS))
+                done["moves"] += 1
+    except CannotKeepFiles:
+        done["stopped by name"] += 1
+    finally:
+        job.close()
+    return done
+
+
 if __name__ == "__main__":
     total = Counter()
     for number in range(int(sys.argv[1]), int(sys.argv[2])):
-        for each in ("shared", "private"):
+        for each in sys.argv[3:] or ("shared", "private", "elsewhere"):
             with tempfile.TemporaryDirectory() as folder:
-                total += run(Path(folder).resolve(), number, each)
+                place = Path(folder).resolve()
+                total += run_elsewhere(place, number) if each == "elsewhere" else run(place, number, each)
     print(dict(total))

@@ -175,8 +175,8 @@ class Job:
         self.owners[rank], self.ranks[rank] = worker, Calls(files.cwd, files)
 
     def restart(self, back=1, shares_files=False, zombies=False, trees=None):
-        for worker in () if zombies else self.workers:
-            worker.close()
+        if not zombies:
+            self.close()
         self.kept = self.kept[: len(self.kept) - back + 1]
         self.attempt, self.iteration = self.attempt + 1, self.kept[-1].iteration if self.kept else 0
         self.workers, self.owners, self.ranks = [], {}, {}
@@ -186,6 +186,10 @@ class Job:
             self._new_worker().begin(trees or (self.kept[-1].trees if self.kept else []), shares_files)
         for rank in range(self.size):
             self._add(rank, self.workers[rank % 2])
+
+    def close(self):
+        for worker in self.workers:
+            worker.close()
 
     def step(self, received=None):
         self.iteration += 1

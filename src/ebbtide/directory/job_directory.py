@@ -83,12 +83,15 @@ class Boundary:
     iteration: int
     attempt: int
     parts: list[Callable[[Blobs, Callable[[], str]], SavedTree]]
+    on_stored: Callable[[], None] = lambda: None
 
     def store(self, checkpoints: CheckpointStore) -> list[SavedTree]:
         """Blocks, while the ranks run on. It may be repeated after a `BlobsError`."""
         with naming_trouble("the job's directory"):
             new_key = partial(checkpoints.new_files_key, self.iteration, self.attempt)
-            return [part(checkpoints.blobs, new_key) for part in self.parts]
+            trees = [part(checkpoints.blobs, new_key) for part in self.parts]
+            self.on_stored()
+        return trees
 
 
 class JobDirectory:
@@ -178,13 +181,14 @@ class JobDirectory:
                     files.noter.note_set_up()
                     own = structs.replace(empty, rank=rank, uses=encode_uses([files.noter.uses]))
                     if files.is_private:
+                        files.journal.keeps_contents = True
                         parts.append(partial(self._store, files.journal, own))
                     else:
                         parts.append(partial(_only_listed, own, self._parts[rank].entries))
             if self._elsewhere and (states := self._elsewhere.states()):
                 parts.append(partial(_only_listed, structs.replace(empty, rank=ELSEWHERE), states))
             self._unstored = {files.job_folder for files in self._ranks.values()}
-        return Boundary(iteration + final, attempt, parts)
+        return Boundary(iteration + final, attempt, parts, partial(self._on_stored, self._interval))
 
     def uses(self) -> bytes:
         """How the ranks here have used their files so far, for `sharing.find_clash`."""
@@ -298,7 +302,7 @@ class JobDirectory:
     def _build_own(self, rank: int, entries: list[Entry], base: Base, fill: Fill) -> Journal:
         folder = self._site.scratch.resolve() / "ranks" / f"{rank}-{secrets.token_hex(4)}"
         self._build(folder, entries, base, fill, borrow=True)
-        return Journal(folder / _TREE, folder / JOURNAL, 0)
+        return Journal(folder / _TREE, folder / JOURNAL, 0, keeps_contents=False)
 
     def _build(self, folder: Path, entries: list[Entry], base: Base, fill: Fill, borrow: bool) -> None:
         for unfinished in (_TREE, "draft"):
@@ -363,11 +367,16 @@ class JobDirectory:
         survey = Survey(past, [] if self._site.watched else self._shipped.differences(past.tree))
         saved = store_tree(survey, self._shipped, empty, blobs, new_key)
         _check_whole(journal)
-        with self._lock:
-            if empty.interval == self._interval:
-                self._unstored.discard(journal.tree)
-        self._remove_left()
         return saved
+
+    def _on_stored(self, interval: int) -> None:
+        with self._journals_lock, self._lock:
+            if interval == self._interval:
+                self._unstored.clear()
+                for files in self._ranks.values():
+                    if files.is_private:
+                        files.journal.drop_contents()
+        self._remove_left()
 
     def _remove_left(self) -> None:
         with self._journals_lock:

@@ -11,6 +11,9 @@ The journal has a folder for each *interval*, which runs from one checkpoint's b
 A record is published by link(2), and the first one wins, so the workers of a shared tree need no lock, clock or order.
 Nothing is ever undone in place. `Past` reads the tree as it was, while its ranks run on. It looks at the tree first
 and at the journal second: if there is no record even then, what it saw had not been changed.
+
+A rank's own tree is rolled back from the store, so its past is read only while a checkpoint is being stored. At other
+times its journal only says what has changed: it has no links, and its pieces are empty.
 """
 
 import errno
@@ -109,8 +112,8 @@ def decode_entry(data: bytes) -> Entry:
 class Journal:
     """Adds one worker's records. Paths are absolute, and lie in `tree`."""
 
-    def __init__(self, tree: Path, journal: Path, interval: int) -> None:
-        self.tree, self.folder = str(tree), journal
+    def __init__(self, tree: Path, journal: Path, interval: int, keeps_contents: bool = True) -> None:
+        self.tree, self.folder, self.keeps_contents = str(tree), journal, keeps_contents
         self._enter(interval)
 
     def turn(self, interval: int) -> None:
@@ -148,10 +151,10 @@ class Journal:
         with _located(path) as descriptor:
             if descriptor is not None:
                 was = _described(was.path, descriptor)
-        if stat.S_ISREG(was.mode):
+        if stat.S_ISREG(was.mode) and self.keeps_contents:
             with suppress(FileExistsError, FileNotFoundError):  # another worker has come first
                 os.link(path, link := f"{self._records}/link.{was.inode}", follow_symlinks=False)
-        publish(record, msgspec.msgpack.encode(was))
+        self._publish(record, msgspec.msgpack.encode(was))
         return link
 
     def release(self, path: str, link: str) -> None:
@@ -172,17 +175,32 @@ class Journal:
             self._unflushed.add(path)
         self._copy(path, handle, status.st_ino, start, end)
 
+    def drop_contents(self) -> None:
+        """Nobody will read the past again, so its room is freed."""
+        self.keeps_contents = False
+        for link in self.folder.glob("*/link.*"):
+            link.unlink()
+        for piece in self.folder.glob("*/piece.*"):
+            os.truncate(piece, 0)
+
+    def _publish(self, record: str, data: bytes) -> None:
+        if self.keeps_contents:
+            publish(record, data)
+        else:  # nobody reads it meanwhile
+            with fenced_if_missing(), open(record, "wb") as file:
+                file.write(data)
+
     def _copy(self, path: str, handle: str, inode: int, start: int, end: int) -> None:
         if inode not in self._old_sizes:
             if not os.path.exists(record := f"{self._records}/file.{inode}"):
                 with open(handle, "rb") as file:  # on NFS, only an open gives a fresh size
-                    publish(record, msgspec.msgpack.encode(_described(self.relative(path), file.fileno())))
+                    self._publish(record, msgspec.msgpack.encode(_described(self.relative(path), file.fileno())))
             with fenced_if_missing():
                 self._old_sizes[inode] = decode_entry(Path(record).read_bytes()).size
         for number in pieces_between(start, min(end, self._old_sizes[inode])):
             if (inode, number) not in self._kept_pieces:
                 if not os.path.exists(record := f"{self._records}/piece.{inode}.{number}"):
-                    publish(record, read_piece(handle, number))
+                    self._publish(record, read_piece(handle, number) if self.keeps_contents else b"")
                 self._kept_pieces.add((inode, number))
 
 
@@ -200,7 +218,9 @@ def changes_between(journal: Path, first: int, end: int = END) -> Changes:
             for name in os.listdir(folder):
                 kind, *numbers = name.split(".")
                 if kind in ("name", "file"):
-                    changes.paths.add(decode_entry((folder / name).read_bytes()).path)
+                    changes.paths.add((was := decode_entry((folder / name).read_bytes())).path)
+                    if kind == "name" and was.size:  # if no link keeps the file, a new one may get its number
+                        changes.pieces.setdefault(was.inode, set()).update(pieces_between(0, was.size))
                 if kind in ("file", "piece"):
                     changes.pieces.setdefault(int(numbers[0]), set()).update(map(int, numbers[1:]))
     return changes

@@ -42,6 +42,7 @@ class Noter:
         self._received = self._received_before_step = 0
         self._recent: dict[str, _Recent] = {}
         self._looks = Counter[str]()  # in this iteration
+        self._entered: set[str] = set()  # in this iteration, with all the folders above them
         self._maybe_open: set[str] = set()  # to be read, which the rank may do in any later iteration
         self._is_setting_up = False  # its process is in the iteration in which it began
         self._inherited = (
@@ -55,6 +56,7 @@ class Noter:
         self._received = self._received_before_step = count_received() if count_received else 0
         self._recent.clear()
         self._looks.clear()
+        self._entered.clear()
         self.uses.is_polling = False
         self._maybe_open = set(filter(is_open, self._maybe_open))
         for path in self._maybe_open:
@@ -121,8 +123,10 @@ class Noter:
                     self.note("wrote", path)
             case Remove(path):
                 self._remove(path)
+                self._entered.discard(path)
             case Rename(old, new):
                 self._rename(old, new)
+                self._entered.clear()
 
     def _open(self, path: str, flags: int, restored: bool) -> None:
         reads = flags & os.O_ACCMODE != os.O_WRONLY
@@ -203,8 +207,10 @@ class Noter:
                 self._maybe_open.add(new + below)
 
     def _enter_parents(self, path: str) -> None:
-        while len(path := os.path.dirname(path)) > len(self._tree):
-            self.note("entered" if os.path.isdir(path) else "read", path)
+        while len(path := path.rpartition("/")[0]) > len(self._tree) and path not in self._entered:
+            if is_folder := os.path.isdir(path):
+                self._entered.add(path)
+            self.note("entered" if is_folder else "read", path)
 
     def _recent_of(self, path: str) -> _Recent:
         if path not in self._recent:

@@ -3,6 +3,7 @@
 import os
 import shutil
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -31,6 +32,8 @@ from ebbtide.snapshot.file_events import (
     Write,
 )
 from ebbtide.snapshot.setup import is_within
+
+_LONGEST_WAIT_S = 300.0
 
 After = Callable[[], None]
 
@@ -74,6 +77,8 @@ class RankFiles:
             return None
         if self.noter and is_inside and self.is_private:
             self._settle_folders(event, self.noter)
+            if self.journal.keeps_contents and isinstance(event, Write | Remove | Rename):
+                self._wait_for_room(path, event.start if isinstance(event, Write) else 0)
         with self.lock, naming_trouble(path):
             if self.noter and is_inside:
                 if self.is_private:
@@ -105,6 +110,14 @@ class RankFiles:
                         noter.note("made first", path)
                     else:
                         self._make_folder(path, noter, "made")
+
+    def _wait_for_room(self, path: str, start: int) -> None:
+        """With no room for a copy of what the rank may destroy, it waits until the checkpoint no longer needs that."""
+        deadline = time.monotonic() + _LONGEST_WAIT_S
+        with suppress(OSError):  # there is no such file
+            if (size := os.lstat(path).st_size - start) > 0 and self.room.is_tight(size):
+                while self.journal.keeps_contents and self.room.lacks(2 * size) and time.monotonic() < deadline:
+                    time.sleep(0.02)
 
     def _after(self, path: str, afters: list[After], result: int) -> None:
         with self.lock, naming_trouble(path):

@@ -15,6 +15,7 @@ from ebbtide.directory.errors import DiskFull
 from ebbtide.directory.journal import names_below
 
 _AMPLE_BYTES = 1 << 30
+_SLACK_BYTES = 64 << 20
 _AMPLE_FILES = 10_000
 _LOOK_EVERY_S = 0.1
 
@@ -51,6 +52,10 @@ class Room:
         self._free_bytes -= size_bytes
         self._was_used = True
         return self._free_bytes < _AMPLE_BYTES
+
+    def lacks(self, size_bytes: int) -> bool:
+        """Leaves some slack for the machine's other ranks."""
+        return shutil.disk_usage(self._folder).free < size_bytes + _SLACK_BYTES
 
     def check_quota(self) -> None:
         """A quota does not show in the free space, so it is tried before anything is saved."""

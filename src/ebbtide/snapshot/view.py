@@ -12,6 +12,7 @@ SHARED_MEMORY = "/dev/shm"
 AT_CWD = -100
 EMPTY_PROGRAM = "ebbtide-rank"
 _MOST_LINKS = 40
+_SHORT_PATH = 2  # names; it is walked sooner than it is opened
 
 
 class View:
@@ -88,6 +89,8 @@ class View:
             start = "cwd" if folder == AT_CWD else f"fd/{folder}"
             at = self.read_proc_link(f"/proc/{task.tid}/{start}").rstrip("/")
         left = path.split("/")[::-1]
+        if len(left) > _SHORT_PATH and _is_direct(host := self.outside(path if absolute else f"{at}/{path}"), follow):
+            return host, self.mount_of(host) != self.mount_of(self.outside(at))
         while left:
             if (part := left.pop()) in ("", "."):
                 continue
@@ -130,3 +133,15 @@ class View:
                 return None
             raise
         return target if target.startswith("/") and os.path.lexists(self.outside(target)) else None
+
+
+def _is_direct(path: str, follow: bool) -> bool:
+    """Whether the path exists, and is the file's own name: it has no link, dot or double slash in it."""
+    try:
+        descriptor = os.open(path, os.O_PATH | (0 if follow else os.O_NOFOLLOW))
+    except OSError:
+        return False
+    try:
+        return os.readlink(f"/proc/self/fd/{descriptor}") == path and not is_within(path, "/proc")
+    finally:
+        os.close(descriptor)
