@@ -31,6 +31,15 @@ class Until(ebbtide.Job):
         return block.iteration, block.allreduce(int(state.sum()) % 1_000_003, "sum")
 
 
+class Weighed(Until):
+    """Gives its share of its own memory after its last checkpoint, which is 1 if it shares no page."""
+
+    def result(self, block, state):
+        with open("/proc/self/smaps_rollup") as file:
+            sizes = dict(line.split()[:2] for line in file)
+        return block.allreduce(int(sizes["Pss_Anon:"]) / int(sizes["Anonymous:"]), "max")
+
+
 class StateOnly(Until):
     state_only = True
 

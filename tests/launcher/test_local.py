@@ -16,6 +16,10 @@ from tests.launcher.rig import OFTEN, python_spec, run, touching
 HERE = Path(__file__).parent
 
 
+def test_ranks_still_share_their_libraries_memory_after_a_checkpoint():
+    assert run(python_spec("jobs.py:Weighed", 3, 1, iterations=2), HERE)[0].result < 0.85
+
+
 def test_a_job_that_is_saved_without_images_gives_its_undisturbed_answer(stop):
     outcome, _ = run(python_spec("jobs.py:StateOnly", 3, stop=str(stop)), HERE, OFTEN, touching(stop, 1, 1))
     assert outcome == run(python_spec("jobs.py:StateOnly", 3, iterations=outcome.result[0]), HERE)[0]

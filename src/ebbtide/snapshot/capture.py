@@ -288,7 +288,7 @@ class Capture:
                     process.vdso_at = area.start
                 if not area.name.startswith((*vdso.PARTS, "[vsyscall")) and not stub.overlaps(area.start, area.end):
                     process.mappings.append(self._mapping(pid, area, pagemap, process.runs))
-        process.runs_at = self._plan.add_memory(pid, process.runs).offset
+        process.runs_at = self._plan.add_memory(pid, process.runs, pagemap.shared_bytes).offset
 
     def _areas(self, pid: int) -> list[procfs.Area]:
         """Only smaps has flags, and tells which large reservations need not be searched for pages."""

@@ -20,6 +20,7 @@ Run = tuple[int, int]  # an address and a size
 _MOST_RUNS, _MOST_BYTES = 1024, 1 << 30  # in one call
 # The top byte of a page's entry in /proc/PID/pagemap: whether it is in memory or swapped, and is not a file's.
 _IS_OWN = bytes(bool(top & 0xC0 and not top & 0x20) for top in range(256))
+_IS_SHARED = bytes(not top & 1 for top in range(256))  # with another process, since a fork
 _PAGES_AHEAD = 512
 
 
@@ -30,8 +31,11 @@ class Plan:
         self.size = 0
         self._parts: list[tuple[Span, Callable[[memoryview], None]]] = []
 
-    def add_memory(self, pid: int, runs: Sequence[Run]) -> Span:
-        return self._add(sum(size for _, size in runs), lambda view: _read_memory(pid, runs, view))
+    def add_memory(self, pid: int, runs: Sequence[Run], shared_bytes: int = 0) -> Span:
+        """The quicker way to read makes the kernel give the process its own copy of each page that it has shared."""
+        size = sum(size for _, size in runs)
+        read = _read_protected if shared_bytes > size // 4 else _read_memory
+        return self._add(size, lambda view: read(pid, runs, view))
 
     def add_present_memory(self, pid: int, runs: Sequence[Run]) -> Span:
         """Unlike the rest, this is read at once."""
@@ -61,7 +65,8 @@ class Pagemap:
     """Reads /proc/PID/pagemap some way ahead, since most mappings are small and lie side by side."""
 
     def __init__(self, descriptor: int) -> None:
-        self._descriptor, self._first, self._own = descriptor, 0, b""
+        self._descriptor, self._first, self._own, self._shared = descriptor, 0, b"", b""
+        self.shared_bytes = 0  # within the runs found so far
 
     def own_runs(self, start: int, end: int) -> list[Run]:
         """The pages of a private mapping that the process has a copy of its own of. Ask in rising order."""
@@ -70,11 +75,13 @@ class Pagemap:
             page, count = at // PAGE_BYTES, min(end - at, _MOST_BYTES) // PAGE_BYTES
             if page + count > self._first + len(self._own):
                 entries = os.pread(self._descriptor, 8 * max(count, _PAGES_AHEAD), 8 * page)
-                self._first, self._own = page, entries[7::8].translate(_IS_OWN)
+                tops = entries[7::8]
+                self._first, self._own, self._shared = page, tops.translate(_IS_OWN), tops.translate(_IS_SHARED)
             index, last = page - self._first, page - self._first + count
             while (found := self._own.find(1, index, last)) >= 0:
                 if (index := self._own.find(0, found, last)) < 0:
                     index = last
+                self.shared_bytes += self._shared.count(1, found, index) * PAGE_BYTES
                 runs.append(((self._first + found) * PAGE_BYTES, (index - found) * PAGE_BYTES))
         return runs
 
@@ -113,7 +120,7 @@ def _read_memory(pid: int, runs: Sequence[Run], pages: memoryview) -> None:
             _read_protected(pid, batch, view, done)
 
 
-def _read_protected(pid: int, runs: Sequence[Run], view: memoryview, done: int) -> None:
+def _read_protected(pid: int, runs: Sequence[Run], view: memoryview, done: int = 0) -> None:
     """The slower way also reads what the process itself may not. Only a map beyond its file's end cannot be read."""
     with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
         end = 0
