@@ -14,8 +14,10 @@ A mapping keeps that open file's `flock` after the descriptor is closed. A resto
 | **Mark the open file itself, with `F_SETSIG`** | Chosen. The kernel carries the mark through all of those. |
 
 The same marks say exactly which locks only a mapping holds. That replaced `/proc/locks`, which took 27 to 40 ms and names no holder. The loader's mappings,
-and those of the system's files, are not marked. If a file has been mapped through several open files and `mremap` moves one mapping, its origin is unknown: the
-rank is refused while any of them is locked, and otherwise the mapping gets an open file of its own.
+and those of the system's files, are not marked.
+
+At first a mapping that `mremap` had moved took the file's only known mark. That was a guess, and a drawn program made a read-only mapping writable by it. Now `mremap`
+stops too, but only in a process that has a marked mapping.
 
 ## The bytes beneath a private mapping of a deleted file
 

@@ -315,6 +315,10 @@ CASE(one_file_opened_many_times, RESTORED, RESTORED) {
   for (int count = 0; count < 300; count++)
     CHECK(lseek(first + count, 0, SEEK_CUR) == (count == 7) + 2 * (count == 100) && !(fcntl(first + count, F_GETFL) & O_NONBLOCK));
 }
+CASE(file_that_is_named_late, RESTORED, RESTORED) {
+  sprintf(sent, "/proc/self/fd/%d", open(".", O_TMPFILE | O_RDWR, 0644)), make_file(sent, "whole"), gate();
+  CHECK(!linkat(AT_FDCWD, sent, AT_FDCWD, "result", AT_SYMLINK_FOLLOW) && file_has("result", "whole"));
+}
 CASE(lease, DESCRIPTOR, DESCRIPTOR) { CHECK(!fcntl(make_file("a", "a"), F_SETLEASE, F_WRLCK)), gate(); }
 CASE(sealed_memfd, DESCRIPTOR, DESCRIPTOR) { fcntl(memfd_create("x", MFD_ALLOW_SEALING), F_ADD_SEALS, F_SEAL_GROW), gate(); }
 
@@ -778,6 +782,15 @@ CASE(range_lock_of_a_mapping_from_an_ended_child, MAPPING, MAPPING) {
   CHECK(!status_of(child)), mmap(0, PAGE, PROT_READ, MAP_PRIVATE, file, 0), close(file), gate();
   CHECK(fcntl(open("a", O_RDWR), F_OFD_SETLK, &(struct flock){F_WRLCK}));
 }
+CASE(remapped_file, RESTORED, RESTORED) {
+  int writer = make_file("a", "text"), reader = open("a", O_RDONLY);
+  char *maps[] = {mmap(0, PAGE, READ_WRITE, MAP_SHARED, writer, 0), mmap(0, PAGE, PROT_READ, MAP_SHARED, reader, 0)};
+  close(reader);
+  UNTIL_THE_GATE_OPENS for (int each = 0; each < 2; each++)
+    maps[each] = mremap(maps[each], PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, map(PAGE, 0, MAP_PRIVATE)), usleep(999);
+  CHECK(mprotect(maps[1], PAGE, READ_WRITE) && !flock(writer, LOCK_EX) && !close(writer));
+  CHECK(flock(reader = open("a", O_RDONLY), LOCK_EX | LOCK_NB) && !munmap(maps[0], PAGE) && !flock(reader, LOCK_EX | LOCK_NB));
+}
 CASE(lock_of_a_mapped_and_open_file, RESTORED, RESTORED) {
   int file = make_file("a", "text");
   CHECK(!flock(file, LOCK_EX)), mmap(0, PAGE, PROT_READ, MAP_PRIVATE, file, 0), dup(file), gate();
@@ -806,6 +819,7 @@ CASE(shared_descriptor_table, CLONE_FLAGS, CLONE_FLAGS) {
   gate(), status_of(child);
 }
 CASE(system_v_memory, CALL, CALL) { shmctl(shmget(IPC_PRIVATE, PAGE, 0600), IPC_RMID, 0), gate(); }
+CASE(unchanged_credentials, RESTORED, RESTORED) { CHECK(!setresuid(-1, getuid(), -1) && !setgid(getgid())), gate(); }
 CASE(other_prctl, CALL, CALL) { CHECK(!prctl(PR_SET_TSC, PR_TSC_ENABLE)), gate(); }
 CASE(other_prctl_in_an_ended_child, RESTORED, RESTORED) {
   int child = fork();

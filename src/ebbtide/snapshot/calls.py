@@ -17,10 +17,11 @@ from ebbtide.snapshot import (
     x86_64,
 )
 from ebbtide.snapshot.path_calls import PATH_CALLS, named_paths
-from ebbtide.snapshot.ptrace import Task, as_int
+from ebbtide.snapshot.ptrace import Task, as_int, syscall
 from ebbtide.snapshot.seccomp import ALWAYS, Test, When, has_any
 from ebbtide.snapshot.table import Refusal, Treatment
 from ebbtide.snapshot.tree import Tree
+from ebbtide.snapshot.view import AT_CWD
 from ebbtide.snapshot.x86_64 import Registers
 
 _REPEATED_OPTIONS = {"membarrier": table.REPEATED_MEMBARRIER, "arch_prctl": x86_64.REPEATED_ARCH_PRCTL}
@@ -32,6 +33,7 @@ _RARE_FLAGS: dict[str, When] = {
     **dict.fromkeys(table.RARE_FLAG_CALLS, ALWAYS),
 }
 _WRITE = x86_64.CALL_NUMBERS["write"]
+_AT_SYMLINK_FOLLOW = 0x400
 _LINKS_AT, _STATX_INODE_AT, _STATX_DEVICE_AT = 16, 32, 136
 # The tracer meets these over a bad descriptor, pointer or path, on which the call itself then fails.
 _CALLERS_FAULT = errno.ENOENT, errno.EFAULT, errno.ENOTDIR, errno.ENAMETOOLONG, errno.ELOOP
@@ -46,7 +48,7 @@ def filter_for(tree: Tree) -> bytes:
     if tree.watches_reads:
         stops.append(file_calls.READS)
     if tree.restored:
-        stops.append(cpu_time.STOPS)
+        stops += [cpu_time.STOPS, dict.fromkeys(tree.restored_stops, ALWAYS)]
     if tree.setup.before_process_end:
         stops.append({"exit_group": ALWAYS})
     if tree.old_inodes or tree.setup.borrowed:
@@ -54,7 +56,7 @@ def filter_for(tree: Tree) -> bytes:
     if tree.plain:
         stops.append(plain.FROM_THE_START)
     if tree.translates_ids:
-        stops += [plain.ONCE_RESTORED, plain_ids.STOPS, plain_ids.WITH_A_SIGNALFD if tree.restored_a_signalfd else {}]
+        stops += [plain.ONCE_RESTORED, plain_ids.STOPS]
     return seccomp.program(*stops)
 
 
@@ -79,8 +81,8 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
     if name == "exit_group" and tree.setup.before_process_end:
         return tree.setup.before_process_end(task.pid)
     tree.may_have_rare_flags |= seccomp.holds(_RARE_FLAGS.get(name, ()), arguments)
-    if seccomp.holds(map_origins.STOPS.get(name, ()), arguments):
-        map_origins.on_call(tree, task, name, arguments)
+    if map_origins.on_call(tree, task, name, registers):
+        return None
     paths = named_paths(tree.view, task, name, arguments)
     if len(paths) == 2 and not paths[0].host.startswith("/proc/"):
         first, second = (tree.view.mount_of(path.host) for path in paths)
@@ -91,7 +93,9 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
             return task.set_registers(registers)
     for event in file_calls.events(tree, task, name, arguments, paths):
         tree.tell(event, task)
-    if name in _STATS and (tree.old_inodes or tree.setup.borrowed):
+    if name == "linkat" and tree.restored and paths[0].host.startswith("/proc/"):
+        task.at_return.append(lambda after: _name_restored_file(tree, paths[0].host, paths[1].host, after))
+    elif name in _STATS and (tree.old_inodes or tree.setup.borrowed):
         task.if_it_succeeds(lambda _: _correct_status(tree, task, name, arguments[_STATS[name]]))
     elif seccomp.holds(cpu_time.STOPS.get(name, ()), arguments):
         cpu_time.on_call(tree, task, name, arguments)
@@ -103,8 +107,11 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
 
 def _note_effect(tree: Tree, task: Task, name: str, option: int, value: int) -> None:
     repeated, harmless = option in _REPEATED_OPTIONS.get(name, ()), option in _HARMLESS_OPTIONS.get(name, ())
+    credentials = _credentials(task) if name in table.SETS_CREDENTIALS else None
 
     def note(_: int) -> None:
+        if credentials and credentials == _credentials(task):  # as when `make` starts a program
+            return
         refusal = f"{name}({option:#x})" if name.endswith("prctl") else name, Refusal.CALL
         if repeated:
             tree.repeated_calls.add((name, option, value))
@@ -116,6 +123,24 @@ def _note_effect(tree: Tree, task: Task, name: str, option: int, value: int) -> 
 
     if repeated or not (harmless or name == "membarrier"):
         task.if_it_succeeds(note)
+
+
+def _credentials(task: Task) -> list[str]:
+    status = task.status()
+    return [status[field] for field in ("Uid", "Gid", "Groups", "CapPrm", "CapEff")]
+
+
+def _name_restored_file(tree: Tree, handle: str, path: str, after: Registers) -> None:
+    """The tracer has made the file outside the rank's mounts, so only the tracer can link it."""
+    if after.result != -errno.EXDEV:
+        return
+    if os.path.dirname(old_name := os.readlink(handle)) == tree.view.home:  # it could never get a name again
+        after.result = -errno.ENOENT
+    elif tree.view.mount_of(old_name) == tree.view.mount_of(path):
+        try:
+            after.result = syscall("linkat", AT_CWD, os.fsencode(handle), AT_CWD, os.fsencode(path), _AT_SYMLINK_FOLLOW)
+        except OSError as error:
+            after.result = -(error.errno or errno.EXDEV)
 
 
 def _correct_status(tree: Tree, task: Task, name: str, address: int) -> None:

@@ -12,7 +12,7 @@ import re
 import stat
 from contextlib import suppress
 
-from ebbtide.snapshot import procfs
+from ebbtide.snapshot import procfs, seccomp
 from ebbtide.snapshot.errors import Unsavable
 from ebbtide.snapshot.head import Process
 from ebbtide.snapshot.procfs import Area, Inode
@@ -32,9 +32,16 @@ STOPS: dict[str, When] = {
     "flock": ALWAYS,
     "fcntl": [[Test(1, [F_OFD_SETLK, _F_OFD_SETLKW])]],
 }
+ONCE_MARKED: dict[str, When] = {"mremap": ALWAYS}  # not from the start, since `realloc` makes many such calls
 
 
-def on_call(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]) -> None:
+def on_call(tree: Tree, task: Task, name: str, registers: Registers) -> bool:
+    """Returns whether the call has been put off, so that the task will make it again."""
+    arguments = registers.arguments
+    if name == "mremap":
+        task.if_it_succeeds(lambda goal: _follow_remap(task, arguments[0], goal, goal + arguments[2]))
+    if not seccomp.holds(STOPS.get(name, ()), arguments):
+        return False
     descriptor = as_int(arguments[4 if name == "mmap" else 0])
     inode = procfs.inode(status := os.stat(f"/proc/{task.tid}/fd/{descriptor}"))
 
@@ -43,12 +50,23 @@ def on_call(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]) -> No
             mark = mark_of(task, descriptor, inode) or _new_mark(tree, task, descriptor)
             _note_locks(tree, task, descriptor, mark)
             if name == "mmap" and not failed(after.result):
-                task.process.map_origins.pop(after.result, None)
-                task.process.map_origins[after.result] = MapOrigin(after.result + arguments[1], mark)
+                _add(task, MapOrigin(after.result, after.result + arguments[1], mark))
 
     is_the_systems = name == "mmap" and task.descriptor_name(descriptor).startswith(_SYSTEMS_FILES)
-    if stat.S_ISREG(status.st_mode) and inode not in tree.given and not is_the_systems:
-        task.at_return.append(note)
+    if not stat.S_ISREG(status.st_mode) or inode in tree.given or is_the_systems:
+        return False
+    if name == "mmap" and seccomp.stop_from_now_on(task, registers, list(ONCE_MARKED)):
+        return True
+    task.at_return.append(note)
+    return False
+
+
+def _follow_remap(task: Task, old: int, start: int, end: int) -> None:
+    """The mapping's file is not known here. An entry under another file's number does no harm."""
+    for origins in list(task.process.map_origins.values()):
+        mark = _mark_at(origins, old)
+        if mark[1] or any(origin.start < end and start < origin.end for origin in origins):
+            _add(task, MapOrigin(start, end, mark))
 
 
 def recall(tree: Tree, processes: list[Process], leaders: dict[int, Task]) -> None:
@@ -61,17 +79,23 @@ def recall(tree: Tree, processes: list[Process], leaders: dict[int, Task]) -> No
                 if file not in marks:
                     marks[file] = _new_mark(tree, *holders[file])
                     _note_locks(tree, *holders[file], marks[file])
-                leaders[process.id].process.map_origins[mapping.start] = MapOrigin(mapping.end, marks[file])
+                _add(leaders[process.id], MapOrigin(mapping.start, mapping.end, marks[file]))
 
 
 def mark_of(task: Task, descriptor: int, inode: Inode) -> Mark | None:
     return (inode, number) if (number := task.call("fcntl", descriptor, fcntl.F_GETSIG)) else None
 
 
+def _add(task: Task, new: MapOrigin) -> None:
+    origins, ((_, file), _) = task.process.map_origins, new.mark
+    kept = (old for old in origins.get(file, ()) if old.start < new.start or old.end > new.end)
+    origins[file] = *kept, new
+
+
 def _new_mark(tree: Tree, task: Task, descriptor: int) -> Mark:
     """The numbers go round, so that one comes again as late as can be, and not while a mapping is known to have it."""
     inode = procfs.inode(os.stat(f"/proc/{task.tid}/fd/{descriptor}"))
-    taken = {origin.mark for pid in tree.pids() for origin in tree.tasks[pid].process.map_origins.values()}
+    taken = {origin.mark for pid in tree.pids() for origin in tree.tasks[pid].process.map_origins.get(inode[1], ())}
     last = tree.last_marks.get(inode, 0)
     number = tree.last_marks[inode] = min(_MARKS, key=lambda each: ((inode, each) in taken, each <= last))
     task.call("fcntl", descriptor, fcntl.F_SETSIG, number)
@@ -86,13 +110,16 @@ def _note_locks(tree: Tree, task: Task, descriptor: int, mark: Mark) -> None:
 
 def open_file_of(tree: Tree, pid: int, area: Area, marked: dict[Mark, int]) -> int | None:
     """Which of the open files that have descriptors a mapping was made through. They are given by their marks."""
-    origins = tree.tasks[pid].process.map_origins
-    alike = {start: origin for start, origin in origins.items() if origin.mark[0][1] == area.inode[1]}
-    in_place = [origin for start, origin in alike.items() if start <= area.start < origin.end]
-    marks = {origin.mark for origin in in_place[-1:] or alike.values()}  # `mremap` may have moved it
-    if len(marks) == 1 and marks <= marked.keys():
-        return marked[marks.pop()]
-    if marks & tree.locked:
+    if not (origins := tree.tasks[pid].process.map_origins.get(area.inode[1])):
+        return None
+    mark = _mark_at(origins, area.start)
+    if mark in tree.locked and mark not in marked:
         path = tree.view.inside(tree.view.from_kernel(area.name))
         raise Unsavable(f"that of {path} holds the lock of a closed descriptor", Refusal.MAPPING)
-    return None
+    return marked.get(mark)
+
+
+def _mark_at(origins: tuple[MapOrigin, ...], address: int) -> Mark:
+    """Its number is 0 for a mapping whose open file has no mark."""
+    covering = (origin.mark for origin in reversed(origins) if origin.start <= address < origin.end)
+    return next(covering, (origins[0].mark[0], 0))

@@ -133,6 +133,7 @@ Mark = tuple[procfs.Inode, int]  # of an open file; see `map_origins`
 
 
 class MapOrigin(Struct, frozen=True):
+    start: int
     end: int
     mark: Mark
 
@@ -147,7 +148,7 @@ class ProcessNotes(Struct):
     earlier_children_cpu_ns: int = 0  # and what its ended children did
     restored_parent: "ProcessNotes | None" = None  # which inherits both
     cpu_readings_ns: dict[str, list[int]] = {}  # its CPU time at each recent stop to read that, by call
-    map_origins: dict[int, MapOrigin] = {}  # by the address at which each `mmap` began, the latest last
+    map_origins: dict[int, tuple[MapOrigin, ...]] = {}  # by the number of the file's inode, the latest last
 
     def forked(self) -> "ProcessNotes":
         return ProcessNotes(self.program, vdso_at=self.vdso_at, map_origins=dict(self.map_origins))

@@ -98,7 +98,10 @@ def _recall(tree: Tree, head: Head, stand_ins: Mapping[Stored, str]) -> None:
     tree.view.aliases = {os.fsdecode(alias): os.fsdecode(inside) for alias, inside in head.aliases.items()}
     tree.view.has_own_ids, tree.id_share = tree.plain, range(*head.id_share)
     tree.tick_offset = head.ticks - syscall("times")
-    tree.restored_a_signalfd = any(isinstance(file.state, SignalFd) for file in head.open_files)
+    if tree.plain and any(isinstance(file.state, SignalFd) for file in head.open_files):
+        tree.restored_stops += plain_ids.WITH_A_SIGNALFD
+    if any(mapping.open_file is not None for process in head.processes for mapping in process.mappings):
+        tree.restored_stops += map_origins.ONCE_MARKED
 
 
 def _prints_to_its_worker(head: Head, process: Process) -> bool:

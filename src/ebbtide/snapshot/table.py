@@ -18,6 +18,8 @@ class Treatment(enum.Enum):
     REFUSED = enum.auto()  # it runs, and if it succeeds the rank can never be saved
 
 
+# These are harmless if they change nothing.
+SETS_CREDENTIALS = [*(f"set{which}{kind}id" for which in ("", "re", "res", "fs") for kind in "ug"), "setgroups"]
 _CALLS = {
     Treatment.HARMLESS: """
         read readv pread64 preadv preadv2 close close_range lseek dup dup2 dup3 pipe pipe2 tee vmsplice fcntl flock
@@ -57,8 +59,8 @@ _CALLS = {
     Treatment.BY_OPTION: "prctl arch_prctl membarrier",
     Treatment.ABSENT: "io_uring_setup io_setup openat2 open_by_handle_at",
     Treatment.UNSUPPORTED: "setxattr lsetxattr fsetxattr removexattr lremovexattr fremovexattr",
-    Treatment.REFUSED_IN_PROCESS: """
-        setuid setgid setreuid setregid setresuid setresgid setfsuid setfsgid setgroups capset chroot unshare setns
+    Treatment.REFUSED_IN_PROCESS: f"""
+        {" ".join(SETS_CREDENTIALS)} capset chroot unshare setns
         seccomp landlock_create_ruleset landlock_add_rule landlock_restrict_self sched_setattr ioprio_set pkey_alloc
         pkey_free pkey_mprotect modify_ldt perf_event_open userfaultfd name_to_handle_at
     """,

@@ -84,7 +84,7 @@ class Tree:
         # What a restore could not keep, so that the tracer makes up for it.
         self.restored = False
         self.offsets = Offsets()
-        self.restored_a_signalfd = False
+        self.restored_stops: list[str] = []  # calls that must stop because of what its image held
         self.tick_offset = 0  # for the result of `times`
         self.inner_ids: dict[int, int] = {}  # by the host's id, also of some that have ended; see `plain_ids`
         self.old_inodes: dict[Inode, Inode] = {}
