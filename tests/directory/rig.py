@@ -50,7 +50,7 @@ class Calls:
         self.files and self.files.before(Open(path, flags))
         event = Open(path, flags)
         if flags & os.O_CREAT and not os.path.lexists(path):
-            event = Create(path)
+            event = Create(path, by_open=True)
         elif os.path.isfile(path) and flags & os.O_TRUNC:
             event = Write(path, path, 0, END)
         if isinstance(event, Open):

@@ -9,6 +9,7 @@ import pytest
 from ebbtide.base.folders import remove_tree
 from ebbtide.directory.errors import CannotKeepFiles, Fenced
 from ebbtide.snapshot.file_events import END, Write
+from tests.directory.random_runs import run_elsewhere
 from tests.directory.rig import APPEND, Job, contents
 
 
@@ -204,3 +205,13 @@ def test_a_folder_that_lacks_a_file_cannot_be_renamed_or_removed(tmp_path, home)
         job.ranks[1].rename(home / "folder", home / "renamed")
     with pytest.raises(CannotKeepFiles, match="inner"):
         job.ranks[1].rmdir(home / "folder")
+
+
+@pytest.mark.parametrize("seed", [32, 140, 156, 272])
+def test_no_call_goes_on_with_a_name_that_a_rollback_could_not_undo(tmp_path, seed):
+    assert run_elsewhere(tmp_path, seed)["stopped by name"]
+
+
+@pytest.mark.parametrize("seed", [146, 242, 330])
+def test_renamed_folders_are_undone_whatever_has_taken_their_places(tmp_path, seed):
+    assert not run_elsewhere(tmp_path, seed)["stopped by name"]

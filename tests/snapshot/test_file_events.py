@@ -31,7 +31,9 @@ class Recorder:
         if "/job/" in paths[0]:
             words = [type(event).__name__, *(path.partition("/job/")[2] for path in paths)]
             words += ["END" if fields[key] == END else str(fields[key]) for key in ("start", "end") if key in fields]
-            self.lines.append(" ".join(words + [key for key, value in fields.items() if value is True]))
+            self.lines.append(
+                " ".join(words + [key for key, value in fields.items() if value is True and key != "by_open"])
+            )
 
 
 PRELUDE = f"""
@@ -96,7 +98,8 @@ CALLS = {
     '"linkat", HERE, b"l", d, b"h", 0x400': "Create d/h f",
     '"bind", unix, b"\\1\\0u", 3': "Create u",
     '"rename", b"s", b"t"': "Rename s t",
-    '"rename", b"t", b"../tmp/t"': "",
+    '"rename", b"t", b"../tmp/t"': "Read t opened, Remove t",
+    '"symlink", b"f", b"t"': "Create t",
     '"renameat", d, b"s", HERE, b"s"': "Rename d/s s",
     '"renameat2", HERE, b"s", HERE, b"t", 2': "Rename s t",
     '"unlink", b"l"': "Remove l",

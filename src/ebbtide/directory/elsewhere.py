@@ -11,6 +11,7 @@ Each interval of the journal has a folder for each path:
     by.<worker>     the state after that worker's last call, and whether a call is under way
     renamed         the file has come from another name, or gone to one
     foreign         it must be left alone: something else has changed it, or it cannot be read, or has several names
+    linked          it has several names
 """
 
 import fcntl
@@ -19,7 +20,7 @@ import secrets
 import stat
 import threading
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -56,7 +57,7 @@ class Carried(Struct, frozen=True):
     began_from: Point
     states: list[Entry]  # of all that the job has written, as the rank's old machine sees them
     own: list[bytes]  # those that the rank has written itself
-    stale: list[bytes]
+    stale: dict[bytes, bool]
 
 
 def state_of(path: bytes) -> Entry:
@@ -157,7 +158,7 @@ class Elsewhere:
         """Undoes what older attempts did from `began_from` on."""
         self._began_from, self._on_first_change = began_from, on_first_change
         self._journal, self._note = parent / str(attempt) / JOURNAL, f"by.{secrets.token_hex(8)}"
-        self.stale: set[bytes] = set()
+        self.stale: dict[bytes, bool] = {}  # with whether the job may still append to the file, or write it anew
         self._paths = defaultdict[int, set[bytes]](set)  # by rank, those that it has changed
         self._was_there: dict[bytes, bool] = {}  # before this worker first changed it
         self._left: dict[bytes, Entry] = {}  # the state in which this worker has left each path in this interval
@@ -181,14 +182,12 @@ class Elsewhere:
     def _undo(self, journal: Path, attempt: int) -> None:
         for interval in (one for one in reversed(intervals_in(journal)) if (attempt, one) >= self._began_from):
             paths = [decode_entry(was.read_bytes()).path for was in journal.glob(f"{interval}/*/was")]
-            # A folder's contents come before it.
-            records = [_Record(journal / str(interval), path) for path in sorted(paths, reverse=True)]
+            records = [_Record(journal / str(interval), path) for path in sorted(paths)]
             renamed = [record for record in records if (record.folder / "renamed").exists()]
             # A renamed file leaves its new name only once it is back under its old one, so renames are undone together.
             blocked = [] if all(record.may_undo() for record in renamed) else renamed
             returning = [record for record in renamed if not os.path.lexists(record.path)]
-            # A folder's place may have been taken by a link, which must go before the folder's contents can return.
-            for record in sorted(dict.fromkeys(returning + records), key=lambda one: _is_below_a_link(one.path)):
+            for record in _in_order_of_undoing(records):
                 with suppress(OSError):
                     if record not in blocked and record.may_undo():
                         self._spent[record.path].append(record)
@@ -196,8 +195,13 @@ class Elsewhere:
                             self._remove_spent(record.path)
                         continue
                 blocked = renamed if record in returning else blocked
-                if not os.path.isdir(record.path):
-                    self.stale.add(record.path)
+                if not stat.S_ISDIR((was := record.was()).mode) or was != state_of(record.path):
+                    self._mark_stale(was, is_plain=not (record.folder / "linked").exists())
+
+    def _mark_stale(self, wanted: Entry, is_plain: bool = True) -> None:
+        """A write does what the job means only if the name is, and should be, that of a plain file or of nothing."""
+        is_plain &= all(not one.mode or stat.S_ISREG(one.mode) for one in (wanted, state_of(wanted.path)))
+        self.stale[wanted.path] = self.stale.get(wanted.path, True) and is_plain and not _has_several_names(wanted.path)
 
     def _remove_spent(self, path: bytes) -> None:
         """Once the file changes, the next worker would take such a record for one that has yet to be undone."""
@@ -208,11 +212,13 @@ class Elsewhere:
         """The job relies on these states."""
         for state in sorted(states, key=lambda state: state.path):
             self._add_to_list(state.path)
-            if stat.S_ISDIR(state.mode):
+            if stat.S_ISDIR(state.mode) and not _is_below_a_link(state.path):
                 with suppress(OSError):
                     os.makedirs(state.path, stat.S_IMODE(state.mode), exist_ok=True)
-            elif _digest(state_of(state.path)) != _digest(state) and not excuses(state):
-                self.stale.add(state.path)
+                if stat.S_ISDIR(state_of(state.path).mode):
+                    continue
+            if _digest(state_of(state.path)) != _digest(state) and not excuses(state):
+                self._mark_stale(state)
 
     def assign(self, rank: int, paths: Iterable[bytes]) -> None:
         """From now on these files' states are saved with the rank."""
@@ -225,7 +231,8 @@ class Elsewhere:
 
         self.assign(rank, carried.own)
         self.expect(carried.states, has_been_written_since)
-        self.stale.update(carried.stale)
+        for path, is_plain in carried.stale.items():
+            self._mark_stale(Entry(path), is_plain)
 
     def _add_to_list(self, path: bytes) -> None:
         if path not in self._listed:
@@ -252,6 +259,7 @@ class Elsewhere:
                 publish(record.folder / "was", msgspec.msgpack.encode(state), durably=True)
                 if _has_several_names(path):  # records are kept by name, so an undo could part the names or mix states
                     (record.folder / "foreign").touch()
+                    (record.folder / "linked").touch()
             was = record.was()
             if state != self._left.get(path, was) and not record.explains_the_file():
                 (record.folder / "foreign").touch()
@@ -328,12 +336,13 @@ class Elsewhere:
                 del self._was_there[path]
                 for paths in self._paths.values():
                     paths.discard(path)
-        return states + [Entry(path, size=-1) for path in sorted(self.stale)]  # no file is ever in that state
+        # No file is ever in such a state.
+        return states + [Entry(path, 0 if self.stale[path] else stat.S_IFLNK, -1) for path in sorted(self.stale)]
 
     def carried(self, rank: int) -> Carried:
         """The rank may read what any other has written."""
         paths = {path for one in self._journal.parent.glob("by.*") for path in one.read_bytes().split(b"\0")[:-1]}
-        return Carried(self._began_from, list(map(state_of, paths)), list(self._paths[rank]), list(self.stale))
+        return Carried(self._began_from, list(map(state_of, paths)), list(self._paths[rank]), dict(self.stale))
 
     def drop(self, rank: int) -> None:
         self._paths.pop(rank, None)
@@ -345,6 +354,24 @@ class Elsewhere:
     def close(self) -> None:
         self._closed.set()
         self._list.close()
+
+
+def _in_order_of_undoing(records: list[_Record]) -> Iterator[_Record]:
+    """They are sorted by path. Each is undone before the next is chosen.
+
+    What has gone returns first, if its folder is there. Then what is there is put back, contents before their folder.
+    Last come the contents of folders whose places a file or link had taken.
+    """
+    present, waiting = [], []
+    for record in records:
+        if state_of(record.path).mode:
+            present.append(record)
+        elif stat.S_ISDIR(state_of(os.path.dirname(record.path)).mode):
+            yield record
+        else:
+            waiting.append(record)
+    yield from reversed(present)
+    yield from waiting
 
 
 def _has_several_names(path: bytes) -> bool:

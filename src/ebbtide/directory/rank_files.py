@@ -34,6 +34,7 @@ from ebbtide.snapshot.file_events import (
 from ebbtide.snapshot.setup import is_within
 
 _LONGEST_WAIT_S = 300.0
+_CREATION = os.O_CREAT | os.O_EXCL
 
 After = Callable[[], None]
 
@@ -84,7 +85,7 @@ class RankFiles:
                 if self.is_private:
                     self._detach_if_changed(event, self.noter)
                 self.noter.before(event)
-            if not is_inside:
+            if not is_inside and self.elsewhere.stale:
                 self._check_fresh(event)
             if isinstance(event, Open | Read | List | Lock):
                 return None
@@ -143,11 +144,9 @@ class RankFiles:
             case Rename(old, new):
                 afters = []
                 for below in sorted({"", *names_below(old), *names_below(new)}):
-                    self.elsewhere.before_read(os.fsencode(old + below))
                     afters += self._keep_name(old + below) + self._keep_name(new + below)
                     if not is_within(new, self.job_folder):
                         self.elsewhere.note_rename(os.fsencode(old + below), os.fsencode(new + below))
-                self.elsewhere.stale.discard(os.fsencode(new))
                 return afters
             case Write(path, handle, start, end, _, unlinked) if start < end:
                 if is_within(path, self.job_folder):
@@ -174,24 +173,36 @@ class RankFiles:
         return [partial(self.journal.release, path, link)] if link and not self.shipped.is_borrowed(path) else []
 
     def _check_fresh(self, event: FileEvent) -> None:
-        """A stale file may be appended to, or written anew."""
-        stale = self.elsewhere.stale
+        """A stale plain file may be appended to, written anew or replaced. Any other use of one stops the job."""
+        stale, path = self.elsewhere.stale, os.fsencode(event.new if isinstance(event, Rename) else event.path)
+        needed, is_renewed = [path], False
         match event:
-            case Read(path):
-                self.elsewhere.before_read(os.fsencode(path))
-            case List(path):
-                for name in (name for name in stale if os.path.dirname(name) == os.fsencode(path)):
-                    self.elsewhere.before_read(name)
-            case Rename(path) | Remove(path):
-                self.elsewhere.before_folder_goes(os.fsencode(path))
-            case Open(path, flags, restored) if os.fsencode(path) in stale:
-                if flags & os.O_TRUNC and flags & os.O_CREAT and not restored:
-                    stale.discard(os.fsencode(path))
-                elif flags & os.O_ACCMODE != os.O_WRONLY or flags & os.O_EXCL:
-                    self.elsewhere.before_read(os.fsencode(path))
-                elif restored:
-                    os.makedirs(os.path.dirname(path), exist_ok=True)
-                    open(path, "ab").close()
+            case List():
+                needed += [name for name in stale if os.path.dirname(name) == path]
+            case Create(link_to=str(source)):
+                needed.append(os.fsencode(source))
+            case Create(by_open=True) | Write():  # its `Open` has been checked
+                return
+            case Remove():
+                self.elsewhere.before_folder_goes(path)
+            case Rename(old):
+                is_renewed = bool(stale.get(path)) and os.path.isfile(old) and os.path.isdir(os.path.dirname(path))
+                needed = [os.fsencode(old), os.path.dirname(path) if is_renewed else path]
+                self.elsewhere.before_folder_goes(os.fsencode(old))
+                self.elsewhere.before_folder_goes(path)
+            case Open(_, flags, restored) if stale.get(path) and (restored or flags & _CREATION == os.O_CREAT):
+                is_renewed = bool(flags & os.O_TRUNC) and not restored and os.path.isdir(os.path.dirname(path))
+                if is_renewed or flags & os.O_ACCMODE == os.O_WRONLY:
+                    needed = [os.path.dirname(path)]
+                    if restored:
+                        os.makedirs(os.path.dirname(path), exist_ok=True)
+                        open(path, "ab").close()
+        for name in needed:
+            while name:
+                self.elsewhere.before_read(name)
+                name = name.rpartition(b"/")[0]
+        if is_renewed:
+            del stale[path]
 
     def _make_folder(self, folder: str, noter: Noter, use: Use) -> None:
         if not os.path.lexists(folder):

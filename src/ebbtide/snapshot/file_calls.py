@@ -138,7 +138,7 @@ def _on_open(tree: Tree, path: str, flags: int) -> Iterator[FileEvent]:
     if writes and os.path.isfile(path):
         yield Write(path, path, 0, END if flags & os.O_TRUNC else 0)
     elif writes and flags & os.O_CREAT and not os.path.lexists(path):
-        yield Create(path)
+        yield Create(path, by_open=True)
 
 
 def _on_descriptor(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]) -> FileEvent | None:

@@ -30,6 +30,7 @@ class Create(Struct, frozen=True):
     path: str
     folder: bool = False
     link_to: str | None = None  # for a hard link, the file's present name
+    by_open: bool = False
 
 
 class Remove(Struct, frozen=True):
