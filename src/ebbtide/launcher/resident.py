@@ -333,7 +333,8 @@ class Resident:
             case events.Unsupported(cause):
                 self._emit(interface.Failed(cause))
             case events.Broken():
-                self._emit(interface.Crashed(event.cause, "machine"))
+                unreached = event.peer if event.fault is events.LinkFault.UNREACHABLE else None
+                self._emit(interface.Crashed(event.cause, "machine", unreached=unreached))
         self.notify()
 
     def _after_exec(self, pid: int) -> None:
