@@ -28,7 +28,7 @@ def may_mount(test: Callable[..., object]) -> Callable[..., object]:
         command.append(request.node.nodeid)
         environment = {**os.environ, _INSIDE: "1"}
         done = subprocess.run(command, cwd=request.config.rootpath, env=environment, capture_output=True, text=True)
-        assert done.returncode == 0 and "1 passed" in done.stdout, done.stdout + done.stderr
+        assert done.returncode == 0 and " passed" in done.stdout, done.stdout + done.stderr
 
     return in_namespace
 

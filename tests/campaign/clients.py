@@ -53,8 +53,10 @@ class JobPlan:
 DrawPlan = Callable[[random.Random, int], JobPlan]
 
 
-def churn(iterations: int, workers: int = 4, words: int = 64, seed: int = 0, policy: str = "fixed") -> JobPlan:
-    params = {"blocks": BLOCKS, "iterations": iterations, "words": words, "seed": seed}
+def churn(
+    iterations: int, workers: int = 4, words: int = 64, seed: int = 0, policy: str = "fixed", state_only: bool = False
+) -> JobPlan:
+    params = {"blocks": BLOCKS, "iterations": iterations, "words": words, "seed": seed, "state_only": state_only}
     return JobPlan(campaign_jobs.Churn, params, workers, policy, secrets.token_hex(8))
 
 
@@ -64,7 +66,7 @@ def draw_plan(draw: random.Random, iterations: int) -> JobPlan:
     if draw.random() < 0.6:
         # The larger sizes use the bulk channel in a handoff, and the largest is stored by the workers themselves.
         words = draw.choices([64, 16_000, 100_000], [6, 3, 1])[0]
-        return churn(iterations, workers, words, draw.getrandbits(32), policy)
+        return churn(iterations, workers, words, draw.getrandbits(32), policy, state_only=draw.random() < 0.3)
     example, params = draw.choice(
         [
             ("heat:Heat", {"size": 48, "iterations": iterations}),

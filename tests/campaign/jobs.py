@@ -41,9 +41,9 @@ class Paced(ebbtide.Job):
 class Churn(ebbtide.Job):
     """Every value depends on every earlier one, so a message lost, doubled or taken from another attempt shows."""
 
-    def __init__(self, blocks, iterations, words, seed, block_s, brake="/"):
+    def __init__(self, blocks, iterations, words, seed, block_s, brake="/", state_only=False):
         """It sleeps only for as long as the path `brake` exists."""
-        self.brake = brake
+        self.brake, self.state_only = brake, state_only
         self.blocks, self.iterations, self.words, self.seed, self.block_s = blocks, iterations, words, seed, block_s
 
     def constant(self, block):

@@ -14,7 +14,8 @@ print("tally is being imported")
 class Tally(ebbtide.Job):
     blocks = 6
 
-    def __init__(self, iterations=3, until=None, fail=False, say="hello"):
+    def __init__(self, iterations=3, until=None, fail=False, say="hello", state_only=False):
+        self.state_only |= state_only
         self.iterations, self.until, self.fail, self.say = iterations, until, fail, say
 
     def setup(self, block):

@@ -88,7 +88,7 @@ def test_while_the_store_is_down_list_shows_the_unfinished_jobs_and_says_what_it
 @may_mount
 def test_on_a_full_disk_new_jobs_are_refused_and_delete_makes_room(tmp_path):
     disk = SmallDisk(tmp_path / "disk", 48)
-    (tmp_path / "heavy.py").write_text(ONE_STEP)
+    (tmp_path / "heavy.py").write_text(f"{ONE_STEP}    state_only = True\n")
     with quick_cluster(disk.folder, history=str(tmp_path / "history")) as cluster:
         run = commands(cluster, tmp_path)
         run("submit", "heavy.py:OneStep", "--name", "heavy", "--wait")
@@ -97,7 +97,7 @@ def test_on_a_full_disk_new_jobs_are_refused_and_delete_makes_room(tmp_path):
         refusal = run("submit", TALLY, status=1).stderr
         assert "nearly full" in refusal and "(heavy, 16.0 MiB)" in refusal
         run("delete", "heavy")
-        run("submit", TALLY, "--wait")
+        run("submit", TALLY, "-p", "state_only=true", "--wait")
 
 
 def test_a_stated_capacity_counts_like_a_disk(start_cluster, tmp_path):

@@ -10,6 +10,16 @@ from tests.campaign.injector import Injector
 from tests.campaign.run import crashes
 from tests.conftest import eventually
 
+_REFERENCES = {}
+
+
+def reference_of(plan):
+    """Most scenarios run the same job, whose reference takes as long as the rest of a test."""
+    key = plan.kind, repr(plan.params | {"state_only": None})
+    if key not in _REFERENCES:
+        _REFERENCES[key] = plan.reference()
+    return _REFERENCES[key]
+
 
 class Scenario:
     """One running job on a cluster of its own, with an injector. The job is slow until `assert_completes`."""
@@ -46,7 +56,7 @@ class Scenario:
         self._brake.unlink()
         status = self.client.wait(self.job, 120)
         assert (status.state, status.rollbacks) == ("completed", rollbacks), status.error
-        assert differences(self.client, self.job, self._plan.reference()) == []
+        assert differences(self.client, self.job, reference_of(self._plan)) == []
 
     def assert_ends_right(self, rollbacks):
         self.assert_completes(rollbacks)

@@ -10,10 +10,12 @@ from ebbtide.cluster import shutdown
 from ebbtide.lab.audit import audit
 from tests.conftest import eventually, globbed, quick_cluster, run_command
 from tests.live import chain
+from tests.live.chain import Chain
 from tests.small_disk import SmallDisk, may_mount
-from tests.upgrade.jobs import Chain
 
 TUNING = {"save_every_s": 0.3}
+IMAGES_MIB = 400  # more room for a job that is saved whole, with the libraries that it maps
+either_kind = pytest.mark.parametrize("state_only", [True, False], ids=["states", "images"])
 
 
 def assert_right(client, job, iterations):
@@ -43,10 +45,12 @@ def test_a_full_history_disk_stops_nothing_and_the_history_is_whole_afterwards(t
 
 
 @may_mount
-def test_with_everything_on_one_full_disk_commands_answer_and_jobs_end_rightly_afterwards(tmp_path):
-    disk = SmallDisk(tmp_path / "disk", 24)
+@either_kind
+def test_with_everything_on_one_full_disk_commands_answer_and_jobs_end_rightly_afterwards(tmp_path, state_only):
+    disk = SmallDisk(tmp_path / "disk", 24 if state_only else 24 + IMAGES_MIB)
     with quick_cluster(disk.folder, tuning=TUNING) as cluster, cluster.client() as client:
-        job = client.submit(Chain, {"iterations": 300, "nap_s": 0.02}, workers=2, policy="fixed").id
+        params = {"iterations": 300, "nap_s": 0.02, "state_only": state_only}
+        job = client.submit(Chain, params, workers=2, policy="fixed").id
         eventually(lambda: client.job(job).saved)
         before = process_ids(cluster)
         with disk.kept_full():
@@ -67,7 +71,9 @@ def test_with_everything_on_one_full_disk_commands_answer_and_jobs_end_rightly_a
 def test_a_stopped_cluster_starts_on_a_full_disk_with_new_settings_and_deletes_a_job(tmp_path):
     disk = SmallDisk(tmp_path / "disk", 16)
     with quick_cluster(disk.folder) as cluster, cluster.client() as client:
-        assert_right(client, client.submit(Chain, name="kept", workers=2).id, 12)
+        assert_right(
+            client, client.submit(Chain, {"iterations": 12, "state_only": True}, name="kept", workers=2).id, 12
+        )
     with disk.kept_full(), quick_cluster(disk.folder, tuning=TUNING) as cluster, cluster.client() as client:
         assert_right(client, "kept", 12)
         run_command("delete", "kept", "-C", cluster.directory, cwd=tmp_path)
@@ -77,23 +83,25 @@ def test_a_stopped_cluster_starts_on_a_full_disk_with_new_settings_and_deletes_a
 @may_mount
 def test_a_store_with_room_for_two_checkpoints_lets_a_job_finish_and_refuses_a_copy_of_it(tmp_path):
     disk = SmallDisk(tmp_path / "disk", 40)
-    params = {"iterations": 60, "nap_s": 0.02, "words": 240_000}  # 7.3 MiB in all, and stored twice
+    params = {"iterations": 60, "nap_s": 0.02, "words": 240_000, "state_only": True}  # 7.3 MiB in all, and stored twice
     stores = {"checkpoints": str(disk.folder / "store")}
     with quick_cluster(tmp_path, tuning=TUNING, stores=stores) as cluster, cluster.client() as client:
-        job = client.submit(chain.Chain, params, workers=2, policy="fixed").id
+        job = client.submit(Chain, params, workers=2, policy="fixed").id
         assert client.wait(job, 120).state == "completed"
         assert client.result(job) == chain.answer(*[31] * 60)
         with pytest.raises(RefusedError, match=f"nearly full.*needs 14.7 MiB.*{job}"):
-            client.submit(chain.Chain, params, workers=2, from_job=job)
+            client.submit(Chain, params, workers=2, from_job=job)
 
 
 @may_mount
-def test_down_says_that_the_store_is_full_and_does_not_wait_long_for_room(tmp_path, monkeypatch):
+@either_kind
+def test_down_says_that_the_store_is_full_and_does_not_wait_long_for_room(tmp_path, monkeypatch, state_only):
     monkeypatch.setattr(shutdown, "FULL_STORE_S", 1.0)
-    disk, said = SmallDisk(tmp_path / "disk", 8), []
+    disk, said = SmallDisk(tmp_path / "disk", 8 if state_only else 8 + IMAGES_MIB), []
     settings = {"tuning": {**TUNING, "suspend_s": 10_000}, "stores": {"checkpoints": str(disk.folder / "store")}}
     with quick_cluster(tmp_path, **settings) as cluster, cluster.client() as client:
-        job = client.submit(Chain, {"iterations": 100_000, "nap_s": 0.02}, workers=2, policy="fixed").id
+        params = {"iterations": 100_000, "nap_s": 0.02, "state_only": state_only}
+        job = client.submit(Chain, params, workers=2, policy="fixed").id
         eventually(lambda: client.job(job).saved)
         with disk.kept_full():
             eventually(lambda: (status := client.job(job)).save_trouble and status.iteration > status.saved + 50)

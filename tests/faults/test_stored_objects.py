@@ -6,47 +6,19 @@ import signal
 import stat
 import subprocess
 import threading
-import time
 from pathlib import Path
 
 import boto3
-import numpy as np
 import pytest
 
-import ebbtide
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.store.blobs import DirectorySpec, open_blobs
 from ebbtide.store.checkpoint import CheckpointReader
 from tests.campaign.clients import BLOCKS, churn
 from tests.campaign.compare import differences, differences_in_states
 from tests.conftest import eventually, found_under, run_command
+from tests.faults.jobs import Field, Filing
 from tests.store.test_marks import bucket, front, mock_s3  # noqa: F401
-
-
-class Filing(ebbtide.Job):
-    blocks = 8
-
-    def setup(self, block):
-        return {}
-
-    def step(self, block, state):
-        return block.iteration >= 4
-
-    def result(self, block, state):
-        Path(f"part-{block.index}.txt").write_text("done")
-
-
-class Field(ebbtide.Job):
-    """Has 40 MiB of state, and never ends."""
-
-    blocks = 1
-
-    def setup(self, block):
-        return {"u": np.zeros(5 << 20)}
-
-    def step(self, block, state):
-        time.sleep(0.2)
-        state["u"] += 1
 
 
 def store_of(scenario):
@@ -131,9 +103,9 @@ def test_a_copy_on_a_bad_sector_stops_neither_a_result_nor_a_resume(start_scenar
     scenario.assert_ends_right(rollbacks=0)
 
 
-@pytest.mark.parametrize(("words", "in_chunks"), [(16_000, False), (100_000, True)])
-def test_a_flipped_bit_loses_neither_a_saved_state_nor_a_final_one(start_scenario, words, in_chunks):
-    scenario = start_scenario(workers=2, words=words)
+@pytest.mark.parametrize(("words", "state_only", "in_chunks"), [(16_000, True, False), (100_000, False, True)])
+def test_a_flipped_bit_loses_neither_a_saved_state_nor_a_final_one(start_scenario, words, state_only, in_chunks):
+    scenario = start_scenario(workers=2, plan=churn(600, 2, words, state_only=state_only))
     client, job, store, blocks = scenario.client, scenario.job, store_of(scenario), list(range(BLOCKS))
 
     def flip_a_bit_and_read_the_states(ref):

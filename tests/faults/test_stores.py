@@ -24,7 +24,7 @@ def delayed(scenario, cause):
 
 
 def test_a_store_with_no_room_delays_saving_and_loses_nothing(start_scenario):
-    scenario = start_scenario(words=16_000)
+    scenario = start_scenario(plan=churn(600, 6, 16_000, state_only=True))  # whose states the coordinator stores
     writer, unlimited = scenario.members("coordinator")[0].pid, resource.RLIM_INFINITY
     # A limit on file size makes writes fail part way, as a full disk does, and takes no privilege.
     resource.prlimit(writer, resource.RLIMIT_FSIZE, (1 << 20, unlimited))

@@ -10,7 +10,10 @@ import ebbtide
 
 
 class Chain(ebbtide.Job):
-    def __init__(self, iterations=30, nap_s=0.0, blocks=4, factor=31, words=1, trap=None, crash=False):
+    def __init__(
+        self, iterations=30, nap_s=0.0, blocks=4, factor=31, words=1, trap=None, crash=False, state_only=False
+    ):
+        self.state_only = state_only
         self.iterations, self.nap_s, self.blocks, self.factor = iterations, nap_s, blocks, factor
         self.words, self.trap, self.crash = words, trap, crash
 

@@ -14,8 +14,12 @@ from ebbtide import JobError
 from ebbtide.base.history import History
 from ebbtide.client import RefusedError
 from ebbtide.client.errors import DamagedDataError
-from ebbtide.cluster import up
+from ebbtide.cluster import ConfigError, up
+from ebbtide.job.spec import CheckpointRef
 from ebbtide.lab.audit import audit
+from ebbtide.store.blobs import DirectorySpec, open_blobs
+from ebbtide.store.checkpoint import CheckpointReader
+from tests.campaign.injector import Injector
 from tests.conftest import eventually, found_under, run_command
 from tests.live.chain import answer
 
@@ -177,7 +181,12 @@ def lose_both_copies(path):
 def finish_with_damaged_last_states(cluster, client, **params):
     job = submit(client, iterations=30, nap_s=0.05, words=10_000, **params)
     assert client.wait(job, 100).saved == 30
-    lose_both_copies(next(path for path in objects(cluster, job, "state") if path.name.startswith(f"{30:012d}")))
+    store = cluster.directory / "checkpoints"
+    saved = eventually(lambda: Injector(cluster, None).recorded("controller", "saved", job=job, iteration=30))[-1]
+    ref = CheckpointRef(*(saved[name] for name in CheckpointRef.__struct_fields__))
+    for extent in CheckpointReader(open_blobs(DirectorySpec(str(store)))).manifest(ref).states:
+        for path in store.glob(f"{extent.key}*"):  # with its copy or its parity
+            path.unlink()
     return job
 
 
@@ -330,7 +339,6 @@ def test_a_job_that_finishes_with_no_controller_is_adopted_whole(start_cluster):
     assert_clean(cluster)
 
 
-def test_a_job_of_more_blocks_than_it_may_have_workers_runs(client):
-    job = client.submit(CHAIN, {"iterations": 1, "blocks": 2100}, workers=2, policy="fixed")
-    assert job.limits.max_workers == 2048
-    assert len(result(client, job.id)) == 2100
+def test_a_job_of_more_blocks_than_it_may_have_ranks_is_refused(client):
+    with pytest.raises(ConfigError, match=r"2100 blocks.*may have 2048"):
+        client.submit(CHAIN, {"iterations": 1, "blocks": 2100}, workers=2, policy="fixed")

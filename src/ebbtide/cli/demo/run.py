@@ -14,6 +14,7 @@ from ebbtide.cloud.simulated.client import SimulatedProvider
 from ebbtide.cloud.spec import SimulatedSpec
 from ebbtide.cluster.cluster import Cluster
 from ebbtide.cluster.config import CloudConfig, ClusterConfig
+from ebbtide.control.settings import Tuning
 from ebbtide.lab.replay.figures import bill
 from ebbtide.protocol import api
 
@@ -48,7 +49,9 @@ class Plan(Struct, frozen=True):
     def cluster(self, folder: Path) -> ClusterConfig:
         """The cloud has only as many machines as the fixed sizes fill, so they never use more cores than were given."""
         cloud = CloudConfig(slots_per_machine=self.slots_per_machine, capacity=[(0, self.machines)])
-        return ClusterConfig(str(folder), speed=SPEED, cloud=cloud)
+        # A save takes real time. At the shortened interval, saving would use up all the slack of the jobs.
+        tuning = Tuning(save_every_s=Tuning().save_every_s * SPEED)
+        return ClusterConfig(str(folder), speed=SPEED, cloud=cloud, tuning=tuning)
 
     def introduction(self) -> str:
         shortest, longest = CloudConfig().boot_s
