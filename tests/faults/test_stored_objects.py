@@ -132,8 +132,8 @@ def test_delete_leaves_nothing_in_a_bucket_of_a_worker_that_died_in_mid_save(sta
     midway, killed, large_writes = threading.Event(), threading.Event(), []
 
     def hold_from_the_fourth_large_write(request):
-        """Counts the parts of one object and whole chunks alike."""
-        if request.command == "PUT" and int(request.headers["Content-Length"]) > 1 << 20:
+        """Counts the parts of one object and whole chunks alike, but not the libraries, which all jobs share."""
+        if request.command == "PUT" and "/state/" in request.path and int(request.headers["Content-Length"]) > 1 << 20:
             large_writes.append(request)
             if large_writes.index(request) >= 3:
                 midway.set()

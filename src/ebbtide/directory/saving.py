@@ -16,12 +16,13 @@ import msgspec
 import xxhash
 from msgspec import Struct, structs
 
+from ebbtide.base.diskspace import is_full
 from ebbtide.base.folders import remove_tree
 from ebbtide.directory.errors import DirectoryError, Fenced
 from ebbtide.directory.journal import Past, Version, changes_between, intervals_in, pieces_between, publish
 from ebbtide.directory.sharing import Uses, decode_uses
 from ebbtide.directory.shipped import Shipped
-from ebbtide.store.blobs import Blobs, Buffer
+from ebbtide.store.blobs import Blobs, BlobsError, Buffer
 from ebbtide.store.chunks import ChunkWriter, Span, covering
 from ebbtide.store.redundancy import undoing_writes
 from ebbtide.store.trees import PIECE_BYTES, Entry, SavedTree
@@ -102,7 +103,12 @@ def store_tree(
                 entries.append(_with_history(structs.replace(entry, spans=_joined(spans)), uses))
             entries.sort(key=lambda entry: entry.path)
             saved = empty.with_entries(entries, undoable, new_key())
-    write_base(past.journal / str(past.since), Base(entries, [], saved))
+    try:
+        write_base(past.journal / str(past.since), Base(entries, [], saved))
+    except OSError as error:
+        if is_full(error):  # no write of the job's own has failed, so the checkpoint can wait for room
+            raise BlobsError(f"the disk that holds {past.journal} is full") from error
+        raise
     return structs.replace(empty, listing=saved.listing, streams=saved.streams, size_bytes=saved.size_bytes)
 
 
