@@ -31,6 +31,7 @@ DYING_HEARTBEATS = round(10 / HEARTBEAT_S)
 _MEMORY = ", out of memory"
 
 _FILES_A_PROCESS = 3  # its channel, its output and its crash record
+_FILES_OF_A_RANK = 1024  # the least limit with which a rank can start, since its channels have numbers from 900 up
 _SPARE_FILES = 14  # for the links to controllers, a fork under way, reading /proc and removing folders
 
 Base = tuple[int, socket.socket]  # its pid, and the agent's end of its channel
@@ -82,6 +83,8 @@ def _spawn_base() -> Base:
 
 def room_for_processes() -> int:
     """How many processes the agent can watch within its limit on open files. Call it before starting any."""
+    if linux.file_limit() < _FILES_OF_A_RANK:
+        return 0
     return (linux.file_limit() - len(os.listdir("/proc/self/fd")) - _SPARE_FILES) // _FILES_A_PROCESS
 
 
