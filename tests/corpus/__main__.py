@@ -10,6 +10,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from tests.corpus import traits
+from tests.corpus.by_run import judge_runs
 from tests.corpus.harness import HABITS, companies, judge
 from tests.corpus.sites import SITES, cluster_at
 
@@ -17,7 +18,7 @@ from tests.corpus.sites import SITES, cluster_at
 def main():
     parser = argparse.ArgumentParser("python -m tests.corpus", description=__doc__)
     parser.add_argument("patterns", nargs="*", default=["*"], help="such as 'openmp.*'")
-    parser.add_argument("--site", choices=SITES, default="here")
+    parser.add_argument("--site", choices=[*SITES, "run"], default="here", help="`run` stands for `ebbtide.run`")
     parser.add_argument("--jobs", type=int, default=4, help="companies at once")
     options = parser.parse_args()
     names = [name for name in HABITS if traits.has(name, options.patterns)]
@@ -27,16 +28,19 @@ def main():
         return stack.enter_context(cluster_at(options.site, Path(stack.enter_context(tempfile.TemporaryDirectory()))))
 
     def run(members):
+        if options.site == "run":
+            return judge_runs(members)
         with ExitStack() as own:
             cluster, meanwhile = common or start(own)
             return judge(own.enter_context(cluster.client()), members, meanwhile)
 
-    with ExitStack() as stack, ThreadPoolExecutor(options.jobs) as pool:
-        common = None if options.site == "reboot" else start(stack)
-        for done in as_completed([pool.submit(run, members) for members in companies(names)]):
+    with ExitStack() as stack:
+        common = None if options.site in ("reboot", "run") else start(stack)
+        stack.callback((pool := ThreadPoolExecutor(options.jobs)).shutdown, cancel_futures=True)
+        for done in as_completed([pool.submit(run, members) for members in companies(names, options.site)]):
             for name, (word, details) in done.result().items():
                 counts[word] += 1
-                if word != traits.expected(name, options.site):
+                if not traits.allows(name, options.site, word):
                     faults += 1
                     print(f"{name}: {word}: {' '.join(details.split())[-900:]}")
             print(f"{counts.total()} of {len(names)} in {time.monotonic() - began:.0f} s: {dict(counts)}", flush=True)

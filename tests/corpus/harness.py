@@ -28,6 +28,7 @@ for _file in sorted(Path(__file__).with_name("habits").glob("*.py")):
     importlib.import_module(f"tests.corpus.habits.{_file.stem}")
 
 WAIT_S = 120
+_NEEDS_SHARING = re.compile("has no shared file system|lies outside its directory and could not follow")
 _PART = re.compile(r"\.rank-\d+")  # in the name of one rank's part of a common file
 
 
@@ -38,11 +39,11 @@ class Verdict(NamedTuple):
     details: str = ""
 
 
-def companies(names, size=16):
+def companies(names, site, size=16):
     """Jobs go together if the cluster should treat them alike."""
     alike = defaultdict(list)
     for name in names:
-        alike[traits.group_of(name)].append(name)
+        alike[traits.group_of(name, site)].append(name)
     return [group[first : first + size] for group in alike.values() for first in range(0, len(group), size)]
 
 
@@ -205,7 +206,7 @@ class Disturber:
             time.sleep(0.1)
 
 
-def _difference(name, plain, disturbed):
+def difference(name, plain, disturbed):
     for thing in sorted(plain | disturbed):
         right, found = plain.get(thing), disturbed.get(thing)
         if traits.has(name, traits.RETURNS_WHAT_IT_EMITS) and thing in ("emitted", "result"):
@@ -219,6 +220,15 @@ def _difference(name, plain, disturbed):
     return None
 
 
+def _verdict(name, plain, disturbed, elsewhere, remarks, refusal):
+    stale = [one for one in disturbed if "elsewhere " in one and one.replace("elsewhere ", f"{elsewhere}/") in remarks]
+    if found := difference(name, plain | dict.fromkeys(stale), disturbed | dict.fromkeys(stale)):
+        return Verdict("differs", found)
+    if stale:
+        return Verdict("needs a shared folder", remarks)
+    return Verdict("unmoved", refusal) if refusal else Verdict("right")
+
+
 def _judge_together(client, names, meanwhile):
     """A verdict for each job, and None. Or the verdict of a company that has stopped, and the job that it names."""
     with tempfile.TemporaryDirectory() as top:
@@ -230,12 +240,12 @@ def _judge_together(client, names, meanwhile):
         try:
             job, refusal = Disturber(client, trial, meanwhile).run()
         except JobError as error:
-            word = "needs a shared folder" if "stores.shared" in str(error) else "stopped"
+            word = "needs a shared folder" if _NEEDS_SHARING.search(str(error)) else "stopped"
             return Verdict(word, str(error)), trial.blamed_in(str(error))
-        differences = list(map(_difference, names, plain, trial.fetch(client, job)))
+        left = zip(names, plain, trial.fetch(client, job), trial.elsewhere, strict=True)
+        remarks = "".join(line.text for line in client.logs(job) if line.seat is None)
         client.delete(job)
-    alike = Verdict("unmoved", refusal) if refusal else Verdict("right")
-    return dict(zip(names, [Verdict("differs", one) if one else alike for one in differences], strict=True)), None
+    return {member[0]: _verdict(*member, remarks, refusal) for member in left}, None
 
 
 def judge(client, names, meanwhile=lambda: None):

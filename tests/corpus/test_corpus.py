@@ -29,13 +29,13 @@ def sample(site):
     [
         pytest.param(site, names, id=f"{site}, from {names[0]}")
         for site in SITES
-        for names in companies(sample(site), 8)
+        for names in companies(sample(site), site, 8)
     ],
 )
 def test_disturbed_jobs_leave_what_plain_processes_do(site, names, tmp_path):
     with cluster_at(site, tmp_path) as (cluster, meanwhile), cluster.client() as client:
         verdicts = judge(client, names, meanwhile)
-    assert {name: one for name, one in verdicts.items() if one.word != traits.expected(name, site)} == {}
+    assert {name: one for name, one in verdicts.items() if not traits.allows(name, site, one.word)} == {}
 
 
 def test_the_harness_sees_a_difference_in_each_thing_that_a_job_leaves(tmp_path, monkeypatch):

@@ -4,14 +4,23 @@ from fnmatch import fnmatchcase
 
 # They communicate over all of `COMM_WORLD`, so they can have no company.
 ALONE = ["*.mpi_reduction_*", "*.mpi_communicator_*"]
-# Their blocks use each other's files in the job's directory. With no shared file system they must stop, and say so.
-SHARE_FILES = ["passing_files.*"]
-# They hold child processes between steps. Without namespaces they must run on unmoved, and say so.
-KEEP_CHILDREN = []
+# Their blocks use each other's files in the job's directory. With no shared file system they may stop, and say so.
+SHARE_FILES = ["passing_files.*-directory"]
+# They write outside the job's directory. With no shared file system a rollback may be unable to undo that.
+WRITE_ELSEWHERE = [
+    *("files_elsewhere.*", "cleared_output.*", "*.file_opened_by_c-[234]", "written_files.log_*"),
+    *("*-AppendsLines", "*-ShellStatus", "*-SqliteRows", "*-GuardedSnapshot", "*-MappedTally", "*-RollingFiles"),
+    *("*-WritesFiles", "*-CountsInFiles", "*-CountsThroughOnce", "passing_files.*-elsewhere"),
+]
 # What differs between any two runs, since it comes from the clock, from chance or from a path.
-VARIES = {}
+VARIES = {
+    "*-PrintByClock": ["stdout 0"],
+    "*-TimingTable": ["stdout 0"],
+    "*-ProgressBar": ["stderr 0"],
+    "*-WarnsThrice": ["stderr *"],
+}
 # Files that several blocks append lines to.
-IN_ANY_ORDER = {}
+IN_ANY_ORDER = {"*-AppendsLines": ["elsewhere *"], "*-Counts*": ["elsewhere descriptor", "elsewhere by a program"]}
 # The clock decides what it emits. So that is compared with its own account, and not with the plain run's.
 RETURNS_WHAT_IT_EMITS = ["*-EmitByClock"]
 
@@ -24,11 +33,14 @@ def listed(name, table):
     return [thing for pattern, things in table.items() if fnmatchcase(name, pattern) for thing in things]
 
 
-def group_of(name):
-    return name if has(name, ALONE) else (has(name, SHARE_FILES), has(name, KEEP_CHILDREN))
+def may_stop(name, site):
+    return site == "private" and has(name, SHARE_FILES + WRITE_ELSEWHERE)
 
 
-def expected(name, site):
-    if site == "private" and has(name, SHARE_FILES):
-        return "needs a shared folder"
-    return "unmoved" if site == "docker" and has(name, KEEP_CHILDREN) else "right"
+def group_of(name, site):
+    """One job that shares files would take its whole company out of private mode."""
+    return name if has(name, ALONE) or may_stop(name, site) else has(name, SHARE_FILES)
+
+
+def allows(name, site, word):
+    return word == "right" or (word == "needs a shared folder" and may_stop(name, site))

@@ -20,7 +20,7 @@ from ebbtide.job import values
 from ebbtide.job.api import Block, Job, JobError
 
 _HEADS = {1: struct.Struct("<BQ"), 2: struct.Struct("<BQ?"), 3: struct.Struct("<BQ?")}  # length, and if compressed
-_PLAIN_CLASSES = {"builtins": ("slice", "range", "complex"), "numpy": ("dtype",), "numpy._core.multiarray": ("scalar",)}
+_PLAIN_CLASSES = {"builtins": ("slice", "range", "complex"), "numpy._core.multiarray": ("scalar",)}
 _NO_CHANGE = ("itself", "ignore", "set_origins", "set_recipes", "path", "text", "block", "reorder", "vars_of", "method")
 # The settings that are empty unless a hook had changed them. Those under "python" follow.
 _SETTINGS = (
@@ -85,6 +85,8 @@ class OlderVariables(pickle.Unpickler):
     def find_class(self, module: str, name: str) -> Any:
         if (module, name) == ("ebbtide.job.ranks.saving", "call"):
             return lambda _, *call: self.persistent_load(call)
+        if (module, name) == ("numpy", "dtype"):
+            return _plain_dtype
         return super().find_class(module, name) if name in _PLAIN_CLASSES.get(module, ()) else _Opaque
 
     def persistent_load(self, call: Any) -> Any:
@@ -160,6 +162,13 @@ class OlderVariables(pickle.Unpickler):
         ):
             raise ValueError(f"{path} is another kind of array now")
         array[...] = saved
+
+
+def _plain_dtype(code: object, *options: Any) -> Any:
+    """NumPy would take `_Opaque`, in place of `numpy.record`, to mean objects, and read stored bytes as pointers."""
+    if type(code) is not str or np.dtype(code).hasobject:
+        raise ValueError("an array of records or objects")
+    return np.dtype(code, *options)
 
 
 def _set_twister(image: tuple[bytes, bytes]) -> None:

@@ -163,6 +163,6 @@ def view_of_an_input(folder, given):
 @habit
 @cases("place", ["tempfile.gettempdir()", "os.path.dirname(__file__)"])
 def file_with_other_contents(folder, place):
-    top = f"import tempfile\ndef file(): return Path({place}, 'n')\ndef read(): return file().read_text()"
+    top = f"import tempfile\ndef file(): return Path({place}, str(INDEX))\ndef read(): return file().read_text()"
     used = "file().write_text('x' * (by + 2 * block.iteration)), ebbtide.once(read)"
     write(folder, "0", used, top)

@@ -1,0 +1,37 @@
+"""Compares `ebbtide.run`, whose caller has imported and constructed the job, with ranks that did so themselves."""
+
+import pickle
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from tests.corpus.harness import Trial, Verdict, difference
+
+MAIN = """
+import importlib, json, pickle, sys, ebbtide
+sys.path.insert(1, sys.argv[1])
+plan = json.load(open("plan.json"))
+module, _, name = plan["target"].partition(".py:")
+outcome = ebbtide.run(getattr(importlib.import_module(module), name)(**plan["params"]), plan["steps"])
+left = {f"state {index}": state for index, state in enumerate(outcome.states)}
+with open("left", "wb") as file:
+    pickle.dump(left | {"result": outcome.result, "emitted": list(map(tuple, outcome.outputs))}, file)
+"""
+
+
+def _judge_one(name, plain, folder, elsewhere):
+    command = [sys.executable, "-c", MAIN, elsewhere / "site-packages"]
+    done = subprocess.run(command, cwd=folder, capture_output=True, text=True)
+    if done.returncode:
+        return Verdict("stopped", done.stderr)
+    left = pickle.loads((folder / "left").read_bytes())
+    found = difference(name, {thing: plain[thing] for thing in left}, left)
+    return Verdict("differs", found) if found else Verdict("right")
+
+
+def judge_runs(names):
+    with tempfile.TemporaryDirectory() as top:
+        trial = Trial(names, Path(top))
+        members = zip(names, trial.run_plainly(), trial.elsewhere, strict=True)
+        return {name: _judge_one(name, plain, trial.shipped / place.name, place) for name, plain, place in members}
