@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 import sys
+import tempfile
 
 import pytest
 
@@ -39,10 +40,12 @@ def checked(tmp_path):
     return run
 
 
-def test_each_copy_of_a_job_may_set_the_start_method(tmp_path):
+def test_a_job_may_set_the_start_method_and_tmpdir_may_be_in_memory(tmp_path, monkeypatch):
+    monkeypatch.setattr(tempfile, "tempdir", "/dev/shm")
+    monkeypatch.setenv("TMPDIR", "/dev/shm")
     source = TEMPLATE.format(step="assert multiprocessing.get_start_method() == 'spawn'", result="None", setup="pass")
     (tmp_path / "solver.py").write_text(f"import multiprocessing\nmultiprocessing.set_start_method('spawn')\n{source}")
-    assert check(f"{tmp_path}/solver.py:Solver").ok
+    assert check(f"{tmp_path}/solver.py:Solver", iterations=2).ok
 
 
 def test_a_sound_job_passes_and_leaves_no_trace(checked):

@@ -51,8 +51,7 @@ def test_rows_keep_their_record_type_titles_and_metadata():
     back = moved({"rows": rows, "titled": titled, "kinds": titled["kind"].copy()})
     assert back["rows"][0].v == 1 and back["titled"]["position"].tolist() == [1, 1]
     assert back["titled"].dtype["kind"].metadata == back["kinds"].dtype.metadata == {"enum": {"gas": 1}}
-    for sent in (values.as_received(back["kinds"]), values.loads(values.dumps(back["kinds"]))):
-        assert sent.dtype.metadata == {"enum": {"gas": 1}}
+    assert values.loads(values.dumps(back["kinds"])).dtype.metadata == {"enum": {"gas": 1}}
 
 
 def test_metadata_that_would_not_come_back_is_refused():

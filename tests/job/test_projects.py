@@ -4,7 +4,6 @@ import io
 import os
 import re
 import shutil
-import sys
 import zipfile
 
 import pytest
@@ -81,6 +80,13 @@ LAYOUTS = {
 }
 
 
+def result_of(folder, entry):
+    with LocalRanks(1) as ranks:
+        ranks.ends[0].start(JobSpec("job", entry, {}, 1, Limits(1, 1, 1), "fixed"), str(folder))
+        ranks.setup()
+        return ranks.finish(0).result
+
+
 @pytest.mark.parametrize("layout", LAYOUTS)
 def test_a_project_runs_from_its_bundle(tmp_path, monkeypatch, layout):
     source, top, others = LAYOUTS[layout]
@@ -96,10 +102,7 @@ def test_a_project_runs_from_its_bundle(tmp_path, monkeypatch, layout):
     monkeypatch.chdir(tmp_path)
     shutil.rmtree(project)
     assert not list(worker.rglob("unused.py"))
-    with LocalRanks(1) as ranks:
-        ranks.ends[0].start(JobSpec("job", chosen.entry, {}, 1, Limits(1, 1, 1), "fixed"), str(worker))
-        ranks.setup()
-        assert ranks.finish(0).result == 42
+    assert result_of(worker, chosen.entry) == 42
 
 
 def test_a_bundle_that_records_no_modes_still_loads(tmp_path):
@@ -109,18 +112,12 @@ def test_a_bundle_that_records_no_modes_still_loads(tmp_path):
         for name, text in {"__init__.py": "", "a.py": VALUE, "job.py": JOB.format("from a import value")}.items():
             zipped.writestr(zipfile.ZipInfo(name), text, zipfile.ZIP_DEFLATED)
     shipping.unpack(archive.getvalue(), tmp_path)
-    assert bundles.load(tmp_path, "job.py:Solver", {}).result(None, None) == 42
+    assert result_of(tmp_path, "job.py:Solver") == 42
 
 
-def test_loading_leaves_the_process_as_it_was(tmp_path):
+def test_a_helper_may_hide_a_standard_module(tmp_path):
     write(tmp_path, {"job.py": JOB.format("from json import value"), "json.py": VALUE})
-
-    def state():
-        return os.getcwd(), sys.path[:], sys.argv, sys.stdin, sys.modules["__main__"], sys.modules["json"]
-
-    before = state()
-    assert bundles.load(tmp_path, "job.py:Solver", {}).result(None, None) == 42
-    assert state() == before
+    assert result_of(tmp_path, "job.py:Solver") == 42
 
 
 def test_a_file_name_that_is_not_utf_8_is_refused_by_name(tmp_path):

@@ -2,13 +2,13 @@
 
 import io
 import os
-import sys
 import zipfile
 
 import pytest
 
 from ebbtide import JobError
-from ebbtide.job.loading import shipping
+from ebbtide.client.submission import as_file
+from ebbtide.job.loading import first_build, shipping
 from ebbtide.job.loading.project import plan
 from tests import bundles
 
@@ -19,6 +19,10 @@ class Solver(ebbtide.Job):
     def setup(self, block): return {}
     def step(self, block, state): return True
 """
+
+
+def blocks_of(target, **params):
+    return first_build.build(as_file(target), [], params)[1].blocks
 
 
 def write(folder, files):
@@ -41,7 +45,7 @@ def test_a_bundle_holds_what_the_job_imports_and_names_and_nothing_else(tmp_path
     os.utime(tmp_path / "main.py", (1e9, 1e9))
     assert bundles.bundle(f"{tmp_path}/main.py:Solver", ["data"]) == (archive, "main.py:Solver")
     shipping.unpack(archive, tmp_path / "there")
-    assert bundles.load(tmp_path / "there", entry, {"blocks": 5}).blocks == 5
+    assert blocks_of(f"{tmp_path}/there/{entry}", blocks=5) == 5
 
 
 @pytest.mark.parametrize(
@@ -74,17 +78,16 @@ def test_a_bad_bundle_is_refused(tmp_path, monkeypatch, target, include, message
 def test_a_job_that_cannot_be_built_says_why(tmp_path, source, entry, params, message):
     write(tmp_path, {"main.py": source})
     with pytest.raises(JobError, match=message):
-        bundles.load(tmp_path, entry, params)
+        blocks_of(f"{tmp_path}/{entry}", **params)
 
 
 def test_a_job_named_like_a_module_does_not_replace_it(tmp_path):
-    write(tmp_path, {"os.py": JOB})
-    bundles.load(tmp_path, "os.py:Solver", {})
-    assert sys.modules["os"] is os
+    write(tmp_path, {"os.py": "from os import getcwd" + JOB})
+    assert blocks_of(f"{tmp_path}/os.py:Solver") == 2
 
 
 def test_an_installed_job_loads_by_module_name():
-    assert bundles.load(None, "ebbtide.examples.heat:Heat", {"blocks": 4}).blocks == 4
+    assert blocks_of("ebbtide.examples.heat:Heat", blocks=4) == 4
 
 
 def test_unpacking_stays_inside_its_folder(tmp_path):

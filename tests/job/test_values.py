@@ -16,7 +16,7 @@ from hypothesis.extra import numpy as arrays
 
 from ebbtide import JobError
 from ebbtide.job.frozen import freeze
-from ebbtide.job.values import as_received, checksum, digest, dump_parts, dump_state, dumps, loads
+from ebbtide.job.values import checksum, digest, dump_parts, dump_state, dumps, loads, loads_apart
 
 PADDED = np.dtype([("flag", "u1"), ("at", "f8", (2,)), ("inner", [("a", "i2"), ("b", "g")])], align=True)
 
@@ -45,7 +45,7 @@ def assert_travels(value):
         back = loads(buffer)
         assert_identical(value, back)
         assert b"".join(dump_state(back)) == encoded
-    nearby = as_received(value)
+    nearby = loads_apart(dumps(value))
     assert_identical(value, nearby)
     assert b"".join(dump_state(nearby)) == encoded
     if isinstance(value, np.ndarray):

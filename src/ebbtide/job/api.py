@@ -216,14 +216,12 @@ class Block(Group):
     def emit(self, value: Any) -> None:
         """Add a value to the job's output. It is published exactly once, whatever is rolled back."""
 
+    @abstractmethod
     def write(self, name: str, values: Any, region: slice | Sequence[slice], shape: int | Sequence[int]) -> None:
         """Publish `values` as the block's `region` of an array of `shape`, which no process ever holds whole.
 
         The array belongs to this iteration, or to the result. Like `emit`, it is published exactly once.
         """
-        from ebbtide.job.output import array_part  # it imports NumPy, which this module does without
-
-        self.emit(array_part(name, values, region, shape))
 
 
 class Job(ABC):

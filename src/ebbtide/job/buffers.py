@@ -12,7 +12,7 @@ import numpy as np
 from msgspec import Struct
 
 from ebbtide.job.api import Array, JobError
-from ebbtide.job.values import checksum, stays_put
+from ebbtide.job.values import checksum
 
 _NAME_CHARS = 1000
 _ORDERS = {"C": "in C order", "F": "in Fortran order", "strided": "that is not contiguous"}
@@ -107,8 +107,3 @@ def bytes_of(array: Array) -> memoryview:
         return array.data.cast("B")
     except (TypeError, ValueError):  # it is empty or not in C order, or its type has no buffer format
         return np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
-
-
-def to_fill(array: Array) -> Array:
-    """Where to receive elements in C order: the array itself, or a contiguous stand-in to copy it from."""
-    return array if array.flags.c_contiguous and stays_put(array) else np.empty(array.shape, array.dtype)

@@ -1,13 +1,12 @@
 """The arithmetic of reductions.
 
 Floating-point addition is not associative, so a reduction follows one binary tree over the block numbers, whoever
-holds the blocks and whatever arrives first. A worker combines the subtrees that it holds whole, and so does each worker
-that merges the results of others. Nodes are numbered as in a heap: the root is 1, and block i is the leaf `width + i`.
+holds the blocks and whatever arrives first: neighbours are combined in pairs, then the pairs, and so on.
 """
 
 import operator
-from collections.abc import Callable, Sequence
-from functools import lru_cache, partial
+from collections.abc import Callable
+from functools import partial
 from itertools import chain
 from typing import Any
 
@@ -86,74 +85,24 @@ def _refuse_rounding(op: str, left: Array, right: Array, combined: Array) -> Non
             raise ValueError(f"one block gave {left.dtype}, and another {right.dtype}, so integers would be rounded")
 
 
-def first_leaf(blocks: int) -> int:
-    """The node of block 0."""
-    return 1 << (blocks - 1).bit_length()
-
-
-def leaves(ranks: Sequence[int], size: int) -> tuple[int, ...]:
-    """The tree nodes of these blocks of a group."""
-    return tuple(first_leaf(size) + rank for rank in ranks)
-
-
-@lru_cache(maxsize=256)
-def _schedule(blocks: int, nodes: tuple[int, ...]) -> tuple[list[tuple[int, int]], tuple[int, ...], list[int]]:
-    """How to combine these nodes as far as possible, in terms of their positions in `nodes`.
-
-    Returns the steps, each of which combines a right position into a left one; the nodes that remain; and the
-    positions that then hold their values.
-    """
-    childless = set()  # right siblings that lie wholly beyond the last block
-    last = first_leaf(blocks) + blocks - 1
-    while last > 1:
-        if not last & 1:
-            childless.add(last + 1)
-        last >>= 1
-    known: dict[int, int] = {}
-    steps = []
-    for position, node in enumerate(nodes):
-        while (sibling := node ^ 1) in known or sibling in childless:
-            if sibling in known:
-                steps.append((known.pop(sibling), position) if node & 1 else (position, known.pop(sibling)))
-                position = steps[-1][0]
-            node >>= 1
-        known[node] = position
-    return steps, tuple(known), list(known.values())
-
-
-def subtrees(blocks: int, held: Sequence[int]) -> tuple[int, ...]:
-    """The nodes whose values `reduce` returns to the worker that holds these blocks, in that order."""
-    return _schedule(blocks, leaves(held, blocks))[1]
-
-
-def reduce(op: str, blocks: int, nodes: tuple[int, ...], values: list[Any]) -> tuple[tuple[int, ...], list[Any]]:
-    """Combine the values of these nodes, using up the list. Returns the largest complete subtrees, and their values."""
-    steps, remaining, positions = _schedule(blocks, nodes)
-    if not steps:
-        return remaining, values
-    plain, ufunc = REDUCTIONS[op]
-    kinds = set(map(type, values))
-    if kinds <= _NUMBERS:
-        for left, right in steps:
-            values[left] = plain(values[left], values[right])
-    elif kinds == {np.ndarray} and len({(value.shape, value.dtype) for value in values}) == 1 and values[0].ndim:
-        with np.errstate(all="ignore"):
-            for left, right in steps:
-                values[left] = ufunc(values[left], values[right])
-    elif kinds == {tuple} and len(set(map(len, values))) == 1 and set(map(type, chain(*values))) <= _NUMBERS:
-        for left, right in steps:
-            values[left] = tuple(map(plain, values[left], values[right]))
-    else:
-        for left, right in steps:
-            values[left] = _combine(op, values[left], values[right])
-    return remaining, list(map(values.__getitem__, positions))
-
-
-@lru_cache(maxsize=256)
-def _all_leaves(blocks: int) -> tuple[int, ...]:
-    return leaves(range(blocks), blocks)
+def _in_pairs(combine: Callable[[Any, Any], Any], values: list[Any]) -> Any:
+    span = 1
+    while span < len(values):
+        for left in range(0, len(values) - span, 2 * span):
+            values[left] = combine(values[left], values[left + span])
+        span *= 2
+    return values[0]
 
 
 def reduce_all(op: str, values: list[Any]) -> Any:
     """Combine the values of all blocks, or of neighbouring subtrees of one height, using up the list."""
-    return reduce(op, len(values), _all_leaves(len(values)), values)[1][0]
+    plain, ufunc = REDUCTIONS[op]
+    kinds = set(map(type, values))
+    if kinds <= _NUMBERS:
+        return _in_pairs(plain, values)
+    if kinds == {np.ndarray} and len({(value.shape, value.dtype) for value in values}) == 1 and values[0].ndim:
+        with np.errstate(all="ignore"):
+            return _in_pairs(ufunc, values)
+    if kinds == {tuple} and len(set(map(len, values))) == 1 and set(map(type, chain(*values))) <= _NUMBERS:
+        return _in_pairs(lambda left, right: tuple(map(plain, left, right)), values)
+    return _in_pairs(partial(_combine, op), values)

@@ -7,7 +7,6 @@ multiple of 64. In the tree None, bools, floats, strings, bytes and 64-bit ints 
 else is a list that begins with a tag. Equal values give equal bytes, and decoding runs no code of the sender's choice.
 """
 
-import mmap
 import struct
 from collections.abc import Callable, Iterable
 from functools import lru_cache
@@ -74,7 +73,7 @@ class _Writer:
             if len(array) < _VIEW_BYTES:
                 small.append(array)
             else:
-                parts += b"".join(small), lasting(array)
+                parts += b"".join(small), array
                 small = []
         return [*parts, b"".join(small)] if small else parts
 
@@ -283,24 +282,17 @@ def _build(node: Any, buffer: Buffer, start: int, array: Callable[..., Any] = _a
     raise ValueError(f"unknown tag {tag} in an encoded value")
 
 
-def encoded_if_under(limit: int, value: Any, name: str) -> bytes | Parts:
-    """What `dumps` gives if that is under about `limit` bytes, and else what `dump_parts` gives."""
+def dumps(value: Any, name: str = "value") -> bytes:
+    """Encode a copy of the value. If it cannot be sent, the JobError calls it `name`."""
     kind = type(value)
-    if kind is np.ndarray and value.nbytes < limit and (value.ndim == 1 or not value.flags.fnc):
+    if kind is np.ndarray and value.nbytes < _VIEW_BYTES * 16 and (value.ndim == 1 or not value.flags.fnc):
         head = _plain_array_head(value.dtype, value.shape)
         if head is not None and value.dtype.metadata is None:
             body: bytes = value.tobytes()
             return head + body
-    elif kind is float or (kind is bytes and len(value) < min(limit, _PLAIN_BYTES)):
+    elif kind is float or (kind is bytes and len(value) < min(_VIEW_BYTES * 16, _PLAIN_BYTES)):
         return _head(value, _TREE)
-    parts = dump_parts(value, name)
-    return b"".join(parts) if sum(map(len, parts)) < limit else parts
-
-
-def dumps(value: Any, name: str = "value") -> bytes:
-    """Encode a copy of the value. If it cannot be sent, the JobError calls it `name`."""
-    encoded = encoded_if_under(_VIEW_BYTES * 16, value, name)
-    return encoded if isinstance(encoded, bytes) else b"".join(encoded)
+    return b"".join(dump_parts(value, name))
 
 
 def dump_parts(value: Any, name: str = "value") -> Parts:
@@ -311,28 +303,6 @@ def dump_parts(value: Any, name: str = "value") -> Parts:
 def dump_state(state: Any) -> Parts:
     """`dump_parts`, for a value that must behave the same whether or not it is ever decoded."""
     return _StateWriter().parts(state)
-
-
-def stays_put(data: object) -> bool:
-    """Whether an array or a buffer keeps its contents while its block waits, and so can be read or filled meanwhile.
-
-    That is known only of memory that NumPy or Python has allocated. Blocks take turns at the addresses of a library's
-    static arrays, and of a kernel's local arrays on the C stack.
-    """
-    while True:
-        if isinstance(data, np.ndarray):
-            if data.base is None:
-                return data.flags.owndata
-            data = data.base
-        elif type(data) is memoryview:
-            data = data.obj
-        else:
-            return isinstance(data, bytes | bytearray | mmap.mmap)
-
-
-def lasting(data: bytes | memoryview) -> bytes | memoryview:
-    """The buffer itself if it `stays_put`, and else a copy."""
-    return data if stays_put(data) else bytes(data)
 
 
 def reloaded(parts: Parts) -> Any:
@@ -381,25 +351,6 @@ def outline(head: Buffer, stand_in: Callable[[np.dtype[Any], tuple[int, ...], st
 
     tree = head[_PREFIX.size : _PREFIX.size + _PREFIX.unpack_from(head)[2]]
     return _build(_decode(tree), head, head_length(head), array)
-
-
-def as_received(value: Any, name: str = "value") -> Any:
-    """What `loads(dumps(value))` gives, with fewer copies for the usual messages."""
-    kind = type(value)
-    if kind is float or (kind is bytes and len(value) < _PLAIN_BYTES):
-        return value
-    if kind is np.ndarray and (value.ndim == 1 or not value.flags.fnc):
-        head = _plain_array_head(value.dtype, value.shape)
-        if head is not None and value.dtype.metadata is None:
-            copy = np.empty(value.shape, value.dtype.str)
-            copy[...] = value
-            return copy
-    if kind is list or kind is tuple:  # as `Grid.exchange` sends several arrays
-        if all(type(item) is np.ndarray and not item.dtype.hasobject for item in value):
-            return kind([as_received(item, name) for item in value])
-    elif value is None or kind is int or kind is bool:
-        return value
-    return loads(dumps(value, name))
 
 
 def checksum(parts: Iterable[Buffer]) -> str:

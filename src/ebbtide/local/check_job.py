@@ -41,7 +41,7 @@ from ebbtide.job.params import pack, same
 from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.local.check import HOSTS
 from ebbtide.local.messages import Disturbance, Request, Summary
-from ebbtide.local.run import LocalRun, run_locally
+from ebbtide.local.run import LocalRun, run_locally, visible_temporary
 from ebbtide.rank import checked
 from ebbtide.rank.checked import Watch
 from ebbtide.rank.local import LocalRanks
@@ -113,6 +113,7 @@ class Runs:
     def __init__(self, spec: JobSpec, watch: Watch, shipped: Path, progress: Callable[[int], None]) -> None:
         self._spec, self._watch, self._shipped, self._progress = spec, watch, shipped, progress
         self.blocks, self.iterations, self.stopped = spec.blocks, 0, False
+        self._reported = 0
 
     def _spec_with(self, watch: Watch) -> JobSpec:
         return replace(self._spec, params=self._spec.params | {checked.PARAMETER: msgspec.to_builtins(watch)})
@@ -171,8 +172,9 @@ class Runs:
 
     def move(self, slowness: float) -> tuple[_Run, Summary]:
         def on_progress(summary: Summary) -> None:
-            if summary.saved:
-                self._progress(summary.saved.iteration)
+            if summary.saved and summary.saved.iteration > self._reported:
+                self._reported = summary.saved.iteration
+                self._progress(self._reported)
             if summary.is_well_tried:
                 brake.unlink(missing_ok=True)
 
@@ -231,7 +233,10 @@ def check(
     shown, exact = pack(params or {})
     limits = Limits(workers, 1, workers)
     spec = JobSpec("check", chosen.entry, shown, built.blocks, limits, "fixed", exact_params=exact)
-    with tempfile.TemporaryDirectory(prefix="ebbtide-check-") as scratch, tempfile.TemporaryFile() as archive:
+    with (
+        tempfile.TemporaryDirectory(prefix="ebbtide-check-", dir=visible_temporary()) as scratch,
+        tempfile.TemporaryFile() as archive,
+    ):
         shipping.write(chosen, archive)
         shipping.unpack(archive, shipped := Path(scratch, "shipped"))
         watch = Watch([str(chosen.file.parent), os.getcwd()], built.inputs)

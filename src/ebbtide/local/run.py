@@ -64,6 +64,12 @@ class LocalRun:
         return {file.name: chain.from_iterable(map(chunks.stream, file.spans)) for file in written}
 
 
+def visible_temporary() -> str:
+    """A temporary folder that traced ranks can see. Each has a /dev/shm of its own."""
+    usual = tempfile.gettempdir()
+    return "/tmp" if Path(usual).resolve().is_relative_to("/dev/shm") else usual
+
+
 @contextmanager
 def run_locally(
     request: Request, on_progress: Callable[[Summary], None] = lambda summary: None, output: int = 2
@@ -72,7 +78,7 @@ def run_locally(
 
     What the workers print goes to the descriptor `output` as it happens, also if it is rolled back later.
     """
-    folder = Path(tempfile.mkdtemp(prefix="ebbtide-run-"))  # the conductor's supervisor removes it
+    folder = Path(tempfile.mkdtemp(prefix="ebbtide-run-", dir=visible_temporary()))  # the supervisor removes it
     (folder / REQUEST_FILE).write_bytes(msgspec.msgpack.encode(request))
     ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
     with theirs:

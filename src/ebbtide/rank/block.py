@@ -1,11 +1,12 @@
 """The block that a job's hooks get, and the checks at the end of each hook."""
 
+from collections.abc import Sequence
 from time import monotonic, sleep
 from typing import TYPE_CHECKING, Any
 
-from ebbtide.job import values
 from ebbtide.job.api import Block, JobError
-from ebbtide.job.output import ArrayPart
+from ebbtide.job.output import array_part
+from ebbtide.job.values import dump_parts
 from ebbtide.rank.channel import Channel
 from ebbtide.rank.collectives import RETURNED, Collectives
 from ebbtide.rank.hook import Hook, call
@@ -32,12 +33,14 @@ class RankBlock(Collectives, Block):
 
     @call
     def emit(self, value: Any) -> None:
-        placement = None
-        if type(value) is ArrayPart:
-            value, placement = value
-        elif self._in_result:
+        if self._in_result:
             raise JobError("the result hook cannot emit; return the value instead")
-        self._channel.send(Output(self._hook.iteration, placement), values.dump_parts(value, "output"))
+        self._channel.send(Output(self._hook.iteration), dump_parts(value, "output"))
+
+    @call
+    def write(self, name: str, values: Any, region: slice | Sequence[slice], shape: int | Sequence[int]) -> None:
+        part, placement = array_part(name, values, region, shape)
+        self._channel.send(Output(self._hook.iteration, placement), dump_parts(part, "output"))
 
     def _begin(self, iteration: int, in_result: bool = False) -> None:
         self.iteration, self._in_result, self._wire = iteration, in_result, self._wires[iteration % TURNS]

@@ -49,7 +49,7 @@ def _build_here(
     root: Path, entry: str, params: dict[str, Any], optional: set[str], unshipped: list[str]
 ) -> BuildReport:
     users_folder = Path.cwd()
-    program = Program(root, entry, unshipped).__enter__()
+    program = Program(root, entry, unshipped).enter()
     files = LocalFiles([program.file.parent, users_folder])
     use_source(files)
     path_before, modules_before = set(sys.path), set(sys.modules)

@@ -17,7 +17,6 @@ import pkgutil
 import signal
 import sys
 from collections.abc import Collection, Iterable, Mapping
-from contextlib import ExitStack, chdir
 from functools import partial
 from importlib.machinery import BuiltinImporter, FrozenImporter, ModuleSpec, SourceFileLoader
 from pathlib import Path
@@ -61,11 +60,7 @@ def is_within(path: Path, folder: Path) -> bool:
 
 
 class Program:
-    """A job's code.
-
-    While the context is entered, the process has the program's modules, `__main__`, import path, arguments, empty
-    standard input, working directory, signal handlers and start method. A rank enters once and stays.
-    """
+    """A job's code, which takes over the process that enters it."""
 
     def __init__(self, folder: str | os.PathLike[str], entry: str, unshipped: Iterable[str] = ()) -> None:
         """`unshipped` names modules in the job's folder that a worker would not have."""
@@ -88,48 +83,25 @@ class Program:
         self._hiding = {
             name for name in local if not (BuiltinImporter.find_spec(name) or FrozenImporter.find_spec(name))
         }
-        self._exits = ExitStack()
 
     def find_spec(self, name: str, *_: object) -> ModuleSpec | None:
         """Called by the import system, ahead of any search of the path."""
         return self._installed.get(name)
 
-    def __enter__(self) -> Self:
-        self._exits.enter_context(chdir(self.file.parent))
-        for number in signal.Signals:
-            self._exits.callback(_restore_handler, number, signal.getsignal(number))
-        start_method = multiprocessing.get_start_method(allow_none=True)
-        self._exits.callback(multiprocessing.set_start_method, start_method, force=True)
+    def enter(self) -> Self:
+        """Gives the process the program's working directory, import path, arguments and empty standard input."""
+        os.chdir(self.file.parent)
         sys.meta_path.insert(0, self)
-        self._exits.callback(sys.meta_path.remove, self)
-        arguments = [str(self.file)]
-        replacements = {
-            "path": self._path,
-            "argv": arguments,
-            "orig_argv": [sys.executable, *arguments],
-            "stdin": sys.stdin if _is_empty(sys.stdin) else io.TextIOWrapper(io.BytesIO()),
-        }
-        for name, value in replacements.items():
-            self._exits.callback(setattr, sys, name, getattr(sys, name))
-            setattr(sys, name, value)
-        hidden = set(_MAIN_NAMES)
-        if self._hiding & sys.modules.keys():
-            hidden.update(name for name in sys.modules.copy() if name.partition(".")[0] in self._hiding)
-        outer = {name: sys.modules.pop(name) for name in hidden if name in sys.modules}
-        self._exits.callback(self._put_modules_away, set(sys.modules), outer)
+        sys.path, sys.argv, sys.orig_argv = self._path, [str(self.file)], [sys.executable, str(self.file)]
+        if not _is_empty(sys.stdin):
+            sys.stdin = io.TextIOWrapper(io.BytesIO())
+        hidden = [name for name in sys.modules.copy() if name.partition(".")[0] in {*self._hiding, *_MAIN_NAMES}]
+        for name in hidden:
+            del sys.modules[name]
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self._exits.close()
-
-    def _put_modules_away(self, before: set[str], outer: dict[str, ModuleType]) -> None:
-        new = sys.modules.keys() - before
-        for name in [name for name in new if name in _MAIN_NAMES or lies_in(sys.modules[name], self.folder)]:
-            del sys.modules[name]
-        sys.modules.update(outer)
-
     def build(self, params: Mapping[str, Any], optional: Collection[str] = ()) -> Job:
-        """Imports the job's file and calls its class. The context must be entered. Raises JobError.
+        """Imports the job's file and calls its class. Call `enter` first. Raises JobError.
 
         A parameter that is named in `optional` is left out if the class does not take it. `self.params` holds the rest.
         """

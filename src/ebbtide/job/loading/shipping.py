@@ -13,8 +13,7 @@ from typing import IO
 from ebbtide.job.api import JobError
 from ebbtide.job.loading.project import Plan
 
-SMALL_FILE_BYTES = 1 << 20  # a larger file is neither compressed, nor copied for each process
-MOST_COPIED_BYTES = 16 << 20
+SMALL_FILE_BYTES = 1 << 20  # a larger file is not compressed
 
 
 def write(chosen: Plan, file: IO[bytes]) -> None:
@@ -91,17 +90,3 @@ def unpack(archive: IO[bytes] | bytes | memoryview, folder: str | os.PathLike[st
                 os.utime(path, ns=(changed_ns, changed_ns), follow_symlinks=False)
     except zipfile.BadZipFile as error:
         raise JobError(f"the job's code is not a valid zip: {error}") from None
-
-
-def copy_for_one_process(shipped: Path, folder: Path) -> None:
-    """Makes a copy of the unpacked files, in which a process can write or compile without meeting any other.
-
-    Large files are linked if there is too much to copy. Python's own writes then make a copy first.
-    """
-    sizes = [os.path.getsize(os.path.join(parent, name)) for parent, _, names in os.walk(shipped) for name in names]
-    most_bytes = SMALL_FILE_BYTES if sum(sizes) > MOST_COPIED_BYTES else MOST_COPIED_BYTES
-
-    def copy(source: str, destination: str) -> None:
-        (shutil.copy if os.path.getsize(source) <= most_bytes else os.link)(source, destination)
-
-    shutil.copytree(shipped, folder, copy_function=copy, dirs_exist_ok=True)

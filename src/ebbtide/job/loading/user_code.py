@@ -1,15 +1,12 @@
 """Tells the user's code from Python's, from installed packages' and from Ebbtide's own."""
 
 import functools
-import json
 import re
 import sys
 import sysconfig
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
-from types import FrameType
-from urllib.parse import unquote
 
 _LIBRARY_FOLDERS = tuple(f"{sysconfig.get_path(name)}/" for name in ("stdlib", "platstdlib", "purelib", "platlib"))
 _EBBTIDE = f"{Path(__file__).parents[2]}/"
@@ -31,15 +28,7 @@ def _own_installations() -> Iterator[str]:
                 yield from (f"{origin.parents[1]}/{top}" for top in tops if not top.startswith("__"))
 
 
-def _editable_projects() -> Iterator[str]:
-    for origin in _origins():
-        with suppress(OSError, ValueError):
-            if (found := json.loads(origin.read_text())).get("dir_info", {}).get("editable"):
-                yield f"{unquote(found['url']).removeprefix('file://').rstrip('/')}/"
-
-
 _OWN_INSTALLATIONS = tuple({*_own_installations()} - {_EBBTIDE})
-_EDITABLE_PROJECTS = tuple(folder for folder in _editable_projects() if not _EBBTIDE.startswith(folder))
 
 
 @functools.lru_cache(maxsize=4096)
@@ -52,16 +41,3 @@ def is_users_file(file: str) -> bool:
         and "/site-packages/" not in file
         and "/dist-packages/" not in file
     )
-
-
-def callers_frame(frame: FrameType | None) -> FrameType | None:
-    """The nearest frame of the user's code. None within the import of a library, which runs once for all blocks."""
-    while frame and not is_users_file(frame.f_code.co_filename):
-        frame = None if frame.f_code.co_name == "<module>" else frame.f_back
-    return frame
-
-
-def is_own_installation(file: str) -> bool:
-    """Whether the file belongs to a project that pip has installed from a folder, a file or a repository."""
-    in_project = file.startswith(_EDITABLE_PROJECTS) and not file.startswith(f"{sys.prefix}/")  # which it may hold
-    return file.startswith(_OWN_INSTALLATIONS) or (in_project and is_users_file(file))
