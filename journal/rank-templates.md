@@ -26,4 +26,7 @@ and is executed with its own environment, so nothing of the worker is in it.
 Templates run without address randomisation, where the host allows that. Only then are different workers' pages equal, and each worker's first
 checkpoint stores 8.7 MiB in place of 31.
 
+Once its ranks run, the template executes an empty interpreter. It first simply ended, but its ranks' process 1 then passed to the supervisor, and they
+were no longer among their worker's descendants.
+
 A restored rank shares no pages with the template or its neighbours, so a job's memory grows when it moves. Sharing them again was not tried.

@@ -30,7 +30,6 @@ checkpoint.
 | What a new image may refer to | Only the streams of the coordinator's last manifest, whose extents come with the order to save. | What the worker remembers, carried along at a move. A rank that moves during its upload would remember the checkpoint before last, whose streams may be deleted before the next is recorded. |
 | The base | The first image of block 0, which the other workers wait for whenever their ranks have mapped something new. | An image of the template. Programs have no template, and a library that is imported late would be uploaded by every worker. |
 | `state` | A piece of its own, as before, with the image leaving those pages out. Clients, digests and `--from` did not change. | Scattered ranges of the image. Unchanged state would be stored once, but every reader would change, and a manifest would grow with the fragments. |
-| Mapped files | Once for each job, so that deleting a job's folder deletes all. | Once for the cluster. It would save 39 GB at 400 Python jobs, and needs garbage collection across jobs. It is worth building. |
 | Garbage | A worker keeps at most 16 earlier streams, of at most twice its live pages, and stores the rest again. | An object for each page: 65,536 requests for 256 MiB. |
 
 ## A wrong guess: that the base would just work
@@ -66,8 +65,29 @@ dictionaries:
 | 256 MiB, 1% changed | 217-308 | 93-124 |
 | 256 MiB, all changed | 507-632 | 495-579 |
 
-Hashing alone takes 8-19 ms in the first row, so there is still a factor of three. Not tried: leaving the hashes out of the index's
-compression. Reading was not profiled.
+Hashing alone takes 8-19 ms in the first row, so there is still a factor of three. [Later measurements](fixed-costs.md) cover a whole save.
+
+## Libraries that jobs share
+
+Mapped files were first stored once for each job, which is 39 GB for 400 Python jobs. Now the files of a job's first base go into packs that all jobs share. A file of
+8 MiB or more is a pack, and the smaller ones together are another. That takes about 135 MiB with parity, since each pack has its own.
+
+| choice | taken | rejected, by reasoning and not built |
+| --- | --- | --- |
+| What is shared | Packs of which a job needs every file. | An object for each file: some 90 files, each with parity and entries for its users. Or any pack that has the file: a deleted job's private data would stay for as long as others needed libc. |
+| When a pack goes | When its last user is deleted. A job enters itself, and then checks that the pack is open. A deletion closes the pack, and then checks for users. | A sweep with a grace period, which a paused leader outlasts. Counts in the record store, which workers cannot reach, and could not use while no controller leads. |
+| How a pack is closed | By deleting a mark that was written before its data. | By writing a mark, which fails when the store is full, just when jobs are deleted. By deleting the index, which a deleted job's worker might write afterwards. |
+| A pack that is there already | It is read, checked and mended, as in a scrub. If that fails, it is closed and written anew. | Trusting it. One rotten pack would spoil every later job's checkpoints, unseen. |
+| Files that are mapped later | They stay the job's own, and go with its checkpoints. | Sharing them. A job that maps a new file in each step would keep them all. |
+| A machine that lacks a file | It copies the file from another of its jobs, if one has it intact. | A hard link, which changes the file's time under the other job's snapshots. |
+
+Workers could already use the whole store, so no credential is wider, and clients cannot read `mapped/`. A restore checks each copy's SHA-256. `--from` takes no image, and so no pack.
+
+A test runs two deletions of one job, that job's cut-off worker and two new jobs in 1,500 random orders, with lost answers. Each of four mutants of the order of steps failed it within two seconds.
+The first version listed a pack's users before it removed its own entry, so two jobs that were deleted together could each leave the pack to the other.
+
+Jobs that store a pack at the same moment each write their own, which lasts as long as they do. So does a half-written pack of a killed worker. A worker that is cut off while its job
+is deleted can leave an entry that keeps one pack for good. All three cost only space.
 
 ## What it gives up
 

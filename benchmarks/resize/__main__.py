@@ -96,7 +96,7 @@ class Table:
         for workers, policy in itertools.product((120, 240), ("balanced", "adaptive")):
             sizes = {"workers": workers, "min_workers": workers, "max_workers": workers}
             costs = {"block_bytes": 4096, "work_s": [(0, 0.6 * workers)], "serial_s": 0.4}
-            spec = Job("wide", "stencil", 0, iterations=iterations, blocks=8 * workers, **sizes, **costs)
+            spec = Job("wide", "stencil", 0, iterations=iterations, blocks=4 * workers, **sizes, **costs)
             trial = replayed(spec, 1, (workers, workers), iterations)
             machines = math.ceil(workers * (4 if policy == "adaptive" else 1) / SLOTS)
             with warm_cluster(machines, SLOTS) as cluster, cluster.client() as client:
