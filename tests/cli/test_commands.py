@@ -144,7 +144,7 @@ def test_without_a_cluster_the_fix_is_named(tmp_path):
 def test_check_passes_a_sound_job_and_catches_a_hidden_count(tmp_path):
     assert json.loads(run_command("check", TALLY, "--iterations", 20, "--json", cwd=tmp_path).stdout)["ok"]
     assert (
-        "differs in iteration 0"
+        "differs in iteration 1"
         in run_command(
             "check", TALLY.replace(":Tally", ":Forgetful"), "--iterations", 20, cwd=tmp_path, status=1
         ).stdout

@@ -1,7 +1,7 @@
 """Kills and resizes, under a job with many collectives, which cross the links between its machines."""
 
 from tests.campaign import clients
-from tests.sim import tangle
+from tests.faults import tangle
 
 
 def test_a_job_of_many_collectives_ends_right_while_its_links_break_and_change(start_scenario, monkeypatch):

@@ -648,7 +648,9 @@ class Job:
         with self._outbox.containing(f"job {self.id}"):
             record.memory_floor = situation.memory_floor(load)
             self.sizing.decide(now, load, situation, None if record.pinned else self.log)
-            record.late = self.lateness(now, foretell=False)  # for the next leader, until the job reports to it
+            # It is kept for a stop, and for the next leader. A new attempt's first loads are too rough to overturn it.
+            still_late = record.late if (self.slack_s(now) or 0.0) < 0 else None
+            record.late = self.lateness(now, foretell=False) or still_late
         if self.wanted != before:
             context.request_pass()
         if load.iterations and self.log.sample_due(now, context.speed, load.work_s):
