@@ -20,6 +20,8 @@ TOOLS = Path(sys.executable).parent
 SIZING = {"policy": "adaptive", "policy_options": {"lend": 0}, "stretch": 1.5, "min_workers": 1}
 PATIENCE_S = 150
 
+pytestmark = pytest.mark.alone  # on busy cores a job has no slack, and rightly keeps its size
+
 
 @pytest.fixture
 def cluster(start_cluster):
