@@ -137,7 +137,7 @@ class CoreStorm(Storm):
 
 
 def _await_worker(state: str, tables: list[CoreTable], pids: set[int], draw: random.Random) -> int | None:
-    """Watches the tables for a second, until one of `pids` is a "holder" or is "suspended"."""
+    """Watches the tables for a second, until one of `pids` is a "holder" or is "suspended" for lack of a core."""
     for _ in range(200):
         for table in tables:
             holders = {int(table.pid[int(place)]) for place in table.holder}
