@@ -352,6 +352,8 @@ def poll_kept_set():
 
 @act("streams")
 def size_pipe():
+    if "mpi" in allowed:  # the pretended user shares root's allowance for pipes, which other tests may use up
+        return None
     stream = one_of(streams)
     return fcntl.fcntl(stream, fcntl.F_GETPIPE_SZ), fcntl.fcntl(stream, fcntl.F_SETPIPE_SZ, pick(1 << 16, 1 << 17))
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import fcntl
 import os
 import platform
 import resource
@@ -160,6 +161,20 @@ async def test_a_limit_that_was_only_inherited_yields_to_the_new_host(states):
     async with Run(states, "threads") as run:
         await run.until_printed()
         await run.move(lambda image: edited(image, inherit_more))
+        assert await run.finish() == "right"
+
+
+async def test_a_rank_with_pipes_moves_to_a_host_whose_user_may_not_size_them(states, monkeypatch):
+    def without_sizing(descriptor, command, *rest, real=fcntl.fcntl):
+        if command == fcntl.F_SETPIPE_SZ:
+            raise PermissionError
+        return real(descriptor, command, *rest)
+
+    async with Run(states, "named_pipes") as run:
+        await run.until_printed()
+        saved = await run.save()
+        monkeypatch.setattr(fcntl, "fcntl", without_sizing)
+        await run.restore(*saved)
         assert await run.finish() == "right"
 
 

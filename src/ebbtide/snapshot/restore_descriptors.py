@@ -156,9 +156,11 @@ class OpenFiles:
             with suppress(BlockingIOError):  # what a rank that is still ending has left
                 os.read(out, 1 << 20)
         else:
-            out, into = map(self._keep, os.pipe())
-        fcntl.fcntl(into, F_SETPIPE_SZ, pipe.capacity)
-        os.write(into, pipe.unread)
+            out, into = map(self._keep, os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC))
+        with suppress(PermissionError):  # a user who has very many pipes gets only small ones, as any new process would
+            fcntl.fcntl(into, F_SETPIPE_SZ, pipe.capacity)
+        if os.write(into, pipe.unread) < len(pipe.unread):
+            raise Unfit("a pipe held more than this host now allows; see fs.pipe-user-pages-soft")
         return out
 
     def _open_again(self, descriptor: int, flags: int) -> int:
