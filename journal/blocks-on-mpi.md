@@ -80,3 +80,8 @@ on four cores a ported solver took 101-147 s with six at once, against 24-52 s w
 
 - Deadlocks were at first never named. One gap of 10 us between polls ended a wait in the message library, so a blocked rank began about 300 waits a second. mpi4py's `recv` probes, and did not count as a wait at all. Both were mended there.
 - A `jumped()` generator gave a new digest in each run. The hook that leaves out its unused seed had been installed by the greenlet runtime. Running that runtime's tests on processes found it.
+
+## A library that uses MPI
+
+A job of four blocks kept a solver of conda-forge's PETSc 3.25 on `self`, and solved with it in each of 20 steps. `ebbtide.run` gave the bits of `MPIR_CVAR_NOLOCAL=1 mpiexec`,
+and `check` found the same bits with moves. That was one run, and it is not in the test suite.

@@ -33,6 +33,8 @@ So we kept copying. Its remaining fault is the mildest: the blocks compute what 
 Nothing records the globals as they were at import, so a fresh process imports the modules, and the caller's are compared with its. That cannot show a change to a variable that differs in every process.
 So the caller also marks the variables when the job's class is defined. Its constructor is wrapped at the first call and not at the definition, which had missed the constructors that `dataclass` adds.
 
+Recording is paid at each construction. With 200 MB and 100,000 dicts in the globals that a job used, it took 1.4 to 2.1 s on a busy host (four runs).
+
 ## Why the last case is not refused
 
 | a rule | why not (none was built) |

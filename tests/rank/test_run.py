@@ -7,7 +7,9 @@ import textwrap
 
 import pytest
 
+from ebbtide.base import linux
 from ebbtide.job.process.environment import ENVIRONMENT
+from tests.conftest import eventually
 
 SCRIPT = """
 import atexit, ctypes, dataclasses, decimal, functools, json, os, random, sys, threading, types
@@ -213,3 +215,20 @@ def test_a_script_needs_no_main_block_and_its_ranks_exit_as_scripts_do(tmp_path)
     """
     assert seen(tmp_path, main, guard="if True:") == [0, 1]
     assert [path.read_text() for path in tmp_path.glob("log-*")] == ["step exit"] * 2
+
+
+def test_ctrl_c_interrupts_the_caller_and_leaves_no_rank(tmp_path):
+    main = """
+        def see(job, block, caller=os.getpid()):
+            open(f"pid-{os.getpid()}", "w").close()
+            block.Barrier()
+            block.index or os.kill(caller, 2)
+            threading.Event().wait()
+        import signal
+        signal.signal(signal.SIGINT, signal.default_int_handler)  # a test in the background inherits none
+        show(Job(see))
+    """
+    assert "KeyboardInterrupt" in run_script(tmp_path, main).stderr
+    pids = [int(path.name.removeprefix("pid-")) for path in tmp_path.glob("pid-*")]
+    assert len(pids) == 2
+    eventually(lambda: not any(map(linux.is_running, pids)))
