@@ -8,7 +8,10 @@ import tempfile
 import pytest
 
 from ebbtide import JobError
+from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.local.check_job import TOO_SHORT, check
+from ebbtide.local.conductor import Conductor
+from ebbtide.local.messages import Disturbance, Request
 from tests.conftest import copy_of
 from tests.rank import jobs
 
@@ -120,3 +123,13 @@ def test_faults_of_the_plain_run_are_raised(checked, tmp_path, monkeypatch):
 def test_a_file_that_comes_out_differently_is_named(checked):
     report = checked("block.index or open('count', 'w').write(str(MOVED))", iterations=1)
     assert "the moved run leaves other contents in the file count." in report.advice
+
+
+def test_rollbacks_do_not_keep_a_job_with_long_steps_from_moving():
+    conductor = Conductor(Request(JobSpec("job", "", {}, 4, Limits(2, 1, 2), "fixed"), "", 3, Disturbance()))
+    conductor._may_roll_back = True  # as after a checkpoint
+    for moves, rollbacks in (0, 0), (1, 1):
+        conductor.summary.moves = moves
+        for _ in range(100):
+            conductor.disturb()
+        assert conductor.summary.rollbacks == rollbacks

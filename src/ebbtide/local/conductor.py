@@ -103,7 +103,9 @@ class Conductor:
         assert disturbance
         is_drawn = self._random.random() < 1 / (2 + self.summary.rollbacks)  # ever rarer, so that the job gets on
         is_free = self._settled == self._assigned
-        if disturbance.rollbacks and self._may_roll_back and is_drawn:
+        # A move takes several boundaries. If steps are long, a rollback would come before every one.
+        awaits_move = disturbance.moves and not (self.summary.moves or self.summary.refusals)
+        if disturbance.rollbacks and self._may_roll_back and is_drawn and not awaits_move:
             self.summary.rollbacks += 1
             self._begin_attempt(self._draw_hosts(self._draw_size()))
         elif is_free and disturbance.moves and not self._has_just_moved:
