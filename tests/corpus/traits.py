@@ -2,13 +2,13 @@
 
 from fnmatch import fnmatchcase
 
-# They communicate over all of `COMM_WORLD`, so they can have no company.
-ALONE = ["*.mpi_reduction_*", "*.mpi_communicator_*"]
+# They use `COMM_WORLD` or start MPI themselves, so they can have no company.
+ALONE = ["*.mpi_*"]
 # Their blocks use each other's files in the job's directory. With no shared file system they may stop, and say so.
 SHARE_FILES = ["passing_files.*-directory"]
 # They write outside the job's directory. With no shared file system a rollback may be unable to undo that.
 WRITE_ELSEWHERE = [
-    *("files_elsewhere.*", "cleared_output.*", "*.file_opened_by_c-[234]", "written_files.log_*"),
+    *("files_elsewhere.*", "cleared_output.*", "*.file_opened_by_c-[234]", "written_files.log_*", "*.file_read_back-[456]"),
     *("*-AppendsLines", "*-ShellStatus", "*-SqliteRows", "*-GuardedSnapshot", "*-MappedTally", "*-RollingFiles"),
     *("*-WritesFiles", "*-CountsInFiles", "*-CountsThroughOnce", "passing_files.*-elsewhere"),
 ]
@@ -17,6 +17,8 @@ VARIES = {
     "*-PrintByClock": ["stdout 0"],
     "*-TimingTable": ["stdout 0"],
     "*-ProgressBar": ["stderr 0"],
+    "*-Unseeded": ["state *"],
+    "written_files.*database*": ["file *[0-9a-f].db*"],
     "*-WarnsThrice": ["stderr *"],
 }
 # Files that several blocks append lines to.

@@ -731,6 +731,8 @@ class MakesAClass(Base):
 
 
 class ChangesWhatNumbaFroze(Base):
+    prepare = ChangesWhatNumbaHasNotFrozen.prepare
+
     def work(self, block, state):
         global TIME_STEP
         TIME_STEP *= 0.99

@@ -125,7 +125,7 @@ def file_read_back(folder, how, place):
     path = "deck" if place == "job" else str(folder.parent / "deck")
     body = f"""
         def cache(self, block):
-            assert read_back({path!r}, block.index) == read_back(tempfile.mktemp(), block.index)
+            assert read_back({path!r} + str(block.index), block.index) == read_back(tempfile.mktemp(), block.index)
         def see(self, block):
             return block.index
     """
