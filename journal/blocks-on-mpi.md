@@ -62,7 +62,7 @@ from 526 to 15 MiB, and its start from 5.7-8.4 to 1.0-2.1 s.
 
 ## The greenlet runtime's whole jobs
 
-`python -m tests.rank.corpus tests/rank/whole_jobs.py` moves and rolls back 79 jobs, and compares each with a plain run. We ran them all, in five parts. The rest of the corpus is not counted here.
+A forerunner of [the corpus](corpus.md) moved and rolled back 79 jobs, and compared each with a plain run. We ran them all, in five parts. The rest of the corpus is not counted here.
 
 | jobs | right | differs |
 | --- | --- | --- |

@@ -1,6 +1,8 @@
 # `--from` still ignored new parameters, and dropped changes to variables
 
-Status: partly fixed
+Status: fixed
+
+Nothing is rebuilt or merged any more: see [starting from a state](../starting-from-a-state.md).
 
 **Found by** an independent tester (a model). We then tried 70 kinds of variable with an equal and with a new parameter, and 40 were silently wrong.
 

@@ -1,6 +1,8 @@
 # `--from` parted a library's object from itself
 
-Status: partly fixed
+Status: fixed
+
+Nothing is rebuilt or merged any more: see [starting from a state](../starting-from-a-state.md).
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # A worker's memory crept up with every move
 
-Status: partly fixed
+Status: fixed
+
+What was still open below ended when each block became a process. Its jobs are in [the corpus](../corpus.md).
 
 **Found by** the project's own soak test, and measured again on 0.5.0. A job of 12 blocks was resized among 1 to 3 workers every 3 s. Over 280
 requests its oldest worker grew from 142 to 323 MB, and from 40 to 98 descriptors, with no sign of an end. The coordinator stayed at 50 MB.

@@ -1,6 +1,8 @@
 # A correct job failed at a move or a save
 
-Status: partly fixed
+Status: fixed
+
+What was still open below ended when each block became a process. Its jobs are in [the corpus](../corpus.md).
 
 **Found by** independent testers (models), and admitted in the manual: a variable that cannot be saved, a changed Numba global, 500 linked objects,
 a function from `lambdify`, a pint quantity.

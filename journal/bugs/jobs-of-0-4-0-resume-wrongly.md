@@ -1,6 +1,8 @@
 # Jobs that 0.4.0 had saved went on to wrong answers
 
-Status: partly fixed
+Status: fixed
+
+Nothing is rebuilt or merged any more: see [starting from a state](../starting-from-a-state.md).
 
 **Found by** an independent tester (a model), and by resuming each job of `tests/ranks/habits.py` from variables that 0.4.0 had saved.
 

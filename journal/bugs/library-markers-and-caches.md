@@ -1,6 +1,8 @@
 # A move copies a library's marker, and spoils some libraries' caches
 
-Status: partly fixed
+Status: fixed
+
+What was still open below ended when each block became a process. Its jobs are in [the corpus](../corpus.md).
 
 **Found by** an independent tester (a model), and the marker by a developer (a model) who was looking for the cause.
 

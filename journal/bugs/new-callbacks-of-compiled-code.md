@@ -1,6 +1,8 @@
 # Callbacks of compiled code belonged to the worker
 
-Status: partly fixed
+Status: fixed
+
+What was still open below ended when each block became a process. Its jobs are in [the corpus](../corpus.md).
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # A netCDF file that the build left open began again at each move
 
-Status: partly fixed
+Status: fixed
+
+What was still open below ended when each block became a process. Its jobs are in [the corpus](../corpus.md).
 
 **Found by** a developer (a model), who tried netCDF4 on a cluster.
 

@@ -1,6 +1,8 @@
 # A package's option went back to its default if it was a list
 
-Status: partly fixed
+Status: fixed
+
+What was still open below ended when each block became a process. Its jobs are in [the corpus](../corpus.md).
 
 **Found by** an independent tester (a model). After `rcParams["figure.figsize"] = (3, 2)` in `setup`, a moved job drew its figure at the default size, with no warning. Numbers and strings moved.
 

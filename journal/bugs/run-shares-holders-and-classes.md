@@ -1,6 +1,8 @@
 # The blocks of `ebbtide.run` reached the caller's globals
 
-Status: partly fixed
+Status: fixed
+
+What was still open below ended when each block became a process. Its jobs are in [the corpus](../corpus.md).
 
 **Found by** a developer (a model), who tried other wrappers after [those of `cachetools`](library-markers-and-caches.md).
 

@@ -1,6 +1,8 @@
 # Blocks shared some state of compiled modules, and correct ones were refused
 
-Status: partly fixed
+Status: fixed
+
+What was still open below ended when each block became a process. Its jobs are in [the corpus](../corpus.md).
 
 **Found by** an independent tester (a model), with modules from pybind11, nanobind, Cython, cffi and f2py.
 

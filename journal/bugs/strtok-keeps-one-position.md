@@ -1,6 +1,8 @@
 # The blocks of a worker shared the state of `strtok`, `getopt` and `hsearch`
 
-Status: partly fixed
+Status: fixed
+
+What was still open below ended when each block became a process. Its jobs are in [the corpus](../corpus.md).
 
 **Found by** an independent tester (a model), for `strtok`. The others were found by looking for the same mistake.
 

@@ -1,6 +1,8 @@
 # Blocks shared the threads of their compiled code
 
-Status: partly fixed
+Status: fixed
+
+What was still open below ended when each block became a process. Its jobs are in [the corpus](../corpus.md).
 
 **Found by** drawn examples of thread pools, and for OpenMP by an independent tester (a model).
 

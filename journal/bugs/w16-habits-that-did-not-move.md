@@ -1,6 +1,8 @@
 # Habits that the manual listed as not moving
 
-Status: partly fixed
+Status: fixed
+
+What was still open below ended when each block became a process. Its jobs are in [the corpus](../corpus.md).
 
 **Found by** the project's own trials, and confirmed by an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # Compiled MPI calls, shared shipped files, upgrades and `ebbtide.run`
 
-Status: partly fixed
+Status: fixed
+
+What was still open below ended when each block became a process. Its jobs are in [the corpus](../corpus.md).
 
 **Found by** the project's own documents, which admitted each.
 

@@ -1,6 +1,8 @@
 # `check` passed wrong jobs, and blamed the wrong cause
 
-Status: partly fixed
+Status: fixed
+
+What was still open below ended when each block became a process. Its jobs are in [the corpus](../corpus.md).
 
 **Found by** independent testers (models). It passed seven of nine wrong jobs that needed no move, and one that needed only some blocks to move.
 

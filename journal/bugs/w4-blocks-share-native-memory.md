@@ -1,6 +1,8 @@
 # Blocks shared native memory
 
-Status: partly fixed
+Status: fixed
+
+What was still open below ended when each block became a process. Its jobs are in [the corpus](../corpus.md).
 
 **Found by** independent testers (models).
 

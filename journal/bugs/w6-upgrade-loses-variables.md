@@ -1,6 +1,8 @@
 # After an upgrade from 0.3.0, a resumed job's variables went back to their first values
 
-Status: partly fixed
+Status: fixed
+
+Nothing is rebuilt or merged any more: see [starting from a state](../starting-from-a-state.md).
 
 **Found by** an independent tester (a model). A job with a clock on `self` completed with 23712.5 for 40100.0.
 

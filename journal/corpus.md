@@ -1,0 +1,41 @@
+# A corpus of awkward jobs
+
+## The problem
+
+Up to 0.5.0 a worker imitated a process for each block. About 1,100 tests held that imitation to account, and many wrote a whole job with one awkward habit: a disguised C pointer,
+an OpenMP `threadprivate`, a memoised factorisation. The imitation was to be deleted once real processes passed those jobs. A pytest plug-in borrowed them from the old tests, but each took
+10 to 30 s of processor time, so only about 134 were ever run. None was suspended, and one ended before it had moved.
+
+## Options
+
+| question | option | outcome |
+| --- | --- | --- |
+| How to keep the jobs | Record the files that each test writes | Not tried. It would be 700 folders of near copies. |
+| | Keep each test's first half, which writes the job | Chosen. `tests/corpus/habits` has 708 jobs of 30 kinds. |
+| What disturbs them | The conductor of `ebbtide check`, at random times | It cannot suspend. Steps had to be slowed, and the run repeated more slowly, until a move and a rollback had both come. |
+| | A real cluster, with the job waiting at gates | Chosen. A sixth of the steps lies before each of a checkpoint, a killed worker, a shrink, a suspension and a growth. A job that does not get one of these fails. |
+| How to share the cost | Many habits in one process | Not tried. Most call their module `k`, and many change the process. |
+| | Many jobs in one, each with ranks of its own and a group from `Split` | Chosen. Sixteen at a time take about 4.7 s of processor time each, with their compilation and their plain run. |
+
+The cost that remains is about 1.2 s a rank. A profile showed no hot spot: 63% was the kernel, with page faults at 15% and copies between processes at 8%, and 25% was Python.
+
+Each job is compared with untraced processes: its result, states, emitted values, what each rank printed, and the files inside and outside its directory. `tests/corpus/traits.py` lists all that is excused,
+such as a progress bar. The earlier judge excused whatever differed between two plain runs. That hid nothing that we know of, but it took a job that emits by the clock for a wrong one, since two plain runs are equally quick.
+That job now returns what it has emitted, and the published output must equal that.
+
+## What went wrong
+
+- At first the combined job made one step of each member, and two collectives over all ranks, in each iteration. With 96 ranks and 400 steps those took most of the time. Now a whole phase is one iteration.
+- The gates were first kept in `/dev/shm`, and the job never saw them open. A rank has its own.
+- Some jobs had never been run as true processes side by side, since the old reference ran one block after another, or the test expected a refusal. They raced, or returned an address, and were mended:
+  blocks that wrote one file name with different contents, functions of type `void` whose value was read, and a sum in the order of addresses.
+- Four jobs keep `strtok`'s position from the constructor to a step. `MPI_Init` calls `strtok`, and runs after the constructor unless the job has imported mpi4py, so they crashed even undisturbed. They now import it first.
+- In a hook, `ebbtide.once` now refuses arguments that are not values. So 24 jobs that passed it functions or subclasses of arrays now make the call in the constructor, as the changelog says.
+
+## Checkpoints of 0.5.0
+
+We also let 0.5.0 run and save half of each of 284 jobs, and gave its blocks to new ranks. 54 went on to the right answer, 220 asked to repeat from `setup`, and one crashed. Eight went on to another answer.
+Seven of those are the tests of 0.5.0's own silent known issues: it had already computed them wrongly, or saved no trace of the variable. The changelog says to submit such a job anew.
+The eighth had written a file, which this trial does not show to the reader. On a cluster that sends a job back to `setup`.
+
+The crash was the reader's. It puts a stand-in for any class that it does not know, NumPy took the one for `numpy.record` to mean objects, and stored bytes became pointers. It now reads only plain dtypes.
