@@ -8,7 +8,8 @@ ALONE = ["*.mpi_*"]
 SHARE_FILES = ["passing_files.*-directory"]
 # They write outside the job's directory. With no shared file system a rollback may be unable to undo that.
 WRITE_ELSEWHERE = [
-    *("files_elsewhere.*", "cleared_output.*", "*.file_opened_by_c-[234]", "written_files.log_*", "*.file_read_back-[456]"),
+    *("files_elsewhere.*", "cleared_output.*", "*.file_opened_by_c-[234]", "written_files.log_*"),
+    "*.file_read_back-[456]",
     *("*-AppendsLines", "*-ShellStatus", "*-SqliteRows", "*-GuardedSnapshot", "*-MappedTally", "*-RollingFiles"),
     *("*-WritesFiles", "*-CountsInFiles", "*-CountsThroughOnce", "passing_files.*-elsewhere"),
 ]

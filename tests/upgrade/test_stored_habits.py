@@ -1,11 +1,14 @@
 """Jobs that 0.4.0 and 0.5.0 stopped go on to the right answer and files, from their checkpoints or else from setup."""
 
+import re
+import shutil
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
+from ebbtide.client import RefusedError
 from tests.conftest import copy_of
 from tests.upgrade import habits
 from tests.upgrade.test_named_cluster import only_copy
@@ -40,7 +43,9 @@ def assert_a_job_starts_from_one_only_if_states_are_enough(client, folder):
         return client.wait(job.id, 120)
 
     for name, file in {"ReadsBack": "history.txt", "CountsInAFile": "count.txt", "FailedReader": "files"}.items():
-        assert file in (error := run_from(name).error) and "--variables new" in error
+        with pytest.raises(RefusedError, match=f"{file}.*--variables new"):
+            run_from(name)
+    assert re.search(r"RATE.*--variables new", run_from("LaggedMemo").error)
     assert run_from("ReadsBack", variables="new").state == "completed"
 
 
@@ -63,4 +68,5 @@ def test_every_job_ends_with_the_right_answer_and_files(release, tmp_path):
             assert files_in(tmp_path / name) == files_of_a_plain_process(name, tmp_path / f"{name} alone"), name
             if any("it starts again, because an earlier release" in line.text for line in client.logs(name)):
                 repeated.add(name)
+    shutil.rmtree(cluster.directory)
     assert set(habits.NAMES) - repeated == KEEP_THEIR_WORK[release]
