@@ -78,6 +78,7 @@ def main() -> None:
             f"no client {action}" for action in REQUIRED_ACTIONS + SHARING_ACTIONS * given.sharing if not tried[action]
         ]
         problems += ["no checkpoint was adopted"] * (bool(given.outages) and not adopted)
+        problems += ["no rank was killed"] * (not any(what.startswith("kill_rank") for what in faults.by_kind))
         for jobs, phases in ("a Python job", PHASES + LARGE_PHASES * given.large), ("a program", PHASES):
             struck = faults_by_phase(cluster.history, programs=jobs == "a program")
             for phase in phases:

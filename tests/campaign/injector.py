@@ -194,7 +194,7 @@ class Injector:
             return False
         for pid in linux.with_descendants(worker_pid):
             with contextlib.suppress(OSError):  # it has ended meanwhile
-                if (rank := identify(pid)) and f"TracerPid:\t{worker_pid}\n" in Path(f"/proc/{pid}/status").read_text():
+                if (rank := identify(pid)) and "TracerPid:\t0\n" not in Path(f"/proc/{pid}/status").read_text():
                     rank.send(signal.SIGKILL)
                     return True
         return False

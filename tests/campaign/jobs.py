@@ -163,7 +163,8 @@ class Ported(ebbtide.Job):
         self.total = np.zeros(min(512, self.words), np.uint64)
 
     def setup(self, block):
-        np.random.seed([self.seed, block.rank])
+        if self.variant in ("scratch", "rank"):
+            np.random.seed([self.seed, block.rank])
         u = self.field[block.rank] ^ np.uint64(self.seed)
         self._write(block, "snapshot", u[:64])
         return {"u": u, "sum": 0.0}
