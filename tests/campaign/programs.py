@@ -31,6 +31,7 @@ class ProgramPlan:
     arguments: list[str]
     policy: str
     key: str
+    kind = None  # it has no class
 
     def submit(self, client: Client) -> str:
         command = [sys.executable, PROGRAM.name, *self.arguments, str(NAP_S)]
