@@ -1,0 +1,66 @@
+# What the switch to processes broke on real clusters
+
+The tests of real clusters had only ever run blocks as greenlets. This entry records what failed when every block became a process, and which
+failures were the system's. No answer was wrong. All figures are from five cores of one busy host.
+
+## Faults of the system
+
+| symptom | cause | change |
+| --- | --- | --- |
+| Nearly every fault test timed out. At 20 times real speed, 24 tiny ranks saved every 15 to 30 s, and not twice a second. | Saving a rank costs tens of milliseconds however small it is, and the budget for that did not follow the cluster's speed. | [The fixed cost has a share of its own.](save-interval.md) Such a job now saves about every 2 s. |
+| A job that writes no file failed when its machine's disk filled. | Each checkpoint leaves a small record in the rank's journal, and a full disk there counted as the job's own failed write. | The checkpoint waits for room, as it does for a full store. |
+| Under a limit of 64 open files, attempts failed for ever with `Bad file descriptor`. | A rank's channels are descriptors 900 and 901. | Under 1,024 the agent starts nothing, and names the limit. |
+| A replay's fault that was aimed at a handoff never fired. | The new map used to be announced an iteration ahead. Now it begins at the hold, so the first report of the switch already had the new size, and looked like no resize. | The controller takes the old size from the tasks, and not from the report. |
+| A late job that was resumed and cancelled at once had no verdict. | Not reproduced. Most likely the new attempt's first loads, which are too rough to call a young job late, replaced it. | The verdict stands while the slack is negative. |
+
+## Tests that had lost their meaning
+
+**A sleep is no longer work.** Test jobs slept in place of computing, and the sleeps of a worker's ranks now overlap. Most tests would still have passed, but with
+iterations several times shorter and nothing to rebalance. So their sleeps [hold the core's turn](turn-of-a-sleep.md), as a replay's do.
+
+**Work is processor time.** Greenlets were timed by the wall, so on a busy host a job's baseline grew with its delays. Now it looks late, and rightly
+does not shrink. Three tests that wait for a shrink failed after 120 to 150 s beside others, and passed in 20 to 40 s alone. They now run alone.
+
+**Images do not fit a small disk.** The tests of full disks had 8 to 48 MiB, and a first checkpoint brings over 100 MB of libraries. Larger disks would have
+lost their exact margins, such as room for just two checkpoints. So they keep their sizes with `state_only`, and two also run with images.
+
+**Damage missed its mark.** Tests removed "the largest object" of a checkpoint, which parity now rebuilds, and so no error came. They now ask the manifest.
+
+**A process id is the rank's own.** A script that had a step write down its child's id, and later looked for that id on the host, found a kernel thread.
+
+## The restart after a lost variable
+
+It is gone, with the jobs that kept one size. Two restarts from `setup` remain: over an earlier release's checkpoint, and over a file that ranks wrote in
+parts. One such line used to turn off three of the audit's checks for the job's whole history. The audit now counts the restarts before each attempt, and
+compares saves and deletions within one count. Each cause is accepted once. Four forgeries hold it to that.
+
+A job that keeps everything on `self` has the same digest at every iteration, so `same-bits` passed on no evidence. We could have compared what it printed, but
+a deterministic job may print timings. Instead the coordinator marks such checkpoints, the audit counts only the results that clients fetched, and an
+expected digest without an expected result fails.
+
+## The replay
+
+`workloads/desk.json` has 8,256 blocks on 360 workers, which as processes would take about 80 GiB. Each rank now computes a run of neighbouring blocks, with
+8 ranks for each worker of the fixed size. That number is a multiple of the workers, so at fixed size each worker has exactly the blocks that the
+yardstick assumes. The reference answer used to come from `ebbtide.run`, which would start as many processes again. It is now a plain loop, which also shares no
+code with the runtime.
+
+An unchanged program cannot ask its worker for a turn. We could have had the tracer time its calls of `nanosleep`, but that would put a rule for replays on
+every program's path. So programs are replayed only with real computing.
+
+## The campaign
+
+Three jobs in ten are now an mpi4py program, compared with `mpiexec` by output and files. Two lanes of faults watch the histories, and strike as a hold or a
+restore begins. The campaign fails unless faults fell in each phase for each kind of job.
+
+| faults that fell in, by the tasks' histories | Python jobs | programs |
+| --- | --- | --- |
+| a drain or capture for a move | 1 | 3 |
+| a drain or capture for a save | 5 | 3 |
+| a restore | 32 | 12 |
+
+That run had embedded stores, five jobs at a time and 201 faults, of which 108 fell in a handoff. Ten jobs ended right, and the audit held on 32,979 facts.
+It found two mistakes in the campaign itself. A job that was meant to keep only its state seeded NumPy's generator, so `--from` rightly refused it. And no kill of a single rank
+landed, since a rank's tracer is a thread of the worker. That now fails the campaign too.
+
+It also showed a cost. A completed job kept every stream of pages that its last images referred to: up to 1 GB, for 24 ranks with 10 MB of state.
