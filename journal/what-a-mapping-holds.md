@@ -22,7 +22,8 @@ stops too, but only in a process that has a marked mapping.
 ## The bytes beneath a private mapping of a deleted file
 
 Only root can open such a file again, and every upgraded library is one, so refusing was no option. The process's own pages hide the file's. Forking to drop them
-would use up an id and make every page fault. `mremap` with `MREMAP_DONTUNMAP` moves them aside for a moment with no copy, and the file's bytes can then be read.
+would use up an id and make every page fault. `mremap` with `MREMAP_DONTUNMAP` moves them aside and back with no copy, which leaves a second, clean mapping.
+At first only the mapped part was saved, and a drawn program that made its mapping longer found the rest missing. The second mapping is now stretched to the file's end.
 
 ## Other names, and other hosts
 

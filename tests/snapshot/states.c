@@ -203,6 +203,13 @@ CASE(deleted_map, RESTORED, RESTORED) {
   gate();
   CHECK(!strcmp(memory, "abc"));
 }
+CASE(deleted_map_that_grows, RESTORED, RESTORED) {
+  int file = make_file("m", "abc");
+  char *own = mmap(0, PAGE, READ_WRITE, MAP_PRIVATE, file, 0), *shared = mmap(0, PAGE, PROT_READ, MAP_SHARED, file, 0);
+  *own = 'X', pwrite(file, "z", 1, 5 * PAGE), close(file), unlink("m"), gate();
+  own = mremap(own, PAGE, 6 * PAGE, MREMAP_MAYMOVE), shared = mremap(shared, PAGE, 6 * PAGE, MREMAP_MAYMOVE);
+  CHECK(*own == 'X' && *shared == 'a' && own[5 * PAGE] == 'z' && shared[5 * PAGE] == 'z');
+}
 CASE(memfd, RESTORED, RESTORED) {
   int file = memfd_create("x", 0);
   ftruncate(file, 2 * PAGE);
@@ -318,6 +325,11 @@ CASE(one_file_opened_many_times, RESTORED, RESTORED) {
 CASE(file_that_is_named_late, RESTORED, RESTORED) {
   sprintf(sent, "/proc/self/fd/%d", open(".", O_TMPFILE | O_RDWR, 0644)), make_file(sent, "whole"), gate();
   CHECK(!linkat(AT_FDCWD, sent, AT_FDCWD, "result", AT_SYMLINK_FOLLOW) && file_has("result", "whole"));
+}
+CASE(file_that_was_named_late, RESTORED, RESTORED) {
+  int file = open(".", O_TMPFILE | O_RDWR, 0644);
+  sprintf(sent, "/proc/self/fd/%d", file), CHECK(!linkat(AT_FDCWD, sent, AT_FDCWD, "result", AT_SYMLINK_FOLLOW)), gate();
+  CHECK(write(file, "whole", 5) == 5 && file_has("result", "whole"));
 }
 CASE(lease, DESCRIPTOR, DESCRIPTOR) { CHECK(!fcntl(make_file("a", "a"), F_SETLEASE, F_WRLCK)), gate(); }
 CASE(sealed_memfd, DESCRIPTOR, DESCRIPTOR) { fcntl(memfd_create("x", MFD_ALLOW_SEALING), F_ADD_SEALS, F_SEAL_GROW), gate(); }

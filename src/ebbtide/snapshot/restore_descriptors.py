@@ -46,7 +46,7 @@ from ebbtide.snapshot.save_descriptors import F_SETPIPE_SZ
 from ebbtide.snapshot.stub import Call
 from ebbtide.snapshot.tree import Tree
 
-_CREATING = os.O_CREAT | os.O_EXCL | os.O_TRUNC | os.O_TMPFILE & ~os.O_DIRECTORY
+_CREATING = os.O_CREAT | os.O_EXCL | os.O_TRUNC
 _TFD_IOC_SET_TICKS = 0x40085400
 _EPOLL_CTL_ADD = 1
 
@@ -112,6 +112,8 @@ class OpenFiles:
                     yield "epoll_ctl", each.number, _EPOLL_CTL_ADD, number, x86_64.EPOLL_EVENT.pack(events, data)
 
     def _opening_calls(self, path: bytes, flags: int, number: int) -> list[Call]:
+        if flags & os.O_TMPFILE == os.O_TMPFILE:  # it has been given a name since
+            flags &= ~os.O_TMPFILE
         return [("open", self._tree.path_for_stub(path), flags & ~_CREATING), ("dup2", 0, number), ("close", 0)]
 
     def _hand(self, key: Hashable, descriptor: int | None) -> None:

@@ -29,7 +29,7 @@ LARGEST_LIBRARY_BYTES = 2 << 30
 LARGEST_HASHED_INPUT_BYTES = 64 << 20
 _DELETED = re.compile(r"( \(deleted\)|/\.nfs[0-9a-f]{24})$")  # NFS renames a deleted file that is still open
 _NEVER_NAMED = re.compile(r"/#\d+ \(deleted\)$")  # made with O_TMPFILE
-_MOVE_TO, _MOVE_PAGES_ONLY = 3, 5  # MREMAP_MAYMOVE, with MREMAP_FIXED or MREMAP_DONTUNMAP
+_MAYMOVE, _FIXED, _DONTUNMAP = 1, 2, 4  # flags of `mremap`
 # The file systems on which no other host can go on using a deleted file: ext4, XFS, Btrfs, ZFS, F2FS, tmpfs, overlayfs,
 # and NFS, where that fails with ESTALE.
 _OF_ONE_HOST = 0xEF53, 0x58465342, 0x9123683E, 0x2FC12FC1, 0xF2F52010, 0x01021994, 0x794C7630, 0x6969
@@ -41,6 +41,7 @@ class Sources:
         self.files: list[MappedFile] = []
         self._mapped: dict[tuple[str, Inode, bool, bool], Named | Stored | None] = {}
         self._nameless: dict[Inode, Nameless] = {}
+        self._saved_from: dict[Inode, int] = {}  # the offset from which a deleted file is saved to its end
         self._searched: set[Inode] = set()
 
     def of_descriptor(self, link: str, name: str, status: os.stat_result, flags: int) -> Named | Nameless:
@@ -99,30 +100,39 @@ class Sources:
         self._tree.removals = {path: one for path, one in self._tree.removals.items() if one.inode in self._nameless}
 
     def _save_through_mapping(self, pid: int, area: Area, file: NamelessFile) -> None:
-        size = pages.backed_bytes(pid, area.start, area.end)
-        if size <= file.parts.get(area.offset, Span(0, 0)).size:
+        """From the mapping's start to the file's end, since `mremap` can make the mapping longer."""
+        if area.offset >= self._saved_from.get(area.inode, area.offset + 1):
             return
-        file.size, runs = max(file.size, area.offset + size), pages.whole_runs(area.start, area.start + size)
         with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pagemap:
             hides = area.permissions[3] == "p" and pages.Pagemap(pagemap.fileno()).own_runs(area.start, area.end)
-        if not hides:
-            file.parts[area.offset] = self._plan.add_memory(pid, runs)
-            return
-        # The process's own pages hide the file's, and only root could open it. So they are moved aside for a moment.
-        task, length = self._tree.tasks[pid], area.end - area.start
-        with task.borrowed():
-            aside = task.call("mremap", area.start, length, length, _MOVE_PAGES_ONLY)
-            try:
-                file.parts[area.offset] = self._plan.add_present_memory(pid, runs)
-            finally:
-                self._move_back(task, aside, area)
+        size = 0 if hides else pages.backed_bytes(pid, area.start, area.end)
+        if size > file.parts.get(area.offset, Span(0, 0)).size:
+            file.parts[area.offset] = self._plan.add_memory(pid, pages.whole_runs(area.start, area.start + size))
+        if not area.name.startswith("/dev/zero"):  # which is shared memory, made no longer than its mapping
+            self._saved_from[area.inode] = area.offset
+            if (rest := self._read_unseen(self._tree.tasks[pid], area, size)).size:
+                file.parts[area.offset + size] = rest
+        file.size = max((offset + span.size for offset, span in file.parts.items()), default=0)
 
-    def _move_back(self, task: Task, aside: int, area: Area) -> None:
-        try:
-            task.call("mremap", aside, area.end - area.start, area.end - area.start, _MOVE_TO, area.start)
-        except OSError:  # the rank must not run on without those pages
-            self._tree.kill()
-            raise
+    def _read_unseen(self, task: Task, area: Area, skipped: int) -> Span:
+        """Reads a file beneath the process's own pages, and beyond the mapping. Only root could open it again.
+
+        Moving the pages aside and back leaves a second, clean mapping of the file, which is stretched to its end.
+        """
+        length = area.end - area.start
+        with task.borrowed():
+            at = task.call("mremap", area.start, length, length, _MAYMOVE | _DONTUNMAP)
+            try:
+                task.call("mremap", at, length, length, _MAYMOVE | _FIXED | _DONTUNMAP, area.start)
+            except OSError:  # the rank must not run on without those pages
+                self._tree.kill()
+                raise
+            try:
+                while (size := pages.backed_bytes(task.pid, at, at + length)) == length:
+                    at, length = task.call("mremap", at, length, 2 * length, _MAYMOVE), 2 * length
+                return self._plan.add_present_memory(task.pid, pages.whole_runs(at + skipped, at + size))
+            finally:
+                task.call("munmap", at, length)
 
     def of_mapped_name(self, area: Area) -> Named | Stored | None:
         shared = area.permissions[3] == "s"
