@@ -24,4 +24,7 @@ The sanitizer tests build the same sources with GCC. ThreadSanitizer works besid
 
 ## Size
 
-The aim was under 2,000 lines. There are 2,293 with headers, comments and blank lines, and 1,890 without the last two. The prototype had 670 far denser ones, and lacked the handshake, the cipher, the clocks and the doors.
+The aim was under 2,000 lines. There are about 2,360 with headers, comments and blank lines, and 1,940 without the last two. The prototype had 670 far denser ones, and lacked the handshake, the cipher and the clocks.
+
+Holding ranks at a numbered collective or at `MPI_Pcontrol` took 55 lines, and went, since [rounds](rounds-of-a-program.md) never used it. Open MPI 5 added 80. Nothing else is unused. The one large
+part that could leave is the handshake, of 300 lines. Workers could make the links and hand them over, but each link would then wait for two Python event loops after every checkpoint. That was not tried.

@@ -48,29 +48,39 @@ The test of this found that a cancellation before a program's first reported rou
 
 `ldd` lists the libraries. A static MPI is told by the names of its start-up functions, which its error messages keep even in a stripped binary. The symbol `MPI_Init`
 would not do, since serial stubs define it. Spawning cannot be told for sure, since a library may import `MPI_Comm_spawn` and never call it, as mpi4py does.
+So spawning and GPUs are named, and not refused, and only by what the program itself imports. A script hides its program, so each word of the command and of its
+scripts that names a program is looked at too. A static MPI that is found in that way is only named, since the script may never run it.
+
+The client cannot see the machines' libraries. Agents could report theirs, but that is over a thousand names from each machine at each takeover. Shipping them all would
+send most of a distribution with Debian's LAMMPS. So the submission lists those that the program names itself, which bring the rest.
+
+A Python program is not run at submission, so its imports are read from the text. Taking every shipped file would warn of a plotting script's packages, so only files
+that an import may mean are followed. Agents report the packages of Ebbtide's own Python, which say nothing of a conda environment. That one is compared by the workers.
+
+## Scripts that change the environment
+
+`export LD_LIBRARY_PATH=$PWD/lib` and `LD_PRELOAD=libjemalloc.so ./solver` are harmless under `mpiexec`, and would take our library away. Wrapping `exec` in that library means a
+dozen calls in C, and misses a static shell. The tracer already stops at each `exec`, so it writes a longer table of variables below the new stack, in 35 lines.
+
+`env -i ./solver` could be mended in the same way, but that would be a guess: solvers clear the environment on purpose, to run an MPI tool on one rank. At first only a rank that
+had never joined was checked, so a script's second program ran as separate copies. Now ancestry decides. Under the running MPI program such a tool is meant to be alone, and anywhere
+else it fails the job by name. The price is that a script's `env -i h5dump` fails too, if that is linked to MPI.
+
+## A dozen more habits
+
+They are in `tests/programs/habits`. Four faults came of them.
+
+| habit | fault | cure |
+| --- | --- | --- |
+| MPI calls in a static destructor | A crash, since libcrypto's exit handler had been registered later, and ran first. | `OPENSSL_INIT_NO_ATEXIT` |
+| Threads that talk, under Open MPI 4 | It looks an address up at first use, and two threads took each other's answers. Two of three runs failed. | It looks all up at its start. |
+| One file opened 1,200 times | A capture compared each descriptor with every other, and had not ended after 10 s. | In the snapshot code. |
+| Named pipes to a child | Refused. | In the snapshot code. |
 
 ## Public programs
 
-Each ran through `ebbtide run` on a cluster of simulated two-core machines on one host, with three busy CPUs and no added delay. Each was shrunk to one worker, grown to three,
-shrunk again, drained, suspended and resumed, and then lost a worker to SIGKILL. The reference was `mpiexec` with `MPIR_CVAR_NOLOCAL=1` and the same MPICH, or Debian's
-Open MPI.
-
-| program | MPI, ranks | against `mpiexec` |
-| --- | --- | --- |
-| Debian's LAMMPS, with its deck on standard input | Open MPI 4.1, 4 | Dump, restart and data files are identical. Output and log differ in timings. |
-| CloverLeaf (Fortran) | built on Debian's MPICH, 4 | VTK files are identical. The log differs in timings. |
-| LULESH | the same, 8 | Output differs in three lines of timings. |
-| miniAMR | the same, 4 | Identical output. |
-| PETSc's CG with GAMG, through petsc4py | conda's MPICH 5.0.1, 3 | Identical to the second of two runs of `mpiexec`, and to an undisturbed job. The two runs of `mpiexec` differ from each other in the last bits. |
-| mpi4py-fft, writing HDF5 | the same, 4 | Identical, after the first fix below. |
-| Parallel HDF5 with compression, through h5py | the same, 4 | Identical. |
-| Debian's MrBayes | Open MPI 4.1, 4 | Files differ only in a stamp that it draws from the clock. All ranks print, and timings and the order of lines differ, so its output was not compared in full. |
-| Debian's Quantum ESPRESSO (Fortran) | the same, 4 | Wave functions and densities are identical. Output and XML differ in dates and timings. |
-| Debian's HPC Challenge | the same, 4 | The norms, residuals and errors of HPL, PTRANS and the FFT are equal, and it reports success. Nothing else was compared. |
-
-Quantum ESPRESSO needs timing on a quiet host. In single runs it took 11 s under `mpiexec`, 23 s as an undisturbed job, and 84 s as a disturbed one beside other tests.
-
-They showed two faults.
+The figures are in [their own entry](public-programs-across-hosts.md). A first round, on one host, also had Debian's HPC Challenge, and PETSc's GAMG, whose last bits differ
+between two runs of `mpiexec`. It showed two faults.
 
 - **Conda's h5py could not be imported.** The message library had loaded the system's `libcrypto.so.3`, and the loader handed that to conda's newer `libssl`. `dlmopen` would
   bring a second libc into every image, and a renamed copy needs a place on every machine. The library now shortens the loaded copy's SONAME in memory, so the loader searches as usual.

@@ -42,6 +42,9 @@ We planned to carry MPICH's exchange of addresses through the coordinator. A tra
 address table: MPICH asks seven questions, and a worker can answer all of them alone. Only Open MPI needs a fence. We then guessed that `MPI_Init`
 was wholly local, which was wrong. It sends a few messages, so it returns only when the ranks are attached.
 
+Open MPI 5 speaks only PMIx, whose server we do not want in a worker. Thirteen calls of ours stand before libpmix's, and answer from the environment. Two things were not in the prototype.
+Open MPI starts and ends PMIx more than once, so the calls are counted. And `MPI_Intercomm_create` packs names with the real library, which must therefore be started too.
+
 ## What we found in the MPIs
 
 - **MPICH names a file in `/dev/shm` after the job's name and the rank,** and sends a rank's messages to itself through it. If the file exists, it

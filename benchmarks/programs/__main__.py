@@ -3,7 +3,9 @@
 Each runs on a cluster whose hosts are network namespaces behind links with delay. It is shrunk, loses a worker, is
 suspended, grown and drained, and loses a machine. The cluster's history is audited at the end.
 
-`ballast` is a large job of our own. Its right answer is worked out without MPI, as `ballast.c` explains.
+`ballast` is a large job of our own. Its right answer is worked out without MPI, as `ballast.c` explains. The four
+hosts need a slot for each of its ranks, so the full size is `ballast --ballast 120 256 100 --slots 60`.
+
 Building needs micromamba, and these packages of Debian's:
 """
 

@@ -34,7 +34,8 @@ def suite_folder() -> Path:
 
 
 def expected(modules: list[str]) -> Verdicts:
-    return _verdicts(under_mpiexec(_command(modules), RANKS, suite_folder()))
+    """With each rank as a node of its own, MPICH's own transport hangs in `MPI_Dist_graph_create`."""
+    return _verdicts(under_mpiexec(["env", "-u", "MPIR_CVAR_NOLOCAL", *_command(modules)], RANKS, suite_folder()))
 
 
 def disturbed(modules: list[str], disturbance: Disturbance) -> tuple[Verdicts, Summary]:
@@ -43,7 +44,9 @@ def disturbed(modules: list[str], disturbance: Disturbance) -> tuple[Verdicts, S
 
 
 def _command(modules: list[str]) -> list[str]:
-    return ["env", "MPI4PY_TEST_SPAWN=0", sys.executable, "main.py", "-v", "--no-numba", *modules]
+    """As on any run across nodes, the tests of MPI-IO need a `TMPDIR` that all ranks see."""
+    setting_up = ["sh", "-c", 'MPI4PY_TEST_SPAWN=0 TMPDIR=$PWD exec "$@"', "sh"]
+    return [*setting_up, sys.executable, "main.py", "-v", "--no-numba", *modules]
 
 
 def _verdicts(outcome: Outcome) -> Verdicts:
@@ -56,7 +59,7 @@ if __name__ == "__main__":
     parser.add_argument("--gap-s", type=float, default=0.5, help="between two disturbances, on average")
     given = parser.parse_args()
     right = expected(given.modules)
-    print("Under mpiexec:", *right[0][-2:], flush=True)
+    print("Under mpiexec:", *right[0][-2:], *(line for line in right[0] if line.startswith("FAIL:")), sep="\n")
     seen, summary = disturbed(given.modules, Disturbance(given.gap_s))
     print(f"After {summary.moves} moves, {summary.checkpoints} checkpoints and {summary.rollbacks} rollbacks:", end=" ")
     print(*seen[0][-2:])
