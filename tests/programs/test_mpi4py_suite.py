@@ -3,7 +3,7 @@
 from tests.launcher.rig import OFTEN
 from tests.programs.mpi4py_suite import disturbed, expected
 
-QUICK = "test_p2p_obj test_p2p_buf_matched test_p2p_buf_part test_cco_obj test_request test_rma_nb test_win test_io"
+QUICK = "test_p2p_obj test_p2p_buf_matched test_p2p_buf_part test_cco_obj test_util_sync test_win test_file"
 
 
 def test_it_does_as_under_mpiexec_while_its_ranks_are_moved():

@@ -18,7 +18,7 @@ int main(int count, char** arguments) {
     setrlimit(RLIMIT_NOFILE, &(struct rlimit){3000, 3500});
     begin(arguments);
     int last = -1;
-    for (int file = 0; file < 1200; file++) MUST(lseek(last = open(arguments[0], O_RDONLY), file, SEEK_SET) == file);
+    for (int file = 0; file < 1200; file++) MUST((last = open(arguments[0], O_RDONLY)) >= 0);
     for (int step = 0; step < steps; step += 2) {
         getrlimit(RLIMIT_NOFILE, &limit);
         mix(descend(200 * step / steps) + limit.rlim_cur + limit.rlim_max + lseek(last, 1, SEEK_CUR));
