@@ -176,6 +176,9 @@ def run_elsewhere(top, seed):
             assert run_step(seed, step, job.ranks) == outcomes, f"seed {seed}, in step {step}"
             unlike = {f"{top}/outside/{name}" for name, _ in contents(top / "outside").items() ^ files.items()}
             stale = {path for worker in job.owners.values() for path in worker.stale_files()}
+            for name, (*facts, first_link) in files.items():  # a sound file has another first name once that is lost
+                if f"{top}/outside/{first_link}" in stale and contents(top / "outside").get(name, ())[:-1] == (*facts,):
+                    unlike.discard(f"{top}/outside/{name}")
             assert unlike <= stale, f"seed {seed}, after step {step}: {unlike - stale}"
             step += 1
             if rng.random() < 0.5:
