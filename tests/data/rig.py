@@ -66,7 +66,9 @@ def disturb(client, job, events, mode="private"):
         eventually(lambda: status().iteration > reached + 3, 100)
 
     run_on()
-    rollbacks = status().rollbacks  # leaving private mode counts only if the job had iterated
+    if rollbacks:  # which counts only if the job had iterated, and comes with a checkpoint at the latest
+        eventually(lambda: (status().saved or 0) > 3, 100)
+        rollbacks = status().rollbacks
     for event in events:
         if callable(event):
             event()

@@ -149,7 +149,9 @@ def check_against_mpiexec(client, folder, cases, turns, mode, start=""):
         project / "together.py",
     ]
     command += [str(status.iteration), json.dumps(params("plain") | {"turns": ["build", *turns]})]
-    assert client.result(job.id) == subprocess.check_output(command, cwd=folder / "plain/work", text=True).strip()
+    environment = os.environ | {"TMPDIR": str(folder)}
+    printed = subprocess.check_output(command, cwd=folder / "plain/work", env=environment, text=True)
+    assert client.result(job.id) == printed.strip()
     found, plain = described(folder / "found"), described(folder / "plain")
     unlike = sorted(name for name in found.keys() | plain.keys() if found.get(name) != plain.get(name))
     assert not unlike, [(name, str(found.get(name))[:200], str(plain.get(name))[:200]) for name in unlike]

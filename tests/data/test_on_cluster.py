@@ -289,13 +289,13 @@ def test_what_is_damaged_in_every_copy_at_the_end_is_named_and_costs_nothing_els
     assert client.digest(again) == local.digest
 
 
-def test_a_job_resumes_with_its_code_input_and_constants_damaged(site):
+def test_a_job_resumes_with_its_code_input_and_oldest_image_damaged(site):
     client, params = site.client, {"path": site.field, "iterations": 60, "nap_s": 0.01}
     job = client.submit(jobs.Smooth, params, workers=2).id
     eventually(lambda: client.job(job).saved)
     client.suspend(job)
     saved = eventually(lambda: (status := client.job(job)).state == "suspended" and status).saved
-    victims = [*site.objects(job, "code*.zip"), *site.objects(job, "code*/*.0"), site.objects(job, "constant/*")[0]]
+    victims = [*site.objects(job, "code*.zip"), *site.objects(job, "code*/*.0"), site.objects(job, "written/*.0")[0]]
     for path in victims:
         flip(path)
     eventually(lambda: not found_under(site.folder / "cluster/services", "disk/jobs/*/code"))

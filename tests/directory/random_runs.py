@@ -3,6 +3,7 @@
 python -m tests.directory.random_runs FIRST_SEED END_SEED [shared] [private] [elsewhere]
 """
 
+import ctypes
 import os
 import random
 import shutil
@@ -16,6 +17,8 @@ from pathlib import Path
 from ebbtide.base.folders import remove_tree
 from ebbtide.directory.errors import CannotKeepFiles, DirectoryError
 from ebbtide.directory.shipped import SHIPPED_AT
+from ebbtide.snapshot.file_events import Rename
+from ebbtide.snapshot.view import AT_CWD
 from ebbtide.store.trees import PIECE_BYTES
 from tests.directory.rig import Calls, Job, contents
 
@@ -23,7 +26,7 @@ RANKS, STEPS = 3, 30
 SHIPPED = {"a": b"shipped" * 200_000, "d/b": b"input", "big": b"large" * 900_000}
 NAMES = ["a", "b", "c", "big", "d", "e", "d/a", "d/b", "d/e", "e/a", "e/b", "d/e/a", "../up"]
 _FILE_CALLS = frozenset({"open", "os.link", "os.rename", "os.mkdir", "os.remove", "os.rmdir", "os.chmod"})
-_calls_left = []
+_calls_left, _libc = [], ctypes.CDLL(None, use_errno=True)
 
 
 class Crash(BaseException):
@@ -160,10 +163,20 @@ class _NoHardLinks(Calls):
     link = Calls.rename
 
 
+class _Exchanging(Calls):
+    def link(self, old, new):
+        def exchange():
+            if _libc.renameat2(AT_CWD, os.fsencode(old), AT_CWD, os.fsencode(new), 2):
+                raise OSError(ctypes.get_errno(), old)
+
+        old, new = self._last(old), self._last(new)
+        self._call(Rename(old, new, replaces=False), exchange)
+
+
 def run_elsewhere(top, seed):
     """The ranks work outside their directory. The job may stop by name, and files that it names as stale may differ."""
     job, rng, done = Job(top, ranks=RANKS), random.Random(seed), Counter()
-    kind, expected, step, saved_steps = Calls if seed % 4 == 0 else _NoHardLinks, [], 0, {}
+    kind, expected, step, saved_steps = (Calls, _NoHardLinks, _NoHardLinks, _Exchanging)[seed % 4], [], 0, {}
     for name in "plain", "outside":
         (top / name / "work/d").mkdir(parents=True)
     for number in range(STEPS):

@@ -32,7 +32,10 @@ class Recorder:
             words = [type(event).__name__, *(path.partition("/job/")[2] for path in paths)]
             words += ["END" if fields[key] == END else str(fields[key]) for key in ("start", "end") if key in fields]
             self.lines.append(
-                " ".join(words + [key for key, value in fields.items() if value is True and key != "by_open"])
+                " ".join(
+                    words
+                    + [key for key, value in fields.items() if value is True and key not in ("by_open", "replaces")]
+                )
             )
 
 

@@ -185,8 +185,9 @@ class RankFiles:
                 return
             case Remove():
                 self.elsewhere.before_folder_goes(path)
-            case Rename(old):
-                is_renewed = bool(stale.get(path)) and os.path.isfile(old) and os.path.isdir(os.path.dirname(path))
+            case Rename(old, _, replaces):
+                is_renewed = replaces and bool(stale.get(path)) and os.path.isfile(old)
+                is_renewed &= os.path.isdir(os.path.dirname(path))
                 needed = [os.fsencode(old), os.path.dirname(path) if is_renewed else path]
                 self.elsewhere.before_folder_goes(os.fsencode(old))
                 self.elsewhere.before_folder_goes(path)

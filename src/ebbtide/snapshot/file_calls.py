@@ -104,7 +104,7 @@ def _on_paths(tree: Tree, name: str, arguments: tuple[int, ...], first: str, pat
                 names.update([path + name[len(first) :] for name in names if is_within(name, first)])
             _note_removal(tree, path)
             tree.just_made[1].discard(first)
-            yield Rename(first, path)
+            yield Rename(first, path, replaces=name != "renameat2" or not as_int(arguments[4]))
         case _ if tree.watches_reads:
             yield Read(path, opened=name.startswith("execve"))
 

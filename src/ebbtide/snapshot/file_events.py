@@ -44,6 +44,7 @@ class Rename(Struct, frozen=True):
 
     old: str
     new: str
+    replaces: bool = True  # false for an exchange, and for a call that fails if `new` is there
 
 
 class Write(Struct, frozen=True):
