@@ -1,6 +1,6 @@
 # A file that was renamed, removed or closed after the build was wrong after a move
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model).
 
@@ -26,3 +26,5 @@ having it, which holds only at the first move.
 **Cost.** The contents of an open file that has no name are saved with the variables.
 
 **Test.** `Renamed`, its subclasses, `Unnamed`, `Closed` and `DrawnMapElsewhere` in `tests/data/ordinary_files.py`, and `tests/data/test_drawn_operations.py`.
+
+**Since 0.5.0** every block is a process, and [its files are compared with those of `mpiexec`](../files-like-mpiexec.md). That ended what was left, and the tests are in `tests/data`.

@@ -1,6 +1,6 @@
 # A block that reads other blocks' files gets an answer that depends on the workers
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model). Each block saved a part, and after a barrier block 0 joined all that `glob` found. On two workers
 it joined half of them, and `check` passed the job. The same happened when the blocks took turns in one HDF5 file. 0.4.0 does the same.
@@ -22,3 +22,5 @@ A worker cannot stop the job either: a listing that lacks other workers' files l
 **Test.** `tests/known_issues/test_files_between_blocks.py`, and the last test of `tests/job/test_check.py`.
 
 An independent tester (a model) found that a block's own `fort.21` does not come with it, so the job starts again. The cause was not traced, and no fix was tried.
+
+**Since 0.5.0** every block is a process, and [its files are compared with those of `mpiexec`](../files-like-mpiexec.md). That ended what was left, and the tests are in `tests/data`.

@@ -1,6 +1,6 @@
 # `--from` cannot join what a new build and the old steps wrote in one file
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model), who extended jobs by more steps. The database turned up while we mended those.
 
@@ -43,3 +43,5 @@ if the job may have kept a position. 0.4.0 kept the old heading, which suits a j
 it differs in nothing but numbers. A large file that many builds change in place has no record, and is compared as before.
 
 **Test.** `tests/data/test_extended_files.py`, and `tests/known_issues/test_files_from_another_job.py`.
+
+**Since 0.5.0** `--from` merges nothing: new processes find the other job's files, as the manual says. The test is `tests/data/test_files_from_another_job.py`.

@@ -1,6 +1,6 @@
 # Under `--from`, a file whose path holds the time begins anew
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model). An extended job read back its log from a timestamped folder, and its sum silently lacked the earlier steps.
 
@@ -31,3 +31,5 @@ replaced, and SQLite refuses to be renamed.
 
 An independent tester (a model) also showed that the earlier files are missing from a listing if both the state and the cache keep the folder's name,
 and a step reads the cache. No fix was tried.
+
+**Since 0.5.0** `--from` merges nothing: new processes find the other job's files, as the manual says. The test is `tests/data/test_files_from_another_job.py`.

@@ -1,6 +1,6 @@
 # A job started again at a resume if its constructor removed its HDF5 file, opened it with "w-", or created a group in one opened with "a"
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model).
 
@@ -18,3 +18,5 @@ The resume fails with HDF5's own message, which names `h5clear`. Clearing the ma
 **Test.** "libraries that know their files" and `test_an_hdf5_file_elsewhere_keeps_its_attributes_through_moves`, in `tests/data/test_drawn_files.py`.
 
 `tests/known_issues/test_files.py` shows what is left.
+
+**Since 0.5.0** every block is a process, and [its files are compared with those of `mpiexec`](../files-like-mpiexec.md). That ended what was left, and the tests are in `tests/data`.

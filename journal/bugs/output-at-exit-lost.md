@@ -1,6 +1,6 @@
 # Output that `atexit` or `__del__` writes is lost on a cluster
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model). A history that an `atexit` handler saved was missing from the fetch, and so were the last rows
 that a recorder flushed in `__del__`. `ebbtide.run` gave both. 0.4.0 loses them too.
@@ -18,3 +18,5 @@ its module's globals. Both cases came out right through moves, a resume and a cr
 That is worse than the bug. A fix must move the build's handlers as variables too, and must not let a handler cost the result.
 
 **Test.** `tests/known_issues/test_output_at_exit.py`.
+
+**Since 0.5.0** every block is a process, and [its files are compared with those of `mpiexec`](../files-like-mpiexec.md). That ended what was left, and the tests are in `tests/data`.

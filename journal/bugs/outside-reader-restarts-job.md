@@ -1,6 +1,6 @@
 # `tail` on a log in a worker's folder started the job again
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model).
 
@@ -11,3 +11,5 @@ A program stops counting once a round ends with no child or daemon left.
 For such jobs the restart stays, since the other choice is a wrong answer. `fanotify` names the reader, but containers often forbid it.
 
 **Test.** `test_another_program_may_read_a_log_that_a_block_misses`. What is left is in `tests/known_issues/test_files.py`.
+
+**Since 0.5.0** every block is a process, and [its files are compared with those of `mpiexec`](../files-like-mpiexec.md). That ended what was left, and the tests are in `tests/data`.

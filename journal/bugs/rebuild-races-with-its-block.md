@@ -1,6 +1,6 @@
 # A rebuild and its running block met in a file outside the working directory
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the suite under load, and by an independent tester (a model). The steps made and removed a file that the build writes too. One read the
 rebuild's text, or did not find its own file. A rotated log got a moved block's records.
@@ -20,3 +20,5 @@ The last row comes from reading, after the test of rotation had lost a record on
 **Cost.** A move of such a block pauses the job for its build.
 
 **Test.** The last four tests of `tests/ranks/test_files_elsewhere.py`, and `RotatesALogElsewhere`. The lock has no test of its own.
+
+**Since 0.5.0** every block is a process, and [its files are compared with those of `mpiexec`](../files-like-mpiexec.md). That ended what was left, and the tests are in `tests/data`.

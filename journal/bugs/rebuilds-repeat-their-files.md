@@ -1,6 +1,6 @@
 # Rebuilds left extra files
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a developer (a model), with ordinary habits on a cluster.
 
@@ -15,3 +15,5 @@ build were read just after it had ended, and so counted as a hook's writes.
 **Left.** A file whose name a discarded build draws. Nothing tells it from one that this build alone wrote, since later builds found it there.
 
 **Test.** `tests/data/test_files_of_all_blocks.py`. What is left is in `tests/known_issues/test_files.py`.
+
+**Since 0.5.0** every block is a process, and [its files are compared with those of `mpiexec`](../files-like-mpiexec.md). That ended what was left, and the tests are in `tests/data`.

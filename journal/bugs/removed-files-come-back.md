@@ -1,6 +1,6 @@
 # Files that a job had removed came back after a move or a resume
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model). A generator of file operations found the variants.
 
@@ -30,3 +30,5 @@ The test is `test_a_file_that_a_command_has_made_again_stays_gone_after_its_next
 `tests/data` and `tests/ranks`. What is left is in `tests/known_issues/test_files.py`.
 
 The test of scripts that only name a folder at first passed without its fix: outside a worker every path counts as the worker's own, so nothing matched. A developer (a model) found that by running it on the older code. It now has a control.
+
+**Since 0.5.0** every block is a process, and [its files are compared with those of `mpiexec`](../files-like-mpiexec.md). That ended what was left, and the tests are in `tests/data`.

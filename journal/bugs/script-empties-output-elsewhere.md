@@ -1,6 +1,6 @@
 # A constructor's script emptied, at each move, what programs had written outside the working directory
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a developer (a model).
 
@@ -18,3 +18,5 @@ blamed, wrongly. Each block saved the sizes of all its worker's files, though th
 those of a block that has left. The test is in `tests/data/test_files_elsewhere.py`.
 
 **Test.** `tests/ranks/test_files_elsewhere.py`. What is left is in `tests/known_issues/test_files.py`.
+
+**Since 0.5.0** every block is a process, and [its files are compared with those of `mpiexec`](../files-like-mpiexec.md). That ended what was left, and the tests are in `tests/data`.

@@ -1,6 +1,6 @@
 # A memory map that several workers filled was fetched in parts
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a script of an independent tester (a model). After `--from` on two or three workers the result was right, but the fetched `m.bin` differed from
 that of a run on one worker, and `m.seat-1.bin` lay beside it.
@@ -28,3 +28,5 @@ maps with a common status column, which had been whole, so it was undone. With o
 **Cost.** A map of up to 16 MiB that is open when `setup` ends has stamps, of twice its size, in each checkpoint and move.
 
 **Test.** `tests/data/test_shared_maps.py`. What is left is in `tests/known_issues/test_files.py`.
+
+**Since 0.5.0** every block is a process, and [its files are compared with those of `mpiexec`](../files-like-mpiexec.md). That ended what was left, and the tests are in `tests/data`.

@@ -1,6 +1,6 @@
 # Two databases or maps under drawn names began again at each move
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a developer (a model), who wrote a test for a database that is opened twice. The README said that such a job starts again. It lost its rows, with no warning.
 
@@ -14,3 +14,5 @@ And databases with a write-ahead log counted as changed though hooks had only re
 **Still open.** That order is not known for files that a program, a thread or compiled code makes (`tests/known_issues/test_files.py`).
 
 **Test.** `test_two_connections_under_drawn_names_are_a_loss` and `test_two_maps_under_drawn_names_keep_their_contents`.
+
+**Since 0.5.0** every block is a process, and [its files are compared with those of `mpiexec`](../files-like-mpiexec.md). That ended what was left, and the tests are in `tests/data`.

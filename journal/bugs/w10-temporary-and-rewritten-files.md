@@ -1,6 +1,6 @@
 # Temporary files lost data, and a rebuild read what it had not written
 
-Status: partly fixed
+Status: fixed
 
 **Found by** independent testers (models), some starting from public reports.
 
@@ -30,3 +30,5 @@ For a path that only a script names, three ways were weighed, and none was built
 owner. A preloaded library needs a compiler on each host. A seccomp filter forbids setuid programs, and would stall the program
 whenever the worker holds the GIL. So the damage is noticed instead: a block keeps the sizes of the files that Python adds to, and
 starts the job again if one shrinks before a move (`emptied_files.py`). What only programs or compiled code write is still not seen.
+
+**Since 0.5.0** every block is a process, and [its files are compared with those of `mpiexec`](../files-like-mpiexec.md). That ended what was left, and the tests are in `tests/data`.

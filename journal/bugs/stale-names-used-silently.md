@@ -1,0 +1,20 @@
+# Calls went on silently with a name elsewhere that a rollback could not undo
+
+Status: fixed
+
+**Found by** `python -m tests.directory.random_runs FIRST END elsewhere`, which was written to look for the cause of [a lost file](ranks-can-tell-a-snapshot.md).
+Nine of the first 300 seeds, not all of which were run, got another result from some call than an undisturbed run, and went on.
+
+**Cause.** There were two, and it took both.
+
+- An undo brought a folder's contents back before the folder. That made the folder with another mode, or failed where a file had taken its place. All the
+  interval's renames then stayed as they were, and their names were stale. With hard links, that stopped 44 of 160 seeds by name.
+- Only reading a stale name stopped the job. A link, a removal, a `mkdir` or an open without `O_CREAT` just failed, or succeeded wrongly. A rename onto the name
+  cleared its mark even if the call then failed. A folder that should not have been there was never marked.
+
+**Fix.** What has gone returns first, from the top down. Then what is there is put back from the bottom up, and last come the contents of displaced folders.
+Any use of a stale name, or of a path through one, now stops the job, except appending to a plain file, writing it anew, or replacing it.
+
+These can give the loss that was seen once, but that run depended on timing, so it is not proved that they did.
+
+**Test.** The last two tests in `tests/directory/test_elsewhere.py`.
