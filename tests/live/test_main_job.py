@@ -78,7 +78,7 @@ def test_a_large_block_that_cannot_be_copied_fails_the_job_with_the_cause(client
     job = client.submit(f"{JOBS}:Restless", {"iterations": 5, "uncopyable": True}, workers=2, policy="fixed").id
     status = client.wait(job, 60)
     assert (status.state, status.rollbacks) == ("failed", 0)
-    assert "block 5: state['steps'] is a set" in status.error
+    assert "block 5 cannot be moved or saved after iteration 4: state['steps'] is a set" in status.error
 
 
 def test_large_blocks_move_and_are_restored_whole(client, brake):

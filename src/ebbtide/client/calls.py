@@ -29,6 +29,8 @@ if TYPE_CHECKING:
     from ebbtide.job.api import Job
 
 T = TypeVar("T")
+ERASE_S = 20.0  # for which `delete` waits until a job's space is free
+
 log = logging.getLogger(__name__)
 
 PATIENCE_S = 30.0  # how long a call is retried: three times what a standby may take to become leader
@@ -183,7 +185,16 @@ class Client(DataCalls):
 
     def delete(self, *jobs: str) -> list[api.Deletion]:
         """Deletes ended jobs for good, with all that they store. Stops at the first that is refused."""
-        return [self._post(f"{job_path(job, 'delete')}?wait={POLL_S}", api.Deletion, wait_s=POLL_S) for job in jobs]
+        return list(map(self._delete, jobs))
+
+    def _delete(self, job: str) -> api.Deletion:
+        """Asks again while the store frees the space, which for ranks' images can take longer than one request."""
+        path, key = f"{job_path(job, 'delete')}?wait={POLL_S}", _checked_key(None)
+        deadline = time.monotonic() + ERASE_S
+        while True:
+            deletion = self._post(path, api.Deletion, None, key, wait_s=POLL_S)
+            if deletion.erased or deletion.denial or time.monotonic() > deadline:
+                return deletion
 
     def storage(self, largest: int = 10) -> api.StoreUse:
         return self._get("/v1/storage", api.StoreUse, largest=largest)
