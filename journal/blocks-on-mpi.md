@@ -51,7 +51,7 @@ One block a core costs nothing more. Eight take 1.5 to 3 times as long, where th
 
 A prototype forked ranks after the job's import, and 10 of 12 habits went wrong, such as an unseeded generator or an open file. Forking after the libraries alone got two wrong.
 So the template loads only NumPy and Ebbtide, and calls `gc.freeze`, which saved 5 MiB a rank. In the prototype 64 forked ranks reached their first step in 0.45-0.48 s with 7 MiB each, against
-1.5-1.7 s and 21 MiB when executed. The template does not import mpi4py, so the job's own import starts MPI with the job's own settings, as under `mpiexec`.
+1.5-1.7 s and 21 MiB when executed. The template does not import mpi4py, so the job's own settings of mpi4py hold. MPI itself [starts before the job's code](mpi-lifetime-in-a-block.md).
 
 ## `once` and `shared`
 

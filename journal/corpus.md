@@ -29,7 +29,7 @@ That job now returns what it has emitted, and the published output must equal th
 - The gates were first kept in `/dev/shm`, and the job never saw them open. A rank has its own.
 - Some jobs had never been run as true processes side by side, since the old reference ran one block after another, or the test expected a refusal. They raced, or returned an address, and were mended:
   blocks that wrote one file name with different contents, functions of type `void` whose value was read, and a sum in the order of addresses.
-- Four jobs keep `strtok`'s position from the constructor to a step. `MPI_Init` calls `strtok`, and runs after the constructor unless the job has imported mpi4py, so they crashed even undisturbed. They now import it first.
+- Four jobs keep `strtok`'s position from the constructor to a step. Loading MPI calls `strtok`, and came after the constructor, so they crashed even undisturbed. [MPI now starts first](mpi-lifetime-in-a-block.md).
 - In a hook, `ebbtide.once` now refuses arguments that are not values. So 24 jobs that passed it functions or subclasses of arrays now make the call in the constructor, as the changelog says.
 
 ## Checkpoints of 0.5.0

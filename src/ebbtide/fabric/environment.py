@@ -56,6 +56,7 @@ def job_environment(ranks: int, inherited: Mapping[str, str], mpi_folder: str | 
     environment |= {
         "PMI_FD": str(formats.PMI_FD),
         "FLUX_PMI_LIBRARY_PATH": str(folder / library.PMI),
+        "EBBTIDE_LIBBLOCK": str(folder / library.BLOCK),
         "EBBTIDE_LIBCRYPTO": _libcrypto(),
     }
     return environment | _for_the_loader(environment, mpi_folder)

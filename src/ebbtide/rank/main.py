@@ -8,7 +8,7 @@ import sys
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, NoReturn
+from typing import Any, NoReturn
 
 import numpy as np
 import numpy.random  # here, so that a template loads it for all its ranks
@@ -22,7 +22,7 @@ from ebbtide.job.inputs import FilesBesideOriginal
 from ebbtide.job.loading.program import Program
 from ebbtide.job.numerics import draw_entropy
 from ebbtide.job.process import crashes
-from ebbtide.rank import adopting, messages
+from ebbtide.rank import adopting, messages, mpi_lifetime
 from ebbtide.rank.block import RankBlock
 from ebbtide.rank.channel import Channel, current
 from ebbtide.rank.checked import CheckedJob, take_watch
@@ -33,9 +33,6 @@ from ebbtide.rank.messages import Failed, Finished, Reply, StateLocated, Waiting
 from ebbtide.rank.open_files import finish_open_files, flush_open_files, watch_open_files
 from ebbtide.rank.variables import Variables, encode_names
 
-if TYPE_CHECKING:
-    from mpi4py.MPI import Intracomm
-
 SERVE_EVERY_MS = 100
 
 
@@ -44,16 +41,6 @@ def _is_allocated(data: object) -> bool:
     while (base := data.obj if isinstance(data, memoryview) else getattr(data, "base", None)) is not None:
         data = base
     return data.flags.owndata if isinstance(data, np.ndarray) else isinstance(data, bytes | bytearray)
-
-
-def _join_mpi() -> "Intracomm":
-    """MPI starts when the job first imports mpi4py, with the settings that the job has chosen, or else here."""
-    from mpi4py import MPI
-
-    if not MPI.Is_initialized():
-        MPI.Init_thread()
-        atexit.register(lambda: None if MPI.Is_finalized() else MPI.Finalize())
-    return MPI.COMM_WORLD
 
 
 class Rank:
@@ -101,6 +88,7 @@ class Rank:
             self._doing = None
             channel.send(reply, payload)
         self._fabric.ebbtide_on_idle(None)  # `MPI_Finalize` waits, and by then the interpreter is gone
+        mpi_lifetime.end_mpi_at_exit()
         channel.lock.release()
 
     def _let_go(self) -> None:
@@ -123,11 +111,13 @@ class Rank:
             case messages.Step():
                 return self._step(order), ()
             case messages.Start():
+                mpi_lifetime.start_mpi()
                 with sharing.constructing(order.shared_folder):
                     return self._start(self._load(order, values.loads_apart(payload))), ()
             case messages.StartCopy():
                 from ebbtide.job.copying.carrying import unpack  # a rank that is saved does without it
 
+                mpi_lifetime.start_mpi()
                 with sharing.constructing(order.shared_folder):
                     return self._start(unpack(payload)), ()
             case messages.Setup():
@@ -160,8 +150,10 @@ class Rank:
         return CheckedJob.around(program.build(params), watch)
 
     def _start(self, job: Job) -> Reply:
+        from mpi4py import MPI  # no sooner, since the job may set `mpi4py.rc`
+
         self._end_if_forked(None)
-        self._job, self._block = job, RankBlock(_join_mpi(), self._hook, self._channel)
+        self._job, self._block = job, RankBlock(MPI.COMM_WORLD, self._hook, self._channel)
         if job.blocks != self._block.count:
             raise JobError(f"the job has {job.blocks} blocks, but was submitted with {self._block.count}")
         return messages.Started(job.state_only is True)

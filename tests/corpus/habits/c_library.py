@@ -8,7 +8,7 @@ NEXT = 'double go(int x) { while (--x) strtok(0, " "); return atoi(strtok(0, " "
 
 def write(folder, source, body=CALLS):
     build(folder, f"{HEADS}#include <search.h>\n#include <string.h>\n{source}")
-    write_probe(folder, body, f"from mpi4py import MPI{LOADS}")  # which must come first, since MPI_Init calls strtok
+    write_probe(folder, body, LOADS)
 
 
 @habit

@@ -14,6 +14,7 @@
  *   cipher.c     libcrypto
  *   keeper.c     the lock, and the thread that takes the worker's orders
  *   pmi.c        a separate small library, which Open MPI 4 needs at start-up
+ *   block.c      another, which starts and ends MPI in a Python job's block
  *   pmix.c       what Open MPI 5 needs in its place
  *
  * One lock guards all of this library's private memory. Each function here needs it held, unless it says otherwise.

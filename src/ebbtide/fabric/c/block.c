@@ -1,0 +1,38 @@
+/* In a Python job's block, MPI runs from before the job's first line until after its last exit handler. So its start
+ * disturbs nothing that the job has set up, and all ranks end it alike. The job's own calls to start or end it come
+ * here, and do nothing. This is a library of its own, because a program's calls must reach its MPI. */
+#include <dlfcn.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+#define EXPORT __attribute__((visibility("default")))
+enum { SUCCESS = 0, THREAD_MULTIPLE = 3 };
+
+static int thread_level;
+static int (*finalize)(void);
+static pid_t finished_process;
+
+/* MPI_Finalize waits for all ranks. So neither a forked child calls it, nor a rank that exits within a hook. */
+static void end_mpi(void) {
+    if (getpid() == finished_process) finalize();
+}
+
+/* `library` is the handle of any library that links to the MPI. A failure aborts the process. */
+EXPORT void ebbtide_start_mpi(void* library) {
+    int (*init_thread)(int*, char***, int, int*) = dlsym(library, "MPI_Init_thread");
+    init_thread(NULL, NULL, THREAD_MULTIPLE, &thread_level);
+    finalize = dlsym(library, "MPI_Finalize");
+    atexit(end_mpi);
+}
+
+EXPORT void ebbtide_end_mpi_at_exit(void) { finished_process = getpid(); }
+
+#define STAND_INS(prefix)                                                               \
+    EXPORT int prefix##_Init(int* argc, char*** argv) { return SUCCESS; }               \
+    EXPORT int prefix##_Finalize(void) { return SUCCESS; }                              \
+    EXPORT int prefix##_Init_thread(int* argc, char*** argv, int wanted, int* level) {  \
+        if (level) *level = thread_level;                                               \
+        return SUCCESS;                                                                 \
+    }
+STAND_INS(MPI)
+STAND_INS(PMPI) /* which Fortran's bindings call */
