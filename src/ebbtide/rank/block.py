@@ -9,7 +9,7 @@ from ebbtide.job.output import array_part
 from ebbtide.job.values import dump_parts
 from ebbtide.rank.channel import Channel
 from ebbtide.rank.collectives import RETURNED, Collectives
-from ebbtide.rank.hook import Hook, call
+from ebbtide.rank.hook import Hook
 from ebbtide.rank.messages import Output
 from ebbtide.rank.wire import Wire
 
@@ -31,14 +31,14 @@ class RankBlock(Collectives, Block):
         self._channel, self._in_result = channel, False
         self.iteration, self.constant, self.cache = -1, None, None
 
-    @call
     def emit(self, value: Any) -> None:
+        self._hook.admit()
         if self._in_result:
             raise JobError("the result hook cannot emit; return the value instead")
         self._channel.send(Output(self._hook.iteration), dump_parts(value, "output"))
 
-    @call
     def write(self, name: str, values: Any, region: slice | Sequence[slice], shape: int | Sequence[int]) -> None:
+        self._hook.admit()
         part, placement = array_part(name, values, region, shape)
         self._channel.send(Output(self._hook.iteration, placement), dump_parts(part, "output"))
 
@@ -46,11 +46,11 @@ class RankBlock(Collectives, Block):
         self.iteration, self._in_result, self._wire = iteration, in_result, self._wires[iteration % TURNS]
         self._hook.begin(iteration)
 
-    @call
     def _conclude(self) -> None:
         """Called when a hook has returned. A step ends without waiting for other blocks, as it would under MPI."""
+        self._hook.admit()
         hook = self._hook
-        if unfinished := sum(map(len, hook.filling.values())):
+        if unfinished := len(hook.filling):
             raise JobError(f"it returned without a Wait for {unfinished} of the requests that Irecv gave it")
         self._wire.complete(hook.sends)
         hook.sends.clear()

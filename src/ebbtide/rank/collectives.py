@@ -16,7 +16,7 @@ import numpy as np
 from ebbtide.job import buffers, reductions, values
 from ebbtide.job.api import Array, Group, JobError, Op, when
 from ebbtide.job.reductions import REDUCTIONS
-from ebbtide.rank.hook import Hook, call
+from ebbtide.rank.hook import Hook
 from ebbtide.rank.point_to_point import PointToPoint
 from ebbtide.rank.wire import CHUNK_BYTES, COLLECTED, ROUND, SHORT_BYTES, Sends, Wire, mismatch
 
@@ -101,14 +101,17 @@ class Collectives(PointToPoint):
                 offer = merge(offers)
         body = _encode(offer)  # type: ignore[assignment]
         if self._parent is not None:
-            wire.complete(wire.post(name, body, self._parent, ROUND))
+            if upwards := wire.post(name, body, self._parent, ROUND):
+                wire.complete(upwards)
             _, body = wire.take(self._parent, ROUND)
             offer = _decode(body)
-        sends: Sends = []
-        for child in self._children:
-            sends += wire.post(name, body, child, ROUND) or ()
-        wire.complete(sends)
-        self._hook.phase_is_over = wire.is_world
+        if self._children:
+            sends: Sends = []
+            for child in self._children:
+                sends += wire.post(name, body, child, ROUND) or ()
+            wire.complete(sends)
+        if wire.is_world:
+            self._hook.next_phase()
         return offer
 
     def _refuse_mismatch(self, name: bytes, child: int, its_name: bytes) -> NoReturn:
@@ -134,8 +137,8 @@ class Collectives(PointToPoint):
             return np.float64(packed)
         return tuple(np.float64(item) if boxed >> at & 1 else item for at, item in enumerate(packed))
 
-    @call
     def allreduce(self, value: Any, op: Op = "sum") -> Any:
+        self._hook.admit()
         _check_op(op)
         kind, boxed = type(value), 0
         if kind is np.float64:
@@ -147,8 +150,8 @@ class Collectives(PointToPoint):
             value = reductions.operand(value, op)
         return self._reduce(_ALLREDUCE[op], op, value, boxed)
 
-    @call
     def Allreduce(self, sendbuf: Array, recvbuf: Array, op: Op = "sum") -> None:
+        self._hook.admit()
         _check_op(op)
         given, filled, dtype = buffers.paired(sendbuf, recvbuf)
         if given.dtype.kind not in "biufc":
@@ -187,17 +190,17 @@ class Collectives(PointToPoint):
             shared.append(values.loads(offer))
         return shared
 
-    @call
     def broadcast(self, value: Any = None, root: int = 0) -> Any:
+        self._hook.admit()
         root = self._rank(root)
         return self._share(f"broadcast(root={root})", value, [root])[0]
 
-    @call
     def allgather(self, value: Any) -> list[Any]:
+        self._hook.admit()
         return self._share("allgather", value, range(self.count))
 
-    @call
     def Bcast(self, buf: Array, root: int = 0) -> None:
+        self._hook.admit()
         is_source = (root := self._rank(root)) == self.index
         array = buffers.checked(buf) if is_source else buffers.writable(buf)
         own = buffers.layout_of(array)
@@ -222,26 +225,26 @@ class Collectives(PointToPoint):
             raise JobError(f"{name} takes a list with one item for each of the {count} blocks")
         return [(peer, items[peer]) for peer in chain(range(self.index, count), range(self.index))]
 
-    @call
     def gather(self, value: Any, root: int = 0) -> list[Any] | None:
+        self._hook.admit()
         is_root = (root := self._rank(root)) == self.index
         self._round(f"gather(root={root})".encode())
         return self._deal([(root, value)], range(self.count) if is_root else (), "value") or None
 
-    @call
     def scatter(self, sendobj: Sequence[Any] | None = None, root: int = 0) -> Any:
+        self._hook.admit()
         outgoing = self._one_each("scatter", sendobj) if (root := self._rank(root)) == self.index else []
         self._round(f"scatter(root={root})".encode())
         return self._deal(outgoing, [root])[0]
 
-    @call
     def alltoall(self, sendobj: Sequence[Any]) -> list[Any]:
+        self._hook.admit()
         outgoing = self._one_each("alltoall", sendobj)
         self._round(b"alltoall")
         return self._deal(outgoing, range(self.count))
 
-    @call
     def Alltoall(self, sendbuf: Array, recvbuf: Array) -> None:
+        self._hook.admit()
         given, filled, dtype = buffers.paired(sendbuf, recvbuf)
         count = self.count
         if given.size % count:
@@ -255,12 +258,12 @@ class Collectives(PointToPoint):
         if not in_place:
             filled[...] = target
 
-    @call
     def Barrier(self) -> None:
+        self._hook.admit()
         self._round(b"Barrier")
 
-    @call
     def Split(self, color: int | None = 0, key: int = 0) -> Group | None:
+        self._hook.admit()
         if not isinstance(key, int | np.integer) or not isinstance(color, int | np.integer | None):
             raise JobError(f"Split takes an int or None as the color, and an int as the key, not {color!r} and {key!r}")
         color = None if color is None or color == _UNDEFINED else int(color)

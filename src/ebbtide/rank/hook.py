@@ -1,22 +1,19 @@
 """What a rank knows of the hook that it is running: who may make calls, what is unfinished, and where the time goes."""
 
-from collections.abc import Callable
-from functools import wraps
+from collections.abc import Callable, Hashable
+from ctypes import c_int64
 from threading import get_ident
-from time import clock_gettime, clock_gettime_ns
-from typing import Any, Concatenate, NoReturn, ParamSpec, Protocol, TypeVar
+from time import clock_gettime
+from typing import Any, NoReturn
 
 import numpy as np
 
-from ebbtide.job.api import Array, JobError, when
+from ebbtide.job.api import JobError, when
 from ebbtide.rank.messages import MAX_PHASES, Finished, Waiting
 
-P = ParamSpec("P")
-T = TypeVar("T")
-
-# Linux's other names for the caller's processor clocks. In a restored rank the tracer stops each read by the usual
-# names, to add the time that was used before. These need no such correction, since no hook spans a restore.
-_THREAD_CPU, _PROCESS_CPU = -2, -6
+# Linux's other name for the process's processor clock. In a restored rank the tracer stops each read by the usual
+# name, to add the time that was used before. This one needs no such correction, since no hook spans a restore.
+_PROCESS_CPU = -6
 
 
 def vote(stop: object) -> bool:
@@ -37,26 +34,25 @@ class Hook:
     """One for each rank, shared by its block and that block's groups.
 
     `fail` ends the job for a fault that concerns several blocks, which the job's code must not be able to catch.
-    `spun_ns` and `add_work` are the message library's: the processor time that waits in MPI have burnt so far, and the
-    way to advance its critical-path clock.
+    `library_ns` and `add_work` are the message library's: the processor time that its waits and copies have used so
+    far, and the way to advance its critical-path clock. The Python of a call counts as the job's own time, as that of
+    mpi4py would, since timing each call cost more than making it. See journal/small-messages.md.
     """
 
     def __init__(
-        self, block: int, fail: Callable[[str], NoReturn], spun_ns: Callable[[], int], add_work: Callable[[int], object]
+        self, block: int, fail: Callable[[str], NoReturn], library_ns: c_int64, add_work: Callable[[int], object]
     ) -> None:
-        self.block, self.fail, self.spun_ns, self._add_work = block, fail, spun_ns, add_work
+        self.block, self.fail, self._library_ns, self._add_work = block, fail, library_ns, add_work
         self._spent_s = 0.0
         self.iteration = -1
-        self.thread: int | None = None  # the only one that may make calls
+        self._thread: int | None = None  # the only one that may make calls
         self.has_begun = False
         self.unreceived = 0  # messages that this rank has ever sent, less those that it has received
-        self.awaited: Callable[[], Waiting] | None = None  # describes the call that is waiting, if one is
+        # If a call is waiting: the function that describes the wait, and the peer and tag to give it.
+        self.awaited: tuple[Callable[[int, int], Waiting], int, int] | None = None
         self.sends: list[Any] = []  # MPI's requests, which must be complete when the hook ends
-        # The arrays of open `Irecv` requests: by their bounds in memory and their size, and then by request.
-        self.filling: dict[tuple[int, int, int], dict[int, Array]] = {}
+        self.filling: set[Hashable] = set()  # the cells of each open `Irecv`
         self.at_end: list[Callable[[], None]] = []
-        self.in_calls_ns = 0  # processor time, other than in waits
-        self.phase_is_over = False  # a collective of all blocks has been made in the present call
         self._phase_began_s = 0.0  # so the first hook is charged with the import and the constructor
         self._reset()
 
@@ -66,10 +62,9 @@ class Hook:
     def begin(self, iteration: int) -> None:
         if self.has_begun:
             self._phase_began_s = self._own_s()
-        self.iteration, self.thread, self.has_begun = iteration, get_ident(), True
+        self.iteration, self._thread, self.has_begun = iteration, get_ident(), True
 
     def next_phase(self) -> None:
-        self.phase_is_over = False
         self._close_phase()
         self._phase += 1
         if self._phase < MAX_PHASES:
@@ -78,7 +73,7 @@ class Hook:
     def end(self, stop: bool = False) -> Finished:
         self._close_phase()
         self._add_work(0)
-        self.thread, finished = None, Finished(self._seconds, stop)
+        self._thread, finished = None, Finished(self._seconds, stop)
         self._reset()
         return finished
 
@@ -87,44 +82,20 @@ class Hook:
         self._add_work(round(slept_s * 1e9))
 
     def refuse_calls(self) -> None:
-        self.thread = None
+        self._thread = None
 
     def _own_s(self) -> float:
         """Processor time, since the wall clock also runs while the worker's other ranks have the core."""
-        return clock_gettime(_PROCESS_CPU) + self._spent_s - (self.spun_ns() + self.in_calls_ns) / 1e9
+        return clock_gettime(_PROCESS_CPU) + self._spent_s - self._library_ns.value / 1e9
 
     def _close_phase(self) -> None:
         began_s, self._phase_began_s = self._phase_began_s, self._own_s()
         self._seconds[self._phase % MAX_PHASES] += max(self._phase_began_s - began_s, 0.0)
 
-    def refusal(self) -> JobError:
+    def admit(self) -> None:
+        """Begins each call that the job's code makes."""
+        if get_ident() == self._thread:
+            return
         if not self.has_begun:
-            return JobError("the constant and cache hooks cannot communicate or emit; do that in setup")
-        return JobError(f"block {self.block} can be used only by the hook that it was passed to, on the same thread")
-
-
-class _Caller(Protocol):
-    _hook: Hook
-
-
-Caller = TypeVar("Caller", bound=_Caller)
-
-
-def call(method: Callable[Concatenate[Caller, P], T]) -> Callable[Concatenate[Caller, P], T]:
-    """Marks a call that the job's code makes. It is refused on other threads, and its time is not the job's own."""
-
-    @wraps(method)
-    def checked(self: Caller, /, *args: P.args, **kwargs: P.kwargs) -> T:
-        hook = self._hook
-        if get_ident() != hook.thread:
-            raise hook.refusal()
-        began_ns = clock_gettime_ns(_THREAD_CPU) - hook.spun_ns()
-        try:
-            return method(self, *args, **kwargs)
-        finally:
-            hook.in_calls_ns += clock_gettime_ns(_THREAD_CPU) - hook.spun_ns() - began_ns
-            hook.awaited = None
-            if hook.phase_is_over:
-                hook.next_phase()
-
-    return checked
+            raise JobError("the constant and cache hooks cannot communicate or emit; do that in setup")
+        raise JobError(f"block {self.block} can be used only by the hook that it was passed to, on the same thread")

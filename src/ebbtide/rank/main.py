@@ -52,12 +52,11 @@ class Rank:
     def __init__(self, descriptor: int) -> None:
         self._channel = Channel(descriptor)
         self._fabric = ctypes.PyDLL(None)  # unlike `CDLL`, it keeps the interpreter's lock for these short calls
-        spun_ns = self._fabric.ebbtide_wait_cpu_ns
-        spun_ns.restype = ctypes.c_int64
+        library_ns = ctypes.c_int64.in_dll(self._fabric, "ebbtide_library_cpu_ns")
         self._fabric.ebbtide_add_work.argtypes = [ctypes.c_int64]
         self._on_idle = ctypes.CFUNCTYPE(None)(self._report_waiting)
         self._fabric.ebbtide_on_idle(self._on_idle)
-        self._hook = Hook(int(os.environ["PMI_RANK"]), self._fail, spun_ns, self._fabric.ebbtide_add_work)
+        self._hook = Hook(int(os.environ["PMI_RANK"]), self._fail, library_ns, self._fabric.ebbtide_add_work)
         self._channel.on_spent = self._hook.count_as_work
         self._inputs, self._imports = RelayedInputs(), ImportWatch()
         self._state: Any = None
@@ -206,7 +205,11 @@ class Rank:
             try:
                 caller = sys._getframe().f_back
                 place = f" at {os.path.basename(caller.f_code.co_filename)}:{caller.f_lineno}" if caller else ""
-                self._channel.send(self._hook.awaited() if self._hook.awaited else Waiting(f"an MPI call{place}"))
+                if self._hook.awaited:
+                    describe, peer, tag = self._hook.awaited
+                    self._channel.send(describe(peer, tag))
+                else:
+                    self._channel.send(Waiting(f"an MPI call{place}"))
             finally:
                 self._channel.lock.release()
 

@@ -4,8 +4,7 @@ When a message travels depends on where the ranks are, so the job must not be ab
 a copy of its array, and the array of an `Irecv` changes only during its `Wait`.
 """
 
-from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Hashable, Iterable, Mapping
 from functools import lru_cache, partial
 from typing import Any
 
@@ -16,7 +15,7 @@ from numpy.lib.array_utils import byte_bounds
 from ebbtide.job import buffers, values
 from ebbtide.job.api import ANY_SOURCE, PROC_NULL, Array, Group, JobError, Peer, Request
 from ebbtide.job.buffers import Layout
-from ebbtide.rank.hook import Hook, call
+from ebbtide.rank.hook import Hook
 from ebbtide.rank.wire import ARRAY, EXCHANGED, MAX_TAG, SHORT_BYTES, VALUE, Sends, Wire
 
 Address = tuple[int, int]  # a rank in the group, and an MPI tag
@@ -38,46 +37,32 @@ class _Send(Request):
     def __init__(self, hook: Hook, wire: Wire, sends: Sends) -> None:
         self._hook, self._wire, self._sends = hook, wire, sends
 
-    @call
     def Wait(self) -> None:
+        self._hook.admit()
         self._wire.complete(self._sends)
 
 
 class _Receive(Request):
     """An `Irecv`. It takes its message in its `Wait`, or in that of a later receive with the same source and tag."""
 
-    __slots__ = ("_address", "_array", "_cells", "_group", "_hook", "_is_open", "message")
+    __slots__ = ("_address", "_array", "_cells", "_group", "message")
 
-    def __init__(self, group: "PointToPoint", address: Address, array: Array) -> None:
-        self._group, self._hook, self._address, self._array, self._is_open = group, group._hook, address, array, True
+    def __init__(self, group: "PointToPoint", address: Address, array: Array, cells: Hashable) -> None:
+        self._group, self._address, self._cells = group, address, cells
+        self._array: Array | None = array  # None once it is filled
         self.message: tuple[bytes, memoryview] | None = None
-        self._cells = _refuse_same_cells(self._hook, array)
-        self._hook.filling.setdefault(self._cells, {})[id(self)] = array
 
     def Wait(self) -> None:
-        if self._is_open:
-            self._fill()
-
-    @call
-    def _fill(self) -> None:
-        group, filling, self._is_open = self._group, self._hook.filling, False
-        del filling[self._cells][id(self)]
-        if not filling[self._cells]:
-            del filling[self._cells]
-        if self.message:
-            group._place(*self.message, self._array, self._address[0])
+        group, array = self._group, self._array
+        if array is None:
+            return
+        group._hook.admit()
+        group._hook.filling.remove(self._cells)
+        message, self._array, self.message = self.message, None, None
+        if message:
+            group._place(*message, array, self._address[0])
         else:
-            group._take_earlier(self._address, self)
-            group._receive_array(self._array, *self._address)
-        del self._array, self.message
-
-
-def _refuse_same_cells(hook: Hook, array: Array) -> tuple[int, int, int]:
-    """Returns the array's key in `Hook.filling`. Arrays may overlap in part, as two edges do at a corner."""
-    cells = *byte_bounds(array), array.nbytes
-    if cells in hook.filling and any(np.shares_memory(array, other) for other in hook.filling[cells].values()):
-        raise JobError("two receives fill the same array at once: Wait for the first before you start the second")
-    return cells
+            group._receive_array(array, self._address, self)
 
 
 def _room_in(array: Array, label: bytes, size: int) -> memoryview | None:
@@ -92,7 +77,7 @@ class PointToPoint(Group):
 
     def __init__(self, hook: Hook, wire: Wire) -> None:
         self._hook, self._wire = hook, wire
-        self._untaken: dict[Address, deque[_Receive]] = {}  # in the order of the calls, in which messages are matched
+        self._untaken: dict[Address, list[_Receive]] = {}  # in the order of the calls, in which messages are matched
         self.index, self.count = wire.comm.rank, wire.comm.size
 
     def _rank(self, number: Any) -> int:
@@ -123,8 +108,8 @@ class PointToPoint(Group):
         _, body = self._wire.take(peer, tag)
         return values.loads(bytes(body) if len(body) <= SHORT_BYTES else body)
 
-    @call
     def exchange(self, outgoing: Mapping[int, Any], sources: Iterable[int] | None = None) -> dict[int, Any]:
+        self._hook.admit()
         partners = list(map(self._rank, outgoing))
         sends = self._send_values(zip(partners, outgoing.values(), strict=True), EXCHANGED)
         wanted = outgoing if sources is None else dict.fromkeys(map(self._rank, sources))
@@ -138,7 +123,6 @@ class PointToPoint(Group):
     def recv(self, buf: None = None, source: Peer = ANY_SOURCE, tag: int = 0) -> Any:
         return self.sendrecv(None, None, 0, buf, source, tag)
 
-    @call
     def sendrecv(
         self,
         sendobj: Any,
@@ -148,6 +132,7 @@ class PointToPoint(Group):
         source: Peer = ANY_SOURCE,
         recvtag: int = 0,
     ) -> Any:
+        self._hook.admit()
         if recvbuf is not None:
             raise JobError("this call takes no buffer: pass the block as source=, or use Recv to fill an array")
         origin, destination = self._address(source, recvtag, VALUE), self._address(dest, sendtag, VALUE)
@@ -156,7 +141,8 @@ class PointToPoint(Group):
         self._wire.complete(sends)
         return received
 
-    def _send_array(self, array: Array, peer: int, tag: int, copy: bool) -> Sends | None:
+    def _send_array(self, array: Array, address: Address, copy: bool) -> Sends | None:
+        peer, tag = address
         if type(array) is not np.ndarray or array.dtype.hasobject:
             array = buffers.checked(array)
         if array.ndim < 2 or array.flags.c_contiguous:
@@ -166,7 +152,14 @@ class PointToPoint(Group):
         body = array.tobytes() if copy or array.nbytes <= SHORT_BYTES else buffers.bytes_of(array)
         return self._wire.post(label, body, peer, tag)
 
-    def _receive_array(self, array: Array, peer: int, tag: int) -> None:
+    def _receive_array(self, array: Array, address: Address, request: _Receive | None = None) -> None:
+        peer, tag = address
+        queue = self._untaken.pop(address, None)
+        while queue and (earlier := queue.pop(0)) is not request:
+            label, body = self._wire.take(peer, tag)
+            earlier.message = label, memoryview(bytes(body)) if len(body) <= SHORT_BYTES else body
+        if queue:
+            self._untaken[address] = queue
         if array.nbytes > SHORT_BYTES:
             label, body = self._wire.take(peer, tag, partial(_room_in, array))
             if np.may_share_memory(body, array):
@@ -192,28 +185,34 @@ class PointToPoint(Group):
         else:
             buffers.place(sent, np.frombuffer(body, array.dtype), array)
 
-    def _take_earlier(self, address: Address, last: _Receive | None) -> None:
-        queue = self._untaken.get(address)
-        while queue and (receive := queue.popleft()) is not last:
-            label, body = self._wire.take(*address)
-            receive.message = label, memoryview(bytes(body)) if len(body) <= SHORT_BYTES else body
-        if not queue:
-            self._untaken.pop(address, None)
+    def _free_cells(self, array: Array) -> Hashable:
+        """The array's key in `Hook.filling`. Arrays may overlap in part, as two edges do at a corner."""
+        if not (size := array.nbytes):
+            return object()
+        if array.flags.forc:  # `byte_bounds` takes ten times as long
+            start = self._wire.address_of(array)
+            cells = start, start + size, size
+        else:
+            cells = *byte_bounds(array), size
+        if cells in self._hook.filling:
+            raise JobError("two receives fill the same array at once: Wait for the first before you start the second")
+        return cells
 
-    @call
     def Isend(self, buf: Array, dest: Peer, tag: int = 0) -> Request:
+        self._hook.admit()
         destination = self._address(dest, tag, ARRAY)
-        if destination and (sends := self._send_array(buf, *destination, True)):
+        if destination and (sends := self._send_array(buf, destination, True)):
             self._hook.sends += sends
             return _Send(self._hook, self._wire, sends)
         return _COMPLETE
 
-    @call
     def Irecv(self, buf: Array, source: Peer = ANY_SOURCE, tag: int = 0) -> Request:
+        self._hook.admit()
         if not (origin := self._address(source, tag, ARRAY)):
             return _COMPLETE
-        receive = _Receive(self, origin, buffers.writable(buf))
-        self._untaken.setdefault(origin, deque()).append(receive)
+        array = buffers.writable(buf)
+        self._hook.filling.add(cells := self._free_cells(array))
+        self._untaken.setdefault(origin, []).append(receive := _Receive(self, origin, array, cells))
         return receive
 
     def Send(self, buf: Array, dest: Peer, tag: int = 0) -> None:
@@ -222,7 +221,6 @@ class PointToPoint(Group):
     def Recv(self, buf: Array, source: Peer = ANY_SOURCE, tag: int = 0) -> None:
         self.Sendrecv(buf, None, 0, buf, source, tag)
 
-    @call
     def Sendrecv(
         self,
         sendbuf: Array,
@@ -232,15 +230,15 @@ class PointToPoint(Group):
         source: Peer = ANY_SOURCE,
         recvtag: int = 0,
     ) -> None:
+        self._hook.admit()
         origin, destination = self._address(source, recvtag, ARRAY), self._address(dest, sendtag, ARRAY)
         target = buffers.writable(recvbuf) if origin else None
         sends = None
         if destination:
             is_overwritten = target is not None and np.may_share_memory(sendbuf, target)
-            sends = self._send_array(sendbuf, *destination, is_overwritten)
+            sends = self._send_array(sendbuf, destination, is_overwritten)
         if origin and target is not None:
             if self._hook.filling:
-                _refuse_same_cells(self._hook, target)
-                self._take_earlier(origin, None)
-            self._receive_array(target, *origin)
+                self._free_cells(target)
+            self._receive_array(target, origin)
         self._wire.complete(sends)

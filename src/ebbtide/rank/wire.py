@@ -7,7 +7,6 @@ follows its head in chunks that are under the fabric's eager limit. A short one 
 import struct
 from collections import deque
 from collections.abc import Callable, Sequence
-from functools import partial
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -50,9 +49,11 @@ class Wire:
         from mpi4py import MPI  # no sooner, so that the job's own import can choose how MPI starts
 
         self.comm, self.members, self.is_world = comm, members, is_world
+        self.address_of = MPI.Get_address  # of a contiguous array
         self.collective = b""  # the latest collective call
         self._hook, self._rank, self._mpi, self._byte = hook, comm.rank, MPI, MPI.BYTE
         self._last_sent: tuple[int | None, int, int] = None, 0, 0  # iteration, peer and tag
+        self._send, self._receive = comm.Send, comm.Recv
         self._into_inbox = _inbox, MPI.BYTE
         self._to_self: dict[int, deque[tuple[bytes, bytearray]]] = {}  # MPICH would make these wait for their receive
 
@@ -75,7 +76,7 @@ class Wire:
             return None
         head = _HEAD.pack(hook.iteration, size, len(label)) + label
         if size <= SHORT_BYTES:
-            self.comm.Send((head + body, self._byte), peer, tag)
+            self._send((head + body, self._byte), peer, tag)
             return None
         return [self.comm.Isend((part, self._byte), peer, tag) for part in (head, *_chunks(memoryview(body)))]
 
@@ -95,13 +96,14 @@ class Wire:
         if peer == self._rank and self._to_self.get(tag):
             label, own = self._to_self[tag].popleft()
             return label, memoryview(own)
-        hook.awaited = partial(self._describe, peer, tag)
-        self.comm.Recv(self._into_inbox, peer, tag)
+        hook.awaited = self._describe, peer, tag
+        self._receive(self._into_inbox, peer, tag)
+        hook.awaited = None
         iteration, size, label_bytes = _HEAD.unpack_from(_inbox)
         if iteration != hook.iteration:
             hook.fail(self._describe_unreceived(peer, tag))
         start = _HEAD.size + label_bytes
-        label = bytes(_inbox[_HEAD.size : start])
+        label = _inbox[_HEAD.size : start].tobytes()
         if size <= SHORT_BYTES:
             return label, _inbox[start : start + size]
         body = (room and room(label, size)) or np.empty(size, np.uint8).data

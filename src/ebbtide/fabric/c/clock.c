@@ -32,6 +32,7 @@ static PER_THREAD struct {
     int64_t awake_ns[2]; /* the processor time that the program has used since its last sleep, and before that one */
 } thread;
 bool is_threaded;
+EXPORT int64_t ebbtide_library_cpu_ns; /* in waits and copies; a Python job takes it off its processor time */
 static int64_t network_free_ns; /* when the rank's last message to another machine would have left */
 static int64_t seen_unused_ns;
 
@@ -84,6 +85,7 @@ static void advance(int64_t work_ns) {
 static void count_wait(struct lap lap) {
     own->counters.wait_ns += lap.wall_ns;
     own->counters.wait_cpu_ns += lap.cpu_ns;
+    ebbtide_library_cpu_ns += lap.cpu_ns;
 }
 
 /* Whether the program does next to nothing between its sleeps. One that has only lost its core does more. */
@@ -117,6 +119,7 @@ int64_t clock_enter(void) {
 int64_t clock_leave(bool waited) {
     struct lap lap = end_lap(waited ? WAIT : LIBRARY);
     if (waited) count_wait(lap);
+    else ebbtide_library_cpu_ns += lap.cpu_ns;
     thread.turn_ns = !waited || has_news() ? 0 : test_depth ? TESTS_TURN_NS : TURN_NS;
     return thread.wall_ns;
 }
@@ -152,11 +155,4 @@ EXPORT void ebbtide_add_work(int64_t nanoseconds) {
     own->counters.work_ns += work_ns;
     advance(work_ns);
     unlock();
-}
-
-EXPORT int64_t ebbtide_wait_cpu_ns(void) {
-    lock();
-    int64_t nanoseconds = own->counters.wait_cpu_ns;
-    unlock();
-    return nanoseconds;
 }
