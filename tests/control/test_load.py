@@ -20,7 +20,7 @@ from ebbtide.control.core.store_requests import Measure
 from ebbtide.control.shell.connections import _Connection
 from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol.api import job_id
-from ebbtide.protocol.control import TaskOrder
+from ebbtide.protocol.control import Orders, TaskOrder
 from ebbtide.scheduler import effort
 from ebbtide.transport.acceptor import Acceptor
 from ebbtide.transport.sockets import listen
@@ -61,6 +61,17 @@ def test_many_rollbacks_come_in_batches_and_each_job_gets_its_own_cores_back(wor
     assert [event for event, _ in world.notes if event in ("term", "assignment")] == ["term", "assignment"] * 4
     world.run(3)
     assert [world.status(job).machines for job in jobs] == before
+
+
+def test_a_machine_gets_one_set_of_orders_for_all_batches_of_rollbacks(world: World, monkeypatch) -> None:
+    jobs = [world.start(1) for _ in range(3)]
+    monkeypatch.setattr(rollcall, "MOST_TASKS", 1)
+    for job in jobs:
+        world.kill_task(job, *world.tasks(job, "coordinator"))
+    sent = []
+    world.crash_when = lambda batch: sent.extend(one for one in batch.messages.values() if isinstance(one, Orders))
+    world.run(3)
+    assert {frozenset(task.term for task in orders.tasks) for orders in sent} == {frozenset([1]), frozenset([2])}
 
 
 def test_a_pass_sees_only_the_front_of_a_long_queue_which_still_moves_up_in_order(monkeypatch) -> None:

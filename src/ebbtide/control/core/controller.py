@@ -311,7 +311,7 @@ class Controller:
                 continue
             job.break_attempt(Broken("no coordinator in charge was heard from in time"))
             self.follow_up(now, job)
-        for job in [job for job in self.active.values() if job.needs_tick(now)]:
+        for job in [job for job in self.planner.front() if job.needs_tick(now)]:
             with self._changing(now, job):
                 job.tick(now)
         self._set_heartbeats()
@@ -353,7 +353,8 @@ class Controller:
         self.retention.advance(now)
         self.storage.advance(now)
         self._store_request_ended = False
-        yield from self._build_messages()
+        if not self._roll_calls.holds_orders(now):
+            yield from self._build_messages()
         return self.outbox.take(actions)
 
     def fleet_sample(self, now: float) -> FleetSample:
@@ -363,7 +364,7 @@ class Controller:
             machines=len(ledger.machines) - len(by_state[State.GONE]),
             booting=len(by_state[State.BOOTING]),
             spare=sum(not self.agents.is_busy(machine) for machine in by_state[State.UP]),
-            slots_used=round(sum(job.tasks.slots for job in self.active.values())),
+            slots_used=round(sum(job.tasks.slots for job in self.planner.front())),
             machine_minutes=self.accounts.billed(now),
             fixed_machine_minutes=self.accounts.all_fixed_minutes(self.jobs.values()) + archived.fixed_minutes,
         )

@@ -1,7 +1,7 @@
 """When the allocator makes a pass, which jobs it sees, and how its plan is carried out."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from ebbtide.base.work import Work, each
 from ebbtide.control.core.failure_detector import FailureDetector
@@ -42,9 +42,14 @@ class Planner:
         self._idle_every_s = 1 / speed - tick_s / 2
         self._allocator = Allocator()
         self._planned_at = 0.0
+        self._owed = True  # a requested pass has yet to be made
         self._is_hurried = False
         self._queue_depth = _LOOKAHEAD
-        self._owed = True  # a requested pass has yet to be made
+        self._front: list[Job] | None = None  # the jobs that the last pass saw, if those were not all
+
+    def front(self) -> Iterable[Job]:
+        """The unfinished jobs, less those deep in the queue, which have no tasks and nothing to do."""
+        return self._jobs.values() if self._front is None else (job for job in self._front if not job.ended)
 
     def request_pass(self, urgent: bool = False) -> None:
         self.pending = True
@@ -71,6 +76,7 @@ class Planner:
         queued = [job for job in self._jobs.values() if job.record.state == "queued"]
         unseen = set(sorted(queued, key=lambda job: job.submitted.submitted_at)[self._queue_depth :])
         seen = [job for job in self._jobs.values() if job not in unseen]
+        self._front = seen if unseen else None
         # One job's error stops the whole pass, since a pass that overlooked a job's tasks would give their slots away.
         with self._outbox.containing("the allocator"):
             demands = yield from each(lambda job: job.demand(now), seen)

@@ -12,6 +12,7 @@ from ebbtide.control.core.failure_detector import FailureDetector
 from ebbtide.control.core.outbox import Outbox
 
 MOST_TASKS = 8000  # of the jobs whose calls one batch closes. No report is read while they are freed and granted anew.
+_MOST_HELD_S = 4.0
 
 
 @dataclass
@@ -33,6 +34,11 @@ class RollCalls:
         self._calls: dict[str, _Call] = {}
         self._awaited: set[str] = set()
         self.pending = False  # a call may be ready to close
+        self._backlog_since = math.inf  # since when calls that are over have waited for a later batch
+
+    def holds_orders(self, now: float) -> bool:
+        """Whether orders should wait for more rollbacks, each batch of which changes most machines' orders."""
+        return 0 <= now - self._backlog_since < _MOST_HELD_S
 
     def open(self, job: str, machines: list[str], tasks: int, awaits_cause: bool) -> None:
         """With `awaits_cause`, the call also waits for a lost task: a link can close before its agent knows why."""
@@ -58,21 +64,25 @@ class RollCalls:
     def close(self, now: float) -> tuple[list[str], list[str]]:
         """Call it before each batch. Returns the jobs whose calls are over, and the machines that did not answer."""
         self.pending = False
-        jobs, absent, tasks = [], [], 0
+        jobs, absent, tasks, waiting, has_backlog = [], [], 0, [], False
         for job, call in list(self._calls.items()):
             # A machine that has answered is not held to this deadline when another job's call asks it again.
             missing = call.called = [machine for machine in call.called if machine in self._awaited]
             if not (missing or call.awaits_cause) or self._detector.read_to(now) >= call.deadline:
                 absent += missing
                 if tasks >= MOST_TASKS:
-                    self.pending = True
+                    has_backlog = self.pending = True
                     continue
                 del self._calls[job]
                 jobs.append(job)
                 tasks += call.tasks
-            elif call.batched:
+            else:
+                waiting.append(call)
+        self._backlog_since = min(self._backlog_since, now) if has_backlog else math.inf
+        for call in waiting:
+            if call.batched:
                 # Only now have the orders surely left: a slow commit must not use up the time to answer.
                 call.deadline = min(call.deadline, now + self._patience_s)
-            else:
+            elif not self.holds_orders(now):
                 call.batched = self.pending = True
         return jobs, absent
