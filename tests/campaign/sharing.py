@@ -30,6 +30,7 @@ ON_CORES = {
     "freeze_suspended": ("suspended", "pause_machine"),
     "kill_agent": ("suspended", "kill_agent"),
 }
+STRETCH = 3.0  # only a job with slack shares cores, and the campaign's frequent saves and restores use up 10% at once
 ON_CLAIMS = "takeover_at_claim"
 AIMED_AT_SHARING = (*ON_CORES, ON_CLAIMS)
 SHARING_ACTIONS = ("read a job's files", "read a job's printed lines")
@@ -43,7 +44,7 @@ def with_sharing_jobs(others: DrawPlan) -> DrawPlan:
             return others(draw, iterations)
         length = draw.randint(iterations // 4, iterations // 2)
         params = {"blocks": BLOCKS, "iterations": length, "words": 64, "seed": draw.getrandbits(32)}
-        return JobPlan(SerialChurn, params, draw.randint(4, 8), "adaptive", secrets.token_hex(8))
+        return JobPlan(SerialChurn, params, draw.randint(4, 8), "adaptive", secrets.token_hex(8), {"stretch": STRETCH})
 
     return draw_plan
 

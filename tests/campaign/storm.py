@@ -147,31 +147,36 @@ class Storm:
                 self._over.wait(draw.uniform(0.0, 2 * self._gap_s))
 
     def _on_drains(self, draw: random.Random) -> None:
-        self._on_ranks(draw, "drain", ["running"], "coordinator", ("hold", "resumed", "hold_refused", "broken"))
+        """Saves are far more frequent than moves, so most of these faults wait for a job that is about to move."""
+        with self._skip_if_down():
+            handoff = draw.random() < 0.7 and self._client.next_handoff(2.0, resize_only=False, phase="preparing")
+            jobs = [handoff.job] if handoff else [job.id for job in self._client.jobs(["running"])]
+            self._on_ranks(draw, "drain", jobs, "coordinator", ("hold", "resumed", "hold_refused", "broken"))
 
     def _on_restores(self, draw: random.Random) -> None:
-        self._on_ranks(draw, "restore", ["starting", "recovering"], "worker", ("restoring", "thawed"))
+        with self._skip_if_down():
+            jobs = [job.id for job in self._client.jobs(["starting", "recovering"])]
+            self._on_ranks(draw, "restore", jobs, "worker", ("restoring", "thawed"))
 
-    def _on_ranks(self, draw: random.Random, phase: str, states: list[str], role: str, steps: Sequence[str]) -> None:
+    def _on_ranks(self, draw: random.Random, phase: str, jobs: list[str], role: str, steps: Sequence[str]) -> None:
         """Watches a job's histories until the first of `steps`, since the phase is too short to hit through the API."""
         what, for_s = draw.choice(ON_RANKS), draw.choice([0.3, 2.0, 6.0])
-        with self._skip_if_down():
-            if not (jobs := [job.id for job in self._client.jobs(states)]):
-                self._over.wait(0.1)
+        if not jobs:
+            self._over.wait(0.1)
+            return
+        job, deadline = self._client.job(draw.choice(jobs)), time.monotonic() + FIRST_ORDER_S
+        tasks = [task for task in self._client.seats(job.id) if task.state != "lost"]
+        files = self._injector.files(role, job=job.id, term=job.term)
+        while steps[0] not in latest_steps(files, steps):
+            if self._over.wait(0.005 if files else 0.1) or not files or time.monotonic() > deadline:
                 return
-            job, deadline = self._client.job(draw.choice(jobs)), time.monotonic() + FIRST_ORDER_S
-            tasks = [task for task in self._client.seats(job.id) if task.state != "lost"]
-            files = self._injector.files(role, job=job.id, term=job.term)
-            while steps[0] not in latest_steps(files, steps):
-                if self._over.wait(0.005 if files else 0.1) or not files or time.monotonic() > deadline:
-                    return
-            victims = "coordinator" if what.endswith("coordinator") else "worker"
-            heads = map(head, files if victims == role else self._injector.files(victims, job=job.id, term=job.term))
-            # A task's own history has its process id sooner than the controller does.
-            pids = {one["seat"]: one["pid"] for one in heads}
-            found = [msgspec.structs.replace(task, pid=pids[task.seat]) for task in tasks if task.seat in pids]
-            if found and self._injector.task(what, job.id, draw.choice(found), for_s, name=f"{what}_in_{phase}"):
-                self._over.wait(draw.uniform(0.0, 40 * self._gap_s))
+        victims = "coordinator" if what.endswith("coordinator") else "worker"
+        heads = map(head, files if victims == role else self._injector.files(victims, job=job.id, term=job.term))
+        # A task's own history has its process id sooner than the controller does.
+        pids = {one["seat"]: one["pid"] for one in heads}
+        found = [msgspec.structs.replace(task, pid=pids[task.seat]) for task in tasks if task.seat in pids]
+        if found and self._injector.task(what, job.id, draw.choice(found), for_s, name=f"{what}_in_{phase}"):
+            self._over.wait(draw.uniform(0.0, 40 * self._gap_s))
 
     def _on_controllers(self, draw: random.Random) -> None:
         if self._over.wait(draw.uniform(8.0, 25.0)):

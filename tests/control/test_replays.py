@@ -22,14 +22,16 @@ def lose(world: World, job: str) -> None:
 def job(world: World) -> str:
     job = world.start(6)
     world.until(lambda: world.status(job).iteration == 12)
+    world.kill_task(job, world.tasks(job)[0])
+    world.until(lambda: (now := world.status(job)).term == 2 and now.state == "running")
     lose(world, job)
     return job
 
 
 def test_the_job_begins_from_setup_says_why_and_shows_nothing_as_saved(world: World, job: str) -> None:
     directive, status = world.coordinator(job).directive, world.status(job)
-    assert directive.restore is None and directive.rebalance and directive.keeps_output
-    assert (status.workers, status.saved, status.rollbacks) == (6, None, 1)
+    assert directive.restore is None and directive.keeps_output
+    assert (status.workers, status.saved, status.rollbacks) == (6, None, 2)
     assert any("self.rows is lost" in line.text for _, line in world.core.jobs[job].log.lines)
     assert world.core.jobs[job].record.kept_output == {10: b"links"}
 
@@ -37,10 +39,10 @@ def test_the_job_begins_from_setup_says_why_and_shows_nothing_as_saved(world: Wo
 def test_its_old_checkpoint_can_be_read_until_it_has_passed_it_even_under_a_new_leader(world: World, job: str) -> None:
     world.take_over()
     world.until(lambda: world.status(job).iteration == 7)
-    assert [(ref.term, ref.iteration) for ref in world.core.jobs[job].restorable] == [(1, 10), (2, 5)]
+    assert [(ref.term, ref.iteration) for ref in world.core.jobs[job].restorable] == [(1, 10), (3, 5)]
     assert world.status(job).saved == 5
     world.until(lambda: world.status(job).iteration == 12)
-    assert [(ref.term, ref.iteration) for ref in world.core.jobs[job].restorable] == [(2, 10), (2, 5)]
+    assert [(ref.term, ref.iteration) for ref in world.core.jobs[job].restorable] == [(3, 10), (3, 5)]
     world.coordinator(job).ends_at = 14
     world.until(lambda: world.status(job).state == "completed")
     assert world.status(job).saved == 14
