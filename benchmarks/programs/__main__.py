@@ -3,8 +3,10 @@
 Each runs on a cluster whose hosts are network namespaces behind links with delay. It is shrunk, loses a worker, is
 suspended, grown and drained, and loses a machine. The cluster's history is audited at the end.
 
-`ballast` is a large job of our own. Its right answer is worked out without MPI, as `ballast.c` explains. The four
-hosts need a slot for each of its ranks, so the full size is `ballast --ballast 120 256 100 --slots 60`.
+`ballast` is a large job of our own. Its right answer is worked out without MPI, as `ballast.c` explains. It runs only
+if it is named, since the four hosts need a slot for each of its ranks. At full size it needs about 100 GiB of memory:
+
+    python -m benchmarks.programs ballast --ballast 120 256 400 --slots 60 --save-every-s 3600
 
 Building needs micromamba, and these packages of Debian's:
 """
@@ -30,6 +32,7 @@ KILLS = 2  # so any further rollback is a fault
 def main() -> None:
     parser = make_parser("programs", f"{__doc__}{DEBIAN_PACKAGES}")
     add_parts(parser, [*RECIPES, "ballast"], "PROGRAM")
+    parser.set_defaults(parts=list(RECIPES))
     parser.add_argument("--built", type=Path, default=Path("build/programs"), help="keeps builds and references")
     parser.add_argument("--round-trip-ms", type=float, default=0.5, help="between two hosts")
     parser.add_argument("--slots", type=int, default=2, help="of each host; a job has up to twice as many workers")

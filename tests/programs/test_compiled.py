@@ -89,6 +89,12 @@ def test_a_solver_may_start_an_mpi_tool_on_its_own(tmp_path):
     assert run(program_spec(["./a.out"], 2), tmp_path)[0].printed == {(0, 1): b"ran\n", (1, 1): b"ran\n"}
 
 
+def test_a_program_may_write_its_title_over_its_first_environment(tmp_path):
+    retitling = HELLO.replace("}", "for (char** entry = environ; *entry; entry++) **entry = 0; }")
+    compile_in(tmp_path, f"extern char** environ;\n{retitling}", compiler=BIN / "mpicc")
+    assert run(program_spec(["./a.out"], 2), tmp_path)[0].status == 0
+
+
 def test_a_static_mpi_that_a_script_starts_without_its_variables_fails_by_name(tmp_path):
     linking = ["-l:libmpich.a", "-l:libhwloc.so.15", "-l:libucp.so.0", "-l:libucs.so.0", "-lm", "-s"]
     source = "int MPI_Init(), MPI_Finalize(); int main() { MPI_Init(0L, 0L); MPI_Finalize(); }"

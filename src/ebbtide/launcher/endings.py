@@ -7,6 +7,7 @@ from pathlib import Path
 
 from ebbtide.fabric.environment import contains_mpi
 from ebbtide.fabric.formats import PMI_FD
+from ebbtide.fabric.library import library_folder
 from ebbtide.job.process import crashes
 from ebbtide.job.process.position import Position
 from ebbtide.launcher.interface import Aborted, Crashed, Failed
@@ -46,6 +47,13 @@ def ran_alone(pid: int) -> Failed | None:
                 "would run it as a separate one-rank program. A script must pass its environment on, without mpiexec"
             )
     return None
+
+
+def has_message_library(pid: int) -> bool:
+    """It then began with the job's variables, even if it has written over them, as `setproctitle` does."""
+    with suppress(OSError):
+        return bytes(library_folder().parent) in Path(f"/proc/{pid}/maps").read_bytes()
+    return False
 
 
 def launched_again(pid: int) -> Failed | None:

@@ -353,6 +353,8 @@ class Resident:
         """A tool that the rank's MPI program starts is meant to be alone, since the rank's place is taken."""
         if self.hooks or self._household.settings.spec.blocks == 1 or not (failure := endings.ran_alone(pid)):
             return None
+        if self.ports.fabric.generation and endings.has_message_library(pid):
+            return None
         return None if (in_mpi := self._mpi_pid) and pid in linux.with_descendants(in_mpi) else failure
 
     def _on_process_end(self, pid: int, status: int) -> None:
