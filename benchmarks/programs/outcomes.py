@@ -20,7 +20,7 @@ from ebbtide.job.printed import STDOUT
 
 VARIABLES = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
 _MPICH = f"'{Path(sys.executable).with_name('mpiexec')}' -genv MPIR_CVAR_NOLOCAL 1 -genv UCX_TLS self,sm"
-_OPEN_MPI = "mpiexec.openmpi --allow-run-as-root --oversubscribe --bind-to none --mca btl self,vader"
+OPEN_MPI = "mpiexec.openmpi --allow-run-as-root --oversubscribe --bind-to none --mca btl self,vader"
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -42,7 +42,7 @@ def under_mpiexec(recipe: Recipe, folder: Path) -> Outcome:
             return outcome
     with tempfile.TemporaryDirectory() as top, open(folder / (recipe.stdin or os.devnull)) as stdin:
         copy, began = shutil.copytree(folder, Path(top, "copy")), time.monotonic()
-        launcher = [*shlex.split(_OPEN_MPI if recipe.uses_open_mpi else _MPICH), "-n", str(recipe.ranks)]
+        launcher = [*shlex.split(OPEN_MPI if recipe.uses_open_mpi else _MPICH), "-n", str(recipe.ranks)]
         to_own_file = ["sh", "-c", f'exec "$@" > {top}/${{PMI_RANK:-$OMPI_COMM_WORLD_RANK}}', "sh"]
         words = [*launcher, *to_own_file, *command]
         subprocess.run(words, cwd=copy, env=os.environ | VARIABLES, stdin=stdin, check=True)

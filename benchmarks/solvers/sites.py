@@ -28,6 +28,11 @@ class Site:
     cluster: Cluster
     mpiexec: list[str]
 
+    def ebbtide_run(self, ranks: int, name: str) -> list[str]:
+        """What takes the place of `mpiexec`."""
+        options = ["--cluster", str(self.cluster.directory), "--policy", "fixed", "--name", name]
+        return [sys.executable, "-m", "ebbtide", "run", "-n", str(ranks), *options, "--"]
+
 
 def _mpiexec(ranks: int, *options: str) -> list[str]:
     return [str(Path(sys.executable).with_name("mpiexec")), "-n", str(ranks), *options]
