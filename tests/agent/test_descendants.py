@@ -59,6 +59,17 @@ async def test_children_grandchildren_daemons_and_files_end_with_their_worker(ma
         assert all(map(is_running, others)) and not machine.task(3).ended
 
 
+@pytest.mark.parametrize("end", ENDS)
+async def test_processes_that_no_tracer_holds_end_with_their_worker_too(rig, end):
+    """As on a host without ptrace."""
+    rig.add_job(act=STARTS_PROGRAMS)
+    await rig.start()
+    rig.order(2, 3)
+    own, _ = [await rig.until(partial(family_once_asleep, await rig.running(task))) for task in (2, 3)]
+    ENDS[end](rig)
+    await rig.until(lambda: not any(map(is_running, own)))
+
+
 async def test_shared_memory_that_a_killed_workers_rank_made_is_removed(machine):
     act = """
         from multiprocessing.shared_memory import SharedMemory

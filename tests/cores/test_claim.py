@@ -35,7 +35,7 @@ def test_use_of_cores_beyond_the_claim_outlasts_a_change_of_coordinator(heard):
     stage.run_to(3)
     stage.resize(2, move_coordinator=True)
     stage.settle()
-    assert stage.notes("succeeded")
+    stage.run_to(stage.notes("succeeded")[0]["iteration"] + 2)
     assert {go.share for go in heard} == {0.005}
     assert all(go.priority.eligible_s > 100 for go in heard if go.iteration > 0)
 

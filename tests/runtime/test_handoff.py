@@ -61,6 +61,7 @@ def test_a_frozen_newcomer_is_dropped_while_the_job_carries_on():
     stage.settle()
     assert "not ready in time" in stage.report.declined
     assert stage.report.iteration > before + 20
+    assert not [note for note in stage.notes("hold") if note["purpose"] == "move"]
     assert not newcomer.alive
     stage.finish_right()
     assert stage.term == 1
@@ -173,6 +174,17 @@ def test_a_switch_that_outlasts_the_deadline_for_preparing_is_not_declined():
     newcomer.resume()
     stage.settle()
     assert not stage.report.declined
+    stage.finish_right()
+
+
+def test_a_newer_assignment_waits_for_the_switch_that_has_begun():
+    stage = Stage(Ring(), 3)
+    stage.run_to(2)
+    stage.resize(4)
+    assert stage.run(until=lambda: len(stage.notes("epoch")) == 2)
+    stage.resize(2)
+    stage.settle()
+    assert [(change.from_workers, change.to_workers) for change in stage.report.changes] == [(3, 4), (4, 2)]
     stage.finish_right()
 
 

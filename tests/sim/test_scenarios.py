@@ -323,6 +323,7 @@ def test_no_machine_but_a_spare_idles_for_a_job_that_cannot_start_until_the_clou
         job = world.client.submit(8, 5, 8)
         world.run(100)
         assert (record(world, job).state, world.cloud.inventory.held) == ("queued", spare)
+        assert all("no job runs" in facts["text"] for facts in world.told("pool") if facts["kind"] == "releasing")
         leader_term.core.machines.set_limits(None, 0)
         world.kernel.cuts.clear()
         world.finish()

@@ -33,7 +33,7 @@ MUTANTS = [
     mutant(
         "switch-unready",
         "Prepare: no epoch is named until every party is ready",
-        SEEDS,
+        "tests/runtime/test_handoff.py::test_a_frozen_newcomer_is_dropped_while_the_job_carries_on",
         (RECONFIGURATION, "handoff.step in (Step.ASKED, Step.PREPARING) or", "handoff.step is Step.ASKED or"),
     ),
     mutant(
@@ -51,7 +51,7 @@ MUTANTS = [
     mutant(
         "switch-dropped",
         "Switch: a named epoch is never taken back",
-        "tests/runtime/test_handoff.py::test_a_switch_that_outlasts_the_deadline_for_preparing_is_not_declined",
+        "tests/runtime/test_handoff.py::test_a_newer_assignment_waits_for_the_switch_that_has_begun",
         (RECONFIGURATION, "        if handoff and handoff.switching:\n            return\n", ""),
     ),
     mutant(

@@ -166,7 +166,7 @@ MUTANTS = [
     mutant(
         "supervisor-spares",
         "A worker's descendants end with it",
-        "tests/agent/test_descendants.py::test_children_grandchildren_daemons_and_files_end_with_their_worker",
+        "tests/agent/test_descendants.py::test_processes_that_no_tracer_holds_end_with_their_worker_too",
         ("job/process/supervisor.py", "    end_descendants()\n    remove_tree", "    remove_tree"),
     ),
 ]
