@@ -6,12 +6,8 @@ MUTANTS = [
     mutant(
         "arrival-order",
         "Reductions combine in an order fixed by block number",
-        "tests/rank/test_calls.py::test_reductions_follow_one_binary_tree",
-        (
-            "job/reductions.py",
-            "_all_leaves(len(values)), values)[1][0]",
-            "_all_leaves(len(values)), values[::-1])[1][0]",
-        ),
+        "tests/job/test_collectives.py::test_reductions_follow_one_binary_tree",
+        ("job/reductions.py", '_in_pairs(plain, values)', '_in_pairs(plain, values[::-1])'),
     ),
     mutant(
         "output-twice",
