@@ -56,9 +56,11 @@ def test_every_party_crashes_while_a_collective_crosses_machines(first):
     assert [party for party in CROSSING_PARTIES if not marks[mark(CROSSING, party)]] == []
 
 
-def test_jobs_share_cores_through_every_aim():
-    marks = sum((marks_of(seed, sharing=True) for seed in range(len(AIMS))), Counter())
-    assert marks["a job is given a claim on shared cores"] > len(AIMS)
+@pytest.mark.parametrize("first", range(4))
+def test_jobs_share_cores_through_every_aim(first):
+    seeds = range(first, len(AIMS), 4)
+    marks = sum((marks_of(seed, sharing=True) for seed in seeds), Counter())
+    assert marks["a job is given a claim on shared cores"] > len(seeds)
 
 
 @pytest.mark.parametrize("seed", FOUND_BUGS)

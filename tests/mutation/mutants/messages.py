@@ -7,7 +7,7 @@ MUTANTS = [
         "arrival-order",
         "Reductions combine in an order fixed by block number",
         "tests/job/test_collectives.py::test_reductions_follow_one_binary_tree",
-        ("job/reductions.py", '_in_pairs(plain, values)', '_in_pairs(plain, values[::-1])'),
+        ("job/reductions.py", "_in_pairs(plain, values)", "_in_pairs(plain, values[::-1])"),
     ),
     mutant(
         "output-twice",

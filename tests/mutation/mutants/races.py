@@ -296,6 +296,6 @@ MUTANTS = [
         "wait-is-stall",
         "Only one iteration's time in the job's code counts as a stall",
         "tests/agent/test_machine.py::test_only_time_in_the_jobs_code_within_one_iteration_counts_as_a_stall",
-        (AGENT, '(hook, position.block) == (process.hook, process.block)', 'position.block == process.block'),
+        (AGENT, "(hook, position.block) == (process.hook, process.block)", "position.block == process.block"),
     ),
 ]
