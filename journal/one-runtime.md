@@ -46,7 +46,7 @@ again after a minute, and then at doubling intervals up to an hour. The first tr
 
 It now runs only model ranks, and computes the right answer with a plain loop, which a test holds against real ranks. It has 307 aims, of which 30 are new:
 a half-drained worker, the two rounds of a hold, packing a rank, and a rank that is just back. A seed costs 0.3 to 0.4 s.
-SWEEPS
+Of 9,000 fresh seeds, 3,000 in each mode, none failed.
 
 **One seed had outlasted the judge's 600 s.** The first guess was that refused checkpoints starved the job. In fact its owner had pinned four ranks to one
 worker, a fault had slowed that machine to 0.15, and damage had sent it back to the start. Its 200 steps needed 533 s of computing, and took 542 s. So the system
