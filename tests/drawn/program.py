@@ -37,7 +37,7 @@ libc = ctypes.CDLL(None, use_errno=True)
 libc.mmap.restype = libc.mremap.restype = ctypes.c_long
 draw = random.Random()
 places, files, folders, streams, maps, timers, threads, children, filters, said = {}, [], [], [], [], [], [], [], [], []
-known_ids, readings = [os.getppid(), os.getpid()], threading.local()
+known_ids, readings, is_shared = [os.getppid(), os.getpid()], threading.local(), {}
 
 
 def act(family):
@@ -413,11 +413,16 @@ def map_memory():
     pages, how = pick(1, 2, 5, 20), pick(mmap.MAP_SHARED, mmap.MAP_SHARED, mmap.MAP_PRIVATE)
     source = (how, one_of(files), PAGE * pick(0, 0, 1)) if pick(True, True, False) else (how | mmap.MAP_ANON, -1, 0)
     maps.append((call("mmap", 0, pages * PAGE, pick(1, 3, 3), *source), pages))
+    is_shared[maps[-1][0]] = how == mmap.MAP_SHARED
 
 
 @act("maps")
 def store():
-    return copy_page("process_vm_writev", some_page(), ctypes.create_string_buffer(draw.randbytes(1), 1))
+    """The kernel stamps a file only if the store faults, which depends on its writing back. So each is made to."""
+    page = some_page()
+    if is_shared[maps[said[-2]][0]]:
+        libc.madvise(ctypes.c_long(page), PAGE, 24)  # MADV_DONTNEED_LOCKED, which keeps a shared page's bytes
+    return copy_page("process_vm_writev", page, ctypes.create_string_buffer(draw.randbytes(1), 1))
 
 
 @act("maps")
@@ -452,7 +457,8 @@ def remap():
     """Only one page, since the kernel joins neighbouring mappings in ways that a program cannot rely on."""
     address, pages = one_of(maps)
     if pages == 1:
-        maps[maps.index((address, 1))] = call("mremap", address, PAGE, 3 * PAGE, 1), 3
+        moved = call("mremap", address, PAGE, 3 * PAGE, 1)
+        maps[maps.index((address, 1))], is_shared[moved] = (moved, 3), is_shared[address]
 
 
 @act("maps")
