@@ -48,7 +48,7 @@ async def _compare_ranks(source, arguments, seed):
         command = [SYSTEM_PYTHON, "-I", f"{top}/program.py", *arguments]
         environment = {"PATH": "/usr/bin:/bin", "TMPDIR": f"{top}/tmp", "DRAWN_OUT": f"{top}/expected"}
         expected = subprocess.check_output(command, cwd=top / "job", env=environment)
-        async with Run(*command, env={"DRAWN_OUT": f"{top}/found"}) as run:
+        async with Run(*command, env={"DRAWN_OUT": f"{top}/found"}, ranks=2) as run:
             try:
                 await run.until_printed()
                 await asyncio.wait_for(_disturb(run, top / "found", random.Random(seed), summary), 240)

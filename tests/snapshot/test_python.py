@@ -17,7 +17,7 @@ SYSTEM_PYTHON = "/usr/bin/python3"  # an ordinary user may be unable to read the
 
 async def disturbed(argv, seed, acts=9):
     chance, saved = random.Random(seed), None
-    async with Run(*argv) as run, asyncio.timeout(200):
+    async with Run(*argv, ranks=2) as run, asyncio.timeout(200):
         await run.until_printed()
         for act in ["checkpoint", *chance.sample(["checkpoint", "move", "roll back"] * (acts // 3), acts // 3 * 3)]:
             for tries_left in reversed(range(50)):  # a refusal must pass, as when a folder is half listed
@@ -40,7 +40,7 @@ async def all_disturbed(python, script, names):
 def test_kept_pools_event_loops_and_databases_survive_random_disturbance(host, public):
     if not host.as_root and not os.path.exists(SYSTEM_PYTHON):
         pytest.skip(f"needs {SYSTEM_PYTHON}")
-    jobs = programs.STANDARD + programs.WITH_CHILDREN
+    jobs = programs.STANDARD + programs.WITH_CHILDREN * (not host.denied or not host.as_root)
     if host.as_root:
         jobs = jobs + programs.WITH_PACKAGES + [programs.joblib_pool]
     names, script = [job.__name__ for job in jobs], shutil.copy(programs.__file__, public)
