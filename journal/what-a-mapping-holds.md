@@ -19,6 +19,12 @@ and those of the system's files, are not marked.
 At first a mapping that `mremap` had moved took the file's only known mark. That was a guess, and a drawn program made a read-only mapping writable by it. Now `mremap`
 stops too, but only in a process that has a marked mapping.
 
+## Whether a shared mapping may be written
+
+To spare reading `smaps`, this was taken from the mode of the mapping's link in `/proc/PID/map_files`. But the kernel caches that link by its addresses, and does not
+renew the mode. A `numpy.memmap` opened with `r`, and later with `r+`, gets the same addresses. It was then taken for read-only, so the journal was not told of it at a thaw, and a
+restore would open its file only to read. One run in a long sweep showed the reverse. Now `smaps` is read whenever a rank has a read-only shared mapping that is not the system's.
+
 ## The bytes beneath a private mapping of a deleted file
 
 Only root can open such a file again, and every upgraded library is one, so refusing was no option. The process's own pages hide the file's. Forking to drop them

@@ -11,7 +11,7 @@ def test_a_drawn_program_gives_what_it_gives_under_mpiexec(seed, host):
     assert summary.moves and summary.rollbacks
 
 
-@pytest.mark.parametrize(("seed", "host"), enumerate(HOSTS, 10))
+@pytest.mark.parametrize(("seed", "host"), list(enumerate(HOSTS, 10)))
 def test_a_drawn_rank_cannot_tell_that_it_is_moved(seed, host):
     differences, summary = judge(seed, host, 400)
     assert not differences

@@ -61,6 +61,23 @@ async def test_a_file_elsewhere_that_is_read_is_refused_once_the_rank_removes_on
         await across_a_move(f"kept = open('{tmp_path}/first'); {use}; os.unlink(kept.name)", "")
 
 
+async def test_a_writable_map_is_not_taken_for_the_read_only_one_that_had_its_address():
+    script = f"""{PRELUDE}
+page = libc.mmap(None, 1, 1, mmap.MAP_SHARED, os.open("f", os.O_RDONLY), None)
+print("reading", flush=True)
+while not os.path.exists("go"):
+    time.sleep(0.01)
+libc.mmap(page, 1, 3, mmap.MAP_SHARED | 0x10, file.fileno(), None), file.close()  # MAP_FIXED
+{UNTIL_THE_GATE_OPENS}page[0] = b"b"; print(open("f").read())"""
+    async with Run(sys.executable, "-Ic", script) as run:
+        await run.until_printed(b"reading\n")
+        await run.checkpoint()
+        os.mkdir(f"{run.setup.job_folder}/go")
+        await run.until_printed()
+        await run.move()
+        assert await run.finish() == "reading\nb"
+
+
 async def test_a_discarded_page_of_a_deleted_file_is_read_again():
     after = "print(page[0].decode()), libc.madvise(page, 1, mmap.MADV_DONTNEED), print(page[0].decode())"
     assert await across_a_move(MAP_AND_CLOSE + "os.unlink('f')", after) == "b\na"

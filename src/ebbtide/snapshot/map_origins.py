@@ -25,7 +25,6 @@ from ebbtide.snapshot.x86_64 import Registers
 F_OFD_SETLK, _F_OFD_SETLKW = 37, 38
 _MARKS = range(1, 65)
 _LOCK_OF_THE_OPEN_FILE = re.compile(r"^lock:\s+\d+: (FLOCK|OFDLCK) ", re.M)
-_SYSTEMS_FILES = "/usr/lib/", "/usr/share/", "/etc/"  # every program maps a dozen, such as its locale
 
 STOPS: dict[str, When] = {
     "mmap": [[Test(3, [0], mmap.MAP_ANONYMOUS | mmap.MAP_DENYWRITE)]],  # only the loader gives the second flag
@@ -52,7 +51,7 @@ def on_call(tree: Tree, task: Task, name: str, registers: Registers) -> bool:
             if name == "mmap" and not failed(after.result):
                 _add(task, MapOrigin(after.result, after.result + arguments[1], mark))
 
-    is_the_systems = name == "mmap" and task.descriptor_name(descriptor).startswith(_SYSTEMS_FILES)
+    is_the_systems = name == "mmap" and task.descriptor_name(descriptor).startswith(procfs.SYSTEMS_FILES)
     if not stat.S_ISREG(status.st_mode) or inode in tree.given or is_the_systems:
         return False
     if name == "mmap" and seccomp.stop_from_now_on(task, registers, list(ONCE_MARKED)):

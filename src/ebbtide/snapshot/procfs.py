@@ -4,8 +4,6 @@ import functools
 import itertools
 import os
 import re
-from contextlib import suppress
-from stat import S_IWUSR
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -15,6 +13,7 @@ from ebbtide.snapshot import x86_64
 
 DELETED = " (deleted)"
 STACK = "[stack]"
+SYSTEMS_FILES = "/usr/lib/", "/usr/lib64/", "/usr/share/", "/etc/"  # every program maps a dozen, such as its locale
 PARENT_FIELD = 4  # of `stat`
 Inode = tuple[int, int]  # a device, and a number on it
 
@@ -85,16 +84,19 @@ def position_and_flags(tid: int, descriptor: int) -> tuple[int, int]:
 def areas(pid: int) -> list[Area]:
     """With only the flags that an ordinary mapping has."""
     found = list(map(_area, read(f"/proc/{pid}/maps").split("\n")[:-1]))
-    for index, area in enumerate(found):
-        if area.permissions[3] == "s":
-            with suppress(FileNotFoundError):  # a running process has just unmapped it
-                if os.lstat(link(pid, area)).st_mode & S_IWUSR:
-                    found[index] = replace(area, flags=f"{area.flags} mw")
+    shared = {index: area for index, area in enumerate(found) if area.permissions[3] == "s"}
+    may_write = {area.start for area in shared.values() if "w" in area.permissions}
+    # Only smaps says whether a read-only one may become writable. The mode of its `link` can be an earlier mapping's.
+    if any(area.start not in may_write and not area.name.startswith(SYSTEMS_FILES) for area in shared.values()):
+        may_write |= {area.start for area in detailed_areas(pid) if "mw" in area.flags}
+    for index, area in shared.items():
+        if area.start in may_write:
+            found[index] = replace(area, flags=f"{area.flags} mw")
     return found
 
 
 def link(pid: int, area: Area) -> str:
-    """A link to a mapping's file. Its mode says how the file was opened."""
+    """A link to a mapping's file."""
     return f"/proc/{pid}/map_files/{area.start:x}-{area.end:x}"
 
 
