@@ -15,6 +15,8 @@ Nine of the first 300 seeds, not all of which were run, got another result from 
 **Fix.** What has gone returns first, from the top down. Then what is there is put back from the bottom up, and last come the contents of displaced folders.
 Any use of a stale name, or of a path through one, now stops the job, except appending to a plain file, writing it anew, or replacing it.
 
-These can give the loss that was seen once, but that run depended on timing, so it is not proved that they did.
+Afterwards, seeds 3000-3089, 4000-4089 and 5000-5089 made 2,551 moves and as many rollbacks. None was wrong, and 31 stopped by name; a quarter of the seeds make hard links.
+
+These two causes can give the loss that was seen once, but that run depended on timing, so it is not proved that they did.
 
 **Test.** The last two tests in `tests/directory/test_elsewhere.py`.

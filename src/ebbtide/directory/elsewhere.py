@@ -42,6 +42,7 @@ from ebbtide.directory.journal import (
     read_piece,
 )
 from ebbtide.snapshot.file_events import END
+from ebbtide.snapshot.view import is_direct
 from ebbtide.store.trees import PIECE_BYTES, Entry
 
 _BUSY, _IDLE = b"+", b"-"
@@ -74,7 +75,8 @@ def state_of(path: bytes) -> Entry:
 
 def _is_below_a_link(path: bytes) -> bool:
     """Paths are recorded with their links resolved, so such a path now leads to another name's file."""
-    return os.path.realpath(folder := os.path.dirname(path)) != folder
+    folder = os.fsdecode(os.path.dirname(path))
+    return not is_direct(folder, follow=True) and os.path.realpath(folder) != folder  # the first is much faster
 
 
 def _digest(state: Entry) -> bytes:

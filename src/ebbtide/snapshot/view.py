@@ -89,7 +89,7 @@ class View:
             start = "cwd" if folder == AT_CWD else f"fd/{folder}"
             at = self.read_proc_link(f"/proc/{task.tid}/{start}").rstrip("/")
         left = path.split("/")[::-1]
-        if len(left) > _SHORT_PATH and _is_direct(host := self.outside(path if absolute else f"{at}/{path}"), follow):
+        if len(left) > _SHORT_PATH and is_direct(host := self.outside(path if absolute else f"{at}/{path}"), follow):
             return host, self.mount_of(host) != self.mount_of(self.outside(at))
         while left:
             if (part := left.pop()) in ("", "."):
@@ -135,7 +135,7 @@ class View:
         return target if target.startswith("/") and os.path.lexists(self.outside(target)) else None
 
 
-def _is_direct(path: str, follow: bool) -> bool:
+def is_direct(path: str, follow: bool) -> bool:
     """Whether the path exists, and is the file's own name: it has no link, dot or double slash in it."""
     try:
         descriptor = os.open(path, os.O_PATH | (0 if follow else os.O_NOFOLLOW))
