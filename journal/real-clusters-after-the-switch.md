@@ -46,6 +46,8 @@ expected digest without an expected result fails.
 yardstick assumes. The reference answer used to come from `ebbtide.run`, which would start as many processes again. It is now a plain loop, which also shares no
 code with the runtime.
 
+Two of that workload's jobs, cut to 100 iterations and replayed once at real speed, ran as 64 and 96 ranks. Both were right, and the worse stretch was 1.08.
+
 An unchanged program cannot ask its worker for a turn. We could have had the tracer time its calls of `nanosleep`, but that would put a rule for replays on
 every program's path. So programs are replayed only with real computing.
 
@@ -64,4 +66,9 @@ That run had embedded stores, five jobs at a time and 201 faults, of which 108 f
 It found two mistakes in the campaign itself. A job that was meant to keep only its state seeded NumPy's generator, so `--from` rightly refused it. And no kill of a single rank
 landed, since a rank's tracer is a thread of the worker. That now fails the campaign too.
 
-It also showed a cost. A completed job kept every stream of pages that its last images referred to: up to 1 GB, for 24 ranks with 10 MB of state.
+Two runs with `--sharing` had 150 faults and 12 jobs each. No answer was wrong and the audit held, but both failed their checks of coverage. In the first no job
+shared a core: at five times real speed, a start and frequent saves take more than the 10% of slack. Those jobs now have a stretch of 3. In the second,
+one job shared cores, but no worker was struck while it waited for one. Each run also missed a move's drain for one kind of job. Faults on shared cores are
+therefore hardly tried with processes; that needs the usual ten jobs, on more cores.
+
+The runs also showed a cost. A completed job kept every stream of pages that its last images referred to: up to 1 GB, for 24 ranks with 10 MB of state.
