@@ -5,6 +5,7 @@ from itertools import groupby
 import pytest
 
 from tests.corpus import traits
+from tests.corpus.by_run import judge_runs
 from tests.corpus.harness import HABITS, companies, judge
 from tests.corpus.sites import SITES, cluster_at
 from tests.corpus.writing import write_probe
@@ -14,6 +15,7 @@ ALSO = {
     "here": ["pools_and_loops.*", "passing_files.ring-kept_map-*", "*-EmitByClock", "*.mpi_reduction_in_c"],
     "user": ["pools_and_loops.pool-executor"],
     "docker": ["pools_and_loops.pool-executor"],
+    "private": ["*-AppendsLines"],
     "reboot": ["pools_and_loops.loop_in_a_thread-*"],
 }
 
@@ -36,6 +38,18 @@ def test_disturbed_jobs_leave_what_plain_processes_do(site, names, tmp_path):
     with cluster_at(site, tmp_path) as (cluster, meanwhile), cluster.client() as client:
         verdicts = judge(client, names, meanwhile)
     assert {name: one for name, one in verdicts.items() if not traits.allows(name, site, one.word)} == {}
+
+
+@pytest.mark.parametrize(
+    "patterns",
+    [
+        ["*.strtok_in_pythons_memory", "*.large_memory_from_once-1", "*.callback_from_the_import-ctypes-0"],
+        ["*.handles_and_arrays_from_the_import", "*.queue_from_the_import", "*.order_of_a_set_of_strings"],
+    ],
+)
+def test_a_run_gives_the_answer_of_ranks_that_construct_the_job_themselves(patterns):
+    names = [name for name in HABITS if traits.has(name, patterns)]
+    assert list(judge_runs(names).values()) == [("right", "")] * len(patterns)
 
 
 def test_the_harness_sees_a_difference_in_each_thing_that_a_job_leaves(tmp_path, monkeypatch):

@@ -5,7 +5,7 @@ from fnmatch import fnmatchcase
 # They use `COMM_WORLD` or start MPI themselves, so they can have no company.
 ALONE = ["*.mpi_*"]
 # Their blocks use each other's files in the job's directory. With no shared file system they may stop, and say so.
-SHARE_FILES = ["passing_files.*-directory"]
+SHARE_FILES = ["passing_files.*-directory", "*.changed_shipped_file-0", "*.compressed_table", "*.changed_mode"]
 # They write outside the job's directory. With no shared file system a rollback may be unable to undo that.
 WRITE_ELSEWHERE = [
     *("files_elsewhere.*", "cleared_output.*", "*.file_opened_by_c-[234]", "written_files.log_*"),

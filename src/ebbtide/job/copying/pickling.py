@@ -1,9 +1,11 @@
 """Pickles a job's variables so that its functions keep their modules' globals, and its views stay views."""
 
+import ctypes
 import functools
 import importlib
 import io
 import marshal
+import operator
 import pickle
 from collections.abc import Callable
 from contextlib import suppress
@@ -37,6 +39,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             raise TypeError("an open file cannot be pickled")
         if kind is Input:
             return Input, obj.source
+        # ctypes makes these types on demand, and gives them the caller's module.
+        if kind is type(ctypes.Array) and "_length_" in vars(obj) and obj is obj._type_ * obj._length_:
+            return operator.mul, (obj._type_, obj._length_)
+        if kind is type(ctypes._Pointer) and "_type_" in vars(obj) and obj is ctypes.POINTER(obj._type_):
+            return ctypes.POINTER, (obj._type_,)
         if kind is CodeType:  # cloudpickle would drop its file's name, which tracebacks need
             return marshal.loads, (marshal.dumps(obj),)
         if kind is CellType:  # it is filled afterwards, since it may hold its own function
