@@ -36,6 +36,7 @@ The first live test of that failed. mpi4py's `recv` waits in a probe, and each p
 A loop of `MPI_Iprobe` and `usleep` looked healthy, since waking up takes longer than the microsecond that a tight loop is allowed. Counting any stretch between two polls
 in which the thread was mostly off its core failed twice. It is also true of a rank that has only lost its core, and the steps inside the next probe, with cold caches, still
 counted as work. The rule now looks at whole turns: a loop dozes if it has used under 0.5 ms between each of its last two sleeps. Over 2 s, loops with sleeps of 10 µs, 1 ms and 0.1 s then booked no work.
+On a very busy host such a loop still took twice as long to be named, so a rank now counts as polling if half of its processor time goes on that, where it was nine tenths.
 
 **A stalled program was rolled back for ever.** Each new attempt ended one round and saved it, and the controller took the higher number for progress. Failing at the first stall would
 be wrong for a rank that was only stopped. So after a program's own failure, the next attempt must get ten rounds further to count.

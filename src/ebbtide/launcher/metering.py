@@ -21,7 +21,7 @@ from ebbtide.launcher.interface import Activity, Usage
 from ebbtide.launcher.resident import Resident
 
 READ_MEMORY_EVERY_S = 1.0
-POLLING_SHARE = 0.9  # a rank that spends this much of its processor time in fruitless polls is not computing
+POLLING_SHARE = 0.5  # a rank that spends this much of its processor time in fruitless polls is not computing
 ONE_TURN_S = 0.001  # the last turn of a loop of polls and sleeps is counted as a poll only at the next
 BLOCKED_S = 0.5  # a rank counts as blocked once it has waited in vain for this long
 
