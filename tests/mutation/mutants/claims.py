@@ -50,6 +50,7 @@ MUTANTS = [
         "No worker is placed in cores that a handoff has yet to free",
         SHARING + "no_worker_is_placed_in_cores_that_another_job_has_not_yet_left",
         (OCCUPANCY, "self.owed(machine) - tenant.leaving(machine)", "self.granted[machine]"),
+        (OCCUPANCY, "OVERBOOKING) - self.owed(machine)", "OVERBOOKING) - self.granted[machine]"),
     ),
     mutant(
         "memory-from-claim",
