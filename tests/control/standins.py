@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec import structs
 
+from ebbtide.base.trouble import Trouble
 from ebbtide.cloud.provider import Instance, NoneLeftError
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.model.load import Curve, Load
@@ -95,7 +96,8 @@ class StandInCoordinator:
         self.frozen = False  # set to stay in the midst of a handoff
         self.saves = True
         self.size_bytes = 0  # of each checkpoint
-        self.trouble: str | None = None
+        self.trouble: Trouble | None = None
+        self.lacks_upload = False
         self.ends_at: int | None = None
         self.busy = 0.6
         self.cores: float | None = None  # set for a job that computes this much at any size, and has slack in hand
@@ -172,6 +174,7 @@ class StandInCoordinator:
             unreachable=self.unreachable,
             broken=self.broken,
             failed=self.failed,
+            lacks_upload=self.lacks_upload,
         )
 
     def _news(self) -> tuple[object, ...]:

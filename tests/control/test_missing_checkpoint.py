@@ -10,7 +10,7 @@ from ebbtide.control.core.store_requests import FindCode
 from ebbtide.control.store_io import perform
 from ebbtide.job import values
 from ebbtide.protocol.control import Broken
-from ebbtide.store.bundle import INDEX_MEMBER, BundleIndex, explain_damage, means_missing
+from ebbtide.store.bundle import INDEX_MEMBER, BundleIndex
 from ebbtide.store.checkpoint import CheckpointStore, Draft, Piece, is_all_there
 from ebbtide.store.chunks import CHUNK_BYTES, put_chunked
 from tests.control.test_attempts import recovered
@@ -39,7 +39,7 @@ def test_a_job_goes_forward_to_it_under_any_leader_and_only_a_few_times(world, m
 
     def find_missing():
         term = world.status(job).term + 1
-        world.coordinator(job).broken = Broken("it is missing or cut short", damaged=True)
+        world.coordinator(job).broken = Broken("it is missing or cut short", damaged=True, is_missing=True)
         world.until(lambda: recovered(world, job, term))
 
     world.coordinator(job).broken = Broken("it broke")
@@ -71,7 +71,7 @@ def test_readers_are_sent_to_it_first_though_its_job_has_gone_back_and_ended(wor
     world.coordinator(job).broken = Broken("it broke")
     world.until(lambda: recovered(world, job, 2))
     for term in 3, 4:
-        world.coordinator(job).broken = Broken("it is missing or cut short", damaged=True)
+        world.coordinator(job).broken = Broken("it is missing or cut short", damaged=True, is_missing=True)
         world.until(lambda term=term: recovered(world, job, term))
     assert [ref.iteration for ref in world.core.jobs[job].restorable] == [30]
     world.until(lambda: world.core.jobs[job].record.checkpoints)
@@ -87,11 +87,27 @@ def test_a_job_waits_with_no_machine_for_code_that_is_missing_for_ten_minutes(wo
     job = world.core.jobs[id]
     job.submitted = structs.replace(job.submitted, upload="a", code_checksum=values.checksum([b"code"]))
     key = f"jobs/{job.full_id}/code-a.zip"
-    world.coordinator(id).failed = explain_damage(key, f"{key} is missing or cut short, and has no intact copy")
+    world.coordinator(id).failed, world.coordinator(id).lacks_upload = f"{key} is missing or cut short", True
     world.run(600)
     assert "waits for its code" in world.status(id).reason and not world.tasks(id) and world.status(id).term == 2
     world.blobs.put(key, [b"code"])
     world.until(lambda: recovered(world, id, 2), 120)
+
+
+def test_a_jobs_own_error_fails_it_whatever_the_words(world):
+    id = world.start()
+    world.coordinator(id).failed = "ValueError: the stored copy of the input a is damaged: b is missing"
+    world.run(10)
+    assert world.status(id).state == "failed"
+
+
+def test_a_corrupt_checkpoint_is_not_awaited_whatever_its_name(world):
+    id = world.start()
+    world.until(lambda: world.status(id).saved)
+    for term, broken in (2, Broken("it broke")), (3, Broken("missing.csv fails its checksum", damaged=True)):
+        world.coordinator(id).broken = broken
+        world.until(lambda term=term: recovered(world, id, term))
+    assert world.core.jobs[id].record.missing is None
 
 
 def test_code_is_not_back_until_its_large_files_are():
@@ -101,6 +117,6 @@ def test_code_is_not_back_until_its_large_files_are():
         archive.writestr(INDEX_MEMBER, msgpack.encode(BundleIndex([], span)))
     blobs.put("code.zip", [code.getvalue()])
     request = FindCode("j", "code.zip", values.checksum([code.getvalue()]))
-    assert means_missing(explain_damage("code.zip", perform(blobs, request).error))
+    assert "code.zip.files/files.0 is missing" in perform(blobs, request).error
     blobs.objects |= away.objects
     assert perform(blobs, request) is None

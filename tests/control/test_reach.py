@@ -2,6 +2,7 @@
 
 import pytest
 
+from ebbtide.base.trouble import Trouble
 from ebbtide.control.core.failure_detector import Resignation
 from ebbtide.control.settings import Tuning
 from ebbtide.protocol.control import Broken
@@ -78,7 +79,7 @@ def test_a_suspension_is_not_called_off_while_its_checkpoint_is_being_stored(tro
     job = world.start()
     coordinator = world.coordinator(job)
     monkeypatch.setattr(coordinator, "_iterate", lambda *_: None)
-    coordinator.is_storing, coordinator.trouble = True, trouble
+    coordinator.is_storing, coordinator.trouble = True, trouble and Trouble(trouble)
     world.run(2)
     world.commands.suspend(world.now, world.key(), job)
     world.run(60)

@@ -208,7 +208,7 @@ def test_a_full_store_costs_the_older_checkpoint_and_then_a_finished_job_its_mac
     job = world.start()
     run_past_a_checkpoint(world, job)
     coordinator = world.coordinator(job)
-    coordinator.saves, coordinator.offer, coordinator.trouble = False, None, str(StoreFullError("no space"))
+    coordinator.saves, coordinator.offer, coordinator.trouble = False, None, StoreFullError("no space").trouble
     world.run(30)
     assert (world.status(job).state, coordinator.directive.keep_from) == ("running", 10)
     coordinator.phase = "finishing"
@@ -219,7 +219,7 @@ def test_a_full_store_costs_the_older_checkpoint_and_then_a_finished_job_its_mac
 def test_retries_on_a_full_store_do_not_flood_the_log(world: World) -> None:
     job = world.start()
     for attempt in range(5):
-        world.coordinator(job).trouble = str(StoreFullError(f"cannot write object {attempt}"))
+        world.coordinator(job).trouble = StoreFullError(f"cannot write object {attempt}").trouble
         world.run(2)
     assert world.status(job).save_trouble.endswith("object 4")
     assert str(world.core.jobs[job].log.lines).count("saving is delayed") == 1

@@ -112,7 +112,7 @@ def test_thinning_keeps_the_sample_that_begins_a_long_gap() -> None:
 
 def test_a_full_store_is_the_reason_that_a_job_waits(world: World) -> None:
     coordinator = world.coordinator(job := world.start())
-    coordinator.saves, coordinator.trouble = False, str(StoreFullError("no space"))
+    coordinator.saves, coordinator.trouble = False, StoreFullError("no space").trouble
     world.run(2)
     assert world.status(job).reason == f"saving is delayed: {coordinator.trouble}"
     coordinator.phase = "finishing"

@@ -7,6 +7,7 @@ import time
 import types
 from unittest import mock
 
+from ebbtide.base.trouble import Kind, Trouble
 from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import TaskOrder
@@ -107,7 +108,7 @@ async def test_a_task_whose_machine_does_not_answer_is_lost(authority, monkeypat
     linked._on_lost = cut_off._on_lost
     monkeypatch.setattr(link, "is_unanswered", lambda connection, for_s: True)
     await until(lambda: len(causes) == 2)
-    assert causes[0] == (1, link.UNANSWERED)
+    assert causes[0] == (1, Trouble("its machine does not answer", Kind.UNREACHABLE))
 
 
 @on_uvloop

@@ -102,7 +102,7 @@ def test_a_store_that_is_down_delays_saving_visibly_and_loses_nothing():
     stage = Stage(Ring(iterations=150), 3)
     stage.ground.blobs.down = True
     assert not stage.run(2000)
-    assert (stage.report.iteration, stage.report.save_trouble, stage.saves) == (150, "the store is down", [])
+    assert (stage.report.iteration, stage.report.save_trouble.text, stage.saves) == (150, "the store is down", [])
     stage.ground.blobs.down = False
     stage.finish_right()
     assert stage.term == 1

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 
 from msgspec import structs
 
+from ebbtide.base.trouble import Trouble
 from ebbtide.job import values
 from ebbtide.job.output import Emitted
 from ebbtide.launcher import interface as ranks
@@ -356,7 +357,7 @@ class WorkerShell(TaskShell):
         self.on_store_delayed = self.core.on_store_delayed
 
     def on_link_lost(self, task):
-        self.core.on_link_lost(task, "reset")
+        self.core.on_link_lost(task, Trouble("reset"))
 
     def carry_out(self, action):
         match action:

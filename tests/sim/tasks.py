@@ -4,6 +4,7 @@ import math
 
 import msgspec
 
+from ebbtide.base.trouble import Trouble
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import HEARTBEAT_S
 from ebbtide.runtime import actions
@@ -164,10 +165,10 @@ class TaskShell(Process):
                     raise BlobsError("the store is out of reach")
                 work()
             except BlobsError as error:
-                self.on_store_delayed(str(error))
+                self.on_store_delayed(error.trouble)
                 self.after(1.0, attempt)
             except DamagedError as error:
-                self.on_damaged(str(error))
+                self.on_damaged(error.trouble)
 
         self.after(10 * self.kernel.latency(), attempt)
 
@@ -195,7 +196,7 @@ class CoordinatorShell(TaskShell):
         self.core.on_message(self.kernel.now, sender, message)
 
     def on_link_lost(self, task):
-        self.core.on_link_lost(self.kernel.now, task, "reset")
+        self.core.on_link_lost(self.kernel.now, task, Trouble("reset"))
 
     def on_store_delayed(self, cause):
         self.core.on_store_delayed(self.kernel.now, cause)

@@ -8,20 +8,21 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
-from itertools import chain, takewhile
+from itertools import chain
 from pathlib import Path
 
+from ebbtide.base.trouble import Trouble
 from ebbtide.job.api import JobError
 from ebbtide.job.loading import shipping
 from ebbtide.protocol.control import LaunchSpec
 from ebbtide.runtime.store_io import RetryingStore
-from ebbtide.store.bundle import beside, explain_damage, read_bundle_index
+from ebbtide.store.bundle import beside, read_bundle_index
 from ebbtide.store.chunks import CHUNK_BYTES, SpanFile
 from ebbtide.store.redundancy import DamagedError, get_checked
 from ebbtide.transport.network import Network
 
-# The pause before each try at a bundle that seems missing or damaged. Another replica may have it whole.
-PAUSES_S = 0, 0.05, 0.1, 0.2, 0.4, 0.8, 1.6
+# The pause after each try at a bundle that seems missing or damaged. Another replica may have it whole.
+PAUSES_S = 0.05, 0.1, 0.2, 0.4, 0.8, 1.6
 FURTHER_PAUSES_S = (3,) * 9  # while it is missing, before the job gives up its machines to wait for it
 READ_AHEAD_BYTES = 4 * CHUNK_BYTES
 _FAULTS_OF_A_BUNDLE = errno.ENAMETOOLONG, errno.ENOTDIR, errno.EISDIR, errno.EEXIST  # no machine would do better
@@ -30,11 +31,11 @@ _FAULTS_OF_A_BUNDLE = errno.ENAMETOOLONG, errno.ENOTDIR, errno.EISDIR, errno.EEX
 def fetch(launch: LaunchSpec, network: Network, folder: Path) -> None:
     """Waits for as long as the store is down. `folder` appears whole or not at all.
 
-    Raises JobError, or OSError for a fault of the machine.
+    Raises JobError or DamagedError, or OSError for a fault of the machine.
     """
     asker, warned = os.getppid(), False
 
-    def on_trouble(cause: str) -> None:
+    def on_trouble(cause: Trouble) -> None:
         nonlocal warned
         if os.getppid() != asker:
             raise JobError("nobody waits for the job's code any longer")
@@ -43,13 +44,14 @@ def fetch(launch: LaunchSpec, network: Network, folder: Path) -> None:
         warned = True
 
     store, staging = RetryingStore(launch.blobs, network, on_trouble), Path(tempfile.mkdtemp(dir=folder.parent))
+    code = _download(store, launch, on_trouble)
     try:
-        shipping.unpack(_download(store, launch, on_trouble), staging)
+        shipping.unpack(code, staging)
         if files := read_bundle_index(staging).files:
             archive = SpanFile(store.chunk_reader(), beside(launch.code_key, files))
             shipping.unpack(io.BufferedReader(archive, READ_AHEAD_BYTES), staging)
     except DamagedError as error:
-        raise JobError(explain_damage(launch.code_key, str(error))) from None
+        raise DamagedError(f"the job's files are damaged: {error}", error.is_missing) from None
     except OSError as error:
         shutil.rmtree(staging, ignore_errors=True)  # or each try would take more of a disk that is nearly full
         if error.errno in _FAULTS_OF_A_BUNDLE:
@@ -58,12 +60,13 @@ def fetch(launch: LaunchSpec, network: Network, folder: Path) -> None:
     os.rename(staging, folder)
 
 
-def _download(store: RetryingStore, launch: LaunchSpec, on_trouble: Callable[[str], None]) -> memoryview:
-    trouble = ""
-    for pause_s in chain(PAUSES_S, takewhile(lambda _: "missing" in trouble, FURTHER_PAUSES_S)):
-        time.sleep(pause_s)
+def _download(store: RetryingStore, launch: LaunchSpec, on_trouble: Callable[[Trouble], None]) -> memoryview:
+    key, pauses_s, further_pauses_s = launch.code_key, iter(PAUSES_S), iter(FURTHER_PAUSES_S)
+    while True:
         try:
-            return store.retry(lambda: get_checked(store, launch.code_key, launch.code_checksum))
+            return store.retry(lambda: get_checked(store, key, launch.code_checksum))
         except DamagedError as error:
-            on_trouble(trouble := str(error))
-    raise JobError(explain_damage(launch.code_key, trouble))
+            on_trouble(error.trouble)
+            if (pause_s := next(chain(pauses_s, further_pauses_s if error.is_missing else ()), None)) is None:
+                raise DamagedError(f"the job's code, {key},{str(error).removeprefix(key)}", error.is_missing) from None
+        time.sleep(pause_s)

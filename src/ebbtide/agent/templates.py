@@ -40,6 +40,7 @@ from ebbtide.agent.job_folder import JobFolder
 from ebbtide.agent.outbox import Outbox
 from ebbtide.base import history, linux
 from ebbtide.base.memory import kept_for_good
+from ebbtide.base.trouble import Trouble
 from ebbtide.cloud.simulated import slowdown
 from ebbtide.job.api import JobError
 from ebbtide.job.process import crashes, supervisor
@@ -48,6 +49,7 @@ from ebbtide.runtime import store_settings
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.store_io import report_calls_to
 from ebbtide.store.blobs import DirectorySpec
+from ebbtide.store.redundancy import DamagedError
 from ebbtide.transport import identity, sockets
 from ebbtide.transport.network import Network
 
@@ -83,7 +85,7 @@ def _run_template(channel: socket.socket, settings_file: int, entry: Entry) -> N
         _preload(settings)
         network = pkgutil.resolve_name(settings.network)()
         folder = JobFolder(Path(settings.folder))
-        failure = ""
+        failure = None
         if not Path(settings.folder).is_dir():
             failure = _fetch_in_child(channel, settings, network)
             folder.fetched()
@@ -102,7 +104,7 @@ def _run_task(
     settings: JobSettings,
     folder: JobFolder,
     network: Network,
-    failure: str,
+    failure: Trouble | None,
     entry: Entry,
 ) -> NoReturn:
     order, told_at, had_trouble = request.order, -HEARTBEAT_S, False
@@ -175,7 +177,7 @@ def _preload(settings: JobSettings) -> None:
     identity.client_context(launch.identity.ca_pem)
 
 
-def _fetch_in_child(channel: socket.socket, settings: JobSettings, network: Network) -> str:
+def _fetch_in_child(channel: socket.socket, settings: JobSettings, network: Network) -> Trouble | None:
     """Fetches in a process of its own, since an S3 client starts threads. Returns what is wrong with the bundle."""
     ours, theirs = os.pipe()
     pid = os.fork()
@@ -184,18 +186,21 @@ def _fetch_in_child(channel: socket.socket, settings: JobSettings, network: Netw
             report_calls_to(lambda trouble: tell(channel, _store_called(trouble)))
             try:
                 code.fetch(settings.launch, network, Path(settings.folder))
+            except DamagedError as error:
+                os.write(theirs, msgspec.msgpack.encode(error.trouble))
             except JobError as error:
-                os.write(theirs, str(error).encode())
+                os.write(theirs, msgspec.msgpack.encode(Trouble(str(error))))
             except OSError as error:
                 os.write(theirs, os.fsencode(str(error)))
                 _exit(1)
             _exit(0)
     os.close(theirs)
-    with open(ours, errors="replace") as pipe:
+    with open(ours, "rb") as pipe:
         failure = pipe.read()
     if os.waitpid(pid, 0)[1]:  # not the job's fault, so it is retried
-        raise ChildProcessError(f"the job's files could not be fetched: {failure or 'that process died'}")
-    return failure
+        cause = failure.decode(errors="replace") or "that process died"
+        raise ChildProcessError(f"the job's files could not be fetched: {cause}")
+    return msgspec.msgpack.decode(failure, type=Trouble) if failure else None
 
 
 def _fork_on_request(channel: socket.socket) -> tuple[Fork, socket.socket, int]:

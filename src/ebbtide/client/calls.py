@@ -162,7 +162,7 @@ class Client(DataCalls):
             with exiting_on_termination(), uploaded(self._transport, submission, key) as rest:
                 job = self._post("/v1/jobs", api.JobStatus, rest, key, noted=rest.spec, wait_s=wait_s)
         except RefusedError as error:
-            if api.DIFFERENT_JOB not in str(error) or not (older := as_packed_by_0_2(submission)):
+            if error.code != api.DIFFERENT_JOB or not (older := as_packed_by_0_2(submission)):
                 raise
             job = self._post("/v1/jobs", api.JobStatus, older, key, noted=older.spec)
         for remark in remarks:

@@ -12,9 +12,9 @@ class ClientError(Exception):
 class RefusedError(ClientError):
     """The controller refused the call, and changed nothing."""
 
-    def __init__(self, status: int, message: str) -> None:
+    def __init__(self, status: int, message: str, code: str | None = None) -> None:
         super().__init__(message)
-        self.status = status
+        self.status, self.code = status, code
 
 
 class UnreachableError(ClientError):

@@ -98,11 +98,12 @@ class Transport:
                     if status < 300:
                         self.leader = self._answered = address
                         return reply
+                    problem = _problem(status, reply)
                     if status < 500:
-                        raise RefusedError(status, _problem(status, reply))
+                        raise RefusedError(status, problem.error, problem.code)
                     if status != 503:
-                        raise ClientError(_problem(status, reply))
-                    failures[address] = _problem(status, reply)
+                        raise ClientError(problem.error)
+                    failures[address] = problem.error
             detail = "; ".join(f"{address}: {failure}" for address, failure in failures.items())
             if time.monotonic() >= deadline:
                 raise UnreachableError(f"no controller answered within {self.patience_s:g} s ({detail})")
@@ -196,11 +197,11 @@ class _Line(io.RawIOBase):
                     raise
 
 
-def _problem(status: int, reply: bytes) -> str:
+def _problem(status: int, reply: bytes) -> Problem:
     try:
-        return msgspec.json.decode(reply, type=Problem).error
+        return msgspec.json.decode(reply, type=Problem)
     except msgspec.DecodeError:
-        return f"the server answered with HTTP status {status}"
+        return Problem(f"the server answered with HTTP status {status}")
 
 
 def parse(reply: bytes, kind: type[T]) -> T:

@@ -14,7 +14,6 @@ from ebbtide.cluster import ClusterError, deployment
 from ebbtide.cluster.processes import await_supervisors, marked
 from ebbtide.cluster.services import SETTINGS, stop_all
 from ebbtide.protocol.api import UNSAVABLE_S, unanswered_launch
-from ebbtide.store.blobs import means_full
 
 if TYPE_CHECKING:
     from ebbtide.cluster.cluster import Cluster
@@ -136,7 +135,7 @@ def _await_saving(client: Client, report: Callable[[str], None], waited: dict[st
             )
         others = f" (and {len(saving) - 1} more)" if len(saving) > 1 else ""
         news = saving[0].reason
-        if all(means_full(client.job(job.id).save_trouble) for job in saving):
+        if all(client.job(job.id).is_store_full for job in saving):
             full_since = full_since or time.monotonic()
             if (left_s := full_since + FULL_STORE_S - time.monotonic()) <= 0:
                 break

@@ -12,7 +12,7 @@ from ebbtide.control.core.outbox import Adopt, Discard, StoreRequest
 from ebbtide.control.core.store_reach import ProbeStore
 from ebbtide.store import mapped_files, markers
 from ebbtide.store.blobs import Blobs, BlobsError, DeniedError
-from ebbtide.store.bundle import check_bundle, delete_bundle, explain_damage, means_missing
+from ebbtide.store.bundle import check_bundle, delete_bundle
 from ebbtide.store.checkpoint import CheckpointStore, is_all_there
 from ebbtide.store.origin import origin_folder
 from ebbtide.store.redundancy import DamagedError, undoing_writes
@@ -48,7 +48,7 @@ def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool
             try:
                 check_bundle(blobs, key, checksum)
             except DamagedError as error:
-                if means_missing(explain_damage(key, str(error))):
+                if error.is_missing:
                     raise
         case requests.Measure(job):
             return requests.Usage(sum(blobs.sizes(f"jobs/{job}/").values()))

@@ -24,6 +24,10 @@ _HERE = "<here>/"  # stands for the folder of the job's own file, which is at an
 _TOP = "<job>/"  # up to 0.4.0, a job's inputs were named from the top of its files
 
 
+class MissingInputError(JobError):
+    """The store lacks a part of an input, perhaps only for a while."""
+
+
 class Opened(NamedTuple):
     """An input's array, wherever it lies."""
 

@@ -46,7 +46,7 @@ class Background:
             case RankGone():
                 self.emit(Crashed(f"a rank was killed while it was being started, saved or restored: {error}", "kill"))
             case DamagedError():
-                self.emit(Damaged(str(error)))
+                self.emit(Damaged(error.trouble))
             case _:
                 self._loop.call_exception_handler({"message": "the launcher has failed", "exception": error})
 

@@ -47,6 +47,7 @@ class Hooks:
         self._end, self._loop = WorkerEnd(rank), asyncio.get_running_loop()
         self._unsent: deque[memoryview] = deque()
         self._is_adopting = self._is_stepping = self._reads_input = self._is_throttled = self._is_closed = False
+        self._lacks_input = False  # a read has found an input missing, which may explain a failure
         _installed()
         self._ours, self.theirs = socket.socketpair()
         self._ours.setblocking(False)
@@ -145,7 +146,7 @@ class Hooks:
                 if self._is_stepping:
                     emit(interface.Stepped(self._rank, event.stop))
             case messages.Failed(cause, needs_setup):
-                emit(interface.Failed(cause, needs_setup))
+                emit(interface.Failed(cause, needs_setup, self._lacks_input))
             case messages.Spend(0.0):
                 self.wake(0.0)
             case messages.Spend(seconds):
@@ -156,9 +157,10 @@ class Hooks:
 
     async def _read_input(self, request: messages.ReadInput) -> None:
         self._reads_input = True
-        answer = await asyncio.to_thread(read_input, request, self._settings.open_input)
+        answer, payload = await asyncio.to_thread(read_input, request, self._settings.open_input)
         self._reads_input = False
-        self._answer(*answer)
+        self._lacks_input |= isinstance(answer, messages.InputRefused) and answer.is_missing
+        self._answer(answer, payload)
 
     def _answer(self, answer: messages.Answer, payload: Sequence[Buffer] = ()) -> None:
         self._end.answer(answer, payload)

@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Protocol
 
 from ebbtide.autoscale.priority import Priority
+from ebbtide.base.trouble import Trouble
 from ebbtide.directory.job_directory import Boundary
 from ebbtide.job.output import Emitted
 from ebbtide.protocol.control import Blame
@@ -362,13 +363,14 @@ class Failed:
 
     cause: str
     needs_setup: bool = False  # an older release's checkpoint cannot be resumed, but a start from setup would work
+    lacks_upload: bool = False  # the store lacks the job's code or an input, so the job may wait for that instead
 
 
 @dataclass(frozen=True)
 class Damaged:
     """A part of the checkpoint that is being restored is missing or corrupt."""
 
-    cause: str
+    cause: Trouble
 
 
 @dataclass(frozen=True)

@@ -61,7 +61,7 @@ MAX_CODE_BYTES = 32 << 20
 MAX_SPEC_BYTES = 64 << 10
 MAX_WAIT_S = 60.0
 MAX_PAGE = 2000  # jobs in one page of a list
-DIFFERENT_JOB = "was used for a different job"  # in the refusal of a submission whose key has made another job
+DIFFERENT_JOB = "different_job"  # the `Problem.code` of a submission whose key has made another job
 COPY_S = 1800.0  # how long a submission waits for the state that it starts from, or for another's upload of its files
 CANCEL_S = 15.0  # how long a cancellation waits for the job to save
 
@@ -73,10 +73,11 @@ ENDED: frozenset[JobState] = frozenset({"completed", "failed", "cancelled"})
 StopCause = Literal["request", "limit", "shutdown", "full_store", "cancel"]
 
 
-class Problem(Struct, frozen=True):
+class Problem(Struct, frozen=True, omit_defaults=True):
     """The body of every answer that reports a failure."""
 
     error: str
+    code: str | None = None  # set where a client acts on the kind of failure
 
 
 class Environment(Struct, frozen=True):
@@ -207,6 +208,7 @@ class JobStatus(JobSummary, frozen=True, kw_only=True):
     origin: Origin | None = None
     arithmetic: dict[str, str] = {}  # the fingerprint of the machines that computed its saved state
     slowed_save_s: float | None = None  # the least policy time between its saves, if the store's room has lengthened it
+    is_store_full: bool = False  # that is the `save_trouble`
 
 
 class LogLine(Struct, frozen=True, omit_defaults=True):

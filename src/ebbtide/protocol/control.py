@@ -16,6 +16,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from ebbtide.base.trouble import Trouble
 from ebbtide.directory.shared_folder import SharedFolder
 from ebbtide.job.printed import Printout
 from ebbtide.job.spec import CheckpointRef, JobSpec, Limits
@@ -185,6 +186,7 @@ class Broken(Struct, frozen=True):
     blame: Blame = "machine"
     output: bytes = b""  # with `damaged`: the `Manifest.output_links` of that checkpoint, if its manifest is intact
     clash: bool = False  # `cause` names a file that one rank needs of another; `output` is of the newest checkpoint
+    is_missing: bool = False  # with `damaged`: that checkpoint may yet come back
 
 
 class Loss(Struct, frozen=True):
@@ -225,7 +227,7 @@ class JobReport(Struct, frozen=True, tag=True):
     offer: CheckpointRef | None = None  # a checkpoint that is stored but not yet recorded; a final one ends the job
     has_newer: bool = False  # a checkpoint newer than `offer` is stored, and is offered once `offer` is recorded
     runs_on: bool = False  # the blocks do not stand still at `offer`, so a stop would have to repeat some work
-    save_trouble: str | None = None  # why saving is delayed
+    save_trouble: Trouble | None = None  # why saving is delayed
     stale_files: list[str] = []  # some outside the job's directory, which have not followed a move or a rollback
     unsavable: str | None = None  # why its ranks were refused, the last time that it tried to save them
     is_immovable: bool = False  # its ranks have refused to move, and would probably refuse again
@@ -236,3 +238,4 @@ class JobReport(Struct, frozen=True, tag=True):
     broken: Broken | None = None
     failed: str | None = None  # the traceback or cause, if the job's own code has failed. This ends the job
     loss: Loss | None = None  # with `failed`: the job may start again instead, and never move
+    lacks_upload: bool = False  # with `failed`: the job may instead wait until the store has its code and inputs again

@@ -13,6 +13,7 @@ see `runtime/coordinator/holds.py`.
 from msgspec import Struct, field
 
 from ebbtide.autoscale.priority import Priority
+from ebbtide.base.trouble import Trouble
 from ebbtide.job.spec import Ending
 from ebbtide.protocol.control import Blame, Change
 from ebbtide.store.checkpoint import Extent, Manifest, Piece
@@ -360,20 +361,20 @@ class Part(_Message, frozen=True):
 class SaveDelayed(_Message, frozen=True):
     """The checkpoint store refuses or does not answer. The worker keeps trying."""
 
-    cause: str
+    cause: Trouble
 
 
 class Lost(_Message, frozen=True):
     """The worker has lost its connection to another task."""
 
     task: int
-    cause: str
+    cause: Trouble
 
 
 class Damaged(_Message, frozen=True):
     """The checkpoint that the worker was told to restore is missing or corrupt."""
 
-    cause: str
+    cause: Trouble
 
 
 class Failed(_Message, frozen=True):
@@ -381,6 +382,7 @@ class Failed(_Message, frozen=True):
 
     cause: str
     loss: str | None = None  # what a move or a restore has lost, if the job might not have failed without one
+    lacks_upload: bool = False  # the store lacks the job's code or an input, so the job may wait for that instead
 
 
 # Worker to worker.

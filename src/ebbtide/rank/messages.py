@@ -158,6 +158,7 @@ class InputRefused(_Message, frozen=True):
     """Answers `ReadInput`. The job's code gets a JobError."""
 
     cause: str
+    is_missing: bool = False  # the store lacks it, perhaps only for a while
 
 
 class Spend(_Message, frozen=True):

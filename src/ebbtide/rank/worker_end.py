@@ -15,7 +15,7 @@ import msgspec
 
 from ebbtide.job import params, values
 from ebbtide.job.api import JobError
-from ebbtide.job.inputs import Opened
+from ebbtide.job.inputs import MissingInputError, Opened
 from ebbtide.job.numerics import describe_dtype
 from ebbtide.job.output import Emitted
 from ebbtide.job.process.position import Position
@@ -156,7 +156,7 @@ def read_input(request: ReadInput, open_stored: Callable[[ReadInput], Opened]) -
         shape, dtype, read = open_stored(request)
         payload = [] if request.axes is None else values.dump_parts(read(tuple(starmap(range, request.axes))))
     except JobError as error:
-        return messages.InputRefused(str(error)), []
+        return messages.InputRefused(str(error), isinstance(error, MissingInputError)), []
     return messages.InputRead(shape, describe_dtype(dtype)), payload
 
 

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+from ebbtide.base.trouble import Trouble
 from ebbtide.job.printed import Printout
 from ebbtide.launcher.cores.table import Cores
 from ebbtide.protocol.control import LaunchSpec, TaskOrder
@@ -27,7 +28,7 @@ class TaskContext:
     # Tells the agent the address and number of the worker's coordinator, to ask when the lease runs low.
     coordinated_by: Callable[[str, int], None] = lambda address, task: None
     code: Path = Path()  # the machine's copy of the job's shipped files
-    code_failure: str = ""  # what is wrong with those files, if the job cannot run
+    code_failure: Trouble | None = None  # what is wrong with those files, if the job cannot run
     slowdown: Callable[[], float] = lambda: 1.0  # of a simulated machine
     show: Callable[[Printout], None] = lambda printout: None  # passes output to the live log, without blocking
     # Raises if a worker's folders have been removed. It is told whether the job seems to have failed.

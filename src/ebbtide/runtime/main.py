@@ -6,6 +6,7 @@ from typing import Any
 import uvloop
 
 from ebbtide.base.history import History
+from ebbtide.base.trouble import Kind, Trouble
 from ebbtide.protocol import peer
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.coordinator.shell import CoordinatorShell
@@ -39,12 +40,12 @@ async def _serve(context: TaskContext, ended: asyncio.Future[None]) -> None:
     await ended
 
 
-def _refusing(context: TaskContext, cause: str) -> Mesh:
+def _refusing(context: TaskContext, cause: Trouble) -> Mesh:
     """Stands in for a worker that lacks the job's files. It answers each `Prepare` with the cause."""
 
     def refuse(sender: int, messages: list[peer.PeerMessage]) -> None:
         if any(isinstance(message, peer.Prepare) for message in messages):
-            mesh.post([sender], peer.Failed(cause))
+            mesh.post([sender], peer.Failed(cause.text, lacks_upload=cause.kind is Kind.MISSING))
             mesh.flush()
 
     mesh = Mesh(context, refuse, lambda _: None, lambda _, __: None)

@@ -9,6 +9,7 @@ from functools import partial
 import msgspec
 
 from ebbtide.base.linux import name_file_limit
+from ebbtide.base.trouble import Kind, Trouble
 from ebbtide.protocol.peer import Notice, PeerMessage, Place, Slice
 from ebbtide.runtime.context import TaskContext
 from ebbtide.transport.handshake import only
@@ -105,7 +106,7 @@ class Mesh:
         context: TaskContext,
         on_messages: Callable[[int, list[PeerMessage]], None],
         on_connected: Callable[[int], None],
-        on_lost: Callable[[int, str], None],
+        on_lost: Callable[[int, Trouble], None],
         stall_s: float = math.inf,
     ) -> None:
         self.places: dict[int, Place] = {}
@@ -243,7 +244,8 @@ class Mesh:
             self._lost.add(task)
             self._open.discard(task)
             self._joiner.forget(task)
-            for links in (self._links, self._second_links):
-                if link := links.pop(task, None):
-                    link.close()
-            self._on_lost(task, name_file_limit(cause))
+            closed = [link for links in (self._links, self._second_links) if (link := links.pop(task, None))]
+            for link in closed:
+                link.close()
+            kind = Kind.UNREACHABLE if any(link.is_unreachable for link in closed) else None
+            self._on_lost(task, Trouble(name_file_limit(cause), kind))

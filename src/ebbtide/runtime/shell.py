@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from typing import Protocol
 
 from ebbtide.base.history import History
+from ebbtide.base.trouble import Trouble
 from ebbtide.protocol.peer import Cleared, Failed, Part, PeerMessage
 from ebbtide.runtime.actions import Action, Connect, Note, Send
 from ebbtide.runtime.context import TaskContext
@@ -35,7 +36,7 @@ class Shell(ABC):
     def _on_messages(self, sender: int, messages: list[PeerMessage]) -> None: ...
 
     @abstractmethod
-    def _on_lost(self, task: int, cause: str) -> None: ...
+    def _on_lost(self, task: int, cause: Trouble) -> None: ...
 
     @abstractmethod
     def _perform(self, action: Action) -> None:

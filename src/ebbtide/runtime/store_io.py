@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Sequence
 from typing import Any, ParamSpec, TypeVar, cast
 
+from ebbtide.base.trouble import Trouble
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.store_settings import open_store
 from ebbtide.store.blobs import (
@@ -50,7 +51,7 @@ def report_calls_to(on_call: Callable[[str | None], None]) -> None:
 
 
 def retry_until_answered(
-    network: Network, call: Callable[[], T], on_trouble: Callable[[str], None], waits_for_room: bool = True
+    network: Network, call: Callable[[], T], on_trouble: Callable[[Trouble], None], waits_for_room: bool = True
 ) -> T:
     """Repeats a call to the store until it succeeds. `on_trouble` is called with the cause of each failure."""
     wait_s = FIRST_RETRY_S
@@ -61,7 +62,7 @@ def retry_until_answered(
             if isinstance(error, StoreFullError) and not waits_for_room:
                 raise
             _on_call(None if isinstance(error, StoreFullError) else str(error))
-            on_trouble(str(error))
+            on_trouble(error.trouble)
         else:
             _on_call(None)
             return answer
@@ -75,7 +76,7 @@ class RetryingStore:
     A read waits only within `retry`, so that each try may fall back on the object's copy or parity.
     """
 
-    def __init__(self, spec: BlobsSpec, network: Network, on_trouble: Callable[[str], None]) -> None:
+    def __init__(self, spec: BlobsSpec, network: Network, on_trouble: Callable[[Trouble], None]) -> None:
         self._spec, self._network, self._on_trouble = spec, network, on_trouble
 
     @functools.cached_property
@@ -105,7 +106,7 @@ class _Upload:
     A full store still fails the whole upload, which then takes back what it has written.
     """
 
-    def __init__(self, blobs: Callable[[], Blobs], network: Network, on_trouble: Callable[[str], None]) -> None:
+    def __init__(self, blobs: Callable[[], Blobs], network: Network, on_trouble: Callable[[Trouble], None]) -> None:
         self._blobs, self._network, self._on_trouble = blobs, network, on_trouble
         self.is_cancelled = False
 
@@ -132,8 +133,8 @@ class BackgroundStore:
     def __init__(
         self,
         context: TaskContext,
-        on_delayed: Callable[[str], None],
-        on_damaged: Callable[[str], None],
+        on_delayed: Callable[[Trouble], None],
+        on_damaged: Callable[[Trouble], None],
         act: Callable[[], None],
     ) -> None:
         self._context, self._on_delayed, self._on_damaged, self._act = context, on_delayed, on_damaged, act
@@ -174,7 +175,7 @@ class BackgroundStore:
 
         self._loop.call_soon_threadsafe(run)
 
-    def delayed(self, cause: str) -> None:
+    def delayed(self, cause: Trouble) -> None:
         """From any thread: reports that the store is not answering."""
         self.answer(self._on_delayed, cause)
 
@@ -191,7 +192,7 @@ class BackgroundStore:
         except _CancelledError:
             pass
         except DamagedError as error:
-            self.answer(self._on_damaged, str(error))
+            self.answer(self._on_damaged, error.trouble)
         except Exception as error:
             self.answer(_reraise, error)
 

@@ -8,8 +8,9 @@ from typing import Any
 
 from numpy.typing import NDArray
 
+from ebbtide.base.trouble import Trouble
 from ebbtide.job.api import JobError
-from ebbtide.job.inputs import Opened
+from ebbtide.job.inputs import MissingInputError, Opened
 from ebbtide.job.numerics import build_dtype
 from ebbtide.job.tiles import Box, TiledArray
 from ebbtide.protocol.control import LaunchSpec
@@ -26,7 +27,7 @@ class StoredInputs:
         self._code_key = launch.code_key
         self._reader = RetryingStore(launch.blobs, network, self._note_trouble).chunk_reader()
         self.by_name = {(name, one.dataset): one for one in read_bundle_index(folder).inputs for name in one.names}
-        self._trouble: str | None = None
+        self._trouble: Trouble | None = None
 
     def find(self, path: str, names: Sequence[str], dataset: str | None) -> Opened:
         """Opens the first of `names` that was uploaded. `path` is as the job gave it."""
@@ -45,11 +46,12 @@ class StoredInputs:
                 part = array.read(box[::order])
                 return part.T.copy() if stored.transposed else part
             except DamagedError as error:
-                raise JobError(f"the stored copy of the input {path} is damaged: {error}") from None
+                kind = MissingInputError if error.is_missing else JobError
+                raise kind(f"the stored copy of the input {path} is damaged: {error}") from None
 
         return Opened(stored.shape, dtype, read)
 
-    def _note_trouble(self, cause: str) -> None:
+    def _note_trouble(self, cause: Trouble) -> None:
         if self._trouble is None:
             print(f"ebbtide: waiting for the store, to read an input: {cause}", file=sys.stderr)
         self._trouble = cause

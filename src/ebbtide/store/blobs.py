@@ -14,6 +14,7 @@ from urllib.parse import urlsplit
 
 from msgspec import Struct
 
+from ebbtide.base.trouble import Kind, Trouble
 from ebbtide.transport.sockets import is_loopback
 
 Buffer = bytes | bytearray | memoryview
@@ -21,7 +22,6 @@ Buffer = bytes | bytearray | memoryview
 UPLOADS_AT_ONCE = 2  # requests, for one large object to S3
 MARKS = "owners/"  # sorts after every other folder of the store, which the S3 backend relies on
 COPY_SUFFIX = ".copy"
-_FULL = "the checkpoint store is full"
 
 _SEGMENT = r"[A-Za-z0-9_-][A-Za-z0-9_.=-]{0,199}"
 _KEY = re.compile(rf"{_SEGMENT}(/{_SEGMENT}){{0,15}}")
@@ -32,12 +32,16 @@ SPACE_KEY = ".space"  # not a valid key; Ebbtide's Garage nodes answer a read of
 class BlobsError(Exception):
     """The store is full, unreachable or slow. Trying again is safe."""
 
+    @property
+    def trouble(self) -> Trouble:
+        return Trouble(str(self), Kind.STORE_FULL if isinstance(self, StoreFullError) else None)
+
 
 class StoreFullError(BlobsError):
     """The store has no room for the object. Unlike an outage, deleting something ends this."""
 
     def __init__(self, cause: str) -> None:
-        super().__init__(f"{_FULL}: {cause}")
+        super().__init__(f"the checkpoint store is full: {cause}")
 
 
 class DeniedError(BlobsError):
@@ -49,11 +53,6 @@ class UnmarkedError(BlobsError):
 
     def __init__(self, place: object, owner: str) -> None:
         super().__init__(f"{place} is not this cluster's checkpoint store, or not all of it: it lacks {MARKS}{owner}")
-
-
-def means_full(trouble: str | None) -> bool:
-    """Whether this text, which another process reported, is that of a `StoreFullError`."""
-    return trouble is not None and trouble.startswith(_FULL)
 
 
 class MissingBlobError(Exception):

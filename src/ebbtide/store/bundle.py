@@ -6,7 +6,6 @@ is recognised.
 """
 
 import io
-import re
 import zipfile
 from pathlib import Path
 from typing import Any
@@ -52,19 +51,6 @@ def read_bundle_index(folder: Path | zipfile.Path) -> BundleIndex:
             f"the job's index of large files has format {index.format}, and this Ebbtide reads format {FORMAT}"
         )
     return index
-
-
-def explain_damage(key: str, trouble: str) -> str:
-    """`trouble` is the text of the `DamagedError` from reading the bundle."""
-    if trouble.startswith(key + FILES_SUFFIX):
-        return f"the job's files are damaged: {trouble}"
-    return f"the job's code, {key},{trouble.removeprefix(key)}"
-
-
-def means_missing(error: str) -> bool:
-    """Whether it is from `explain_damage` or about an input, and the store may only be incomplete for a while."""
-    subject = r"^the job's (code,|files are damaged:)|the stored copy of the input .+ is damaged:"
-    return bool(re.search(rf"({subject}) \S+ is missing", error))
 
 
 def large_files_of(blobs: Blobs, key: str, checksum: str) -> list[Span]:

@@ -288,25 +288,25 @@ class ChunkReader:
 
     def _checked_pages(self, pages: Span) -> memoryview:
         """`pages` is a run of whole pages within one chunk."""
-        (chunk, offset), fault = divmod(pages.offset, CHUNK_BYTES), "missing or cut short"
+        (chunk, offset), is_missing = divmod(pages.offset, CHUNK_BYTES), True
         try:
             with suppress(MissingBlobError):
                 data = memoryview(self._objects.get(f"{pages.key}.{chunk}", offset, pages.length)).toreadonly()
                 if page_checksums(data) == pages.checksums:
                     return data
-                fault = "damaged"
+                is_missing = False
         except BlobsError:  # it may be this one object that cannot be read
             with suppress(DamagedError):
-                return self._rebuild(pages, fault)
+                return self._rebuild(pages, is_missing)
             raise
         if pages.length <= PAGE_BYTES:
-            return self._rebuild(pages, fault)
+            return self._rebuild(pages, is_missing)
         starts = range(0, pages.length, PAGE_BYTES)
         return memoryview(
             b"".join(self._checked_pages(pages.part(at, min(PAGE_BYTES, pages.length - at))) for at in starts)
         )
 
-    def _rebuild(self, page: Span, fault: str) -> memoryview:
+    def _rebuild(self, page: Span, is_missing: bool) -> memoryview:
         chunk, offset = divmod(page.offset, CHUNK_BYTES)
         stripe = chunk // STRIPE_CHUNKS
         lengths = {f"p{stripe}": page.length}
@@ -319,7 +319,9 @@ class ChunkReader:
                     rebuilt[:length] ^= np.frombuffer(self._objects.get(f"{page.key}.{name}", offset, length), np.uint8)
             if page_checksums(rebuilt.data) == page.checksums:
                 return rebuilt.data.toreadonly()
-        raise DamagedError(f"{page.key}.{chunk} is {fault} near byte {offset}, and its parity cannot rebuild it")
+        fault = "missing or cut short" if is_missing else "damaged"
+        cause = f"{page.key}.{chunk} is {fault} near byte {offset}, and its parity cannot rebuild it"
+        raise DamagedError(cause, is_missing)
 
 
 class SpanFile(io.RawIOBase):

@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from ebbtide.base.trouble import Kind, Trouble
 from ebbtide.job.values import checksum
 from ebbtide.store.blobs import COPY_SUFFIX, Blobs, BlobsError, Buffer, MissingBlobError, Objects, UnmarkedError
 
@@ -27,6 +28,14 @@ T = TypeVar("T")
 
 class DamagedError(Exception):
     """Stored data is missing or fails its checksum. Unlike after a `BlobsError`, trying again does not help."""
+
+    def __init__(self, cause: str, is_missing: bool = False) -> None:
+        super().__init__(cause)
+        self.trouble = Trouble(cause, Kind.MISSING if is_missing else None)
+
+    @property
+    def is_missing(self) -> bool:
+        return self.trouble.kind is Kind.MISSING
 
 
 def put_twice(objects: Objects, key: str, parts: Sequence[Buffer]) -> None:
@@ -44,7 +53,7 @@ def get_unchecked(objects: Objects, key: str, offset: int = 0, length: int | Non
     try:
         return memoryview(objects.get(key, offset, length)).toreadonly()
     except MissingBlobError:
-        raise DamagedError(f"{key} is missing or cut short") from None
+        raise DamagedError(f"{key} is missing or cut short", is_missing=True) from None
 
 
 def verify(key: str, parts: Iterable[Buffer], expected: str) -> None:
@@ -66,7 +75,7 @@ def from_either_copy(key: str, read: Callable[[str], T]) -> T:
             return read(key + COPY_SUFFIX)
         if isinstance(error, BlobsError):
             raise
-        raise DamagedError(f"{error}, and has no intact copy") from None
+        raise DamagedError(f"{error}, and has no intact copy", error.is_missing) from None
 
 
 def get_checked(objects: Objects, key: str, expected: str, offset: int = 0, length: int | None = None) -> memoryview:

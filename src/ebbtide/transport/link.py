@@ -28,7 +28,6 @@ MAX_FRAME_BYTES = 1 << 30
 HANDSHAKE_S = 60.0
 MAX_HANDSHAKES = 4096  # under way at one listener; beyond that the oldest is dropped
 FLUSH_S = 30.0  # a closed link goes on delivering what was sent, until none of it has left for this long
-UNANSWERED = "its machine does not answer"  # the reason for which a link closes when the network has parted its ends
 
 _JOIN_BELOW_BYTES = 1 << 19  # copying a smaller frame behind its length costs less than a second write
 _HANDSHAKE_TICKS = 20
@@ -42,11 +41,6 @@ def _ignore(_: object) -> None:
     pass
 
 
-def _explained(event: str, error: Exception | None) -> str:
-    parted = isinstance(error, OSError) and error.errno in (errno.ETIMEDOUT, errno.EHOSTUNREACH, errno.ENETUNREACH)
-    return f"{UNANSWERED}: {error}" if parted else f"{event}: {error}"
-
-
 class Link(asyncio.Protocol):
     """One end of a connection.
 
@@ -58,6 +52,7 @@ class Link(asyncio.Protocol):
         self.name = name
         self.label = label
         self.crosses_machines = False  # a listener learns this from the dialler's hello
+        self.is_unreachable = False  # it has closed because the network has parted its ends
         self.on_frame: Callable[[bytes], None] = _ignore
         self.on_close: Callable[[str], None] = _ignore
         self.on_room: Callable[[], None] | None = None  # called when the `backlog` may have gone
@@ -118,9 +113,9 @@ class Link(asyncio.Protocol):
         """Closes the link if the other host has not answered `within_s`, or if it `had_to_connect` and has not."""
         if self._transport is None:
             if had_to_connect:
-                self._fail(UNANSWERED)
+                self._fail_as_unreachable()
         elif not self._transport.is_closing() and is_unanswered(self._transport.get_extra_info("socket"), within_s):
-            self._fail(UNANSWERED)
+            self._fail_as_unreachable()
 
     def _abort_once_stuck(self, unsent_before: float) -> None:
         if self._transport is not None and (unsent := self._transport.get_write_buffer_size()):
@@ -138,7 +133,7 @@ class Link(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._transport = None
-        self._fail(_explained("connection lost", exc))
+        self._fail_with("connection lost", exc)
 
     def _greeted(self, frame: bytes) -> None:
         """Takes the next frame of the handshake, or raises RefusedError."""
@@ -222,6 +217,16 @@ class Link(asyncio.Protocol):
                 self._receive(tunnel.unread())
                 return
 
+    def _fail_with(self, event: str, error: Exception | None) -> None:
+        if isinstance(error, OSError) and error.errno in (errno.ETIMEDOUT, errno.EHOSTUNREACH, errno.ENETUNREACH):
+            self._fail_as_unreachable(f": {error}")
+        else:
+            self._fail(f"{event}: {error}")
+
+    def _fail_as_unreachable(self, detail: str = "") -> None:
+        self.is_unreachable = True
+        self._fail(f"its machine does not answer{detail}")
+
     def _fail(self, reason: str) -> None:
         if not self._closed:
             on_close = self.on_close
@@ -283,7 +288,7 @@ class DialledLink(Link):
         try:
             await network.dial_link(self, host, port)
         except OSError as error:
-            self._fail(_explained("cannot connect", error))
+            self._fail_with("cannot connect", error)
 
     def _secured(self) -> None:
         self._greet(self._handshake.hello)

@@ -53,6 +53,7 @@ class Refusal(Exception):
     """The request was not carried out, and the message says why."""
 
     status = 500  # in HTTP
+    code: str | None = None  # as in `api.Problem`
 
 
 class InvalidError(Refusal):
@@ -71,6 +72,12 @@ class ConflictError(Refusal):
     """The state of the job or the cluster forbids the request."""
 
     status = 409
+
+
+class DifferentJobError(ConflictError):
+    """A submission's key has made another job."""
+
+    code = DIFFERENT_JOB
 
 
 class BusyError(Refusal):
@@ -115,7 +122,7 @@ class Commands:
             same = (known.key, _as_json(known.spec), known.code_checksum) == (key, _as_json(spec), code_checksum)
             same = same and self._may_repeat(known.owner) and _chooses_alike(known.environment, environment)
             if not (same and same_params(known.spec, spec) and _starts_alike(known, start)):
-                raise ConflictError(f"the key {key!r} {DIFFERENT_JOB}, {job.id}")
+                raise DifferentJobError(f"the key {key!r} was used for a different job, {job.id}")
             return job
         if (other := core.keys.known.get(key)) and other.action != SUBMIT:
             raise _reused(key, other.action)

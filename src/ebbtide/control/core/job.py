@@ -15,6 +15,7 @@ from msgspec import structs
 
 from ebbtide.autoscale.policy import Situation
 from ebbtide.base.job_ids import full_id
+from ebbtide.base.trouble import Kind, Trouble
 from ebbtide.control.core import backoff, lifecycle, store_reach
 from ebbtide.control.core.agents import Agents
 from ebbtide.control.core.checkpoint_search import CheckpointSearch
@@ -36,8 +37,6 @@ from ebbtide.model.load import Load
 from ebbtide.protocol.api import CANCEL_S, ENDED, UNSAVABLE_S, Resize, Sample, StopCause
 from ebbtide.protocol.control import Blame, Broken, Change, Loss, Phase, TaskStatus
 from ebbtide.scheduler.plan import Demand, Grant, Stage, Wait, demand_of
-from ebbtide.store.blobs import means_full
-from ebbtide.store.bundle import means_missing
 from ebbtide.store.chunks import with_parity
 
 # What a job's own code can put in its record is bounded, so that the record always fits one write.
@@ -52,7 +51,7 @@ _STORING_FACTOR = 20
 _SHORT_STEP_S = CANCEL_S / 3  # a stop takes up to two steps, and then a checkpoint
 # A program's rounds end by the clock, so even a hung one ends a few more in each attempt. Those are no progress.
 _IDLE_ROUNDS = 10
-_HIDDEN_STATE = "hidden state"  # begins the error of a job that release 0.3.0 failed for keeping variables
+_HIDDEN_STATE = "hidden state: "  # begins the error of a job that release 0.3.0 failed for keeping variables
 
 _STOP_PURPOSES: dict[StopCause, str] = {
     "request": "in order to suspend",
@@ -119,7 +118,7 @@ class Job:
         self._expected_bytes = 0  # of its first checkpoint
         # The rest describes the current attempt, and is cleared when the attempt ends.
         self.phase: Phase | None = None
-        self.save_trouble: str | None = None
+        self.save_trouble: Trouble | None = None
         self.stale_files: str | None = None  # a sentence on files outside its directory that have not followed it
         self.unsavable: str | None = None  # why its ranks were refused, the last time that it tried to save them
         self.broken: Broken | None = None  # once set, the attempt is rolled back as soon as its roll call ends
@@ -471,17 +470,22 @@ class Job:
             if phase == "running" and self.wanted != self.size:
                 self.context.request_pass()
 
-    def update_saving(self, now: float, trouble: str | None, has_offer: bool, is_storing: bool = False) -> None:
+    def update_saving(self, now: float, trouble: Trouble | None, has_offer: bool, is_storing: bool = False) -> None:
         """`trouble` is why saving is delayed. `has_offer` says that a stored checkpoint waits to be recorded."""
         self._is_storing = is_storing
         # Each retry names another object, so the log takes only a change in the kind of trouble.
-        if (bool(trouble), means_full(trouble)) != (bool(self.save_trouble), means_full(self.save_trouble)):
+        before = self.save_trouble
+        if trouble.kind != before.kind if trouble and before else trouble != before:
             self.log.event(now, "saving", f"saving is delayed: {trouble}" if trouble else "saving works again")
         self.save_trouble, self._trouble_since = trouble, (self._trouble_since or now) if trouble else None
-        if means_full(trouble) and len(self.record.checkpoints) > 1 and not has_offer:
+        if self.is_store_full and len(self.record.checkpoints) > 1 and not has_offer:
             del self.record.checkpoints[0]
             self.log.event(now, "saving", "its older checkpoint is given up, to make room for the next")
             self.save()
+
+    @property
+    def is_store_full(self) -> bool:
+        return self.save_trouble is not None and self.save_trouble.kind is Kind.STORE_FULL
 
     def update_unsavable(self, now: float, cause: str | None) -> None:
         cause = cause and cause[:_REF_CHARS]
@@ -589,10 +593,10 @@ class Job:
         if is_due and record.state == "running" and self.tasks.members:
             self._run_policy(now, load)
 
-    def report_failure(self, now: float, error: str, loss: Loss | None) -> None:
+    def report_failure(self, now: float, error: str, loss: Loss | None, lacks_upload: bool) -> None:
         """Fails the job, unless the `loss` is that of an older release's checkpoint. Then the job starts again."""
         record = self.record
-        if means_missing(error):
+        if lacks_upload:
             self._await_code(now, error)
             return
         if loss is None or record.restore == self.submitted.origin:
@@ -745,7 +749,7 @@ class Job:
         if broken.damaged and record.restore in record.checkpoints:
             record.checkpoints.remove(record.restore)
             self._outbox.note("damaged", job=self.id, key=record.restore.key)
-            if "missing" in broken.cause and record.returns < _MOST_RETURNS:
+            if broken.is_missing and record.returns < _MOST_RETURNS:
                 record.missing = record.missing or record.restore
             self._keep_output(record.restore.iteration, broken.output)
         elif broken.damaged and record.restore is not None and record.restore.is_origin:
@@ -960,7 +964,7 @@ class Job:
     def _waits_for_room(self, now: float) -> bool:
         """Whether the job has held its machines for too long, only because its final checkpoint finds no room."""
         waited_s = now - (self._trouble_since or now)
-        return self.phase == "finishing" and means_full(self.save_trouble) and waited_s > self.context.tuning.suspend_s
+        return self.phase == "finishing" and self.is_store_full and waited_s > self.context.tuning.suspend_s
 
     @property
     def _has_longer_steps_than_a_stop(self) -> bool:

@@ -153,6 +153,6 @@ class BlockRuntime:
         if report.offer is not None:
             job.record_checkpoint(now, report.offer, report.running_s, report.runs_on)
         if report.failed is not None and job.has_tasks:  # the checkpoint may have ended the attempt
-            job.report_failure(now, report.failed, report.loss)
+            job.report_failure(now, report.failed, report.loss, report.lacks_upload)
         if report.load is not None:
             job.update_load(now, report.load)

@@ -46,7 +46,7 @@ def application(
         except Refusal as refusal:
             if request.writer.output_size and request.transport:  # a partly streamed response must not look complete
                 request.transport.abort()
-            return _problem(refusal.status, str(refusal))
+            return _problem(refusal.status, str(refusal), refusal.code)
         except web.HTTPException as error:
             return _problem(error.status, f"{error.reason}: {request.method} {request.path[:200]}")
 
@@ -118,5 +118,5 @@ def _json(body: object, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(body), status=status, content_type="application/json")
 
 
-def _problem(status: int, text: str) -> web.Response:
-    return _json(api.Problem(text.encode(errors="replace").decode()), status)
+def _problem(status: int, text: str, code: str | None = None) -> web.Response:
+    return _json(api.Problem(text.encode(errors="replace").decode(), code), status)

@@ -32,6 +32,7 @@ class Attempt:
         self.broken: Broken | None = None  # why the attempt cannot go on, though another may
         self.failed: str | None = None  # the job's own error, which ends the job
         self.loss: str | None = None  # as in `peer.Failed`
+        self.lacks_upload = False  # likewise
         self.stale_files: list[str] = []  # as in `peer.Done`
         self.first_makers: dict[bytes, int] = {}  # as in `peer.FirstMaker`
         self.directive: Directive | None = None

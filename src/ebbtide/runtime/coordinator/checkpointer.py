@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from ebbtide.arithmetic.libraries import OPTIONAL, unused_by_both
+from ebbtide.base.trouble import Kind, Trouble
 from ebbtide.job import values
 from ebbtide.job.spec import ORIGIN_TERM, CheckpointRef
 from ebbtide.protocol.control import SAVE_EVERY_S, Directive
@@ -28,7 +29,6 @@ from ebbtide.protocol.peer import (
 from ebbtide.runtime.actions import DiscardRolledBack, FetchManifest, Note, Send, Sweep, WriteMarker
 from ebbtide.runtime.coordinator.rounds import EpochLayout
 from ebbtide.runtime.coordinator.unrecorded import Unrecorded
-from ebbtide.store.blobs import means_full
 from ebbtide.store.checkpoint import Draft, Extent, Manifest, Piece
 from ebbtide.store.trees import SavedTree
 from ebbtide.transport.pacing import UploadPriority
@@ -80,7 +80,7 @@ class Checkpointer:
         self.unrecorded = Unrecorded()
         self.has_final_states = False  # `base` holds the states after the job's last iteration
         self.result_ordered = False  # the checkpoint with the result has been ordered
-        self.trouble: str | None = None  # why the store is delaying a call
+        self.trouble: Trouble | None = None  # why the store is delaying a call
         self.interval_s = SAVE_EVERY_S / speed
         self._gap_s = 0.0  # from the last checkpoint to `due_at`
         self._postponed_at = self._move_over_at = -math.inf
@@ -129,12 +129,13 @@ class Checkpointer:
         spared, self._has_spared = self._has_spared, bool(held)
         return Sweep(keep_from, oldest if replaced or spared else None, directive.keeps_output, held)
 
-    def delayed(self, cause: str) -> None:
+    def delayed(self, cause: Trouble) -> None:
         self.trouble = cause
 
     def make_room(self, directive: Directive) -> list[DiscardRolledBack | Sweep]:
         """Deletes what it may if the store is full. The controller then gives up the older checkpoint too."""
-        if not means_full(self.trouble) or directive.keep_from == self._room_made_at:
+        is_full = self.trouble and self.trouble.kind is Kind.STORE_FULL
+        if not is_full or directive.keep_from == self._room_made_at:
             return []
         self._room_made_at, sweep = directive.keep_from, self._sweep(directive)
         return [sweep] if directive.keeps_output else [DiscardRolledBack(directive.restore), sweep]

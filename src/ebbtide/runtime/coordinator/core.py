@@ -9,6 +9,7 @@ import math
 
 from msgspec import structs
 
+from ebbtide.base.trouble import Kind, Trouble
 from ebbtide.directory.first_makers import NOBODY, first_makers_in
 from ebbtide.job.spec import CheckpointRef, JobSpec
 from ebbtide.protocol import peer
@@ -113,7 +114,7 @@ class Coordinator:
                 if attempt.rounds.in_first:
                     failures.watchdog.excuse()  # the worker is waiting for the store to give it its ranks
             case peer.Lost(task, cause):
-                failures.lose(task, f"task {sender} lost its link to task {task}: {cause}", sender)
+                failures.lose(task, f"task {sender} lost its link to task {task}: {cause}", sender, cause.kind)
             case peer.Damaged():
                 failures.on_damaged(message.cause)
             case peer.Failed() | peer.Crashed():
@@ -124,11 +125,11 @@ class Coordinator:
         self.attempt.reconfig.connected.add(task)
         self._succession.connected(task)
 
-    def on_link_lost(self, now: float, task: int, cause: str) -> None:
+    def on_link_lost(self, now: float, task: int, cause: Trouble) -> None:
         if self.attempt.phase == "waiting":
             self._succession.receive(self._task, peer.Lost(task, cause))
         else:
-            self._failures.lose(task, f"the coordinator lost its link to task {task}: {cause}", self._task)
+            self._failures.lose(task, f"the coordinator lost its link to task {task}: {cause}", self._task, cause.kind)
             self._review(now)
 
     def on_manifest(self, now: float, manifest: Manifest, pieces: list[Piece]) -> None:
@@ -141,7 +142,7 @@ class Coordinator:
             self._apply_directive(now)
         self._review(now)
 
-    def on_damaged(self, now: float, cause: str) -> None:
+    def on_damaged(self, now: float, cause: Trouble) -> None:
         self._failures.on_damaged(cause)
         self._review(now)
 
@@ -159,7 +160,7 @@ class Coordinator:
     def on_marker_written(self, closed: bool) -> None:
         self.attempt.checkpointer.marker_written(closed)
 
-    def on_store_delayed(self, now: float, cause: str) -> None:
+    def on_store_delayed(self, now: float, cause: Trouble) -> None:
         self.attempt.checkpointer.delayed(cause)
         self._review(now)
 
@@ -174,8 +175,8 @@ class Coordinator:
         """A link to a controller has opened, and that controller needs a report."""
         self._review(now, heartbeat=True)
 
-    def fail(self, now: float, cause: str) -> None:
-        self.attempt.failed = cause
+    def fail(self, now: float, cause: Trouble) -> None:
+        self.attempt.failed, self.attempt.lacks_upload = cause.text, cause.kind is Kind.MISSING
         self._review(now)
 
     def tick(self, now: float) -> None:

@@ -6,6 +6,7 @@ attempt does not need yet is neither: that task is only never used again.
 
 import math
 
+from ebbtide.base.trouble import Kind, Trouble
 from ebbtide.directory.sharing import find_clash
 from ebbtide.job.api import when
 from ebbtide.job.spec import ORIGIN_TERM, Ending
@@ -17,7 +18,6 @@ from ebbtide.runtime.coordinator.file_checks import FileChecks
 from ebbtide.runtime.coordinator.program import DEADLOCK_S, DEADLOCK_STATUS
 from ebbtide.runtime.coordinator.watchdog import Deadlock, Stall, Watchdog
 from ebbtide.store.checkpoint import Draft, Manifest
-from ebbtide.transport.link import UNANSWERED
 
 CAUSE_S = 2.0  # a rank that aborts also breaks its links, so a broken link waits this long for the better cause
 
@@ -40,7 +40,7 @@ class Failures:
 
     # What tasks and the store report.
 
-    def lose(self, task: int, cause: str, witness: int) -> None:
+    def lose(self, task: int, cause: str, witness: int, kind: Kind | None = None) -> None:
         """`witness` can no longer reach `task`. One of them is excluded, or the attempt breaks if both are needed."""
         attempt, reconfig = self._attempt, self._reconfig
         if attempt.phase == "succeeded" and task == reconfig.layout.epoch.coordinator:
@@ -49,7 +49,7 @@ class Failures:
         if not attempt.live:
             return
         needed = attempt.needed()
-        if UNANSWERED in cause and reconfig.gone.keys().isdisjoint((witness, task)):
+        if kind is Kind.UNREACHABLE and reconfig.gone.keys().isdisjoint((witness, task)):
             reconfig.unreachable = [one for one in (witness, task) if one not in needed] or [witness, task]
         if task in needed and witness in needed:
             attempt.broken = Broken(cause)
@@ -64,15 +64,16 @@ class Failures:
             # A new worker's failure may be its machine's fault, and the job can do without that worker.
             reconfig.exclude(sender, f"failed while joining: {message.cause}")
         elif isinstance(message, peer.Failed):
-            attempt.failed, attempt.loss = message.cause, message.loss
+            attempt.failed, attempt.loss, attempt.lacks_upload = message.cause, message.loss, message.lacks_upload
         elif message.avoid or message.is_of_files or message.blame != "machine":
             attempt.broken = Broken(message.cause, blame=message.blame)
             reconfig.unreachable = message.avoid or reconfig.unreachable
         else:
             self._broken_link = self._broken_link or (message.cause, now)
 
-    def on_damaged(self, cause: str) -> None:
-        self._attempt.broken = Broken(cause, damaged=True, output=self._attempt.checkpointer.output_links)
+    def on_damaged(self, cause: Trouble) -> None:
+        output = self._attempt.checkpointer.output_links
+        self._attempt.broken = Broken(cause.text, damaged=True, output=output, is_missing=cause.kind is Kind.MISSING)
 
     # Files.
 

@@ -100,6 +100,7 @@ class Reporter:
             broken=broken,
             failed=failed,
             loss=self._loss(attempt.loss) if failed and attempt.loss else None,
+            lacks_upload=attempt.lacks_upload,
         )
         if changed and broken:
             return [Note("broken", {"cause": broken.cause}), SendReport(report)]

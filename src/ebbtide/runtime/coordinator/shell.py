@@ -9,6 +9,7 @@ from typing import Concatenate, ParamSpec
 import msgspec
 
 from ebbtide.base.history import History
+from ebbtide.base.trouble import Trouble
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import HEARTBEAT_S, Directive
@@ -116,7 +117,7 @@ class CoordinatorShell(Shell):
                 self._core.on_message(now, sender, message)
         self._act()
 
-    def _on_lost(self, task: int, cause: str) -> None:
+    def _on_lost(self, task: int, cause: Trouble) -> None:
         self._core.on_link_lost(_now(), task, cause)
         self._act()
 

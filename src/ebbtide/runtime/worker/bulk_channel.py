@@ -7,6 +7,7 @@ from functools import partial
 
 import msgspec
 
+from ebbtide.base.trouble import Trouble
 from ebbtide.protocol.peer import BulkPort, Move, Payload, PeerMessage, Prefetch
 from ebbtide.runtime.actions import SendPayload
 from ebbtide.runtime.context import TaskContext
@@ -25,7 +26,7 @@ class BulkChannel:
         context: TaskContext,
         mesh: Mesh,
         on_messages: Callable[[int, list[PeerMessage]], None],
-        on_lost: Callable[[int, str], None],
+        on_lost: Callable[[int, Trouble], None],
     ) -> None:
         self._context, self._mesh, self._on_messages, self._on_lost = context, mesh, on_messages, on_lost
         self._loop = asyncio.get_running_loop()
@@ -79,4 +80,4 @@ class BulkChannel:
         self._loop.call_soon_threadsafe(self._on_messages, sender, payload)
 
     def _broke(self, peer: int, cause: str) -> None:
-        self._loop.call_soon_threadsafe(self._on_lost, peer, f"sending a block failed: {cause}")
+        self._loop.call_soon_threadsafe(self._on_lost, peer, Trouble(Trouble(f"sending a block failed: {cause}")))

@@ -21,6 +21,7 @@ import msgspec
 import numpy as np
 from msgspec import structs
 
+from ebbtide.base.trouble import Trouble
 from ebbtide.job import values
 from ebbtide.job.spec import Ending
 from ebbtide.launcher import interface as ranks
@@ -207,17 +208,17 @@ class Worker:
                 self._report_crash(peer.Crashed(cause, blame, avoid=[self.task, self.epoch.owners[rank]]))
             case ranks.Crashed(cause, blame):
                 self._report_crash(peer.Crashed(cause, blame, is_of_files=event.is_of_files))
-            case ranks.Damaged(cause):
-                self.on_damaged(cause)
-            case ranks.Failed():
+            case ranks.Damaged():
+                self.on_damaged(event.cause)
+            case ranks.Failed(text, needs_setup, lacks_upload):
                 self.state = State.ENDED
-                self._tell_coordinator(peer.Failed(event.cause, event.cause if event.needs_setup else None))
+                self._tell_coordinator(peer.Failed(text, text if needs_setup else None, lacks_upload))
         self._advance()
 
     def on_connected(self, task: int) -> None:
         self._moves.connected(task)
 
-    def on_link_lost(self, task: int, cause: str) -> None:
+    def on_link_lost(self, task: int, cause: Trouble) -> None:
         """Tells the coordinator, since only it knows whether that task was still needed."""
         if task != self._coordinator:
             self._tell_coordinator(peer.Lost(task, cause))
@@ -236,13 +237,13 @@ class Worker:
         self._out += self._after_keeping or []
         self._after_keeping = None
 
-    def on_store_delayed(self, cause: str) -> None:
+    def on_store_delayed(self, cause: Trouble) -> None:
         self._tell_coordinator(peer.SaveDelayed(cause))
 
     def on_store_awaited(self) -> None:
         self._tell_coordinator(peer.AwaitsStore())
 
-    def on_damaged(self, cause: str) -> None:
+    def on_damaged(self, cause: Trouble) -> None:
         self.state = State.ENDED
         self._tell_coordinator(peer.Damaged(cause))
 

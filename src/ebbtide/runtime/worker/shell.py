@@ -4,6 +4,7 @@ import threading
 import time
 
 from ebbtide.base.history import History
+from ebbtide.base.trouble import Trouble
 from ebbtide.directory.errors import CannotKeepFiles, DirectoryError
 from ebbtide.job.process import crashes
 from ebbtide.job.process.position import Position, tracker
@@ -77,7 +78,7 @@ class WorkerShell(Shell):
     def _throttle(self, is_on: bool) -> None:
         self._ranks.order(ranks.Throttle(is_on))
 
-    def _on_lost(self, task: int, cause: str) -> None:
+    def _on_lost(self, task: int, cause: Trouble) -> None:
         self._bulk.forget(task)
         self._core.on_link_lost(task, cause)
         self._act()
