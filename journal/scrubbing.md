@@ -23,5 +23,5 @@ The first test expected every deleted copy back. That was wrong: a job's folder 
 result. The test now deletes every second copy, lets the scrub run, deletes every first copy, and reads the whole job. The first run also showed that an ended job keeps two
 checkpoints, of which the scrub had read only the newer.
 
-**Not covered.** A running job's checkpoints and output, until it stops. The catalogue's pages, which can be rebuilt. What a failed job printed after its
+**Not covered.** A running job's checkpoints and output, until it stops. What a failed job printed after its
 last checkpoint. States that 0.4.0 or an earlier release stored once: a second copy would double their size unasked.

@@ -75,7 +75,7 @@ Mapped files were first stored once for each job, which is 39 GB for 400 Python 
 | choice | taken | rejected, by reasoning and not built |
 | --- | --- | --- |
 | What is shared | Packs of which a job needs every file. | An object for each file: some 90 files, each with parity and entries for its users. Or any pack that has the file: a deleted job's private data would stay for as long as others needed libc. |
-| When a pack goes | When its last user is deleted. A job enters itself, and then checks that the pack is open. A deletion closes the pack, and then checks for users. | A sweep with a grace period, which a paused leader outlasts. Counts in the record store, which workers cannot reach, and could not use while no controller leads. |
+| When a pack goes | When its last user has completed or is deleted. A job enters itself, and then checks that the pack is open. A deletion closes the pack, and then checks for users. | A sweep with a grace period, which a paused leader outlasts. Counts in the record store, which workers cannot reach, and could not use while no controller leads. |
 | How a pack is closed | By deleting a mark that was written before its data. | By writing a mark, which fails when the store is full, just when jobs are deleted. By deleting the index, which a deleted job's worker might write afterwards. |
 | A pack that is there already | It is read, checked and mended, as in a scrub. If that fails, it is closed and written anew. | Trusting it. One rotten pack would spoil every later job's checkpoints, unseen. |
 | Files that are mapped later | They stay the job's own, and go with its checkpoints. | Sharing them. A job that maps a new file in each step would keep them all. |
@@ -88,6 +88,17 @@ The first version listed a pack's users before it removed its own entry, so two 
 
 Jobs that store a pack at the same moment each write their own, which lasts as long as they do. So does a half-written pack of a killed worker. A worker that is cut off while its job
 is deleted can leave an entry that keeps one pack for good. All three cost only space.
+
+## Once a job has run to its end
+
+A completed job never runs again, and `--from` takes no image. Yet it kept the images of two checkpoints, and its libraries, until it was deleted.
+The sweep that precedes archiving now deletes every object under `state/` and `written/` that no readable manifest needs without its images, and leaves the job's packs.
+
+- Dropping the older checkpoint whole would be simpler, but readers can ask for its states and files.
+- Deleting what the images list would miss the checkpoint of the final states, which the record no longer names.
+- If a manifest cannot be read, or is older than images, nothing is deleted.
+
+The price is that a job which follows an idle spell stores its libraries again.
 
 ## What it gives up
 

@@ -5,8 +5,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec import structs
 
-from ebbtide.job.api import JobError
-from ebbtide.job.inputs import anchored, portable_names
+from ebbtide.job.inputs import MissingInputError, anchored, portable_names
 from ebbtide.job.values import checksum
 from ebbtide.runtime import store_io
 from ebbtide.runtime.stored_inputs import StoredInputs
@@ -28,9 +27,9 @@ def test_a_job_waits_for_an_input_that_is_missing_for_a_while(tmp_path, monkeypa
     inputs.by_name[names[0], None] = StoredInput(names, None, (4,), "u1", False, span)
     away = take_away(world, world.blobs.keys("code.zip.files/"))
     opened = inputs.find("a.npy", names, None)
-    with pytest.raises(JobError, match="is missing") as failure:
+    with pytest.raises(MissingInputError, match="is missing") as failure:
         opened.read((range(4),))
-    world.coordinator(job).failed = str(failure.value)
+    world.coordinator(job).failed, world.coordinator(job).lacks_upload = str(failure.value), True
     world.run(2)
     world.blobs.objects |= away
     world.run(30)

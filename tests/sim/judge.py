@@ -71,6 +71,7 @@ class Job:
     assigned: list[str] = field(default_factory=list)  # the machine of each worker of its newest assignment
     attempts: dict[int, Attempt] = field(default_factory=dict)
     needs: dict[str, list[str]] = field(default_factory=dict)  # the objects that each checkpoint names
+    images: set[str] = field(default_factory=set)  # those of them that only a restore reads
     requests: list[str | None] = field(default_factory=lambda: [None])
     asked: set[str] = field(default_factory=set)
     damaged: bool = False
@@ -162,7 +163,8 @@ class Judge:
     def deleted(self, keys):
         for name, job in self.jobs.items():
             for ref in job.record.checkpoints if job.record else ():
-                demand(job.damaged or set(keys).isdisjoint(job.needs[ref.key]), "%s loses checkpoint %s", name, ref)
+                lost = set(keys) - (job.images if job.record.checkpoints[-1].final else set())  # it never runs again
+                demand(job.damaged or lost.isdisjoint(job.needs[ref.key]), "%s loses checkpoint %s", name, ref)
 
     def look_for_leaks(self):
         """Called every second."""
@@ -391,7 +393,10 @@ class Judge:
         if job.damaged and ref.key not in self.blobs.objects:
             return  # an attempt that knew nothing of the damage may sweep what its successors save again
         manifest, params = CheckpointStore(self.blobs, name).manifest(ref), self.world.client.jobs[name].params
-        job.needs[ref.key] += [extent.key + (".0" if extent.span else "") for extent in manifest.extents]
+        for extent in manifest.extents:
+            objects = [extent.key + (".0" if extent.span else ""), *(f"{key}.0" for key, _ in extent.streams)]
+            job.needs[ref.key] += objects
+            job.images.update(objects if extent.kind == "image" else ())
         demand(job.damaged or all(key in self.blobs.objects for key in job.needs[ref.key]), "%s is not whole", ref)
         if params.get("model") != "program":
             right = reference(**params | {"iterations": ref.iteration})

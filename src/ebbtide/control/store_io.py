@@ -55,11 +55,13 @@ def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool
         case requests.ListUnneeded(job, None):
             mapped_files.release(blobs, job)
             return requests.Unneeded(blobs.keys(f"jobs/{job}/"), 0)
-        case requests.ListUnneeded(job, int(keep_from)):
-            sizes = blobs.sizes(f"jobs/{job}/")
+        case requests.ListUnneeded(job, int(keep_from), _, imageless):
+            sizes, store = blobs.sizes(f"jobs/{job}/"), CheckpointStore(blobs, job)
             # The job is in the record store, so any archived copy of it is out of date.
-            keys = [*CheckpointStore(blobs, job).obsolete(keep_from), *filter(is_stored_job, sizes)]
-            return requests.Unneeded(keys, sum(sizes.values()) - sum(sizes.get(key, 0) for key in keys))
+            keys = {*store.obsolete(keep_from), *filter(is_stored_job, sizes)}
+            if imageless:
+                keys |= {*store.left_by_images(imageless), *mapped_files.release(blobs, job)}
+            return requests.Unneeded(sorted(keys), sum(sizes.values()) - sum(sizes.get(key, 0) for key in keys))
         case requests.DeleteKeys(keys):
             blobs.delete(keys)
         case requests.UpdateArchive(record, add, remove):

@@ -53,6 +53,7 @@ from ebbtide.store.redundancy import (
 from ebbtide.store.trees import SavedTree, spans_of, streams_of_trees
 
 FORMAT = 5
+_FIRST_WITH_IMAGES = 5
 READ_BYTES = 32 << 20  # adjacent pieces are fetched in one request, up to about this size
 SPARE_LINKS = 3  # this many consecutive output indexes can be lost without breaking the chain
 SHELF_EXTENTS = 32  # once a manifest has this many on its shelves of one height, an index takes their place
@@ -152,6 +153,11 @@ class Manifest(Struct, frozen=True):
     def blocks(self) -> list[Extent]:
         """The extents of the blocks' states, variables and images."""
         return [extent for extent in self.extents if extent.kind in ("state", "variables", "image")]
+
+    @property
+    def without_images(self) -> "Manifest":
+        """What is kept of it once the job can never run again."""
+        return msgspec.structs.replace(self, extents=[extent for extent in self.extents if extent.kind != "image"])
 
     @property
     def streams(self) -> set[str]:
@@ -352,6 +358,23 @@ class CheckpointStore(CheckpointReader):
     def obsolete(self, keep_from: int) -> list[str]:
         """The keys of the states and manifests of iterations before `keep_from`, whether or not they were committed."""
         return [key for key in self._keys("state") if _name_of(key)[0] < keep_from]
+
+    def left_by_images(self, readable: Sequence[CheckpointRef]) -> list[str]:
+        """The keys that only ranks' images need, for a job that can never run again.
+
+        `readable` are all its checkpoints. If one cannot be read, nothing shows what that one needs, so all stays.
+        """
+        needed = {ref.key for ref in readable}
+        for ref in readable:
+            try:
+                manifest = self.manifest(ref).without_images
+            except (DamagedError, ValueError, zlib.error):
+                return []
+            if manifest.format < _FIRST_WITH_IMAGES:  # it may have files that it does not list
+                return []
+            needed |= manifest.streams | {extent.key for extent in manifest.extents}
+        keys = *self._keys("state"), *self._keys_in(_WRITTEN)
+        return [key for key in keys if needed.isdisjoint((key, key.rpartition(".")[0]))]
 
     def sweep(self, keep_from: int, held: Sequence[CheckpointRef] = ()) -> None:
         spared = {ref.iteration for ref in held}

@@ -51,9 +51,13 @@ def store_for_all_jobs(blobs: Blobs, job: str, files: Iterable[MappedFile]) -> d
     return spans
 
 
-def release(blobs: Blobs, job: str) -> None:
-    """For a job that is being deleted. It may be repeated, or pause anywhere for any time."""
-    for key in blobs.keys(f"jobs/{job}/{PACKS}"):
+def release(blobs: Blobs, job: str) -> list[str]:
+    """For a job that never runs again. It may be repeated, or pause anywhere for any time.
+
+    Returns the job's own notes of its packs, which may be deleted now.
+    """
+    notes = blobs.keys(f"jobs/{job}/{PACKS}")
+    for key in notes:
         pack = key.removeprefix(f"jobs/{job}/")
         # Only what is listed before the pack is closed is deleted, since its writer might not have opened it yet.
         objects = [one for one in blobs.keys(f"{pack.rpartition('/')[0]}/") if one.startswith(f"{pack}.")]
@@ -62,6 +66,7 @@ def release(blobs: Blobs, job: str) -> None:
             blobs.delete([pack + _OPEN])
             if not _has_user(blobs, pack):
                 blobs.delete(objects)
+    return notes
 
 
 def _has_user(blobs: Blobs, pack: str) -> bool:

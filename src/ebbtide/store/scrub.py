@@ -45,9 +45,10 @@ class Scrub:
             self.streams(large_files_of(self._blobs, key, checksum))
             self._mend_copies(key, lambda data: values.checksum([data]) == checksum)
 
-    def checkpoint(self, ref: CheckpointRef) -> None:
+    def checkpoint(self, ref: CheckpointRef, with_images: bool = True) -> None:
         with self._noting_loss():
             manifest = self._reader.manifest(ref)
+            manifest = manifest if with_images else manifest.without_images
             self._mend_copies(ref.key, lambda data: values.checksum([data]) == ref.checksum)
             stored_once = set(manifest.blocks if manifest.format < 4 else ())
             self._add_pieces(extent for extent in manifest.extents if extent not in stored_once)

@@ -69,13 +69,17 @@ class Tree:
             height += 1
         return Root(new.folder, new.generation, rows[0][1].decode() if rows else None)
 
+    def pages(self, root: Root) -> set[str]:
+        """The keys of this version's pages."""
+        return set(self._pages_under(root.page)) if root.page else set()
+
     def collect(self, root: Root) -> None:
         """Deletes the pages that neither this version nor any later one can need. `root` must have been recorded.
 
         A later version refers only to pages of this version and of later generations, so this is safe however late it
         runs.
         """
-        needed = set(self._pages_under(root.page)) if root.page else set()
+        needed = self.pages(root)
         pages = filter(None, map(_PAGE_KEY.fullmatch, self._blobs.keys(f"{root.folder}/")))
         old = [page[0] for page in pages if int(page[1]) <= root.generation]
         self._blobs.delete([key for key in old if original(key) not in needed])

@@ -159,7 +159,8 @@ class Archiver:
         """Queues an ended job for archiving."""
         self.release(job.id)
         self.ended[job.id] = job
-        self.sweeps.add(job.full_id, job.record.keep_from, since + LINGER_S)
+        imageless = tuple(job.restorable) if any(ref.final for ref in job.record.checkpoints) else ()
+        self.sweeps.add(job.full_id, job.record.keep_from, since + LINGER_S, imageless)
 
     def release(self, job: str) -> None:
         """Stops archiving a job that runs again or is deleted."""

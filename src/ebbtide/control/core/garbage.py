@@ -12,6 +12,7 @@ from itertools import islice
 
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.store_requests import DeleteKeys, Failed, ListUnneeded, Outcome, Unneeded
+from ebbtide.job.spec import CheckpointRef
 
 RETRY_S = 5.0
 _AT_ONCE = 4
@@ -23,26 +24,26 @@ class GarbageCollector:
     def __init__(self, outbox: Outbox, collected: Callable[[float, str, int], None]) -> None:
         self._outbox = outbox
         self._collected = collected
-        self._waiting: dict[str, tuple[float, int | None]] = {}  # when each is due, and its `keep_from`
+        self._waiting: dict[str, tuple[float, ListUnneeded]] = {}  # with when each is due
         self._in_flight: dict[str, ListUnneeded] = {}
         self._paused_until = -math.inf
         self.denial: str | None = None  # why the store did not allow the last deletion
 
-    def add(self, job: str, keep_from: int | None, due_at: float) -> None:
-        """Queues the job's checkpoints before iteration `keep_from`, or all its objects if that is None."""
+    def add(self, job: str, keep_from: int | None, due_at: float, imageless: tuple[CheckpointRef, ...] = ()) -> None:
+        """Queues the objects that `ListUnneeded` finds."""
         self.drop(job)
-        self._waiting[job] = (due_at, keep_from)
+        self._waiting[job] = due_at, ListUnneeded(job, keep_from, self._outbox.serial(), imageless)
 
     def drop(self, job: str) -> None:
         self._waiting.pop(job, None)
         self._in_flight.pop(job, None)
 
     def advance(self, now: float) -> None:
-        for job, (due_at, keep_from) in list(islice(self._waiting.items(), _AT_ONCE - len(self._in_flight))):
+        for job, (due_at, listing) in list(islice(self._waiting.items(), _AT_ONCE - len(self._in_flight))):
             if now >= max(due_at, self._paused_until):
                 del self._waiting[job]
-                self._in_flight[job] = ListUnneeded(job, keep_from, self._outbox.serial())
-                self._outbox.request(self._in_flight[job])
+                self._in_flight[job] = listing
+                self._outbox.request(listing)
 
     def done(self, now: float, request: ListUnneeded | DeleteKeys, outcome: Outcome) -> None:
         """Ignores the store_requests of another queue, and of a job that was dropped meanwhile."""
@@ -61,4 +62,4 @@ class GarbageCollector:
             self._collected(now, listing.job, request.kept_bytes)
         else:
             self._paused_until = now + RETRY_S
-            self.add(listing.job, listing.keep_from, now)
+            self.add(listing.job, listing.keep_from, now, listing.imageless)

@@ -56,6 +56,7 @@ class ListUnneeded(StoreRequest, frozen=True):
     job: str
     keep_from: int | None
     serial: int  # tells this listing from others of the same job
+    imageless: tuple[CheckpointRef, ...] = ()  # all its checkpoints, if it can never run again and so needs no image
 
 
 class Unneeded(Struct, frozen=True):

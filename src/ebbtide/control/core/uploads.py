@@ -5,7 +5,7 @@ the incarnation of its job (see `base.job_ids`), so each upload has a folder of 
 late deletion can never hit the bundle of a retried submission.
 """
 
-from collections.abc import Container
+from collections.abc import Container, Mapping
 from itertools import islice
 
 from msgspec import structs
@@ -52,9 +52,10 @@ class Uploads:
     def is_under_way(self, now: float, job: str) -> bool:
         return any(r.job == job and not r.given_up and abs(now - r.at) < STALLED_S for r in self._open.values())
 
-    def jobs(self) -> dict[str, str]:
-        """By name, the full id of the job that each open upload is for."""
-        return {name: record.full_id for name, record in self._open.items()}
+    @property
+    def records(self) -> Mapping[str, UploadRecord]:
+        """Those of the open uploads, by name."""
+        return self._open
 
     def abandon(self, name: str) -> None:
         """Its client has given up, so the upload can be deleted at once."""

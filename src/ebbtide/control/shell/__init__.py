@@ -7,6 +7,7 @@ clock         the cluster's clock, which goes on from one leader term to the nex
 connections   the links to agents and coordinators
 background    calls to the cloud and the checkpoint store
 services      warns of a failing store or store member; `scrubber` mends the data of jobs that do not run
+upload_sizes  measures the open uploads, without holding up a request
 slicing       shares the event loop between long work and urgent work
 http, routes  the HTTP API; `call` is one request, and `health` and `metrics` are served by standbys too
 """

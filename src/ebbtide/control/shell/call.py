@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 import math
 import re
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Executor
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 from typing import TypeVar
@@ -61,6 +62,20 @@ class LostError(Refusal):
 
 class _Overtaken(Exception):
     """The catalogue has changed since it was read, so the lookup must be repeated."""
+
+
+@contextmanager
+def refusing_store_errors() -> Iterator[None]:
+    try:
+        yield
+    except StoreFullError as error:  # unlike an outage, this does not pass while the client retries
+        raise ConflictError(f"{error}. `ebbtide storage` shows what could be deleted") from None
+    except BlobsError as error:
+        raise BusyError(f"the checkpoint store: {error}") from None
+    except (DamagedError, MissingBlobError) as error:
+        raise LostError(f"the stored data is damaged: {error}") from None
+    except LookupError as error:
+        raise UnknownError(str(error)) from None
 
 
 @dataclass(frozen=True)
@@ -171,16 +186,8 @@ class Call:
 
     async def stored(self, work: Callable[[], T], threads: Executor | None = None) -> T:
         """Does blocking work on the checkpoint store in a thread, and turns the store's errors into refusals."""
-        try:
+        with refusing_store_errors():
             return await asyncio.get_running_loop().run_in_executor(threads, work)
-        except StoreFullError as error:  # unlike an outage, this does not pass while the client retries
-            raise ConflictError(f"{error}. `ebbtide storage` shows what could be deleted") from None
-        except BlobsError as error:
-            raise BusyError(f"the checkpoint store: {error}") from None
-        except (DamagedError, MissingBlobError) as error:
-            raise LostError(f"the stored data is damaged: {error}") from None
-        except LookupError as error:
-            raise UnknownError(str(error)) from None
 
     async def _resolve(
         self, names: Sequence[str], load: Callable[[Entry, View], U], change: Callable[[float, Mapping[str, U]], T]

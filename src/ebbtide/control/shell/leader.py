@@ -30,6 +30,7 @@ from ebbtide.control.shell.clock import ClusterClock
 from ebbtide.control.shell.connections import PeerConnections
 from ebbtide.control.shell.metrics import Timings
 from ebbtide.control.shell.slicing import Inbox, in_slices
+from ebbtide.control.shell.upload_sizes import UploadSizes
 from ebbtide.directory.shared_folder import SharedFolder
 from ebbtide.protocol.api import HandoffView
 from ebbtide.store.records import Leadership, SqliteSpec
@@ -70,6 +71,7 @@ class LeaderTerm:
         self.catalogue = Catalogue(resources.blobs)
         self.scans = ThreadPoolExecutor(_SCANS_AT_ONCE, "catalogue")
         self.copies = ThreadPoolExecutor(_COPIES_AT_ONCE, "origin")
+        self.upload_sizes = UploadSizes(resources.blobs)
         self.submitting: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()  # by job id
         self._woken = asyncio.Event()
         self._inbox = Inbox(self.now)
@@ -103,6 +105,7 @@ class LeaderTerm:
             raise
         finally:
             self._over = True
+            self.upload_sizes.close()
             for task in tasks:
                 task.cancel()
             self._background.cancel()

@@ -1,4 +1,4 @@
-"""Has the leader scrub the data of ended and suspended jobs, one job at a time. See `store/scrub.py`.
+"""Has the leader scrub the data of ended and suspended jobs, and the catalogue. See `store/scrub.py`.
 
 Nothing is recorded. Each leader begins a round of its own, in a random order, so short terms still cover every job.
 """
@@ -19,6 +19,7 @@ from ebbtide.store.blobs import Blobs, BlobsError
 from ebbtide.store.mapped_files import PACKS
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.store.scrub import Scrub
+from ebbtide.store.tree import Root, Tree
 
 FIRST_ROUND_AFTER_S = 600.0  # by then the jobs that a new leader restarts have read their checkpoints
 ROUND_EVERY_S = 7 * 86400.0
@@ -58,6 +59,7 @@ class Scrubber:
             while True:
                 try:
                     if time.monotonic() >= round_at:
+                        await self._scrub_catalogue()
                         unfinished, round_at = await self._all_jobs(), time.monotonic() + ROUND_EVERY_S
                 except (BlobsError, DamagedError) as error:
                     log.warning("cannot list the jobs to scrub: %s", error)
@@ -66,6 +68,21 @@ class Scrubber:
         finally:
             self._is_over.set()
             self._health.warn("scrub", None)
+
+    async def _scrub_catalogue(self) -> None:
+        """A page with no copy left is no loss: an update has replaced it, or else the catalogue is rebuilt.
+
+        If a replaced page is written again, the next collection of pages deletes it.
+        """
+        scrub = Scrub(self._blobs, self._rest)
+        await asyncio.to_thread(self._scrub_pages, scrub, self._core.archiver.view().root)
+        if scrub.mended:
+            log.warning("the catalogue: wrote %d lost or damaged objects again", len(scrub.mended))
+
+    def _scrub_pages(self, scrub: Scrub, root: Root) -> None:
+        self._rested_at = time.monotonic()
+        for page in Tree(self._blobs).pages(root):
+            scrub.document(page)
 
     async def _all_jobs(self) -> list[str]:
         jobs, view = list(self._core.jobs), self._core.archiver.view()
@@ -111,8 +128,9 @@ class Scrubber:
         scrub.bundle(stored.code_key, stored.code_checksum)
         for key in stored.documents:
             scrub.document(key)
+        may_run_again = not any(ref.final for ref in stored.checkpoints)
         for ref in stored.checkpoints:
-            scrub.checkpoint(ref)
+            scrub.checkpoint(ref, with_images=may_run_again)
         for links in stored.kept_output:
             scrub.output(links)
         scrub.finish()

@@ -80,4 +80,4 @@ class BulkChannel:
         self._loop.call_soon_threadsafe(self._on_messages, sender, payload)
 
     def _broke(self, peer: int, cause: str) -> None:
-        self._loop.call_soon_threadsafe(self._on_lost, peer, Trouble(Trouble(f"sending a block failed: {cause}")))
+        self._loop.call_soon_threadsafe(self._on_lost, peer, Trouble(f"sending a block failed: {cause}"))

@@ -13,14 +13,11 @@ from ebbtide.base.work import each
 from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.core import views
 from ebbtide.control.core.commands import InvalidError
-from ebbtide.control.core.records import code_key
 from ebbtide.control.core.storage import tightest
 from ebbtide.control.core.summaries import archived_summary
-from ebbtide.control.shell.call import Call
+from ebbtide.control.shell.call import Call, refusing_store_errors
 from ebbtide.control.shell.slicing import in_slices
 from ebbtide.protocol import api
-from ebbtide.store.bundle import FILES_SUFFIX
-from ebbtide.store.origin import origin_folder
 
 _STATES = frozenset(get_args(api.JobState))
 _LARGEST_SHOWN = 10
@@ -86,10 +83,8 @@ async def cost(call: Call) -> web.Response:
 async def storage(call: Call) -> api.StoreUse:
     largest = _count(call, "largest")
     use = await store_use(call, _LARGEST_SHOWN if largest is None else largest)
-    blobs, folders = call.leader.resources.blobs, []
-    for name, job in call.core.uploads.jobs().items():
-        folders += [code_key(job, name) + FILES_SUFFIX, f"jobs/{job}/{origin_folder(name)}"]
-    uploaded = await call.stored(lambda: sum(size for folder in folders for size in blobs.sizes(folder).values()))
+    with refusing_store_errors():
+        uploaded = await call.leader.upload_sizes.total_bytes(call.now, call.core.uploads.records)
     return msgspec.structs.replace(use, unfinished_bytes=use.unfinished_bytes + uploaded)
 
 

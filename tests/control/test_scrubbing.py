@@ -1,6 +1,7 @@
-"""What the leader's scrub is known to miss."""
+"""The leader's scrub covers the catalogue of ended jobs, as well as their own data."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -16,12 +17,14 @@ class IgnoredHealth:
 
 
 async def scrub_one_round(world):
-    scrubbing = scrubber.Scrubber(world.core, world.blobs, IgnoredHealth())
-    for job in await scrubbing._all_jobs():
-        await scrubbing._scrub_job(job)
+    async def sleep(seconds):
+        if seconds == scrubber.RETRY_S:
+            raise asyncio.CancelledError
+
+    with mock.patch.object(asyncio, "sleep", sleep), pytest.raises(asyncio.CancelledError):
+        await scrubber.Scrubber(world.core, world.blobs, IgnoredHealth()).run()
 
 
-@pytest.mark.xfail(reason="a round goes by jobs, and no job owns the pages", raises=AssertionError, strict=True)
 def test_a_scrub_restores_a_lost_copy_of_a_catalogue_page(monkeypatch):
     monkeypatch.setattr(scrubber, "REST", 0)
     archive(world := World(), job := ended(world))
