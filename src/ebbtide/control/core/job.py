@@ -494,10 +494,10 @@ class Job:
         self.unsavable = cause
 
     def update_stale_files(self, now: float, paths: list[str]) -> None:
-        names = ", ".join(map(repr, paths[:3]))[:_REF_CHARS]
+        names = ", ".join(map(repr, paths[:3]))[:_REF_CHARS] + " and more" * (len(paths) > 3)
         text = f"outside its directory, {names} could not follow a move or a rollback" if paths else None
         if text and text != self.stale_files:
-            self.log.decision(now, "files", text)
+            self.log.event(now, "files", text)
         self.stale_files = text
 
     def update_progress(self, now: float, iteration: int, running_s: float | None) -> None:
