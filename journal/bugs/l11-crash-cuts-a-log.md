@@ -1,6 +1,6 @@
 # A leader's crash cut a log to 8 KiB
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model), who cancelled an archived job and killed the leader. The documents admitted it for running
 jobs.
@@ -17,6 +17,5 @@ followed. `logs` waits for that commit.
 
 **Test.** `tests/control/test_logs.py`.
 
-**Left.** A crash can lose up to a minute of lines that nobody has read; and on a full disk, lines that were read.
-
-No fix of what is left was tried. `tests/known_issues/test_controller.py` shows it.
+**Later.** A crash could still lose a minute of lines that nobody had read. [The whole log](../whole-log.md) is now stored. Where a crash on a full
+disk loses lines of the controller's own copy, the log marks the gap. The same file tests both.

@@ -1,6 +1,6 @@
 # A passing outage was taken for damage
 
-Status: partly fixed
+Status: fixed
 
 **Found by** independent testers (models): with a folder that came and went, one that a write made anew, and a web server at one S3
 endpoint. Sound checkpoints were given up for good.
@@ -19,5 +19,5 @@ cancelled or be the start of another. At first only the zip was awaited, and a t
 This also mends a find of a later tester: on an older copy of the store, a newer job failed, was archived there, and
 was gone once the right store was back. `test_a_job_waits_with_no_machine_for_code_that_is_missing_for_ten_minutes` shows it.
 
-**Still open.** An independent tester (a model) took a job's `Input` away for 50 s, and the job failed at once. `resume` then gave the right answer.
-The error comes from a step, in words that `means_missing` does not know. No fix was tried. `tests/known_issues/test_saved_work.py` shows it.
+**Last.** An independent tester (a model) took a job's `Input` away for 50 s, and the job failed at once. `resume` then gave the right answer.
+The job now waits for its input, as `tests/control/test_missing_input.py` shows.

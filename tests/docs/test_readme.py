@@ -3,11 +3,19 @@
 import subprocess
 import sys
 
-import numpy as np
-
 from ebbtide.fabric.library import library_folder
 from tests.conftest import run_command
 from tests.docs.pages import ROOT, listings, shell
+
+SOLVER = f"""#!{sys.executable}
+from pathlib import Path
+from mpi4py.MPI import COMM_WORLD as world
+
+total = world.allreduce(world.rank * int(Path("input.dat").read_text()))
+if world.rank == 0:
+    print(world.size, "ranks")
+    Path("output.dat").write_text(str(total))
+"""
 
 
 def test_the_make_targets_exist():
@@ -30,12 +38,13 @@ def test_an_installed_copy_has_every_file_and_runs(tmp_path):
     )
 
 
-def test_the_first_job(tmp_path):
-    (tmp_path / "rod.py").write_text(*listings("README.md", "python"))
+def test_the_first_program(tmp_path):
+    (tmp_path / "input.dat").write_text("10")
+    (tmp_path / "solver").write_text(SOLVER)
+    (tmp_path / "solver").chmod(0o755)
     try:
-        printed = shell(listings("README.md", "sh")[2], tmp_path)
+        printed = shell(listings("README.md", "sh")[1], tmp_path)
     finally:
         run_command("down", "-C", tmp_path / ".ebbtide", cwd=tmp_path, status=None)
-    assert "Same bits" in printed and "/#token=" in printed and "Warning" not in printed
-    rod = np.load(tmp_path / "rod.npy")
-    assert rod.shape == (64,) and 0.9 < rod[0] < 1 and (np.diff(rod) < 0).all()
+    assert "4 ranks" in printed and "/#token=" in printed and "Warning" not in printed
+    assert (tmp_path / "output.dat").read_text() == "60"

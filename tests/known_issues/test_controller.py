@@ -1,4 +1,4 @@
-"""Open bugs of the controller. The README's known issues describe them."""
+"""Known issues of the controller."""
 
 import pytest
 
