@@ -84,20 +84,18 @@ def described(_):
 
 
 class Pairs(ebbtide.Job):
-    """Each block takes the pair in its own order."""
+    """The later seeds take the pair in the other order."""
 
     blocks = 2
 
     def __init__(self, kind, seed):
         global MINE, SCALE
-        from mpi4py import MPI
-
-        r, index = random.Random(seed), MPI.COMM_WORLD.rank
+        r, turn = random.Random(seed), seed // len(PAIRS)
         wrap = r.choice(list(WRAPPERS.values()))
-        self.kind, self.pair = kind, [wrap(one) for one in PAIRS[kind](r)[:: 1 - 2 * index]]
+        self.kind, self.pair = kind, [wrap(one) for one in PAIRS[kind](r)[:: 1 - 2 * turn]]
         MINE = self.pair[0]
         self.seen = [ebbtide.once(describe, one) for one in self.pair], described(0)
-        MINE, SCALE = None, index + 2.0
+        MINE, SCALE = None, turn + 2.0
 
     def setup(self, block):
         return {}
