@@ -9,6 +9,7 @@ import re
 import shutil
 import signal
 import socket
+import sqlite3
 import tempfile
 import time
 from collections import defaultdict
@@ -48,7 +49,7 @@ def companies(names, site, size=16):
 
 
 def _files_under(folder):
-    """Contents by name. Ranks add to a common file in any order, so its parts are joined and its lines sorted."""
+    """Contents by name. The ranks' parts of a common file are joined."""
     found = defaultdict(bytes)
     for path in sorted(folder.rglob("*")):
         if path.is_file() and "__pycache__" not in path.parts:
@@ -206,6 +207,14 @@ class Disturber:
             time.sleep(0.1)
 
 
+def _rows(contents):
+    if not contents.startswith(b"SQLite format 3"):
+        return sorted(contents.splitlines())
+    with contextlib.closing(sqlite3.connect(":memory:")) as database:
+        database.deserialize(contents)
+        return sorted(database.iterdump())
+
+
 def difference(name, plain, disturbed):
     for thing in sorted(plain | disturbed):
         right, found = plain.get(thing), disturbed.get(thing)
@@ -214,14 +223,15 @@ def difference(name, plain, disturbed):
         elif any(fnmatchcase(thing, pattern) for pattern in traits.listed(name, traits.VARIES)):
             continue
         elif right and found and any(fnmatchcase(thing, one) for one in traits.listed(name, traits.IN_ANY_ORDER)):
-            right, found = sorted(right.splitlines()), sorted(found.splitlines())
+            right, found = _rows(right), _rows(found)
         if not same(right, found):
             return f"{thing} is {found!r:.400}, and not {right!r:.400}"
     return None
 
 
 def _verdict(name, plain, disturbed, elsewhere, remarks, refusal):
-    stale = [one for one in disturbed if "elsewhere " in one and one.replace("elsewhere ", f"{elsewhere}/") in remarks]
+    paths = {one: one.replace("elsewhere ", f"{elsewhere}/") for one in disturbed if one.startswith("elsewhere ")}
+    stale = [one for one, path in paths.items() if path in remarks or "' and more could not follow" in remarks]
     if found := difference(name, plain | dict.fromkeys(stale), disturbed | dict.fromkeys(stale)):
         return Verdict("differs", found)
     if stale:

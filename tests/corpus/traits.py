@@ -22,8 +22,11 @@ VARIES = {
     "written_files.*database*": ["file *[0-9a-f].db*"],
     "*-WarnsThrice": ["stderr *"],
 }
-# Files that several blocks append lines to.
-IN_ANY_ORDER = {"*-AppendsLines": ["elsewhere *"], "*-Counts*": ["elsewhere descriptor", "elsewhere by a program"]}
+# Files that several blocks add lines or rows to at once.
+IN_ANY_ORDER = {
+    "*-AppendsLines": ["elsewhere *"],
+    "*-Counts*": ["elsewhere descriptor", "elsewhere by a program", "elsewhere database"],
+}
 # The clock decides what it emits. So that is compared with its own account, and not with the plain run's.
 RETURNS_WHAT_IT_EMITS = ["*-EmitByClock"]
 

@@ -9,7 +9,7 @@ import random
 import sys
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
-from types import CellType, CodeType, FunctionType, ModuleType
+from types import CellType, CodeType, FunctionType, MethodDescriptorType, ModuleType, WrapperDescriptorType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -68,10 +68,16 @@ def home_of(one: Any) -> Name | None:
     return (one.__module__, one.__qualname__) if is_global and not is_wrapper else None
 
 
+def _is_compiled(kind: type) -> bool:
+    """Such a class may name a module that does not exist, as one from `exec` does."""
+    slots = WrapperDescriptorType, MethodDescriptorType
+    return any(type(member) in slots and member.__objclass__ is kind for member in vars(kind).values())
+
+
 def is_definition(one: Any) -> bool:
     if issubclass(type(one), type):
         # A job's class that `type()` has made seems to come from the module `abc`.
-        return has_own_code(one) or (Job in one.__mro__ and not home_of(one))
+        return (has_own_code(one) and not _is_compiled(one)) or (Job in one.__mro__ and not home_of(one))
     return type(one) is FunctionType and has_own_code(one) and bool(home_of(one))
 
 
