@@ -12,7 +12,7 @@ failures were the system's. No answer was wrong. All figures are from five cores
 | Under a limit of 64 open files, attempts failed for ever with `Bad file descriptor`. | A rank's channels are descriptors 900 and 901. | Under 1,024 the agent starts nothing, and names the limit. |
 | A replay's fault that was aimed at a handoff never fired. | The new map used to be announced an iteration ahead. Now it begins at the hold, so the first report of the switch already had the new size, and looked like no resize. | The controller takes the old size from the tasks, and not from the report. |
 | On a busy Garage, `delete` returned before the space was free. | Images are many more objects than states, and the client waited for only one request of 4 s. | It repeats the request for up to 20 s. |
-| A late job that was resumed and cancelled at once had no verdict. | Not reproduced. Most likely the new attempt's first loads, which are too rough to call a young job late, replaced it. | The verdict stands while the slack is negative. |
+| A late job that was resumed and cancelled at once had no verdict. | Seen twice, and inferred from the code: the new attempt's first loads, which are too rough to call a young job late, replaced it. | The verdict stands while the slack is negative. A first fix covered only the policy's path, and missed the stop's. |
 
 ## Tests that had lost their meaning
 

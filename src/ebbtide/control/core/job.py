@@ -244,7 +244,9 @@ class Job:
         """Why the job is or will be later than promised, or was when it stopped. None if it is on time."""
         if self.is_stopped or self.sizing.load is None:
             return self.record.late
-        return self._lateness(self._load_compared_at(now), self.sizing.load, foretell)
+        # A young job is called late only while it is seen to lose time, which a new attempt's first loads cannot show.
+        still_late = self.record.late if (self.slack_s(now) or 0.0) < 0 else None
+        return self._lateness(self._load_compared_at(now), self.sizing.load, foretell) or still_late
 
     def slack_s(self, now: float) -> float | None:
         """The policy seconds that the job could still lose, judged at the same moment as its lateness."""
@@ -652,9 +654,7 @@ class Job:
         with self._outbox.containing(f"job {self.id}"):
             record.memory_floor = situation.memory_floor(load)
             self.sizing.decide(now, load, situation, None if record.pinned else self.log)
-            # It is kept for a stop, and for the next leader. A new attempt's first loads are too rough to overturn it.
-            still_late = record.late if (self.slack_s(now) or 0.0) < 0 else None
-            record.late = self.lateness(now, foretell=False) or still_late
+            record.late = self.lateness(now, foretell=False)  # for the next leader, until the job reports to it
         if self.wanted != before:
             context.request_pass()
         if load.iterations and self.log.sample_due(now, context.speed, load.work_s):
