@@ -60,7 +60,10 @@ def test_every_example_gives_the_same_bits_through_growth_shrinking_and_a_kill(e
             scale(client, job, workers)
         assert eventually(lambda: client.job(job).saved)
         assert client.job(job).rollbacks == 0
-        os.kill(members(client, job)[3].pid, signal.SIGKILL)
+        victim, *_ = eventually(
+            lambda: members(client, job)[3:]
+        )  # while it is being packed, all are joining or leaving
+        os.kill(victim.pid, signal.SIGKILL)
         eventually(lambda: client.job(job).rollbacks)
         brake.unlink()
 
