@@ -23,12 +23,36 @@ Each job is compared with untraced processes: its result, states, emitted values
 such as a progress bar. The earlier judge excused whatever differed between two plain runs. That hid nothing that we know of, but it took a job that emits by the clock for a wrong one, since two plain runs are equally quick.
 That job now returns what it has emitted, and the published output must equal that.
 
+## Results
+
+The runs were made in parts, on five cores, while the code changed. A job that failed was run again only after a fix that is listed below.
+
+| site | jobs | outcome |
+| --- | --- | --- |
+| Root | 708 | All right |
+| An ordinary user with no namespaces | 708 | All right, kept pools included. None was refused. |
+| No shared file system | 187: those with files or pools, and the whole solvers | 147 right. The other 40 named a file that ranks share, or one elsewhere that a rollback could not undo. Those that read it stopped; two that only append ended with doubled lines. |
+| An ordinary user with namespaces | one or more of each kind | All right |
+| A host with a month less uptime, after the suspension | one or more of each kind | All right |
+| `ebbtide.run`, undisturbed | 539 | All right |
+
+Eight jobs that pass data through files or a memory map gave `mpiexec`'s answer. So did a PETSc 3.25 solver on three blocks, with GAMG and with block Jacobi, bit for bit. It is not in the repository, for PETSc's size.
+
+A separate run took 32 ported solvers through a shrink and through a kill, 16 at a time, and 63 of the 64 were right. The other had not ended after 60 s. Each of its ranks saves, renames and removes a file outside its directory in every step.
+Run apart, it ended, at about 45 ms an iteration against 15 without the files. So the undo journal's cost is the likely cause.
+
+## What it found
+
+- `ebbtide.run` could not construct a job that held an array or a pointer of ctypes, or used `wrapt`: 26 jobs. Their classes seemed to be the user's own.
+- A file elsewhere that a rollback could not undo was named in `status` only while the job ran, and only the first three were. The log now keeps that line, and says if there are more.
+
 ## What went wrong
 
 - At first the combined job made one step of each member, and two collectives over all ranks, in each iteration. With 96 ranks and 400 steps those took most of the time. Now a whole phase is one iteration.
 - The gates were first kept in `/dev/shm`, and the job never saw them open. A rank has its own.
 - Some jobs had never been run as true processes side by side, since the old reference ran one block after another, or the test expected a refusal. They raced, or returned an address, and were mended:
   blocks that wrote one file name with different contents, functions of type `void` whose value was read, and a sum in the order of addresses.
+- Thirty-two jobs took their rank in the world for their block's index, and so tried less than they should. Only the comparison with `ebbtide.run` showed that.
 - Four jobs keep `strtok`'s position from the constructor to a step. Loading MPI calls `strtok`, and came after the constructor, so they crashed even undisturbed. [MPI now starts first](mpi-lifetime-in-a-block.md).
 - In a hook, `ebbtide.once` now refuses arguments that are not values. So 24 jobs that passed it functions or subclasses of arrays now make the call in the constructor, as the changelog says.
 

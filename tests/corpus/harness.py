@@ -253,7 +253,7 @@ def _judge_together(client, names, meanwhile):
             word = "needs a shared folder" if _NEEDS_SHARING.search(str(error)) else "stopped"
             return Verdict(word, str(error)), trial.blamed_in(str(error))
         left = zip(names, plain, trial.fetch(client, job), trial.elsewhere, strict=True)
-        remarks = "\n".join(one.message for one in client.explain(job).decisions)
+        remarks = "".join(line.text for line in client.logs(job) if line.seat is None)
         client.delete(job)
     return {member[0]: _verdict(*member, remarks, refusal) for member in left}, None
 

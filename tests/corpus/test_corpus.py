@@ -45,7 +45,7 @@ def test_disturbed_jobs_leave_what_plain_processes_do(site, names, tmp_path):
     [
         ["*.strtok_in_pythons_memory", "*.large_memory_from_once-1", "*.callback_from_the_import-ctypes-0"],
         ["*.handles_and_arrays_from_the_import", "*.queue_from_the_import", "*.order_of_a_set_of_strings"],
-        ["holders.holder-wrapt"],
+        ["holders.holder-wrapt", "*.drawn_graph-0"],
     ],
 )
 def test_a_run_gives_the_answer_of_ranks_that_construct_the_job_themselves(patterns):
