@@ -27,7 +27,7 @@ with a checkpoint, move or rollback about every 0.1 s. Status, output and files 
 | Steering round two known issues, everything; cut short for time | 15 | 2 | 530 | 436 | 328 |
 | After the last fix, with both of those wrong runs again | 8 | 0 | 276 | 240 | 165 |
 
-Finds were still coming in the last stage but one, with seeds under 20. Another 76 runs, from seed 100, gave two more, of which one is open. More are likely.
+Finds were still coming in the last stage but one, with seeds under 20. Another 76 runs, from seed 100, gave two more, and [a wider generator](#a-wider-and-cheaper-generator) more again.
 
 ## What was fixed
 
@@ -47,7 +47,7 @@ Finds were still coming in the last stage but one, with seeds under 20. Another 
 | An ended child lost its session and group. | `killpg` failed. | seeds |
 | A Unix socket lost `SO_RCVBUF`, and a capture took its pending `ECONNRESET`. | The rank saw a clean end of the stream. | both |
 
-[Five finds are open.](bugs/ranks-can-tell-a-snapshot.md) The program steers round two of them unless it is given `--known`.
+[Five more](bugs/ranks-can-tell-a-snapshot.md) were fixed later.
 
 ## The journal's hard link
 
@@ -77,3 +77,35 @@ were small, though. The first guess about files elsewhere, that maps and links e
 
 The programs use shared mode on one kernel. They do not try private mode, NFS, files that two ranks use, or a deleted file held on two hosts. They make no
 hard link elsewhere, and no lock but `flock`. The two seeds in CI write nothing elsewhere.
+
+## A wider and cheaper generator
+
+A second tester (a model), who had written none of the snapshotter, took the steering out and added some 25 acts: range locks, POSIX timers, `signalfd`, kept epoll sets, `mremap`,
+`mlock`, ids, CPU clocks and lasting pipelines. A whole run starts new workers again and again. So by default one rank is now traced alone, with no MPI, and copies of its folders stand for
+the journal. That takes about 5 s for some 30 moves, where a whole job takes 30 s for 20. `--whole` is the old way.
+
+The first 24 runs found nothing, since a third of the acts had nothing to act on. Acts that make state are now drawn more often.
+
+| stage | seeds | runs | wrong | moves | rollbacks |
+| --- | --- | --- | --- | --- | --- |
+| After the first two fixes below | 45 | 89 | 2 | 3,604 | 964 |
+| New seeds | 90 | 180 | 4 | 5,448 | 1,357 |
+| New seeds, with no shell commands | 120 | 240 | 3 | 5,541 | 1,543 |
+| New seeds, before the last fix | 48 | 93 | 1 | 2,688 | 687 |
+| Whole jobs, some with fewer acts | 17 | 38 | 5 | 734 | 479 |
+
+| find | effect |
+| --- | --- |
+| A locked page that cannot be read, as a thread's guard is after `mlockall` | The checkpoint could never be restored. |
+| A spent `EPOLLONESHOT` watch | It fired again, silently. It is now refused. |
+| A rank killed its own child, which a freeze was already holding. | The whole rank was taken for killed. |
+| Two faults of [remapped files](what-a-mapping-holds.md) | Silent |
+| A file made with `O_TMPFILE`, and named before or after a move | The restore failed, or the `linkat` did. |
+| The user had used up the host's allowance for pipes. | The restore failed. The cause was reproduced apart. |
+| A restore found a lock taken, once. | It now waits 2 s. The cause is not proved: we suspect that a reader of `/proc` kept the old rank's file alive. |
+| Whether a store into a shared map stamps the file's time | The program's fault, and the three of the third stage. It depends on the kernel's writing back. |
+
+Three whole jobs stopped by name over files elsewhere, and were left so. Two had exchanged names there, and one overwrote a mapped file whose time it had set back.
+
+Ordinary tools were tried too: `make`, `xargs`, `flock`, `timeout`, `tar`, Perl, and bash's substitutions and coprocesses. `make` was never saved, since it calls `setresuid` with
+the ids that it has. Such a call now passes.

@@ -31,7 +31,7 @@ from ebbtide.snapshot.file_events import Open
 from ebbtide.snapshot.head import EndedChild, GivenFile, Head, Named, Process, RegularFile, SignalFd, Stored, Thread
 from ebbtide.snapshot.image import PAGE_BYTES
 from ebbtide.snapshot.ptrace import ALL_SIGNALS, Task, syscall
-from ebbtide.snapshot.restore_descriptors import OpenFiles
+from ebbtide.snapshot.restore_descriptors import OpenFiles, take_locks
 from ebbtide.snapshot.restore_memory import open_flags, restore_memory
 from ebbtide.snapshot.stub import Call
 from ebbtide.snapshot.table import Clone, Prctl
@@ -83,6 +83,7 @@ def restore(tree: Tree, head: Head, contents: memoryview, stand_ins: Mapping[Sto
         stub.run(
             leaders[process.id], [*_process_calls(tree, leaders[process.id], process), *files.keeping_calls(process)]
         )
+        take_locks(leaders[process.id], process)
     map_origins.recall(tree, head.processes, leaders)
     for process in head.processes:
         _finish(tree, leaders[process.id], process)

@@ -10,12 +10,13 @@ import os
 import socket
 import struct
 import tempfile
+import time
 from collections.abc import Hashable, Iterator, Mapping
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from ebbtide.base import linux
-from ebbtide.snapshot import pages, plain, procfs, sockets, x86_64
+from ebbtide.snapshot import pages, plain, procfs, sockets, stub, x86_64
 from ebbtide.snapshot.errors import Unfit
 from ebbtide.snapshot.head import (
     Epoll,
@@ -40,7 +41,7 @@ from ebbtide.snapshot.head import (
 )
 from ebbtide.snapshot.map_origins import F_OFD_SETLK
 from ebbtide.snapshot.path_calls import UNIX_FAMILY
-from ebbtide.snapshot.ptrace import syscall
+from ebbtide.snapshot.ptrace import Task, syscall
 from ebbtide.snapshot.restore_memory import open_flags
 from ebbtide.snapshot.save_descriptors import F_SETPIPE_SZ
 from ebbtide.snapshot.stub import Call
@@ -49,6 +50,7 @@ from ebbtide.snapshot.tree import Tree
 _CREATING = os.O_CREAT | os.O_EXCL | os.O_TRUNC
 _TFD_IOC_SET_TICKS = 0x40085400
 _EPOLL_CTL_ADD = 1
+_LOCKING_TRIES = 200
 
 
 class OpenFiles:
@@ -103,8 +105,7 @@ class OpenFiles:
         for each in process.descriptors:
             yield "dup3", self.numbers[each.file], each.number, os.O_CLOEXEC * each.close_on_exec
         yield from (("close", number) for number in self.numbers.values())
-        for each in process.descriptors:  # locks come last, since closing any descriptor of a file drops some
-            yield from (_locking_call(each.number, lock) for lock in each.locks)
+        for each in process.descriptors:
             state = self._head.open_files[each.file].state
             if isinstance(state, Epoll) and each.file not in self._filled_epolls:
                 self._filled_epolls.add(each.file)
@@ -203,6 +204,19 @@ class OpenFiles:
                 made = self._keep(syscall("signalfd4", -1, struct.pack("Q", mask), 8, os.O_CLOEXEC))
         fcntl.fcntl(made, fcntl.F_SETFL, file.flags & ~os.O_DIRECT)
         return made
+
+
+def take_locks(task: Task, process: Process) -> None:
+    """After the `keeping_calls`, since closing any descriptor of a file drops some locks.
+
+    The old rank's locks can outlast it for a moment, while another process is reading its entries in /proc.
+    """
+    calls = [_locking_call(each.number, lock) for each in process.descriptors for lock in each.locks]
+    for _ in range(_LOCKING_TRIES):
+        with suppress(BlockingIOError):
+            return stub.run(task, calls)
+        time.sleep(0.01)
+    raise Unfit("another process holds a lock on a file that the rank had locked")
 
 
 def _locking_call(number: int, lock: Lock) -> Call:
