@@ -255,6 +255,7 @@ def test_output_is_published_once_through_moves_and_a_crash(site):
 def test_a_flipped_byte_in_any_object_of_a_completed_job_costs_nothing(site):
     params = {"path": site.field, "iterations": 12, "nap_s": 0.03}
     job, local = site.complete(jobs.Smooth, params), ebbtide.run(jobs.Smooth(**params | {"nap_s": 0}))
+    eventually(lambda: site.objects(job, "ended-*"))  # it is archived, so nothing more is deleted
     for path in [*site.objects(job, "output/*"), *site.objects(job, "state/*")]:
         flip(path)
         assert_as_local(site.client, job, local)

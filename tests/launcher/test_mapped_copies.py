@@ -14,8 +14,10 @@ def test_a_second_job_stores_no_library_again_and_the_last_deletion_frees_them(t
     with quick_cluster(tmp_path) as cluster, cluster.client() as client:
         packs, jobs, stored = cluster.directory / "checkpoints" / "mapped", [], []
         for _ in range(2):
-            jobs.append(client.submit(JOB, {"blocks": 2, "iterations": 1}, workers=2, policy="fixed").id)
-            assert client.wait(jobs[-1], 100).state == "completed"
+            jobs.append(client.submit(JOB, {"blocks": 2, "iterations": 10**9}, workers=2, policy="fixed").id)
+            eventually(lambda: client.job(jobs[-1]).iteration, 100)
+            client.cancel(jobs[-1])  # a job that completes would give up its libraries by itself
+            assert client.wait(jobs[-1], 100).saved
             stored.append({path: path.stat().st_size for path in packs.glob("*/*.[0-9]*")})
         assert stored[0] == stored[1] and sum(stored[0].values()) > 20 << 20
         client.delete(jobs[0])
