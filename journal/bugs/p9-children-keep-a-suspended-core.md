@@ -9,9 +9,9 @@ Status: partly fixed
 **Fix.** It stops and continues the worker's descendants too. Signalling the process group would have been cheaper. But it misses a child
 with a group of its own, and leaves one stopped for ever if it changes group between the two signals.
 
-**Still open.** A daemon, whose parent has ended, is no longer below the worker and is not stopped. No fix was tried.
+**Since ranks are traced,** the worker freezes every process that a rank has started, daemons too. With that freeze taken out, a busy daemon ran in 100 looks of 100.
+
+**Still open.** On a host that forbids tracing, only the rank's process group is stopped, and a daemon has left both that and the rank's descendants. No fix was tried.
 `tests/known_issues/test_machines.py` shows it.
 
-**Cost.** A read of `/proc` for each thread of a worker, at each suspension.
-
-**Test.** `tests/cores/test_table.py::test_a_workers_child_programs_are_suspended_and_continued_with_it`.
+**Test.** `tests/cores/test_daemons.py`.

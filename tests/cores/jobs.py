@@ -23,6 +23,8 @@ class Busy(ebbtide.Job):
         self.block_s, self.slow_from, self.slow_s = block_s, slow_from, slow_s
 
     def setup(self, block):
+        if self.helper == "daemon":
+            subprocess.run(["sh", "-c", "setsid sh -c 'while :; do :; done' busy-daemon &"], check=True)
         return {"sum": float(block.index)}
 
     def step(self, block, state):

@@ -311,11 +311,17 @@ def up(config: ClusterConfig, report: ShowProgress = _quiet) -> Cluster:
                 raise
             # A port that was free when chosen may be taken before its service binds it. Nothing is stored yet.
             tries_left -= 1
-            if not tries_left or "address already in use" not in str(error).lower():
+            if not tries_left or not _has_lost_a_port(cluster):
                 raise ClusterError(
                     f"{error}. To start afresh with other settings: {erase_command(cluster.directory)}"
                 ) from None
             cluster.down(erase=True)
+
+
+def _has_lost_a_port(cluster: Cluster) -> bool:
+    from ebbtide.cluster.layout import taken_store_ports
+
+    return bool(taken_store_ports(cluster.config)) or not all(map(is_free, cluster.deployment.ports))
 
 
 def _require_servers(config: ClusterConfig) -> None:

@@ -29,13 +29,14 @@ from ebbtide.cloud.spec import ProviderSpec, SimulatedSpec
 from ebbtide.cluster import ClusterError
 from ebbtide.cluster.config import ClusterConfig
 from ebbtide.cluster.deployment import STORE_PORT_OFFSET, Deployment, first_port
+from ebbtide.cluster.ports import is_free
 from ebbtide.cluster.services import SETTINGS, Kind, Manifest, list_services
 from ebbtide.control import settings as control
 from ebbtide.store import disk, marks, sqlite
 from ebbtide.store.blobs import BlobsError, BlobsSpec, DirectorySpec, S3Spec
 from ebbtide.store.records import EtcdSpec, RecordsError, RecordsSpec, SqliteSpec
 from ebbtide.store.servers.launcher import write_certificates
-from ebbtide.store.servers.plan import Stores, plan_stores
+from ebbtide.store.servers.plan import Stores, plan_stores, planned_ports, replace_ports
 from ebbtide.transport.authority import Authority
 from ebbtide.transport.sockets import is_loopback, join_address, listen_address
 
@@ -133,6 +134,9 @@ class FolderWriter:
         return records, blobs
 
     def _store_members(self) -> Stores:
+        is_running = any(service.running for service in list_services(self._deployment.directory))
+        if first_port(self._config) is None and not is_running:
+            replace_taken_store_ports(self._config)
         stores = plan_store_members(self._config)
         in_use = [member for member in stores.members if member.name.startswith("etcd") or not self._config.stores.s3]
         for member in in_use:
@@ -265,6 +269,20 @@ def finish_old_records(directory: Path) -> None:
 def plan_store_members(config: ClusterConfig) -> Stores:
     first = first_port(config)
     return plan_stores(Path(config.directory) / SERVICES, config.store_hosts, first and first + STORE_PORT_OFFSET)
+
+
+def taken_store_ports(config: ClusterConfig) -> list[int]:
+    """For a cluster whose services are all stopped."""
+    planned = planned_ports(Path(config.directory) / SERVICES) if config.replicated else []
+    return [port for port in planned if not is_free(port)]
+
+
+def replace_taken_store_ports(config: ClusterConfig) -> None:
+    plan_store_members(config)
+    try:
+        replace_ports(Path(config.directory) / SERVICES, taken_store_ports(config))
+    except ValueError as error:
+        raise ClusterError(str(error)) from None
 
 
 def _url(host: str, port: int) -> str:

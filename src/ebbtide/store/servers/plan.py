@@ -1,19 +1,20 @@
 """Lays out a three-member etcd and a three-node Garage: their settings, secrets and certificates."""
 
 import contextlib
+import itertools
 import random
 import re
 import secrets
 import socket
 import sys
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from ebbtide.store import disk
 from ebbtide.store.blobs import S3Spec
@@ -24,6 +25,7 @@ from ebbtide.transport.authority import Authority
 from ebbtide.transport.identity import CONTROLLER, Identity
 from ebbtide.transport.sockets import listen_address
 
+_PLAN = "stores.json"
 PORTS_PER_HOST = 6
 LOOPBACK = ("127.0.0.1",) * MEMBERS
 # Below the range that Linux uses for outgoing connections, which could take a port while its member is down.
@@ -72,7 +74,7 @@ def plan_stores(
     """
     directory = directory.absolute()
     _check(hosts, first_port)
-    path = directory / "stores.json"
+    path = directory / _PLAN
     if not path.exists():
         disk.make_folder(directory)
         plan = _write_members(directory, hosts, first_port or _free_ports(), programs)
@@ -93,6 +95,43 @@ def plan_stores(
     return Stores(
         EtcdSpec([peer.client_url for peer in plan.etcd], ca, certificate, key), plan.blobs, members, plan.identity
     )
+
+
+def planned_ports(directory: Path) -> list[int]:
+    plan = msgspec.json.decode((directory / _PLAN).read_bytes(), type=_Plan)
+    return [port for peer in plan.etcd + plan.garage for port in peer.ports]
+
+
+def replace_ports(directory: Path, taken: Collection[int]) -> None:
+    """Gives new ports to stores whose members are all on this host, and all stopped.
+
+    etcd keeps its members' peer ports in its data, and only a quorum can change one. Two members can talk if either can
+    dial the other, so one of those three ports may move at a time. See journal/bugs/store-port-taken.md.
+    """
+    plan = msgspec.json.decode((directory / _PLAN).read_bytes(), type=_Plan)
+    if len(stuck := [peer.peer_port for peer in plan.etcd if peer.peer_port in taken]) > 1:
+        raise ValueError(
+            f"other programs have the ports {stuck}, of which etcd can give up only one; end those programs"
+        )
+    new = dict(zip(taken, itertools.count(_free_ports()))) if taken else {}
+
+    def moved(peers: list[Peer]) -> list[Peer]:
+        return [Peer(peer.name, peer.host, *(new.get(port, port) for port in peer.ports)) for peer in peers]
+
+    # The plan goes first, and members follow it even if nothing is taken now, so an interrupted call is made good.
+    plan = structs.replace(plan, etcd=moved(plan.etcd), garage=moved(plan.garage))
+    if new:
+        blobs = structs.replace(plan.blobs, endpoints=[peer.client_url for peer in plan.garage])
+        disk.replace(directory / _PLAN, msgspec.json.encode(structs.replace(plan, blobs=blobs)))
+    for peers, kind in (plan.etcd, EtcdSettings), (plan.garage, GarageSettings):
+        for path in filter(Path.exists, (directory / peer.name / "settings.json" for peer in peers)):
+            member: MemberSettings = msgspec.json.decode(path.read_bytes(), type=kind)
+            if list(member.peers) != peers:
+                _write_settings(path.parent, structs.replace(member, peers=tuple(peers)))
+
+
+def _write_settings(folder: Path, member: MemberSettings) -> None:
+    disk.replace(folder / "settings.json", msgspec.json.format(msgspec.json.encode(member)))
 
 
 def _write_members(directory: Path, hosts: Sequence[str], first_port: int, programs: Path | None) -> _Plan:
@@ -139,7 +178,7 @@ def _write_members(directory: Path, hosts: Sequence[str], first_port: int, progr
         if (folder / member.data).exists():
             raise ValueError(f"{folder} holds a store's data, but {directory}/stores.json is gone; restore that file")
         disk.make_folder(folder)
-        disk.replace(folder / "settings.json", msgspec.json.format(msgspec.json.encode(member)))
+        _write_settings(folder, member)
     return _Plan(1, etcd, garage, blobs, authority.issue(CONTROLLER))
 
 

@@ -19,12 +19,20 @@ class Peer(Struct, frozen=True):
     peer_port: int  # between the servers
     launcher_port: int  # between their launchers
 
+    @property
+    def ports(self) -> tuple[int, int, int]:
+        return self.client_port, self.peer_port, self.launcher_port
+
     def address(self, port: int) -> str:
         return join_address(self.host, port)
 
     @property
     def client_url(self) -> str:
         return f"https://{self.address(self.client_port)}"
+
+    @property
+    def peer_url(self) -> str:
+        return f"https://{self.address(self.peer_port)}"
 
     @property
     def launcher_url(self) -> str:

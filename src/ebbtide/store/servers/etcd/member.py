@@ -131,6 +131,7 @@ class EtcdMember(Launcher[EtcdSettings]):
                 await self._read(self.settings.me)
                 self._answering, self.failed_starts = True, 0
                 if time.monotonic() >= compare_at:
+                    await self._record_moved_ports()
                     differs = await self._differs_from_both_others()
                     compare_at = time.monotonic() + (COMPARE_AGAIN_S if differs is None else COMPARE_EVERY_S)
                     if differs:
@@ -152,6 +153,13 @@ class EtcdMember(Launcher[EtcdSettings]):
             except RecordsError:
                 self.set_status("running, and waiting to catch up with a quorum")
                 await asyncio.sleep(POLL_S)
+
+    async def _record_moved_ports(self) -> None:
+        """Brings etcd's own list of its members up to the settings, in which `up` may have replaced a port."""
+        me, urls = self.settings.me, {peer.name: [peer.peer_url] for peer in self.settings.peers}
+        for member in (await self._call(me, "cluster/member/list", {}, dict))["members"]:
+            if (wanted := urls.get(member.get("name"))) and wanted != member["peerURLs"]:
+                await self._call(me, "cluster/member/update", {"ID": member["ID"], "peerURLs": wanted}, dict)
 
     async def _differs_from_both_others(self) -> bool | None:
         """Whether this member's file is damaged, or None if that cannot be told. etcd checks no value in its file."""
@@ -229,8 +237,8 @@ class EtcdMember(Launcher[EtcdSettings]):
             "listen-client-urls": f"https://{join_address(settings.listen, me.client_port)}",
             "listen-peer-urls": f"https://{join_address(settings.listen, me.peer_port)}",
             "advertise-client-urls": me.client_url,
-            "initial-advertise-peer-urls": f"https://{me.address(me.peer_port)}",
-            "initial-cluster": ",".join(f"{p.name}=https://{p.address(p.peer_port)}" for p in settings.peers),
+            "initial-advertise-peer-urls": me.peer_url,
+            "initial-cluster": ",".join(f"{p.name}={p.peer_url}" for p in settings.peers),
             "initial-cluster-token": settings.cluster,
             "initial-cluster-state": "existing" if founded else "new",  # matters only on an empty disk
             "election-timeout": round(settings.election_s * 1000),
