@@ -37,12 +37,37 @@ Recording is paid at each construction. With 200 MB and 100,000 dicts in the glo
 
 ## Why the last case is not refused
 
-| a rule | why not (none was built) |
+| a rule | why not |
 | --- | --- |
 | Compare libraries' globals with those of a fresh import | Caches differ in nearly every script, and only a guess tells them from settings. |
 | Refuse if the main block and the job use one library | That refuses a main block that writes the job's input with h5py. |
 | Refuse a main block's bare calls into a library | `np.save` looks like `np.seterr`, and a helper function hides both. |
 | Compare the static memory of the user's compiled code | A second job, or a serial reference solution, changes it harmlessly. |
+
+## Why no single rule carries or refuses everything
+
+We looked again for a rule that holds by construction, as the snapshots' closed table does. That table works because a snapshot wants *the same* process back. `ebbtide.run` wants several
+*different* ones: each with its own import, and all with the main block's changes. Both lie mixed in the caller's private memory, which the kernel sees only as pages.
+
+**Fork, and refuse what the table cannot copy.** We forked six small callers twice each, and counted their threads and descriptors:
+
+| the caller had | the two forks | could the kernel's list refuse it? |
+| --- | --- | --- |
+| set mpmath's precision | right | no need |
+| an unseeded generator of NumPy | drew equal numbers | no: as many threads and descriptors as in the first row |
+| only imported `scipy.stats` | drew equal numbers | no |
+| a file name made from its process id | had the same name | no |
+| a set of strings | had another order than on a cluster | no |
+| imported mpi4py | each had a world of one rank | yes, and so it would refuse a documented way to port |
+
+That trades one silent fault for worse ones, in scripts whose main block sets nothing at all.
+
+**Replay, and refuse a main block whose effects reach outside the process.** A tracer could enforce this, and settings would then be right. But it refuses a script that writes its input, submits a job or calls
+`run` twice, and every notebook. All of those work in 0.5.0. It was not built.
+
+**Compare the libraries' globals.** A prototype saw mpmath's precision. It missed `np.seterr` and `decimal`'s context, which live in C, and it objected to `tempfile.mktemp`.
+
+So the known issue stays. So does the table in `job/copying/settings.py`: it is a list of examples, but without it a seed or a rounding mode would be dropped in silence too.
 
 ## The ranks
 
