@@ -4,7 +4,8 @@ fleet             the bill and the lateness of twelve real solvers on real machi
 solvers           real solvers beside `mpiexec`, at fixed size
 resize            what resizes, iterations and checkpoints cost, on one host or across slow links
 messages          the ranks' message library beside `mpiexec`
-once              the memory and time that the values of `ebbtide.once` take
+programs          public MPI programs under faults; `programs.timing` times them beside `mpiexec`
+small_job         what a job that computes nothing costs
 policies          the policies' bills and lateness, simulated
 recovery          how long recovery takes after each kind of fault
 controller_scale  the controller under hundreds of jobs and a thousand machines

@@ -65,6 +65,20 @@ def test_the_spin_can_be_changed_within_a_wait():
         assert ranks.ports[0].counters().awaited == 1
 
 
+def test_ranks_of_one_worker_wait_through_a_drain_and_are_then_served():
+    with Puppets(3) as ranks:
+        for port in ranks.ports:
+            port.set_waiting(Waiting(spin_s=1000, crowded=True))
+        ranks.place([0, 0, 0], workers=[0, 0, 1])
+        ranks.tell(0, "world.recv(source=1)")
+        ranks.tell(1, "world.send(world.recv(source=2), 0)")
+        ranks.wait_until(lambda: all(port.counters().wait_s > 0.2 for port in ranks.ports[:2]))
+        ranks.drain()
+        ranks.place([0, 0, 0], workers=[0, 0, 0])
+        ranks.tell(2, "world.send('late', 1)")
+        assert ranks.answer(0) == "late"
+
+
 def clocks(ranks: Puppets) -> list[int]:
     return [round(port.counters().clock_s / 100) * 100 for port in ranks.ports]
 

@@ -130,11 +130,12 @@ class Collectives(PointToPoint):
             self._hook.fail(f"{self._wire.collective.decode()} failed in {when(self._hook.iteration)}: {error}")
 
     def _reduce(self, name: bytes, op: Op, value: Any, boxed: int = 0) -> Any:
-        boxed, packed = self._round(name, (boxed, _packed(value)), partial(self._merge_operands, op))
+        merge = partial(self._merge_operands, op) if self._children else None
+        boxed, packed = self._round(name, (boxed, _packed(value)), merge)
+        if type(packed) is float:
+            return np.float64(packed) if boxed else packed
         if not boxed or type(packed) is bytes:
             return _unpacked(packed)
-        if type(packed) is float:
-            return np.float64(packed)
         return tuple(np.float64(item) if boxed >> at & 1 else item for at, item in enumerate(packed))
 
     def allreduce(self, value: Any, op: Op = "sum") -> Any:

@@ -57,7 +57,7 @@ class Hook:
         self._reset()
 
     def _reset(self) -> None:
-        self._seconds, self._phase = [0.0], 0
+        self._seconds, self._phase = [0.0] * MAX_PHASES, 0
 
     def begin(self, iteration: int) -> None:
         if self.has_begun:
@@ -65,15 +65,15 @@ class Hook:
         self.iteration, self._thread, self.has_begun = iteration, get_ident(), True
 
     def next_phase(self) -> None:
-        self._close_phase()
+        began_s, self._phase_began_s = self._phase_began_s, self._own_s()
+        if self._phase_began_s > began_s:
+            self._seconds[self._phase % MAX_PHASES] += self._phase_began_s - began_s
         self._phase += 1
-        if self._phase < MAX_PHASES:
-            self._seconds.append(0.0)
 
     def end(self, stop: bool = False) -> Finished:
-        self._close_phase()
+        self.next_phase()
         self._add_work(0)
-        self._thread, finished = None, Finished(self._seconds, stop)
+        self._thread, finished = None, Finished(self._seconds[: self._phase], stop)
         self._reset()
         return finished
 
@@ -87,10 +87,6 @@ class Hook:
     def _own_s(self) -> float:
         """Processor time, since the wall clock also runs while the worker's other ranks have the core."""
         return clock_gettime(_PROCESS_CPU) + self._spent_s - self._library_ns.value / 1e9
-
-    def _close_phase(self) -> None:
-        began_s, self._phase_began_s = self._phase_began_s, self._own_s()
-        self._seconds[self._phase % MAX_PHASES] += max(self._phase_began_s - began_s, 0.0)
 
     def admit(self) -> None:
         """Begins each call that the job's code makes."""
