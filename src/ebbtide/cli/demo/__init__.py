@@ -1,1 +1,1 @@
-"""`ebbtide demo`: real solvers on a real cluster, first under the default policy and then at fixed size."""
+"""`ebbtide demo`: real solvers under `mpiexec`, and then on a real cluster that loses a machine."""
