@@ -45,12 +45,6 @@ def write_job(folder, top="", build="pass", step="state['seen'] = 0", name="job.
     return f"{folder / name}:Probe"
 
 
-@pytest.fixture(scope="module")
-def shared_cluster(tmp_path_factory):
-    with quick_cluster(tmp_path_factory.mktemp("cluster"), tuning={"max_rollbacks": 2}) as started:
-        yield started
-
-
 @pytest.fixture
 def run_job(shared_cluster):
     with shared_cluster.client() as client:
@@ -166,10 +160,10 @@ def test_a_crash_names_the_block_the_iteration_and_the_stack(run_job, tmp_path, 
         assert told.index(", in step") < told.index('File "job.py", line 7, in faulty_kernel')
 
 
-def test_a_stall_names_the_block_the_iteration_and_the_stack(shared_cluster, tmp_path):
+def test_a_stall_names_the_block_the_iteration_and_the_stack(start_cluster, tmp_path):
     holds_the_interpreter = "ctypes.PyDLL(None).sleep(600)"
     target = write_job(tmp_path, KERNEL.format(holds_the_interpreter), step=STEP_WITH_FAULT)
-    with shared_cluster.client() as client:
+    with start_cluster(tuning={"max_rollbacks": 2}).client() as client:
         job = client.wait(client.submit(target, workers=2, stall_s=1.5).id, timeout_s=55)
     assert job.state == "failed"
     assert "stalled for 1.5 s (the job's stall_s) in block 2, iteration 1" in job.error

@@ -109,7 +109,9 @@ class World:
         """Every job must end with the right answer, and leave no machine."""
         began = self.kernel.now
         while undone := self._undone():
-            excused_until = max(began, self.faults.healed_at) + max(self.faults.slowed_s.values(), default=0.0)
+            if self.kernel.now <= (healed_at := max(began, self.faults.healed_at)):
+                self.faults.slowed_s.clear()  # slowness before the patience begins uses none of it
+            excused_until = healed_at + max(self.faults.slowed_s.values(), default=0.0)
             demand(self.kernel.now < excused_until + PATIENCE_S, "no progress: %s", undone)
             self.run(1)
         self.judge.conclude()
