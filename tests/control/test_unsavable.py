@@ -47,3 +47,13 @@ def test_once_its_ranks_have_refused_to_move_no_machine_boots_for_it_until_they_
     assert len(world.core.ledger.reachable) == 1
     coordinator.decline, coordinator.unsavable, coordinator.is_immovable = None, None, False
     world.until(lambda: world.status(job).workers == 8, 300)
+
+
+def test_after_a_refusal_its_other_ranks_still_leave_a_preempted_machine(world: World, job: str) -> None:
+    """A move captures only the ranks that move, so the one that refused need not be in the way."""
+    world.coordinator(job).is_immovable = True
+    world.run(3)
+    machine = world.tasks(job)[-1].machine
+    world.agents[machine].preempted = True
+    world.until(lambda: machine not in world.cloud.live, 110)
+    assert (world.status(job).term, world.status(job).workers) == (1, 2)

@@ -126,6 +126,7 @@ class Controller:
             self.accounts.minutes,
             self.accounts.period_of,
             self.planner.request_pass,
+            lambda machine: machine in ledger.machines and ledger.machines[machine].preempted,
             shared=setup.shared,
         )
         self._store_reach = StoreReach(outbox)

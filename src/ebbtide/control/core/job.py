@@ -77,6 +77,7 @@ class JobContext:
     machine_minutes: Callable[[float, "Job"], float]  # what a job has cost up to a time
     period_of: Callable[[float], tuple[int, int]]  # the start and end of the bill's period that holds a time
     request_pass: Callable[[], None]  # tells the allocator that a job's demand has changed
+    is_preempted: Callable[[str], bool]  # whether the cloud has given notice of this machine's end
     shared: SharedFolder | None = None
 
     @property
@@ -317,6 +318,8 @@ class Job:
             busy = unsteady or tasks.in_flight or bool(others) or now < self.sizing.retry_at
         # A job whose ranks cannot move wants what it has, so that no machine boots in vain.
         stays = self.has_tasks and self.sizing.is_immovable and not tasks.in_flight
+        # But those on a preempted machine may be able to, and their loss would cost all the job's unsaved work.
+        stays = stays and not any(map(self.context.is_preempted, tasks.held))
         demand = demand_of(
             self.id,
             record.limits,
