@@ -136,7 +136,8 @@ class SharedMachine(Rig):
             keep_from=0,
             limits=self.launch_specs[report.job].spec.limits,
             rebalance=False,
-            save_every_s=SAVE_EVERY_S * self.launch_specs[report.job].speed,  # each save holds the ranks
+            # Each save holds the ranks for a time that `speed` cannot shorten, so only the first comes sooner.
+            save_every_s=SAVE_EVERY_S * (self.launch_specs[report.job].speed if job.saved else 1),
             claim=job.claim,
             lag_s=job.lag_s,
         )

@@ -74,7 +74,7 @@ async def test_a_claim_holds_against_a_neighbour_with_a_nearer_deadline(machine,
     neighbour = neighbour | {"params": neighbour["params"] | {"helper": "spend"}}
     machine.submit("neighbour", 8, 1.0, speed=10, **neighbour)
     job = machine.submit("job", 2, 1.0, {"helper": "spend", "block_s": 0.02}, lag_s=RELAXED, speed=10)
-    await machine.until(lambda: len(machine.events("iteration", "neighbour")) >= 2)
+    await machine.until(lambda: len(machine.events("iteration", "neighbour")) >= 2 and job.saved)
     await machine.advance(job, 5)
     assert await cores_had(machine, "job", 4) > 0.7
     machine.audit_cores()

@@ -113,6 +113,16 @@ class Heavy(ebbtide.Job):
         return int(state[0])
 
 
+class HeavyImages(Heavy):
+    """It is saved whole, and each step changes every page of its state."""
+
+    state_only = False
+
+    def step(self, block, state):
+        state[1:] = np.random.default_rng([block.index, block.iteration]).integers(1 << 63, size=len(state) - 1)
+        return super().step(block, state)
+
+
 class ReadsRegions(ebbtide.Job):
     blocks = 1
     INDICES = (..., 1, (-1, 2), (slice(1, None, 2), slice(1, 3)), (..., 0), slice(2, 2))

@@ -1,7 +1,9 @@
 """Bulk data on a store that is replicated or short of room, and the memory that moving it takes."""
 
 import os
+import shutil
 import signal
+import subprocess
 from pathlib import Path
 
 import numpy as np
@@ -66,3 +68,34 @@ def test_a_job_completes_in_a_store_with_room_for_two_checkpoints_but_not_three(
         assert (status.state, status.rollbacks, client.result(job)) == ("completed", 0, status.iteration)
         assert any("full" in line.text for line in client.logs(job))
         eventually(lambda: not client.seats(job))
+
+
+@may_mount
+def test_so_does_a_job_that_is_saved_whole(start_cluster, tmp_path):
+    """Images depend on the host's libraries, so the disk is cut down to what two checkpoints are seen to take."""
+    disk, used_bytes = SmallDisk(tmp_path / "disk", 1000), []
+
+    def await_saves(count):
+        saves = {None, client.job(job).saved}
+        goal = len(saves) + count
+
+        def has_saved():
+            used_bytes.append(shutil.disk_usage(disk.folder).used)
+            saves.add(client.job(job).saved)
+            return len(saves) >= goal
+
+        eventually(has_saved, 120)
+
+    cluster = start_cluster(tuning={"save_every_s": 0.3}, stores={"checkpoints": str(disk.folder / "store")})
+    with cluster.client() as client:
+        job = client.submit(jobs.HeavyImages, {"until": str(tmp_path / "end")}, workers=2).id
+        await_saves(5)  # by then, old pages are deleted as fast as new ones come
+        used_bytes.clear()
+        await_saves(1)
+        shrink = ["mount", "-o", f"remount,size={min(used_bytes) + (20 << 20)}", disk.folder]
+        eventually(lambda: not subprocess.run(shrink, capture_output=True).returncode)
+        await_saves(2)
+        (tmp_path / "end").touch()
+        status = client.wait(job, 120)
+        assert (status.state, status.rollbacks, client.result(job)) == ("completed", 0, status.iteration)
+        assert any("full" in line.text for line in client.logs(job))

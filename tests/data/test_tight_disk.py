@@ -120,7 +120,7 @@ def test_a_job_waits_for_room_for_its_temporary_files_at_a_restore(cluster, tmp_
         disk.fill()
         spare.unlink()
         client.resume(job)
-        eventually(lambda: (now := client.job(job)).state == "failed" or re.search("full|filled|space", str(now)), 100)
+        eventually(lambda: re.search("full|filled|space", client.job(job).reason), 100)
         disk.clear()
         (tmp_path / "until").touch()
         status = client.wait(job, 100)

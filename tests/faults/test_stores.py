@@ -13,6 +13,7 @@ from tests.campaign.compare import differences
 from tests.campaign.injector import Injector
 from tests.campaign.run import campaign, crashes, start
 from tests.conftest import eventually, globbed, quick_cluster
+from tests.small_disk import SmallDisk, may_mount
 
 
 def delayed(scenario, cause):
@@ -34,6 +35,22 @@ def test_a_store_with_no_room_delays_saving_and_loses_nothing(start_scenario):
     scenario.await_checkpoint()
     assert scenario.status.save_trouble is None
     scenario.assert_ends_right(rollbacks=0)
+
+
+@may_mount
+def test_a_full_store_delays_the_saving_of_images_and_a_crash_meanwhile_loses_nothing(start_scenario, tmp_path):
+    disk = SmallDisk(tmp_path / "disk", 1000)
+    scenario = start_scenario(words=16_000, stores={"checkpoints": str(disk.folder / "store")})
+    with disk.kept_full():
+        delayed(scenario, "full")
+        scenario.scale(3)
+        saved = scenario.status.saved
+        assert scenario.injector.task("kill_worker", scenario.job, scenario.members()[0])
+        eventually(lambda: (now := scenario.status).rollbacks and now.state == "running" and now.iteration > saved)
+    scenario.await_checkpoint()
+    assert scenario.status.save_trouble is None
+    assert [term["restore"]["iteration"] for term in scenario.recorded("controller", "term")] == [saved]
+    scenario.assert_ends_right(rollbacks=1)
 
 
 def test_a_crash_while_the_store_is_away_waits_for_it_and_discards_nothing(start_scenario):
