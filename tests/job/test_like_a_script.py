@@ -82,6 +82,11 @@ HABITS = {
         "self.mark = os.urandom(8); SCRATCH.write_bytes(self.mark)",
         "state['seen'] = SCRATCH.read_bytes() == self.mark",
     ),
+    "a spawned pool in a job that imports mpi4py": (
+        "import multiprocessing\nfrom mpi4py import MPI\ndef ranks(): return MPI.COMM_WORLD.size",
+        "pass",
+        "with multiprocessing.get_context('spawn').Pool(1) as pool: state['seen'] = pool.apply_async(ranks).get(40)",
+    ),
     "a bare fork": (
         "def forked():\n    return os.waitpid(os.fork() or sys.exit(0), 0)[1]",
         "self.status = forked()",

@@ -5,7 +5,7 @@ import importlib
 import importlib.metadata
 import mmap
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, MutableMapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -67,6 +67,17 @@ def lost_variables(environment: Mapping[str, str], mpi_folder: str) -> dict[str,
     if environment.get("PMI_FD") != str(formats.PMI_FD):
         return {}
     return _for_the_loader(environment, mpi_folder)
+
+
+def hide_from_children(environment: MutableMapping[str, str]) -> None:
+    """For a process whose MPI has started. Its children cannot be the rank too, so they get an MPI of their own."""
+    for name in ("PMI_FD", *_MPICH, *_OPEN_MPI):
+        if not name.startswith("UCX_"):
+            environment.pop(name, None)
+    environment.setdefault("UCX_TLS", "self,posix")  # a rank could never be saved after a use of System V memory
+    preloads = environment.pop("LD_PRELOAD", "").split(":")
+    if others := ":".join(entry for entry in preloads if Path(entry).name != library.FABRIC):
+        environment["LD_PRELOAD"] = others
 
 
 def _for_the_loader(environment: Mapping[str, str], mpi_folder: str | None) -> dict[str, str]:
