@@ -21,4 +21,10 @@ MUTANTS = [
         SEEDS,
         (UNSAVED, "_Share(self._emitted.pop(rank, []),", "_Share(self._emitted.pop(rank, [])[:0],"),
     ),
+    mutant(
+        "send-buffer-freed-early",
+        "A message holds what its array held when it was sent",
+        "tests/job/test_open_requests.py::test_an_isend_sends_its_array_as_it_was_at_the_call",
+        ("rank/point_to_point.py", "_send_array(buf, destination, True)", "_send_array(buf, destination, False)"),
+    ),
 ]

@@ -3,7 +3,6 @@
 from tests.mutation.mutant import BOUNDARIES, COMMANDS, JOB, SEEDS, mutant
 
 ARCHIVE, SAVED_WORK = "tests/control/test_archive.py::test_", "tests/control/test_saved_work.py::test_"
-FILES = "tests/runtime/test_files.py::test_"
 
 MUTANTS = [
     mutant(
@@ -85,6 +84,12 @@ MUTANTS = [
         "The final states are not saved until the last moves are cleared",
         "tests/runtime/test_moves.py::test_the_job_does_not_end_until_the_last_moves_are_cleared",
         (BOUNDARIES, "if self._reconfig.unacknowledged:", "if False:"),
+    ),
+    mutant(
+        "suspension-loses-files",
+        "Each checkpoint holds the job's files",
+        "tests/data/test_files_in_checkpoints.py::test_a_job_that_starts_from_another_has_its_files",
+        ("runtime/coordinator/checkpointer.py", "        save.trees += part.trees\n", ""),
     ),
     mutant(
         "damage-drops-output",
