@@ -60,6 +60,9 @@ call in a step would empty the log of `once(open, "log", "w")` each time, and re
 a call only while fingerprints of the function, of what it can see, and of its value stay the same. `shared` is for large tables. With 8 blocks and 64 MiB, the prototype's images fell
 from 526 to 15 MiB, and its start from 5.7-8.4 to 1.0-2.1 s.
 
+At first a rank also remembered values that a fingerprint cannot see into. So `once(open, "input").read()` gave an empty text in the second step, with no warning. Such a call
+is now repeated, as in 0.5.0, unless it has opened a descriptor for writing, or all that is unseen is a factorisation, a lock or a connection. Refusing it would have failed jobs that 0.5.0 ran.
+
 ## The greenlet runtime's whole jobs
 
 A forerunner of [the corpus](corpus.md) moved and rolled back 79 jobs, and compared each with a plain run. We ran them all, in five parts. The rest of the corpus is not counted here.

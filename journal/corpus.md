@@ -61,6 +61,6 @@ Run apart, it ended, at about 45 ms an iteration against 15 without the files. S
 We also let 0.5.0 run and save half of each of 284 jobs, and gave its blocks to new ranks. 54 went on to the right answer, 220 asked to repeat from `setup`, and one crashed. Nine went on to another answer than a whole run of today's.
 Six of those are tests of 0.5.0's own silent known issues: it had already computed them wrongly, or saved no trace of the variable. The changelog says to submit such a job anew.
 One had written a file, which this trial does not show to the reader. On a cluster that sends a job back to `setup`.
-Two get a `SimpleQueue` from `once` in each step, and fill it. A rank cannot see that change, so it now returns the same queue, where a plain call makes a new one. That is in the changelog too.
+Two get a `SimpleQueue` from `once` in each step, and fill it. A rank cannot see that change, and returned the same queue. It now [makes such a value anew](blocks-on-mpi.md#once-and-shared), and both are right.
 
 The crash was the reader's. It puts a stand-in for any class that it does not know, NumPy took the one for `numpy.record` to mean objects, and stored bytes became pointers. It now reads only plain dtypes.

@@ -26,6 +26,18 @@ def test_a_call_is_repeated_once_its_arguments_globals_or_value_have_changed(tmp
     assert each_block(1, calls) == [(True, 3, False, False, True)]
 
 
+def test_a_value_that_a_hook_could_use_up_unseen_is_made_anew_and_a_factorisation_is_not():
+    def calls(block):
+        from scipy import sparse
+
+        texts = {ebbtide.once(open, __file__).read() for _ in range(2)}
+        sums = [sum(ebbtide.once(lambda: (n for n in range(4)))) for _ in range(2)]
+        solvers = [ebbtide.once(sparse.linalg.factorized, sparse.eye_array(2).tocsc()) for _ in range(2)]
+        return len(texts), sums, solvers[0] is solvers[1]
+
+    assert each_block(1, calls) == [(1, [6, 6], True)]
+
+
 def uses_a_file(block):
     with open(__file__) as file:
         return [ebbtide.once(lambda: file.readline()) for _ in range(2)]

@@ -59,6 +59,7 @@ class Walk(NamedTuple):
     digest: bytes
     is_whole: bool
     objects: list[Any]  # all that were met, but for plain values
+    unreadable: list[Any]  # those of them that refuse `pickle`
 
 
 def fingerprint(root: object, with_globals: bool = False) -> Fingerprint:
@@ -70,7 +71,7 @@ def walk(
     root: object, name_of: Callable[[Any], str | None], with_globals: bool = False, most_objects: int | None = None
 ) -> Walk:
     """An object for which `name_of` gives a name counts only by that name."""
-    hasher, is_whole = xxh3_128(), True
+    hasher, unreadable = xxh3_128(), []
     stack: list[Any] = [root]
     passed: list[Any] = []  # met, but hashed without regard to their identity
     seen: dict[int, tuple[int, Any]] = {}  # holds each object, so that its id is not used again
@@ -96,8 +97,8 @@ def walk(
                 try:
                     stack += len(parts := _parts(one, with_globals)), *parts
                 except Exception:  # a library may refuse `pickle` with any error
-                    is_whole = False
-    return Walk(hasher.digest(), is_whole and not stack, [one for _, one in seen.values()] + passed)
+                    unreadable.append(one)
+    return Walk(hasher.digest(), not (unreadable or stack), [one for _, one in seen.values()] + passed, unreadable)
 
 
 def _parts(one: Any, with_globals: bool) -> list[Any]:

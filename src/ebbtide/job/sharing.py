@@ -4,7 +4,7 @@ import fcntl
 import mmap
 import os
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -12,10 +12,11 @@ import numpy as np
 
 from ebbtide.job import values
 from ebbtide.job.api import Array, JobError
-from ebbtide.job.fingerprints import Fingerprint, fingerprint
+from ebbtide.job.fingerprints import MOST_OBJECTS, Fingerprint, fingerprint, walk
 from ebbtide.job.process.crashes import describe
 
 T = TypeVar("T")
+_TOOLS = ("SuperLU", "lock", "RLock", "Connection")  # `once` keeps these, though it cannot see into them
 
 
 class _Call(NamedTuple):
@@ -74,9 +75,22 @@ def once(function: Callable[..., T], *args: Any) -> T:
         if fingerprint(last.value) == last.of_value:
             remembered: T = last.value
             return remembered
-    value = function(*args)
-    _Process.once_calls[key] = _Call(value, of_function, fingerprint(value))
+    outlets, value = _outlets(), function(*args)
+    seen = walk(value, lambda _: None, most_objects=MOST_OBJECTS)
+    # A hook could use up an iterator or a queue unseen, so those are made anew. But that would empty an output file.
+    if all(type(part).__name__ in _TOOLS for part in seen.unreadable) or _outlets() - outlets:
+        _Process.once_calls[key] = _Call(value, of_function, Fingerprint(seen.digest, seen.is_whole))
     return value
+
+
+def _outlets() -> set[int]:
+    """The descriptors that are open for writing."""
+    found = set()
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        with suppress(OSError):  # that of the listing is closed by now
+            if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY:
+                found.add(descriptor)
+    return found
 
 
 def shared(function: Callable[..., T], *args: Any) -> T:

@@ -147,7 +147,7 @@ class Survey:
             self._find_globals()
 
     def _add(self, name: Name, value: Any) -> None:
-        digest, _, self._objects[name] = trace(value, self._job)
+        digest, _, self._objects[name], _ = trace(value, self._job)
         self.values[name], self.marks[name] = value, Mark.of(name, value, digest)
         for one in self._objects[name]:
             self._meet(one)
