@@ -18,8 +18,9 @@ from pathlib import Path
 from benchmarks.common import make_parser, show
 from benchmarks.stores import bulk
 from ebbtide.store import directory, sqlite
-from ebbtide.store.blobs import BlobsSpec, open_blobs
-from ebbtide.store.records import RecordsSpec, open_records
+from ebbtide.store.backends import open_blobs, open_records
+from ebbtide.store.blobs import BlobsSpec
+from ebbtide.store.records import RecordsSpec
 from tests.store.rig import running
 
 

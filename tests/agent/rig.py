@@ -19,7 +19,7 @@ from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol.agent_settings import Bootstrap, Settings, Timeouts
 from ebbtide.protocol.control import LaunchSpec, MachineReport, Orders, Role, TaskOrder, TaskStatus
 from ebbtide.store import directory
-from ebbtide.store.blobs import open_blobs
+from ebbtide.store.backends import open_blobs
 from ebbtide.transport import link, sockets
 from ebbtide.transport.authority import Authority
 from ebbtide.transport.network import Network

@@ -15,7 +15,7 @@ from ebbtide.cluster import CloudConfig, Cluster, ClusterConfig, attach, up
 from ebbtide.cluster.services import SETTINGS
 from ebbtide.control.settings import StoredSettings
 from ebbtide.lab.audit import Verdict
-from ebbtide.store.blobs import open_blobs
+from ebbtide.store.backends import open_blobs
 from tests.campaign.clients import Clients, draw_plan
 from tests.campaign.injector import SLOTS, Injector
 from tests.campaign.large_state import MigrationStorm, draw_large_plan, up_on_several_addresses

@@ -13,8 +13,9 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from ebbtide.store.blobs import BlobsError, open_blobs
-from ebbtide.store.records import DeposedError, open_records
+from ebbtide.store.backends import open_blobs, open_records
+from ebbtide.store.blobs import BlobsError
+from ebbtide.store.records import DeposedError
 from tests.store.rig import Rig, running
 
 

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 import ebbtide
-from ebbtide.client.data import ArrayInfo
+from ebbtide.client.selections import ArrayInfo
 from ebbtide.cluster.processes import MARK_VARIABLE
 from tests.campaign import leaks
 from tests.campaign.compare import differences, differences_so_far, published_from

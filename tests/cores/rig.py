@@ -13,7 +13,7 @@ from ebbtide.lab.audit.cores import CoreUse
 from ebbtide.lab.audit.reading import HistoryFiles
 from ebbtide.model.load import Load
 from ebbtide.protocol.control import SAVE_EVERY_S, Assignment, Directive, JobReport, LaunchSpec, TaskOrder
-from ebbtide.store.blobs import open_blobs
+from ebbtide.store.backends import open_blobs
 from ebbtide.store.checkpoint import CheckpointStore
 from tests import bundles
 from tests.agent.rig import Rig

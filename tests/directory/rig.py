@@ -13,7 +13,8 @@ from ebbtide.directory.job_directory import JobDirectory, Site
 from ebbtide.directory.shared_folder import SharedFolder
 from ebbtide.directory.sharing import find_clash
 from ebbtide.snapshot.file_events import END, Create, List, Open, Read, Remove, Rename, SetAttributes, Write
-from ebbtide.store.blobs import DirectorySpec, open_blobs
+from ebbtide.store.backends import open_blobs
+from ebbtide.store.blobs import DirectorySpec
 from ebbtide.store.checkpoint import CheckpointStore, Draft
 from ebbtide.store.marks import mark_regardless
 from ebbtide.store.trees import files_to_fetch

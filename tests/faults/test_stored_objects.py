@@ -12,7 +12,8 @@ import boto3
 import pytest
 
 from ebbtide.job.spec import CheckpointRef
-from ebbtide.store.blobs import DirectorySpec, open_blobs
+from ebbtide.store.backends import open_blobs
+from ebbtide.store.blobs import DirectorySpec
 from ebbtide.store.checkpoint import CheckpointReader
 from tests.campaign.clients import BLOCKS, churn
 from tests.campaign.compare import differences, differences_in_states

@@ -5,7 +5,7 @@ import signal
 import pytest
 from msgspec import structs
 
-from ebbtide.store.blobs import open_blobs
+from ebbtide.store.backends import open_blobs
 from tests.store.rig import running
 
 

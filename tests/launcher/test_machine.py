@@ -1,4 +1,4 @@
-"""Workers whose ranks are processes, under a real agent: their cores, their measurements, and what they leave."""
+"""Workers under a real agent: their cores, their measurements, and what they leave."""
 
 import os
 import signal

@@ -17,7 +17,8 @@ from ebbtide.client.errors import DamagedDataError
 from ebbtide.cluster import ConfigError, up
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.lab.audit import audit
-from ebbtide.store.blobs import DirectorySpec, open_blobs
+from ebbtide.store.backends import open_blobs
+from ebbtide.store.blobs import DirectorySpec
 from ebbtide.store.checkpoint import CheckpointReader
 from tests.campaign.injector import Injector
 from tests.conftest import eventually, found_under, run_command

@@ -6,7 +6,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from ebbtide.store.blobs import DirectorySpec, open_blobs
+from ebbtide.store.backends import open_blobs
+from ebbtide.store.blobs import DirectorySpec
 from ebbtide.store.mapped_files import PACKS
 from tests.conftest import eventually
 

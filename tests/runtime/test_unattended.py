@@ -1,4 +1,4 @@
-"""What ranks that are processes do about a notice of preemption, and about a limit while no controller is there."""
+"""What a job does about a notice of preemption, and about a limit while no controller is there."""
 
 import pytest
 

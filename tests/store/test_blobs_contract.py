@@ -7,7 +7,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from ebbtide.store.blobs import Blobs, MissingBlobError, open_blobs
+from ebbtide.store.backends import open_blobs
+from ebbtide.store.blobs import Blobs, MissingBlobError
 from ebbtide.store.directory import create
 from ebbtide.store.s3 import S3Blobs
 from tests.conftest import eventually

@@ -13,9 +13,10 @@ import threading
 import pytest
 
 from ebbtide.store import disk, sqlite, sqlite_files
-from ebbtide.store.blobs import BlobsError, open_blobs
+from ebbtide.store.backends import open_blobs, open_records
+from ebbtide.store.blobs import BlobsError
 from ebbtide.store.directory import create
-from ebbtide.store.records import DeposedError, RecordsError, SqliteSpec, open_records
+from ebbtide.store.records import DeposedError, RecordsError, SqliteSpec
 
 
 def test_a_put_syncs_the_file_before_naming_it_and_then_every_folder(tmp_path, monkeypatch):
@@ -62,6 +63,7 @@ def test_a_full_disk_is_an_error_that_leaves_nothing(size, tmp_path):
     create(tmp_path)
     script = f"""
 import resource
+from ebbtide.store.backends import *
 from ebbtide.store.blobs import *
 resource.setrlimit(resource.RLIMIT_FSIZE, (1000, 1000))
 try:
@@ -131,6 +133,7 @@ async def test_a_lone_controller_does_not_wait_out_the_lease(tmp_path):
     sqlite.create(tmp_path)
     script = f"""
 import asyncio, os
+from ebbtide.store.backends import *
 from ebbtide.store.records import *
 async def main():
     await (await open_records(SqliteSpec({str(tmp_path)!r})).lead("first")).commit({{"key": b"kept"}})

@@ -13,7 +13,8 @@ import msgspec
 import pytest
 
 from ebbtide.store import etcd_gateway
-from ebbtide.store.records import DeposedError, Leadership, RecordsError, open_records
+from ebbtide.store.backends import open_records
+from ebbtide.store.records import DeposedError, Leadership, RecordsError
 from ebbtide.store.servers.etcd import wal
 from ebbtide.store.servers.launcher import write_certificates
 from ebbtide.transport.authority import Authority

@@ -14,7 +14,8 @@ import pytest
 from ebbtide.base import history
 from ebbtide.base.history import History
 from ebbtide.store import sqlite, sqlite_files
-from ebbtide.store.records import DeposedError, RecordsError, SqliteSpec, open_records
+from ebbtide.store.backends import open_records
+from ebbtide.store.records import DeposedError, RecordsError, SqliteSpec
 from tests.small_disk import SmallDisk, may_mount
 
 
@@ -185,7 +186,8 @@ def test_a_copy_needs_only_the_largest_room_though_all_that_it_frees_is_taken(tm
 
 LEADER = """
 import asyncio, os, signal, sys
-from ebbtide.store.records import SqliteSpec, open_records
+from ebbtide.store.backends import open_records
+from ebbtide.store.records import SqliteSpec
 
 async def lead():
     leadership = await open_records(SqliteSpec(sys.argv[1], standbys=0)).lead("paused")

@@ -12,7 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import pytest
 
-from ebbtide.store.blobs import Blobs, BlobsError, DeniedError, MissingBlobError, S3Spec, StoreFullError, open_blobs
+from ebbtide.store.backends import open_blobs
+from ebbtide.store.blobs import Blobs, BlobsError, DeniedError, MissingBlobError, S3Spec, StoreFullError
 from ebbtide.store.servers.garage import disk_state
 from ebbtide.store.servers.garage.admin import ADMIN_SOCKET, Admin
 from ebbtide.store.servers.ready import member_status

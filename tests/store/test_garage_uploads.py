@@ -14,7 +14,8 @@ import pytest
 from obstore.store import S3Store
 
 from ebbtide.job.values import checksum
-from ebbtide.store.blobs import MissingBlobError, open_blobs
+from ebbtide.store.backends import open_blobs
+from ebbtide.store.blobs import MissingBlobError
 from ebbtide.store.redundancy import get_checked
 from tests.conftest import globbed
 from tests.store.rig import Rig, eventually, running

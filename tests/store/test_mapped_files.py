@@ -9,7 +9,8 @@ import pytest
 from ebbtide.control import store_io
 from ebbtide.control.core.store_requests import DeleteKeys, ListUnneeded, Unneeded
 from ebbtide.store import directory
-from ebbtide.store.blobs import BlobsError, MissingBlobError, StoreFullError, open_blobs
+from ebbtide.store.backends import open_blobs
+from ebbtide.store.blobs import BlobsError, MissingBlobError, StoreFullError
 from ebbtide.store.checkpoint import CheckpointStore, Draft, is_all_there
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader
 from ebbtide.store.images import ImageWriter

@@ -13,7 +13,8 @@ from msgspec import structs
 
 from ebbtide.job.values import checksum
 from ebbtide.store import directory, disk, marks
-from ebbtide.store.blobs import BlobsError, DirectorySpec, MissingBlobError, S3Spec, UnmarkedError, open_blobs
+from ebbtide.store.backends import open_blobs
+from ebbtide.store.blobs import BlobsError, DirectorySpec, MissingBlobError, S3Spec, UnmarkedError
 from ebbtide.store.redundancy import get_checked, put_twice
 
 PAGE = b"<html><body>Down for maintenance</body></html>"

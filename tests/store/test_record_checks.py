@@ -10,7 +10,8 @@ import sqlite3
 import pytest
 
 from ebbtide.store import sqlite
-from ebbtide.store.records import DamagedRecordsError, RecordsError, SqliteSpec, open_records
+from ebbtide.store.backends import open_records
+from ebbtide.store.records import DamagedRecordsError, RecordsError, SqliteSpec
 
 RECORDS = {"specs/a": b"200 iterations", "archive/root": b"root", **{f"keys/{n}": bytes(300) for n in range(50)}}
 

@@ -12,7 +12,8 @@ import msgspec
 import pytest
 
 from ebbtide.store import etcd, sqlite, sqlite_files
-from ebbtide.store.records import DeposedError, Records, RecordsSpec, SqliteSpec, open_records
+from ebbtide.store.backends import open_records
+from ebbtide.store.records import DeposedError, Records, RecordsSpec, SqliteSpec
 
 LEASE_S = 2.0
 
@@ -20,6 +21,7 @@ LEASE_S = 2.0
 COUNTER = """
 import asyncio, itertools, sys, msgspec
 from ebbtide.store import sqlite
+from ebbtide.store.backends import *
 from ebbtide.store.records import *
 
 async def main():

@@ -9,7 +9,8 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 from ebbtide.runtime import store_io
-from ebbtide.store.blobs import BlobsError, DeniedError, MissingBlobError, S3Spec, StoreFullError, open_blobs
+from ebbtide.store.backends import open_blobs
+from ebbtide.store.blobs import BlobsError, DeniedError, MissingBlobError, S3Spec, StoreFullError
 from ebbtide.store.checkpoint import CheckpointStore, Piece
 from ebbtide.transport.network import Network
 

@@ -13,7 +13,8 @@ from aiohttp.test_utils import TestServer
 from ebbtide.client import transport as client
 from ebbtide.client.access import Access
 from ebbtide.control.shell.routes import transfers
-from ebbtide.store.blobs import BlobsError, S3Spec, open_blobs
+from ebbtide.store.backends import open_blobs
+from ebbtide.store.blobs import BlobsError, S3Spec
 
 PIECES, PIECE_BYTES, PAUSE_S = 160, 32 << 10, 0.05  # 8 s in all
 SILENCE_S = 3.0

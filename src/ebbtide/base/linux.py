@@ -27,14 +27,6 @@ def memfd_create(name: str) -> int:
     return _checked(_libc.memfd_create(name.encode(), _MFD_CLOEXEC))
 
 
-def inotify_init() -> int:
-    return _checked(_libc.inotify_init1(os.O_CLOEXEC | os.O_NONBLOCK))
-
-
-def inotify_add_watch(descriptor: int, path: str, mask: int) -> int:
-    return _checked(_libc.inotify_add_watch(descriptor, os.fsencode(path), mask))
-
-
 def pidfd_open(pid: int) -> int:
     return _syscall(_PIDFD_OPEN, pid, 0)
 
@@ -135,21 +127,12 @@ def is_running(pid: int) -> bool:
     return False
 
 
-def children_cpu_s() -> float:
-    """The processor time of all that this process has started, whether still running or ended and waited for."""
-    try:
-        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
-    except ChildProcessError:  # none is left, so /proc need not be read
-        return sum(os.times()[2:4])
-    return tree_cpu_s(os.getpid(), own=False)
-
-
-def tree_cpu_s(pid: int, own: bool = True) -> float:
-    """The processor time of all that a process has started, and also of the process itself if `own`."""
+def tree_cpu_s(pid: int) -> float:
+    """The processor time of a process, and of all that it has started."""
     ticks = 0
     for process in with_descendants(pid):
         with suppress(OSError):  # it has just ended
-            ticks += sum(map(int, status_fields(process)[11 if own or process != pid else 13 : 15]))
+            ticks += sum(map(int, status_fields(process)[11:15]))
     return ticks / os.sysconf("SC_CLK_TCK")
 
 

@@ -78,16 +78,6 @@ class OtherWriters:
                 fcntl.fcntl(lease, fcntl.F_SETLEASE, fcntl.F_UNLCK)
 
 
-def may_have_writer(path: str) -> bool:
-    """False only if it is certain that no process has the file open for writing."""
-    try:
-        with open(path, "rb") as file:
-            _lease_now(file.fileno())
-    except OSError:
-        return True
-    return False
-
-
 def _is_marked_as_open(file: int) -> bool:
     """Reads the consistency flags of an HDF5 file's superblock, which lies at 0, 512, 1,024, 2,048 and so on."""
     offset = 0

@@ -14,8 +14,8 @@ from ebbtide.base import userfiles
 from ebbtide.cli import output
 from ebbtide.cli.options import OutFile, job_argument, json_option, with_client
 from ebbtide.client import Client
-from ebbtide.client.data import ArrayInfo, Iterations
 from ebbtide.client.errors import ClientError, DamagedDataError
+from ebbtide.client.selections import ArrayInfo, Iterations
 
 PRINTED_BYTES = 64 << 20  # a larger result is fetched only when it is asked for
 NAMED_FILES = 20

@@ -2,10 +2,11 @@
 
 import hashlib
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, Any
 
 from ebbtide.base.history import History
 from ebbtide.client.errors import ClientError
+from ebbtide.client.selections import ArrayInfo, Iterations
 from ebbtide.client.transport import Transport
 from ebbtide.protocol import api
 
@@ -14,16 +15,6 @@ if TYPE_CHECKING:
 
     from ebbtide.client.bring_back import Outcome, ShippedFolder
     from ebbtide.client.saved import SavedData
-
-Iterations = range | slice | int | None
-
-
-class ArrayInfo(NamedTuple):
-    """An array that blocks have written. Its shape and dtype are those of the last of its iterations."""
-
-    shape: tuple[int, ...]
-    dtype: str
-    iterations: list[int]
 
 
 class DataCalls:

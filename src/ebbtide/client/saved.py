@@ -13,9 +13,9 @@ from numpy.typing import NDArray
 from ebbtide.base import userfiles
 from ebbtide.client import files
 from ebbtide.client.bring_back import Outcome, ShippedFolder
-from ebbtide.client.data import ArrayInfo, Iterations
 from ebbtide.client.errors import ClientError, DamagedDataError, RefusedError
 from ebbtide.client.objects import STORE_S, holding, objects_to_read
+from ebbtide.client.selections import ArrayInfo, Iterations
 from ebbtide.client.transport import Transport, job_path
 from ebbtide.job.api import JobError
 from ebbtide.job.tiles import TiledArray

@@ -18,9 +18,10 @@ from msgspec import Meta, Struct
 
 from ebbtide.base.history import History
 from ebbtide.base.service import run_service
+from ebbtide.cloud.backends import open_provider
 from ebbtide.cloud.leader_watch import LeaderWatch, keep_watching
 from ebbtide.cloud.provider import Instance, Provider
-from ebbtide.cloud.spec import ProviderSpec, open_provider
+from ebbtide.cloud.spec import ProviderSpec
 from ebbtide.cloud.understudy import run_with_understudy
 from ebbtide.protocol.control import ABANDONED_S
 

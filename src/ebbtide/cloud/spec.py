@@ -4,8 +4,6 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from ebbtide.cloud.provider import Provider
-
 
 class SimulatedSpec(Struct, frozen=True, tag="simulated", tag_field="kind", forbid_unknown_fields=True):
     """How to reach a simulated cloud."""
@@ -42,15 +40,3 @@ class Ec2Spec(Struct, frozen=True, kw_only=True, tag="ec2", tag_field="kind", fo
 
 
 ProviderSpec = SimulatedSpec | Ec2Spec
-
-
-def open_provider(spec: ProviderSpec, deployment: str) -> Provider:
-    """Call it inside a running event loop."""
-    # Imported here, since every cloud's client library is heavy and a process needs one at most.
-    if isinstance(spec, Ec2Spec):
-        from ebbtide.cloud.ec2.provider import Ec2Provider
-
-        return Ec2Provider(spec, deployment)
-    from ebbtide.cloud.simulated.client import SimulatedProvider
-
-    return SimulatedProvider(spec, deployment)

@@ -3,6 +3,7 @@
 config                 the cluster file
 deployment, layout     the directory that is made from that file
 services, processes    running one service from its folder
+handle                 finding the services and their client
 cluster, shutdown      starting and stopping them all
 """
 
@@ -10,6 +11,7 @@ import importlib
 from typing import TYPE_CHECKING, Any
 
 from ebbtide.base.tomlfile import ConfigError
+from ebbtide.cluster.errors import ClusterError
 
 if TYPE_CHECKING:
     from ebbtide.cluster.cluster import Cluster, attach, configure, up
@@ -29,10 +31,6 @@ __all__ = [
     "load_config",
     "up",
 ]
-
-
-class ClusterError(Exception):
-    """A service did not start or stop, or the deployment's directory is not as it should be."""
 
 
 def __getattr__(name: str) -> Any:

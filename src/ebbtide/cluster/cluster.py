@@ -9,15 +9,10 @@ from pathlib import Path
 from typing import Self
 
 import msgspec
-from msgspec import Struct
 
 from ebbtide.base.cluster_files import RECORDS
-from ebbtide.client import Client
-from ebbtide.client.access import read_access
 from ebbtide.client.calls import PATIENCE_S
-from ebbtide.client.transport import Transport
-from ebbtide.cloud.spec import ProviderSpec, SimulatedSpec
-from ebbtide.cluster import ClusterError
+from ebbtide.cloud.spec import SimulatedSpec
 from ebbtide.cluster.config import ClusterConfig, anchored, check
 from ebbtide.cluster.deployment import (
     Deployment,
@@ -28,15 +23,15 @@ from ebbtide.cluster.deployment import (
     plan_deployment,
     read_deployment,
 )
+from ebbtide.cluster.errors import ClusterError
+from ebbtide.cluster.handle import Handle
 from ebbtide.cluster.ports import is_free
-from ebbtide.cluster.services import SETTINGS, Kind, Service, find_service, list_services, locked
+from ebbtide.cluster.services import SETTINGS, Service, locked
 from ebbtide.cluster.shutdown import Shutdown, UnsavableError, shut_down
-from ebbtide.protocol.api import Health
 from ebbtide.store import disk, sqlite
 from ebbtide.store.records import RecordsError
 from ebbtide.store.servers.settings import MemberStatus
 from ebbtide.transport import handshake
-from ebbtide.transport.sockets import listen
 
 READY_S = 90.0  # without progress
 CHECKING_S = 20.0  # how long `up` waits for a Garage node that answers already, and is still checking its disk
@@ -51,20 +46,12 @@ def _quiet(_: str) -> None:
     return None
 
 
-class _HasProvider(Struct):
-    provider: ProviderSpec
-
-
-class Cluster:
-    """A handle on a deployment. It keeps no state of its own, so any process may hold one."""
+class Cluster(Handle):
+    """A deployment that can be started and stopped."""
 
     def __init__(self, deployment: Deployment, changed: Collection[str] = ()) -> None:
         """`changed` names the services whose settings have just been rewritten."""
-        self.deployment = deployment
-        self.name = deployment.name
-        self.config = deployment.config
-        self.directory = deployment.directory
-        self.history = Path(self.config.history) if self.config.history else None
+        super().__init__(deployment)
         # The services that `up` found running on older settings.
         self.outdated = [one.name for one in self.services() if one.name in changed and one.running] if changed else []
 
@@ -79,23 +66,6 @@ class Cluster:
                 client.teardown(0, save=False)
             self.down()
             raise
-
-    @property
-    def provider(self) -> ProviderSpec:
-        return msgspec.json.decode((self.service("reaper").folder / SETTINGS).read_bytes(), type=_HasProvider).provider
-
-    def client(self, patience_s: float = PATIENCE_S) -> Client:
-        return Client(read_access(self.directory), patience_s=patience_s, history=self.history)
-
-    def services(self, kind: Kind | None = None) -> list[Service]:
-        return list_services(self.directory, kind)
-
-    def service(self, name: str) -> Service:
-        return find_service(self.directory, name)
-
-    def health(self, controller: Service, timeout_s: float = 1.0) -> Health | None:
-        assert controller.address is not None
-        return Transport(read_access(self.directory), 0).health(controller.address, timeout_s)
 
     def warning(self, service: Service) -> str | None:
         """What the operator should know of a service, such as a full disk or what a store member is waiting for."""
@@ -161,9 +131,6 @@ class Cluster:
             report(f"waiting for {service.name}")
             self._await_ready(service, services, answering_from=began + CHECKING_S)
         self._await_leader(services, report)
-
-    def local_services(self) -> list[Service]:
-        return [service for service in self.services() if service.manifest.host and is_local(service.manifest.host)]
 
     def restart(self, services: list[Service], report: ShowProgress = _quiet) -> None:
         """One at a time, each ready before the next goes. The leader is last, so that leadership moves only once."""
@@ -262,14 +229,6 @@ class Cluster:
                 where = f" at {subject.address}" if subject.address else ""
                 raise ClusterError(f"{subject.name} was not ready{where} within {READY_S:g} s: {cause}")
             time.sleep(POLL_S)
-
-
-def is_local(host: str) -> bool:
-    try:
-        with listen(host):
-            return True
-    except OSError:
-        return False
 
 
 def _listens(service: Service) -> bool:

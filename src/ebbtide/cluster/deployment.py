@@ -15,8 +15,8 @@ from msgspec import Struct, structs
 from ebbtide.base.cluster_files import CHECKPOINTS, OURS, RECORD, UNFINISHED
 from ebbtide.base.folders import make_writable
 from ebbtide.base.tomlfile import ConfigError
-from ebbtide.cluster import ClusterError
 from ebbtide.cluster.config import ClusterConfig
+from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.ports import choose_ports
 from ebbtide.cluster.services import list_services
 from ebbtide.store import disk, marks
@@ -116,8 +116,8 @@ def _check_region(old: Deployment, new: ClusterConfig) -> None:
         return
     import asyncio
 
+    from ebbtide.cloud.backends import open_provider
     from ebbtide.cloud.provider import CloudError
-    from ebbtide.cloud.spec import open_provider
 
     async def held() -> list[str]:
         provider = open_provider(was, old.name)

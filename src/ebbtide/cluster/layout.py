@@ -26,9 +26,9 @@ from ebbtide.client.access import Access
 from ebbtide.cloud import reaper
 from ebbtide.cloud.simulated import settings as simulated
 from ebbtide.cloud.spec import ProviderSpec, SimulatedSpec
-from ebbtide.cluster import ClusterError
 from ebbtide.cluster.config import ClusterConfig
 from ebbtide.cluster.deployment import STORE_PORT_OFFSET, Deployment, first_port
+from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.ports import is_free
 from ebbtide.cluster.services import SETTINGS, Kind, Manifest, list_services
 from ebbtide.control import settings as control

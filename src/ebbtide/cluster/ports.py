@@ -5,7 +5,7 @@ import socket
 from collections.abc import Sequence
 from itertools import islice
 
-from ebbtide.cluster import ClusterError
+from ebbtide.cluster.errors import ClusterError
 
 # Below the range that Linux gives to outgoing connections, one of which could take a stopped service's port.
 FREE_PORTS = range(21_000, 32_000)  # the stores draw theirs from below, before any of these is bound

@@ -17,7 +17,7 @@ from msgspec import Struct
 
 from ebbtide.base.cluster_files import SERVICE_MANIFEST, SERVICES
 from ebbtide.base.diskspace import full_disk_warning
-from ebbtide.cluster import ClusterError
+from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.processes import MARK_VARIABLE, Process, identify, marked
 
 Kind = Literal["etcd", "garage", "cloud", "cloud-host", "controller", "reaper"]

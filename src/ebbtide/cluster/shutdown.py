@@ -4,19 +4,17 @@ import contextlib
 import signal
 import time
 from collections.abc import Callable, Collection
-from typing import TYPE_CHECKING
 
 import msgspec
 from msgspec import Struct
 
 from ebbtide.client import Client, ClientError
-from ebbtide.cluster import ClusterError, deployment
+from ebbtide.cluster import deployment
+from ebbtide.cluster.errors import ClusterError
+from ebbtide.cluster.handle import Handle
 from ebbtide.cluster.processes import await_supervisors, marked
 from ebbtide.cluster.services import SETTINGS, stop_all
 from ebbtide.protocol.api import UNSAVABLE_S, unanswered_launch
-
-if TYPE_CHECKING:
-    from ebbtide.cluster.cluster import Cluster
 
 LEADER_S = 12.0  # a standby takes over within 10
 TEARDOWN_S = 30.0
@@ -46,7 +44,7 @@ class Shutdown(Struct):
     elsewhere: list[str] = []  # the services that may run on other hosts, and must be stopped there
 
 
-def shut_down(cluster: "Cluster", erase: bool, report: Callable[[str], None]) -> Shutdown:
+def shut_down(cluster: Handle, erase: bool, report: Callable[[str], None]) -> Shutdown:
     outcome = Shutdown(was_up=any(service.running for service in cluster.services()))
     left: list[str] = []
     local = cluster.local_services()
@@ -158,7 +156,7 @@ def _await_terminations(client: Client) -> None:
         time.sleep(0.05)
 
 
-def _new_machines_on_record(cluster: "Cluster") -> list[str]:
+def _new_machines_on_record(cluster: Handle) -> list[str]:
     """The ledger's launches and machines that the cloud may not list yet.
 
     If the record store is down, or is an earlier release's, which reading would convert, any launch may be under way.
@@ -168,7 +166,8 @@ def _new_machines_on_record(cluster: "Cluster") -> list[str]:
     from ebbtide.control.settings import StoredSettings
     from ebbtide.scheduler.ledger import PURGED_AFTER_S
     from ebbtide.scheduler.ledger_records import LAUNCHES, MACHINES, PREFIX, Launch, Machine, State, decode
-    from ebbtide.store.records import DeposedError, RecordsError, open_records
+    from ebbtide.store.backends import open_records
+    from ebbtide.store.records import DeposedError, RecordsError
 
     async def load() -> dict[str, bytes] | None:
         settings = (cluster.services("controller")[0].folder / SETTINGS).read_bytes()
@@ -195,15 +194,15 @@ def _new_machines_on_record(cluster: "Cluster") -> list[str]:
     return ids + [unanswered_launch(launch.token) for launch in launches if launch.asked_at > since]
 
 
-def sweep_machines(cluster: "Cluster", known: Collection[str] = ()) -> tuple[list[str], list[str]]:
+def sweep_machines(cluster: Handle, known: Collection[str] = ()) -> tuple[list[str], list[str]]:
     """Terminates the deployment's machines through the cloud alone. Returns their ids, and what may be left.
 
     `known` is what the ledger holds. Each machine and launch in it is waited for, since the listing may lag.
     """
     import asyncio
 
+    from ebbtide.cloud.backends import open_provider
     from ebbtide.cloud.provider import CloudError
-    from ebbtide.cloud.spec import open_provider
 
     lag_s, doubt_s = LISTING_LAG_S / cluster.config.speed, DOUBT_S / cluster.config.speed
 

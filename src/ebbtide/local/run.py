@@ -19,7 +19,8 @@ from ebbtide.job.process import crashes, supervisor
 from ebbtide.job.process.environment import ENVIRONMENT
 from ebbtide.job.spec import Ending
 from ebbtide.local.messages import MOST_MESSAGE_BYTES, REQUEST_FILE, STORE_FOLDER, Request, Summary
-from ebbtide.store.blobs import Buffer, DirectorySpec, open_blobs
+from ebbtide.store.backends import open_blobs
+from ebbtide.store.blobs import Buffer, DirectorySpec
 from ebbtide.store.checkpoint import CheckpointReader, Manifest
 from ebbtide.store.printed import read_printed
 from ebbtide.store.redundancy import DamagedError

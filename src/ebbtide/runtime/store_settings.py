@@ -11,7 +11,8 @@ from typing import Any, cast
 
 import msgspec
 
-from ebbtide.store.blobs import Blobs, BlobsError, BlobsSpec, S3Spec, open_blobs
+from ebbtide.store.backends import open_blobs
+from ebbtide.store.blobs import Blobs, BlobsError, BlobsSpec, S3Spec
 
 _file: Path | None = None
 

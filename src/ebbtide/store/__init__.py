@@ -16,10 +16,11 @@ The checkpoint store holds large objects, which are never overwritten:
     images              ranks' images, as changed pages and mapped files; `image_index` is their stored description
     mapped_files        the libraries that images need, which jobs share
     published           a checkpoint's result and output, as clients read them
-    bundle, files       a job's large input files, and the files that its workers wrote
-    stamps              merges the workers' versions of a memory map
+    bundle              a job's large input files; `streamed_input` is a program's standard input
+    trees, files        the files that a job wrote, as saved and as fetched; `legacy` reads those of older releases
+    printed             what a job's ranks have printed
     origin              the copied state of a job that starts from another job
     tree                the sorted map that holds the catalogue of archived jobs
 
-`servers` runs the etcd and Garage processes of a replicated deployment.
+`backends` opens either store. `servers` runs the etcd and Garage processes of a replicated deployment.
 """

@@ -136,17 +136,6 @@ def check_endpoint(endpoint: str) -> None:
 BlobsSpec = DirectorySpec | S3Spec
 
 
-def open_blobs(spec: BlobsSpec) -> Blobs:
-    """Imports only the backend in use, because each one adds to every worker's memory."""
-    if isinstance(spec, DirectorySpec):
-        from ebbtide.store.directory import DirectoryBlobs
-
-        return DirectoryBlobs(spec)
-    from ebbtide.store.s3 import S3Blobs
-
-    return S3Blobs(spec)
-
-
 def mark_keys(owner: str) -> tuple[str, str]:
     """The two copies of a deployment's mark. Either will do."""
     return f"{MARKS}{owner}", f"{MARKS}{owner}{COPY_SUFFIX}"

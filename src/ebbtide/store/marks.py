@@ -7,6 +7,7 @@ from pathlib import Path
 from msgspec import structs
 
 from ebbtide.store import directory
+from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import (
     COPY_SUFFIX,
     MARKS,
@@ -16,7 +17,6 @@ from ebbtide.store.blobs import (
     MissingBlobError,
     UnmarkedError,
     mark_keys,
-    open_blobs,
 )
 
 

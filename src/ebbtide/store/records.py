@@ -100,16 +100,6 @@ class EtcdSpec(Struct, frozen=True, tag="etcd", tag_field="kind"):
 RecordsSpec = SqliteSpec | EtcdSpec
 
 
-def open_records(spec: RecordsSpec) -> Records:
-    if isinstance(spec, SqliteSpec):
-        from ebbtide.store.sqlite import SqliteRecords
-
-        return SqliteRecords(spec)
-    from ebbtide.store.etcd import EtcdRecords
-
-    return EtcdRecords(spec)
-
-
 def split(writes: Mapping[str, bytes | None]) -> list[Step]:
     """Cuts writes into steps that are small enough to be atomic.
 

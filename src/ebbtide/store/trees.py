@@ -1,4 +1,4 @@
-"""The files of a job whose ranks are processes, as a checkpoint keeps them.
+"""A job's files, as a checkpoint keeps them.
 
     jobs/<id>/written/<iteration>-<attempt>-<nonce>    what had changed in one tree, or a long listing; with parity
 

@@ -14,14 +14,13 @@ import socket
 import ssl
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import cast
+from typing import Protocol, cast
 
 from ebbtide.transport.acceptor import Acceptor, HandshakeQueue
 from ebbtide.transport.encryption import Decrypter, Encrypter, Tunnel
 from ebbtide.transport.framing import LENGTH, Framer, FramingError
 from ebbtide.transport.handshake import MAX_GREETING_BYTES, Answering, Dialling, RefusedError, SecretFor, VersionError
 from ebbtide.transport.identity import Identity, client_context, server_context, tls_name
-from ebbtide.transport.network import Network
 from ebbtide.transport.sockets import is_unanswered, keep_alive, plain_route, split_address
 
 MAX_FRAME_BYTES = 1 << 30
@@ -39,6 +38,14 @@ _pack = LENGTH.pack
 
 def _ignore(_: object) -> None:
     pass
+
+
+class LinkNetwork(Protocol):
+    """What links need of a `network.Network`."""
+
+    async def dial_link(self, link: "Link", host: str, port: int) -> None: ...
+
+    def accept_link(self, link: "Link") -> asyncio.Protocol: ...
 
 
 class Link(asyncio.Protocol):
@@ -248,7 +255,7 @@ class DialledLink(Link):
         self,
         address: str,
         identity: Identity,
-        network: Network,
+        network: LinkNetwork,
         *,
         server: str,
         target: str,
@@ -284,7 +291,7 @@ class DialledLink(Link):
         else:
             self._secured()
 
-    async def _connect(self, network: Network, host: str, port: int) -> None:
+    async def _connect(self, network: LinkNetwork, host: str, port: int) -> None:
         try:
             await network.dial_link(self, host, port)
         except OSError as error:
@@ -371,7 +378,7 @@ class Server:
 
     listener: socket.socket
     identity: Identity
-    network: Network
+    network: LinkNetwork
     target: str
     secret_for: SecretFor  # gives the secret of a name that may come in, or None
     on_link: Callable[[Link], None]

@@ -85,7 +85,7 @@ class Plan(Struct, frozen=True):
             "  flame-mpi  an unchanged MPI program: a stencil, whose burning region widens and narrows\n"
             "  sweep-mpi  another: adaptive integrals, most of which swing from easy to hard\n"
             "  sweep-job  the same sweep, written as a Python job\n"
-            "Their work is uneven, which is where Ebbtide can save. Half-way through flame-mpi, a machine is killed.\n"
+            "Their work is uneven, which is where Ebbtide can save. Half-way through sweep-mpi, a machine is killed.\n"
             f"The cloud's time is shortened {SPEED:g}-fold: a boot takes {shortest / SPEED:.1f} to "
             f"{longest / SPEED:.1f} s, not {shortest:g} to {longest:g}, and a billed minute {60 / SPEED:g} s."
         )

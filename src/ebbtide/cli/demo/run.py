@@ -18,7 +18,7 @@ from ebbtide.cluster.cluster import Cluster
 from ebbtide.lab.replay.figures import bill
 from ebbtide.protocol import api
 
-VICTIM = "flame-mpi"
+VICTIM = "sweep-mpi"
 
 T = TypeVar("T")
 

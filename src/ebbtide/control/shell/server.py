@@ -13,8 +13,9 @@ from msgspec import structs
 
 from ebbtide.base.history import History
 from ebbtide.base.service import ServiceError
+from ebbtide.cloud.backends import open_provider
 from ebbtide.cloud.provider import Provider
-from ebbtide.cloud.spec import ProviderSpec, open_provider
+from ebbtide.cloud.spec import ProviderSpec
 from ebbtide.control.core.failure_detector import TICK_S, Resignation
 from ebbtide.control.settings import Settings
 from ebbtide.control.shell import services
@@ -27,8 +28,8 @@ from ebbtide.control.shell.metrics import Timings
 from ebbtide.control.shell.ownership import Ownership
 from ebbtide.control.shell.scrubber import Scrubber
 from ebbtide.store import sqlite
-from ebbtide.store.blobs import open_blobs
-from ebbtide.store.records import DeposedError, EtcdSpec, Leadership, Records, RecordsError, SqliteSpec, open_records
+from ebbtide.store.backends import open_blobs, open_records
+from ebbtide.store.records import DeposedError, EtcdSpec, Leadership, Records, RecordsError, SqliteSpec
 from ebbtide.transport import link
 from ebbtide.transport.acceptor import Acceptor, HandshakeQueue
 from ebbtide.transport.authority import Authority

@@ -14,7 +14,6 @@ import io
 import multiprocessing
 import os
 import pkgutil
-import signal
 import sys
 from collections.abc import Collection, Iterable, Mapping
 from functools import partial
@@ -160,11 +159,6 @@ class _WithoutMainBlock(ast.NodeTransformer):
         if node.id == "__name__" and isinstance(node.ctx, ast.Load):
             return ast.copy_location(ast.Constant(_MAIN_NAMES[1]), node)
         return node
-
-
-def _restore_handler(number: int, handler: Any) -> None:
-    if handler is not None and signal.getsignal(number) is not handler:
-        signal.signal(number, handler)
 
 
 def _public(module: ModuleType, name: str) -> object:

@@ -9,10 +9,10 @@ ENVIRONMENT = {
     "BLIS_NUM_THREADS": "1",
     "TOKIO_WORKER_THREADS": "2",  # the S3 client's; by default every process would start one for each core
     "PYTHONHASHSEED": "0",
-    # By default glibc sets these from what a process has freed so far. A worker that joins late never ran `setup`, so
-    # it would return a step's temporaries to the kernel and fault them in again, and be up to three times slower.
+    # By default glibc sets these from what a process has freed so far. A NumPy solver can then return each step's
+    # temporaries to the kernel and fault them in again, which has made one over three times slower.
     "MALLOC_MMAP_THRESHOLD_": str(32 << 20),  # the most that glibc allows
     "MALLOC_TRIM_THRESHOLD_": str(256 << 20),
-    # Threads receive and copy blocks. With a heap each, every one of them would keep the most that it ever held.
+    # Threads receive and copy images. With a heap each, every one of them would keep the most that it ever held.
     "MALLOC_ARENA_MAX": "1",
 }

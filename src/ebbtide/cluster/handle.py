@@ -1,0 +1,61 @@
+"""Finds a deployment's services, its cloud and its client."""
+
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from ebbtide.client import Client
+from ebbtide.client.access import read_access
+from ebbtide.client.calls import PATIENCE_S
+from ebbtide.client.transport import Transport
+from ebbtide.cloud.spec import ProviderSpec
+from ebbtide.cluster.deployment import (
+    Deployment,
+)
+from ebbtide.cluster.services import SETTINGS, Kind, Service, find_service, list_services
+from ebbtide.protocol.api import Health
+from ebbtide.transport.sockets import listen
+
+
+class _HasProvider(Struct):
+    provider: ProviderSpec
+
+
+class Handle:
+    """A handle on a deployment. It keeps no state of its own, so any process may hold one."""
+
+    def __init__(self, deployment: Deployment) -> None:
+        self.deployment = deployment
+        self.name = deployment.name
+        self.config = deployment.config
+        self.directory = deployment.directory
+        self.history = Path(self.config.history) if self.config.history else None
+
+    @property
+    def provider(self) -> ProviderSpec:
+        return msgspec.json.decode((self.service("reaper").folder / SETTINGS).read_bytes(), type=_HasProvider).provider
+
+    def client(self, patience_s: float = PATIENCE_S) -> Client:
+        return Client(read_access(self.directory), patience_s=patience_s, history=self.history)
+
+    def services(self, kind: Kind | None = None) -> list[Service]:
+        return list_services(self.directory, kind)
+
+    def service(self, name: str) -> Service:
+        return find_service(self.directory, name)
+
+    def health(self, controller: Service, timeout_s: float = 1.0) -> Health | None:
+        assert controller.address is not None
+        return Transport(read_access(self.directory), 0).health(controller.address, timeout_s)
+
+    def local_services(self) -> list[Service]:
+        return [service for service in self.services() if service.manifest.host and is_local(service.manifest.host)]
+
+
+def is_local(host: str) -> bool:
+    try:
+        with listen(host):
+            return True
+    except OSError:
+        return False
