@@ -2,6 +2,7 @@
 
 import multiprocessing
 import os
+import select
 import signal
 import time
 from unittest import mock
@@ -58,6 +59,17 @@ def test_a_free_core_goes_to_the_eligible_waiter_with_the_nearest_deadline():
         with table.changing():
             table.release(holder)
     assert order == [0, 3, 2, 1, 4]
+
+
+@pytest.mark.parametrize(("due_s", "woken"), [(1, [1]), (15, [1]), (30, [])])
+def test_a_waiter_wakes_the_worst_holder_if_it_outranks_it(due_s, woken):
+    cores = Cores.create(2, None)
+    *holders, waiter = (CoreTable(cores, History("worker")) for _ in range(3))
+    for job, table in enumerate(holders, 1):
+        table.turn_ends_at[enqueue(table, job, due_s=10 * job)] = float("inf")
+    enqueue(waiter, 3, due_s)
+    readable, *_ = select.select([table.socket for table in holders], [], [], 0)
+    assert readable == [holders[number].socket for number in woken]
 
 
 async def test_a_priority_that_arrives_as_a_core_is_granted_does_not_move_the_start_of_the_turn():

@@ -1,8 +1,8 @@
 """A machine's core scheduler: a table in shared memory of who holds each core and who waits for one.
 
 There is no scheduler process. Whoever changes the table then hands the free cores to the best waiters, in the order
-that `autoscale.priority` defines. A holder looks at the table every few milliseconds, and pauses its ranks if a better
-worker waits. One that has not looked for `TURN_S`, because it is stopped or dead, loses its core. See
+that `autoscale.priority` defines. If a better worker still waits, a holder is woken, and pauses its ranks. Holders also
+look at the table unasked. One that has not looked for `TURN_S`, because it is stopped or dead, loses its core. See
 journal/core-scheduler.md.
 
 No result depends on the table. If a process is killed or stopped in the middle of a change, at worst two workers share
@@ -157,6 +157,8 @@ class CoreTable:
         crowded = bool(best) and all(self.due_at[int(place)] == WHOLE for place in holder)
         if crowded:
             self._to_wake += map(int, holder)
+        elif best and (outranked := self._worst_outranked(best, self._rival_holders(best), now)):
+            self._to_wake.append(outranked)  # its next look may be half a turn away
         self.best_waiter[0], self.crowded[0] = best, crowded
 
     def _find_best_waiter(self, now: float, but_job: float | None = None) -> int:
@@ -178,20 +180,25 @@ class CoreTable:
         if NOBODY in holders:
             usual = waiter % len(holders)
             return usual if holders[usual] == NOBODY else holders.index(NOBODY)
-        others = (
-            place for place in map(int, holders) if place != self._own_place and self.job[place] != self.job[waiter]
-        )
-        overdue = [place for place in others if now > self.turn_ends_at[place] and self.due_at[place] != WHOLE]
+        overdue = [place for place in self._rival_holders(waiter) if now > self.turn_ends_at[place]]
         for place in overdue:
             self.charge(place, now)
-        worst = max(overdue, key=lambda place: self._queue_key(place, now), default=NOBODY)
-        if not worst or not self.outranks(waiter, worst, now):
+        if not (worst := self._worst_outranked(waiter, overdue, now)):
             return None
         pid, core = int(self.pid[worst]), holders.index(worst)
         self.holder[core] = NOBODY
         now = time.perf_counter()  # see `_grant`
         self._history.note("core_taken", pid=pid, at=round(now, 6))
         return core
+
+    def _rival_holders(self, waiter: int) -> list[int]:
+        """The holders of shared cores, but for this process and the waiter's own job."""
+        others = (place for place in map(int, self.holder) if place not in (NOBODY, self._own_place))
+        return [place for place in others if self.job[place] != self.job[waiter] and self.due_at[place] != WHOLE]
+
+    def _worst_outranked(self, waiter: int, holders: list[int], now: float) -> int:
+        worst = max(holders, key=lambda place: self._queue_key(place, now), default=NOBODY)
+        return worst if worst and self.outranks(waiter, worst, now) else NOBODY
 
     def _grant(self, core: int, place: int) -> None:
         # Each change of holder reads the clock afresh. A process that is short of CPU can take a second to hand out
