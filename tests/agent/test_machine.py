@@ -310,6 +310,18 @@ def test_only_time_on_a_core_counts_towards_a_stall():
     assert driver.all(m.Kill) == [m.Kill(worker, with_stack=True)]
 
 
+def test_waits_for_a_core_between_two_ticks_are_no_stall():
+    driver, stall_s = Driver(), round(LAUNCH_SPEC.spec.stall_s)
+    driver.order(1)
+    driver.announce(worker := driver.tasks()[1])
+    for second in range(1, 4 * stall_s + 2):
+        assert not driver.all(m.Kill)
+        driver.machine.serving(driver.now)
+        driver.now += 1
+        driver.do(driver.machine.tick(driver.now, {worker: Position(0, 0, "step", unpaused_s=second / 4)}))
+    assert driver.all(m.Kill) == [m.Kill(worker, with_stack=True)]
+
+
 def test_a_machine_runs_up_to_32_workers_for_each_core():
     driver = Driver(slots=2)
     driver.order(*range(1, 100))

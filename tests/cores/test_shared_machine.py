@@ -95,6 +95,13 @@ async def test_a_suspended_replay_sleeps_its_whole_cost_on_a_core_and_is_no_stal
     machine.audit_cores()
 
 
+async def test_a_block_that_hangs_on_a_shared_core_is_a_stall(machine):
+    await machine.advance(machine.submit("urgent", 2, 1.0, {"helper": "spend", "block_s": 0.01}), 1)
+    hung = machine.submit("hung", 2, 1.0, {"blocks": 2, "slow_from": 1, "slow_s": 1e3}, RELAXED, stall_s=2)
+    causes = [await machine.ended(task) for task in hung.workers]
+    assert any("stalled for 2 s" in cause for cause in causes), causes
+
+
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=lambda fault: fault.name)
 async def test_others_finish_when_the_holders_of_every_core_are_killed_or_stopped(machine, fault):
     victim = machine.submit("victim", 2, 1.0, {"slow_from": 1, "slow_s": 1e3, "helper": "spend"})

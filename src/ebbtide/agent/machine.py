@@ -163,6 +163,7 @@ class _Process:
     hook_s: float = 0.0  # how long it has been seen running that hook
     block: int = -1
     block_s: float = 0.0  # the part of that since it turned to this block
+    unpaused_s: float = 0.0  # as in its last `Position`
     store_failures: int = 0  # in a row
     store_trouble: str = ""
     store_called_at: float = -math.inf
@@ -343,10 +344,7 @@ class TaskManager:
         return self._advance(now)
 
     def tick(self, now: float, positions: Mapping[int, Position] = {}) -> list[Action]:
-        """Call at the start, and then every `HEARTBEAT_S`, with the positions of the workers whose ranks compute.
-
-        A worker that waits for a core shows no position, so that wait is no stall.
-        """
+        """Call at the start, and then every `HEARTBEAT_S`, with the positions of the workers whose ranks compute."""
         if now - self._ticked_at > FROZEN_AFTER_S:
             self._after_freeze(now)
         else:
@@ -507,6 +505,9 @@ class TaskManager:
         """
         hook = (position.activity, position.block if position.activity == "cache" else position.iteration)
         passed_s *= not position.waits
+        if position.unpaused_s:  # a wait for a core is no stall, and most begin and end between two ticks
+            passed_s = min(passed_s, position.unpaused_s - (process.unpaused_s or position.unpaused_s))
+            process.unpaused_s = position.unpaused_s
         process.hook_s = process.hook_s + passed_s if hook == process.hook else 0.0
         process.block_s = process.block_s + passed_s if (hook, position.block) == (process.hook, process.block) else 0.0
         process.hook, process.block = hook, position.block

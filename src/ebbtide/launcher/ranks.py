@@ -125,7 +125,7 @@ class ProcessRanks:
         return self._settings.directory.uses()
 
     def positions(self) -> list[Position]:
-        return [] if self._core.is_paused else self._meter.positions()
+        return [position._replace(unpaused_s=self._core.unpaused_s()) for position in self._meter.positions()]
 
     async def stacks(self, rank: int) -> bytes:
         """Asks a Python job's rank where it is. A rank that is stopped or gone never answers."""

@@ -9,7 +9,7 @@ import time
 from typing import NamedTuple
 
 ACTIVITIES = ("", "load", "setup", "step", "result")  # the empty one means that none of the job's code runs
-_RECORD = struct.Struct("4q")
+_RECORD = struct.Struct("4qd")
 RECORD_BYTES = _RECORD.size
 
 
@@ -20,12 +20,13 @@ class Position(NamedTuple):
     iteration: int
     activity: str
     waits: bool = False  # for the checkpoint store, which is no stall of the job's
+    unpaused_s: float = 0.0  # a clock that stops while the worker waits for a core; 0 if it has never had to
 
     @classmethod
     def decode(cls, record: bytes) -> "Position | None":
         """Returns None if the job's code is not running, or if faulty native code has overwritten the record."""
-        block, iteration, code, waits = _RECORD.unpack(record)
-        return cls(block, iteration, ACTIVITIES[code], waits > 0) if 0 < code < len(ACTIVITIES) else None
+        block, iteration, code, waits, unpaused_s = _RECORD.unpack(record)
+        return cls(block, iteration, ACTIVITIES[code], waits > 0, unpaused_s) if 0 < code < len(ACTIVITIES) else None
 
     def __str__(self) -> str:
         if self.activity == "load":
@@ -46,8 +47,8 @@ class Tracker:
         self._memory = memory
 
     def show(self, position: Position | None) -> None:
-        block, iteration, activity, waits = position or Position(-1, -1, "")
-        self._memory[:] = _RECORD.pack(block, iteration, ACTIVITIES.index(activity), waits)
+        block, iteration, activity, waits, unpaused_s = position or Position(-1, -1, "")
+        self._memory[:] = _RECORD.pack(block, iteration, ACTIVITIES.index(activity), waits, unpaused_s)
 
 
 tracker = Tracker()

@@ -61,6 +61,7 @@ class WorkerCore:
         self.only_sleeps = False  # the job's costs are sleeps, so its arithmetic needs no turn
         self.cpu: int | None = None
         self.is_paused = False  # the ranks must stand still, since the worker waits for a core
+        self._paused_s = self._paused_at = 0.0  # the pauses that have ended, and when the last one began
         self._is_running = self._is_member = False
         self._sleeping_since: float | None = None
         self._timer: asyncio.TimerHandle | None = None
@@ -72,6 +73,10 @@ class WorkerCore:
     @property
     def is_whole(self) -> bool:
         return self._turns.whole
+
+    def unpaused_s(self) -> float:
+        """Reads a clock that stops while the ranks are paused. It shows 0 until their first pause."""
+        return self._paused_at and (self._paused_at if self.is_paused else perf_counter()) - self._paused_s
 
     def prioritise(self, priority: Priority | None, share: float) -> None:
         self._turns.prioritise(priority, share)
@@ -129,6 +134,10 @@ class WorkerCore:
         self._count_borrowing(now, holds)
         if self.is_paused != (must_wait := wants and not holds and not self.only_sleeps):
             self.is_paused = must_wait
+            if must_wait:
+                self._paused_at = now
+            else:
+                self._paused_s += now - self._paused_at
             self._tenants.follow_core()
         self._set_timer(holds)
 
