@@ -37,6 +37,7 @@ def main() -> None:
     parser.add_argument("--round-trip-ms", type=float, default=0.5, help="between two hosts")
     parser.add_argument("--slots", type=int, default=2, help="of each host; a job has up to twice as many workers")
     parser.add_argument("--save-every-s", type=float, default=2.0)
+    parser.add_argument("--private", action="store_true", help="gives the cluster no shared file system")
     parser.add_argument("--ballast", type=int, nargs=3, default=[120, 32, 100], metavar=("RANKS", "MIB", "STEPS"))
     given = parser.parse_args()
     recipes = RECIPES | {"ballast": ballast(*given.ballast)}
@@ -49,7 +50,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as history:
         tuning = Tuning(save_every_s=given.save_every_s)
         with namespaces.cluster(
-            HOSTS, links, given.slots, bucket=False, shares_files=True, history=history, tuning=tuning
+            HOSTS, links, given.slots, bucket=False, shares_files=not given.private, history=history, tuning=tuning
         ) as cluster:
             are_right = [_try(cluster, recipes[name], folders[name], references[name], given.slots) for name in folders]
         print(f"{sum(are_right)} of {len(are_right)} are right", flush=True)
@@ -72,7 +73,7 @@ def _try(cluster: Cluster, recipe: Recipe, folder: Path, right: outcomes.Outcome
         try:
             acts = Disturber(cluster, client, job).do_all(large // 2, large)
         except (NotDisturbed, TimeoutError) as error:
-            print(f"{folder.name}: NOT TRIED IN FULL: {error}", flush=True)
+            print(f"{folder.name}: NOT TRIED IN FULL: {client.job(job).error or error}", flush=True)
             if not client.job(job).has_stopped:
                 client.cancel(job)
             return False

@@ -8,7 +8,7 @@ import pytest
 from ebbtide.directory.errors import CannotKeepFiles
 from ebbtide.directory.sharing import find_clash
 from ebbtide.directory.shipped import SHIPPED_AT
-from ebbtide.rank.listings import IMPORT_FLAG
+from ebbtide.rank.intentions import IMPORT_FLAG
 from tests.directory.rig import ANEW, Job
 
 

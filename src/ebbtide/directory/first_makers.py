@@ -1,4 +1,4 @@
-"""In private mode, settles which rank's `mkdir` of a name came first, so that it fails for the others, as under MPI.
+"""In private mode, settles whose `mkdir` or `symlink` of a name came first, so that it fails for the other ranks.
 
 Programs use that to choose one rank for a task, and the call does not show whether they do. So the worker asks the
 coordinator. It also asks before a rank writes into a folder that it lacks. Safety does not rest on the answers, since
@@ -42,4 +42,6 @@ def first_makers_in(encoded: Iterable[bytes]) -> dict[bytes, int]:
     """The coordinator's table, from the ranks' notes in a checkpoint."""
     ranks = [uses for data in encoded for uses in decode_uses(data)]
     makers = {name: uses.rank for uses in ranks for name in uses.of("made")}
-    return makers | {name: uses.rank for uses in ranks for name in uses.of("made first")}
+    # A symbolic link's name is followed by its contents.
+    firsts = {name + uses.set_up.get(name, b""): uses.rank for uses in ranks for name in uses.of("made first")}
+    return makers | firsts

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from ebbtide.directory.journal import TOP, names_below, pieces_between, read_piece
 from ebbtide.directory.saving import checksum_of
 from ebbtide.directory.sharing import Use, Uses
-from ebbtide.rank.listings import IMPORT_FLAG
+from ebbtide.rank.intentions import IMPORT_FLAG, PATTERN_MARK
 from ebbtide.snapshot.crossing import is_open
 from ebbtide.snapshot.file_events import Create, FileEvent, List, Lock, Open, Read, Remove, Rename, SetAttributes, Write
 from ebbtide.snapshot.setup import is_within
@@ -44,6 +44,7 @@ class Noter:
         self._looks = Counter[str]()  # in this iteration
         self._entered: set[str] = set()  # in this iteration, with all the folders above them
         self._maybe_open: set[str] = set()  # to be read, which the rank may do in any later iteration
+        self._patterns: dict[str, str] = {}  # by folder: all that its next listing is for
         self._is_setting_up = False  # its process is in the iteration in which it began
         self._inherited = (
             uses.set_up.keys() - uses.of("altered") if iteration >= 0 else set()
@@ -56,6 +57,7 @@ class Noter:
         self._received = self._received_before_step = count_received() if count_received else 0
         self._recent.clear()
         self._looks.clear()
+        self._patterns.clear()
         self._entered.clear()
         self.uses.is_polling = False
         self._maybe_open = set(filter(is_open, self._maybe_open))
@@ -69,7 +71,7 @@ class Noter:
             spans[name] = min(first, self.iteration), max(last, self.iteration)
             if use in ("removed", "discarded"):  # the other ranks' copies would outlast that
                 self.uses.set_up.pop(name, None)
-            elif use in ("read", "listed"):
+            elif use in ("read", "listed", "matched"):
                 self._count_look(path)
             elif use == "wrote":
                 if path in self._recent:
@@ -90,6 +92,11 @@ class Noter:
                     self.uses.set_up[name] = checksums
                     self.uses.of("altered").pop(name, None)
 
+    def note_link(self, path: str, contents: bytes) -> None:
+        """Ranks that have the same symbolic link need nothing of each other, as if they had set a file up alike."""
+        self.note("wrote", path)
+        self.uses.set_up[self._relative(path)] = contents
+
     def has_looked_for(self, path: str) -> bool:
         return self._relative(path) in self.uses.of("read")
 
@@ -101,12 +108,18 @@ class Noter:
         match event:
             case Open(path, flags, restored):
                 self._open(path, flags, restored)
-            case Read(path, opened):
+            case Read(path) if os.path.basename(path).startswith(PATTERN_MARK):
+                self._patterns[os.path.dirname(path)] = os.path.basename(path).removeprefix(PATTERN_MARK)
+            case Read(path, opened, watched):
                 self._look(path, opened)
+                if watched:
+                    self.note("watched", path)
+            case List(path, flags) if path in self._patterns and not flags & IMPORT_FLAG:
+                self.note("matched", f"{path}/{self._patterns.pop(path)}")
             case List(path, flags):
                 self.note("imported" if flags & IMPORT_FLAG else "listed", path)
-            case Create(path, folder, link_to):
-                self._create(path, folder, link_to)
+            case Create(path, folder, link_to, by_open):
+                self._create(path, folder, link_to, by_open)
             case Lock(path, exclusive):
                 self.note("locked" if exclusive else "locked to read", path)
             case Write(path, handle, start, end, append, unlinked, mapped) if start < end and not unlinked:
@@ -124,7 +137,9 @@ class Noter:
             case Remove(path):
                 self._remove(path)
                 self._entered.discard(path)
-            case Rename(old, new):
+            case Rename(old, new, replaces):
+                if not replaces:
+                    self.note("read", new)
                 self._rename(old, new)
                 self._entered.clear()
 
@@ -134,6 +149,7 @@ class Noter:
             self._maybe_open.update([path] if reads else [])
             return
         self._enter_parents(path)
+        self._note_if_pipe(path)
         recent, creates = self._recent_of(path), flags & (os.O_CREAT | os.O_EXCL) == os.O_CREAT
         if creates and flags & os.O_TRUNC:
             if not recent.needs_other:
@@ -165,20 +181,29 @@ class Noter:
             self.note("read", path)
         if opened:
             self._maybe_open.add(path)
+            self._note_if_pipe(path)
+
+    def _note_if_pipe(self, path: str) -> None:
+        """The rank may wait there for ever, for another that has a pipe of its own by that name."""
+        with suppress(OSError):
+            if stat.S_ISFIFO(os.stat(path).st_mode):
+                self.note("read", path)
+                self.uses.is_polling = True
 
     def _count_look(self, path: str) -> None:
         self._looks[path] += 1
         self.uses.is_polling |= self._looks[path] >= _POLLING_LOOKS
 
-    def _create(self, path: str, folder: bool, link_to: str | None) -> None:
+    def _create(self, path: str, folder: bool, link_to: str | None, by_open: bool) -> None:
         self._enter_parents(path)
-        if link_to:  # which also serves as a lock, since it fails if the name is taken
+        if link_to:
             self.note("read", link_to)
+        if not (folder or by_open):  # a link, pipe or socket may serve as a lock, since it fails if the name is taken
             self.note("read", path)
         if os.path.lexists(path):  # the call fails, and the rank may be waiting for another to remove the name
             self._look(path)
             self._count_look(path)
-        elif os.path.isdir(os.path.dirname(path)):
+        elif os.path.isdir(os.path.dirname(path)) and self._relative(path) not in self.uses.set_up:  # by `note_link`
             self.note("made" if folder else "wrote", path)
 
     def _remove(self, path: str) -> None:

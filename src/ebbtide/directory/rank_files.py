@@ -77,7 +77,7 @@ class RankFiles:
         if isinstance(event, Read | List | Lock) and not (is_inside or self.elsewhere.stale):
             return None
         if self.noter and is_inside and self.is_private:
-            self._settle_folders(event, self.noter)
+            self._settle_names(event, self.noter)
             if self.journal.keeps_contents and isinstance(event, Write | Remove | Rename):
                 self._wait_for_room(path, event.start if isinstance(event, Write) else 0)
         with self.lock, naming_trouble(path):
@@ -93,8 +93,8 @@ class RankFiles:
             size = event.end - event.start if isinstance(event, Write) and event.end != END else 0
             return partial(self._after, path, afters) if afters or self.room.is_tight(size) else None
 
-    def _settle_folders(self, event: FileEvent, noter: Noter) -> None:
-        """Gives the rank a folder that another has made, if its call would tell. Blocks, so the lock must be free."""
+    def _settle_names(self, event: FileEvent, noter: Noter) -> None:
+        """Gives the rank another's folder or link, if its call would tell. Blocks, so the lock must be free."""
         match event:
             case Open(path, flags, False) if flags & os.O_CREAT and not os.path.lexists(
                 folder := os.path.dirname(path)
@@ -111,6 +111,23 @@ class RankFiles:
                         noter.note("made first", path)
                     else:
                         self._make_folder(path, noter, "made")
+            case Create(path, target=str(target)) if target and not (
+                os.path.lexists(path) or noter.has_looked_for(path)
+            ):
+                if os.path.isdir(os.path.dirname(path)):
+                    self._settle_link(path, target, noter)
+
+    def _settle_link(self, path: str, target: str, noter: Noter) -> None:
+        """Each target has its own first maker, so links with different targets clash."""
+        contents = b"\0" + os.fsencode(target)
+        first = self.first_makers.of(self.journal.relative(path) + contents, self.rank)
+        with self.lock, naming_trouble(path):
+            noter.note_link(path, contents)
+            if first == self.rank:
+                noter.note("made first", path)
+            else:
+                self.journal.keep_name(path)
+                os.symlink(target, path)
 
     def _wait_for_room(self, path: str, start: int) -> None:
         """With no room for a copy of what the rank may destroy, it waits until the checkpoint no longer needs that."""

@@ -10,8 +10,11 @@ that the others have only *set up*, with the same contents as this rank. A rank 
 its first step, in one go, and with no need of what was there.
 """
 
+import fnmatch
 import os
+import re
 import zlib
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import Literal
@@ -34,6 +37,8 @@ Use = Literal[
     "read",  # depended on a file's contents or attributes, or on there being nothing of that name
     "entered",  # depended on there being a folder
     "listed",
+    "matched",  # listed a folder only for the names that match a pattern, which is the last part of the path
+    "watched",  # hears from then on of every change to a file, or in a folder
     "imported",  # Python listed the folder, in search of a module
     "assumed",  # wrote into a folder that was missing, and was given one, since another rank may have made it
     "detached",  # changed a large shipped file while the machine's one copy of it was open
@@ -51,6 +56,7 @@ _AFFECTED_BY: dict[Use, tuple[Use, ...]] = {
 _CHANGES: tuple[Use, ...] = ("wrote", "made", "removed")
 _ALL_CHANGES: tuple[Use, ...] = (*_CHANGES, "discarded", "made first", "locked")
 _MODULES = (b".py", b".pyc", b".so")
+_FOR_EVER = 1 << 62  # in place of an iteration
 
 
 class Uses(Struct, array_like=True):
@@ -83,7 +89,7 @@ def find_clash(encoded: Iterable[bytes], in_mid_step: bool = False) -> str | Non
     Ranks that are `in_mid_step` may yet take notes back, so they are judged only if one seems to wait for a file.
     """
     ranks = sorted((uses for data in encoded for uses in decode_uses(data)), key=lambda uses: uses.rank)
-    if in_mid_step and not any(uses.is_polling for uses in ranks):
+    if in_mid_step and not any(uses.is_polling or uses.of("watched") for uses in ranks):
         return None
     # The two earliest, as (iteration, rank). Ranks that have only set the file up are listed under its checksums.
     changers = defaultdict[tuple[Use, bytes], dict[bytes | None, list[tuple[int, int]]]](dict)
@@ -100,8 +106,9 @@ def find_clash(encoded: Iterable[bytes], in_mid_step: bool = False) -> str | Non
                     found = changers[change, path]
                     found[key] = sorted([*found.get(key, ()), (since, uses.rank)])[:2]
                 children[os.path.dirname(path) or TOP].add(path)
+    in_order = {folder: sorted(paths) for folder, paths in children.items()}
     for uses in ranks:
-        for path, last, changes in _needs(uses, children):
+        for path, last, changes in _needs(uses, in_order):
             for change in changes:
                 for key, earliest in changers.get((change, path), {}).items():
                     is_alike = key is not None and key == uses.set_up.get(path)
@@ -116,7 +123,7 @@ def find_clash(encoded: Iterable[bytes], in_mid_step: bool = False) -> str | Non
     return None
 
 
-def _needs(uses: Uses, children: dict[bytes, set[bytes]]) -> Iterator[tuple[bytes, int, tuple[Use, ...]]]:
+def _needs(uses: Uses, children: dict[bytes, list[bytes]]) -> Iterator[tuple[bytes, int, tuple[Use, ...]]]:
     """Each path that the rank has depended on, until which iteration, and the changes that would have mattered."""
     for use, changes in _AFFECTED_BY.items():
         for path, (_, last) in uses.of(use).items():
@@ -124,13 +131,26 @@ def _needs(uses: Uses, children: dict[bytes, set[bytes]]) -> Iterator[tuple[byte
             yield path, last, _AFFECTED_BY["made"] if then_made else changes
             if use == "read" and path in uses.of("wrote"):
                 yield path, last, ("discarded",)
-    for folder, (_, last) in uses.of("listed").items():
-        for path in sorted(children.get(folder, ())):
-            first_listed = uses.of("listed")[folder][0]
+    listings = [(children.get(folder, []), span) for folder, span in uses.of("listed").items()]
+    listings += [(_matches(pattern, children), span) for pattern, span in uses.of("matched").items()]
+    for paths, (first_listed, last) in listings:
+        for path in paths:
             own = uses.of("wrote").get(path) or uses.of("made").get(path)
             yield path, last, ("removed",) if own and own[0] < first_listed else _CHANGES
+    for watched in uses.of("watched"):
+        for path in watched, *children.get(watched, ()):
+            yield path, _FOR_EVER, _AFFECTED_BY["entered"] if path == watched else (*_CHANGES, "discarded")
     for folder, (_, last) in uses.of("imported").items():
-        for path in sorted(children.get(folder, ())):
+        for path in children.get(folder, ()):
             is_own = path in uses.of("wrote") or path in uses.of("made")
             if not is_own and (path.endswith(_MODULES) or path + b"/__init__.py" in children.get(path, ())):
                 yield path, last, _CHANGES
+
+
+def _matches(pattern: bytes, children: dict[bytes, list[bytes]]) -> list[bytes]:
+    """Only paths that begin as the pattern does are tried, since each of many ranks may have a pattern of its own."""
+    folder, name = os.path.split(pattern)
+    start, paths = os.path.join(folder, re.split(rb"[*?[]", name)[0]), children.get(folder or TOP, [])
+    paths = paths[bisect_left(paths, start) : bisect_right(paths, start, key=lambda path: path[: len(start)])]
+    names = fnmatch.filter((os.fsdecode(path[len(pattern) - len(name) :]) for path in paths), os.fsdecode(name))
+    return [os.path.join(folder, os.fsencode(match)) for match in names]

@@ -21,6 +21,7 @@ _ALONE_ON_A_NODE = {
     "OMPI_COMM_WORLD_LOCAL_RANK": "0",
     "OMPI_COMM_WORLD_LOCAL_SIZE": "1",
 }
+_PYTHON_SITE = str(Path(worker_end.__file__).with_name("site"))
 
 
 def command_for(settings: Settings, setup: Setup, cwd: str) -> Command:
@@ -30,6 +31,8 @@ def command_for(settings: Settings, setup: Setup, cwd: str) -> Command:
     inherited = dict(settings.environment) | cache_variables(setup.inside(setup.home))
     environment = job_environment(settings.spec.blocks, inherited, setup.inside(mpi_folder))
     environment |= rank_environment(setup.number) | _ALONE_ON_A_NODE | {"PWD": setup.inside(cwd)}
+    if setup.watcher and setup.watcher.watches_reads:
+        environment["PYTHONPATH"] = os.pathsep.join(filter(None, [_PYTHON_SITE, environment.get("PYTHONPATH")]))
     if program is None:
         return Command(worker_end.command(HOOKS_FD), environment, setup.inside(cwd))
     name, *arguments = program.command

@@ -28,9 +28,9 @@ from ebbtide.rank.channel import Channel, current
 from ebbtide.rank.checked import CheckedJob, take_watch
 from ebbtide.rank.hook import Hook, unsavable, vote
 from ebbtide.rank.inputs import InputsFromWorker, RelayedInputs
-from ebbtide.rank.listings import mark_listings_by_imports
+from ebbtide.rank.intentions import declare_intentions
 from ebbtide.rank.messages import Failed, Finished, Reply, StateLocated, Waiting
-from ebbtide.rank.open_files import finish_open_files, flush_open_files, watch_open_files
+from ebbtide.rank.open_files import finish_open_files, flush_open_files, note_open_file
 from ebbtide.rank.variables import Variables, encode_names
 
 SERVE_EVERY_MS = 100
@@ -247,8 +247,7 @@ def main(descriptor: int) -> None:
     # The rank may have been forked. Python then seeds its own generator afresh, but NumPy does not.
     np.random.set_bit_generator(np.random.MT19937())  # type: ignore[attr-defined]
     vars(np.random.bit_generator)["randbits"] = draw_entropy  # so that a state's digest leaves out unused seeds
-    mark_listings_by_imports()
-    watch_open_files()
+    declare_intentions(note_open_file)
     crashes.print_by_line()
     crashes.write_stacks_to(descriptor + 1)
     Rank(descriptor).serve()

@@ -1,21 +1,14 @@
-"""Takes the place of Python's `open`, for two things that the tracer cannot see.
+"""Flushes the files that a Python job holds open.
 
 What lies in a buffer is in a rank's image, but not in the files that are fetched or that another job starts from. So
 buffers are flushed after every hook. A flush only at checkpoints would make the files depend on when those come.
-
-Python asks for the position of each file that it opens, so that call does not show that a job wants to know the length
-of a common log. The job's own questions are therefore put to the file's name too, which the tracer hears.
 """
 
-import builtins
 import ctypes
-import functools
 import gc
 import io
-import os
 import sys
 import weakref
-from collections.abc import Callable
 from contextlib import suppress
 from typing import IO, Any
 
@@ -23,33 +16,9 @@ _written = weakref.WeakKeyDictionary[IO[Any], None]()  # unlike a set, it keeps 
 _libc = ctypes.CDLL(None)
 
 
-class _Open:
-    """It is no function, since a function would become a method where a class keeps `open` as an attribute."""
-
-    __wrapped__: Callable[..., Any]
-
-    def __call__(self, file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
-        stream = self.__wrapped__(file, mode, *args, **options)
-        if ("r" not in mode or "+" in mode) and stream.seekable():  # a pipe's flush could wait for ever
-            _written[stream] = None
-            if "a" in mode:
-                buffer = getattr(stream, "buffer", stream)
-                raw = getattr(buffer, "raw", buffer)
-                raw.tell = functools.partial(_seek_aloud, weakref.ref(raw), 0, os.SEEK_CUR)
-                raw.seek = functools.partial(_seek_aloud, weakref.ref(raw))
-        return stream
-
-    def __reduce__(self) -> str:
-        return "open"
-
-
-def _seek_aloud(raw: Callable[[], Any], offset: int, whence: int = os.SEEK_SET) -> int:
-    os.access(f"/proc/self/fd/{raw().fileno()}", os.F_OK)
-    return io.FileIO.seek(raw(), offset, whence)
-
-
-def watch_open_files() -> None:
-    builtins.open = io.open = functools.update_wrapper(_Open(), io.open)
+def note_open_file(stream: IO[Any]) -> None:
+    if stream.seekable():  # a pipe's flush could wait for ever
+        _written[stream] = None
 
 
 def flush_open_files() -> None:

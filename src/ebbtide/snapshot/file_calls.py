@@ -3,6 +3,7 @@
 import fcntl
 import mmap
 import os
+import re
 import stat
 from collections.abc import Iterator
 from contextlib import suppress
@@ -32,9 +33,10 @@ _FICLONE, _FICLONERANGE = 0x40049409, 0x4020940D
 _MAP_KIND = mmap.MAP_SHARED | mmap.MAP_ANONYMOUS
 _RWF_APPEND = 0x10
 _KEEP_SIZE = 1
+_PRELOADED = re.compile(rb"/fabric/built/\w+/libfabric\.so")
 _SET_LOCK = fcntl.F_SETLK, fcntl.F_SETLKW, 37, 38  # the last two are F_OFD_SETLK and F_OFD_SETLKW
 _FIRST_IS_A_DESCRIPTOR = """write writev pwrite64 pwritev pwritev2 ftruncate fallocate sendfile ioctl fchmod fchown
-getdents getdents64 flock fcntl"""
+getdents getdents64 flock fcntl statx"""
 # Which argument is the descriptor.
 _DESCRIPTORS = dict.fromkeys(_FIRST_IS_A_DESCRIPTOR.split(), 0) | {"splice": 2, "copy_file_range": 2, "mmap": 4}
 
@@ -53,9 +55,11 @@ def events(
     """Each event is worked out only after the watcher has had the one before, since it may have made a file."""
     if not paths:
         if event := _on_descriptor(tree, task, name, arguments):
+            if isinstance(event, Write) and tree.watches_reads and _may_use_the_length(tree, task, name, event):
+                yield Read(event.path, opened=False)
             yield event
     elif any(tree.view.is_watched(path.host) for path in paths):
-        yield from _on_paths(tree, name, arguments, paths[0].host, paths[-1].host)
+        yield from _on_paths(tree, task, name, arguments, paths[0].host, paths[-1].host)
 
 
 def tell_maps(tree: Tree) -> None:
@@ -77,12 +81,24 @@ def present_name(tree: Tree, path: str, inode: procfs.Inode) -> str:
     return next(iter(tree.links_to(inode)), path) if path.endswith(procfs.DELETED) else path
 
 
-def _on_paths(tree: Tree, name: str, arguments: tuple[int, ...], first: str, path: str) -> Iterator[FileEvent]:
+def _may_use_the_length(tree: Tree, task: Task, name: str, write: Write) -> bool:
+    """A static program, or one with a cleared environment, lacks `fabric/c/lengths.c`. So it may have asked unheard."""
+    if write.append and not task.process.asks_aloud:
+        mapped = (tree.stand_ins.get(area.name) or os.fsencode(area.name) for area in procfs.areas(task.tid))
+        task.process.asks_aloud = any(map(_PRELOADED.search, mapped))
+    return not write.unlinked and (name == "fallocate" or (write.append and not task.process.asks_aloud))
+
+
+def _on_paths(
+    tree: Tree, task: Task, name: str, arguments: tuple[int, ...], first: str, path: str
+) -> Iterator[FileEvent]:
     if (flags := open_flags(name, arguments)) is not None:
         yield from _on_open(tree, path, flags)
         return
     match name:
         case "truncate":
+            if tree.watches_reads:
+                yield Read(path, opened=False)
             if os.path.isfile(path):
                 yield Write(path, path, max(arguments[1], 0), END)
         case "chmod" | "fchmodat" | "fchmodat2" | "chown" | "lchown" | "fchownat":
@@ -91,7 +107,9 @@ def _on_paths(tree: Tree, name: str, arguments: tuple[int, ...], first: str, pat
             yield SetAttributes(path)
         case "mkdir" | "mkdirat":
             yield Create(path, folder=True)
-        case "mknod" | "mknodat" | "symlink" | "symlinkat" | "bind":
+        case "symlink" | "symlinkat":
+            yield Create(path, target=task.read_string(arguments[0]))
+        case "mknod" | "mknodat" | "bind":
             yield Create(path)
         case "link" | "linkat":
             tree.note_link(first, first, path)
@@ -106,7 +124,7 @@ def _on_paths(tree: Tree, name: str, arguments: tuple[int, ...], first: str, pat
             tree.just_made[1].discard(first)
             yield Rename(first, path, replaces=name != "renameat2" or not as_int(arguments[4]))
         case _ if tree.watches_reads:
-            yield Read(path, opened=name.startswith("execve"))
+            yield Read(path, opened=name.startswith("execve"), watched=name == "inotify_add_watch")
 
 
 def _just_made(tree: Tree) -> set[str]:
@@ -163,6 +181,8 @@ def _on_descriptor(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]
         return List(path, flags) if tree.watches_reads and not position and not unlinked else None
     if not stat.S_ISREG(status.st_mode) or not flags & (os.O_WRONLY | os.O_RDWR):
         return None
+    if name == "statx":  # libc never makes this call unasked
+        return Read(path, opened=False) if tree.watches_reads and not unlinked else None
     tree.maps_files_to_write |= name == "mmap"
     start, size = _extent(task, name, arguments, position, status.st_size)
     append = "write" in name and bool(flags & os.O_APPEND or (name == "pwritev2" and arguments[5] & _RWF_APPEND))

@@ -31,6 +31,7 @@ class Create(Struct, frozen=True):
     folder: bool = False
     link_to: str | None = None  # for a hard link, the file's present name
     by_open: bool = False
+    target: str | None = None  # of a symbolic link
 
 
 class Remove(Struct, frozen=True):
@@ -74,6 +75,7 @@ class Read(Struct, frozen=True):
 
     path: str
     opened: bool  # the file is opened to be read or run; otherwise the rank only asks about it, or enters it
+    watched: bool = False  # by `inotify`, so the rank will hear of later changes to it, or in it
 
 
 class List(Struct, frozen=True):

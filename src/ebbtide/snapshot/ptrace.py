@@ -144,6 +144,7 @@ class ProcessNotes(Struct):
     program: str = ""  # what a restored one runs, where the kernel shows only the empty program
     stopping_calls: frozenset[str] = frozenset()  # by filters that were added to the rank's first
     vdso_at: int = 0
+    asks_aloud: bool = False  # it is known to have the library that tells of its questions about a file's length
     earlier_cpu_ns: int = 0  # what it used before it was restored
     earlier_children_cpu_ns: int = 0  # and what its ended children did
     restored_parent: "ProcessNotes | None" = None  # which inherits both
@@ -154,7 +155,7 @@ class ProcessNotes(Struct):
         return ProcessNotes(self.program, vdso_at=self.vdso_at, map_origins=dict(self.map_origins))
 
     def on_exec(self) -> None:
-        self.program, self.vdso_at, self.map_origins = "", 0, {}
+        self.program, self.vdso_at, self.asks_aloud, self.map_origins = "", 0, False, {}
 
     def on_end(self) -> None:
         if self.restored_parent:

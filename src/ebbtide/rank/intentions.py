@@ -1,0 +1,156 @@
+"""Has Python say what its calls on files are for, where the tracer would have to assume the worst.
+
+In private mode, a rank that lists a folder needs every file that other ranks have written there, and one that asks for
+the length of a common log needs all its parts. The job then needs a shared file system. But an import needs only
+modules, `glob` needs only the names that match, and `open` has no use for the length that it asks for.
+
+`site/sitecustomize.py` runs this file in every Python that a rank starts. So it imports little and nothing of Ebbtide,
+and must work in Python 3.7.
+"""
+
+from __future__ import annotations
+
+import builtins
+import functools
+import io
+import os
+import posix
+import sys
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable, Iterator
+    from typing import Any
+
+IMPORT_FLAG = os.O_APPEND  # it means nothing for a folder, and the tracer sees it among the descriptor's flags
+# A lookup of this name, followed by a pattern, says that the next listing of its folder is only for the matches.
+PATTERN_MARK = ".ebbtide-matching-"
+_LONGEST_NAME_BYTES = 255
+
+
+def declare_intentions(on_open_to_write: Callable[[Any], None] = lambda stream: None) -> None:
+    builtins.open = io.open = functools.update_wrapper(_Open(on_open_to_write), io.open, updated=())
+    # The importer looks this function up in `posix` at each call, whereas `os.listdir` is bound already.
+    posix.listdir = _marked_listing  # type: ignore[assignment]
+    for name in _CHANGES.keys() & sys.modules.keys():
+        _CHANGES[name](sys.modules[name])
+    if _CHANGES.keys() - sys.modules.keys():
+        sys.meta_path.insert(0, _ChangingFinder())
+
+
+class _Open:
+    """It is no function, since a function would become a method where a class keeps `open` as an attribute."""
+
+    __wrapped__: Callable[..., Any]
+
+    def __init__(self, on_open_to_write: Callable[[Any], None]) -> None:
+        self._on_open_to_write = on_open_to_write
+
+    def __call__(self, file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
+        if "r" in mode and "+" not in mode:
+            return self.__wrapped__(file, mode, *args, **options)
+        set_opening = _opening_switch()
+        set_opening(options.get("opener") is None)  # an opener is the job's own code, so its questions count
+        try:
+            stream = self.__wrapped__(file, mode, *args, **options)
+        finally:
+            set_opening(False)
+        self._on_open_to_write(stream)
+        return stream
+
+    def __reduce__(self) -> str:
+        return "open"
+
+
+@functools.lru_cache(1)
+def _opening_switch() -> Callable[[bool], object]:
+    """See `fabric/c/lengths.c`. Without the switch, opening a common log counts as needing it, which is safe."""
+    try:
+        import ctypes
+
+        return ctypes.pythonapi.ebbtide_opening
+    except (ImportError, AttributeError):
+        return bool
+
+
+class _OsWith:
+    """The module `os`, with another `listdir`."""
+
+    def __init__(self, listdir: Callable[[str], list[str]]) -> None:
+        self.listdir = listdir
+
+    def __getattr__(self, name: str) -> object:
+        return getattr(os, name)
+
+
+def _possible_modules(path: str) -> list[str]:
+    """`pkgutil` asks about each name that it is given, which for a common log would count as reading it."""
+    return _marked_listing(path, lambda entry: entry.name.endswith((".py", ".pyc", ".so")) or not entry.is_file())
+
+
+def _marked_listing(path: str = ".", is_wanted: Callable[[os.DirEntry[str]], bool] = bool) -> list[str]:
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY | IMPORT_FLAG)
+    try:
+        return [entry.name for entry in os.scandir(descriptor) if is_wanted(entry)]
+    finally:
+        os.close(descriptor)
+
+
+def _announced(matches: Iterator[Any], root: Any, whole_pattern: Any) -> Iterator[Any]:
+    """Only a pattern whose wildcards are all in its last name takes exactly one listing, of a known folder."""
+    above, pattern = os.path.split(os.fsdecode(whole_pattern))
+    folder, name = os.path.join(os.fsdecode(root or "."), above), PATTERN_MARK + pattern
+    is_simple = set(pattern) & set("*?[") and not set(above) & set("*?[") and "**" not in pattern
+    if is_simple and len(os.fsencode(name)) <= _LONGEST_NAME_BYTES and os.path.isdir(folder):
+        os.path.lexists(os.path.join(folder, name))
+    yield from matches
+
+
+def _change_glob(glob: Any) -> None:
+    plain = glob.iglob
+
+    @functools.wraps(plain)
+    def iglob(pathname: Any, **options: Any) -> Any:
+        matches = plain(pathname, **options)
+        return _announced(matches, options.get("root_dir"), pathname) if options.get("dir_fd") is None else matches
+
+    glob.iglob = iglob
+
+
+def _change_pathlib(pathlib: Any) -> None:
+    plain = pathlib.Path.glob
+
+    @functools.wraps(plain)
+    def glob(self: Any, pattern: Any, **options: Any) -> Any:
+        # From Python 3.13 on, the call itself makes the listing, so it must wait for the announcement.
+        matches = (match for folder in [self] for match in plain(folder, pattern))
+        return plain(self, pattern, **options) if options else _announced(matches, self, pattern)
+
+    pathlib.Path.glob = glob
+
+
+_CHANGES: dict[str, Callable[[Any], None]] = {
+    "glob": _change_glob,
+    "pathlib": _change_pathlib,
+    "importlib.metadata": lambda module: setattr(module, "os", _OsWith(_marked_listing)),
+    "pkgutil": lambda module: setattr(module, "os", _OsWith(_possible_modules)),
+}
+
+
+class _ChangingFinder:
+    """Changes those modules when they are imported, since importing them all would slow the start of every child."""
+
+    def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
+        spec = PathFinder.find_spec(name, path) if name in _CHANGES else None
+        standard = os.path.join(os.path.dirname(functools.__file__), *name.split("."))
+        if not (spec and spec.origin and spec.origin.startswith(standard) and type(spec.loader) is SourceFileLoader):
+            return None
+        spec.loader = _ChangingLoader(name, spec.origin)
+        return spec
+
+
+class _ChangingLoader(SourceFileLoader):
+    def exec_module(self, module: Any) -> None:
+        super().exec_module(module)
+        _CHANGES[self.name](module)
