@@ -35,4 +35,4 @@ The ranks' trees are merged, and the job goes on from its checkpoint. The parts 
 Starting over whenever there are parts would repeat all the work of a job that only gathers its pieces in `result`. So the parts stay in the store,
 and their names stay watched. Only a job that reads such a name starts again from `setup`.
 
-[Later rules](files-like-mpiexec.md) cover `mkdir`, locks, and files that all ranks set up alike. What a descriptor tells of a common log [is not seen](bugs/private-mode-misses-two-dependencies.md).
+[Later rules](files-like-mpiexec.md) cover `mkdir`, locks, and files that all ranks set up alike. [Others](a-common-logs-length.md) cover a common log's length, `glob` and child Pythons.

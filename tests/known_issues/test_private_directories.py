@@ -4,12 +4,26 @@ import os
 
 import pytest
 
-from tests.directory.rig import APPEND, Job
+from tests.directory.rig import Job
 
 
-@pytest.mark.xfail(reason="asking a descriptor is not seen as needing the other parts", strict=True)
-def test_a_common_logs_descriptor_gives_its_whole_length(tmp_path):
+@pytest.fixture
+def job(tmp_path):
     job = Job(tmp_path, "private")
-    job.ranks[0].append("log", b"zero\n")
-    with open(job.ranks[1].open("log", APPEND), "ab") as log:
-        assert os.fstat(log.fileno()).st_size == 5 or job.clash()
+    job.ranks[0].mkdir("out")
+    job.step()
+    return job
+
+
+@pytest.mark.xfail(reason="`if not exists: mkdir` must work with no shared file system", strict=True)
+def test_a_rank_finds_the_folder_of_another_before_it_makes_its_own(job):
+    if not job.ranks[1].exists("out"):
+        job.ranks[1].mkdir("out")
+        assert job.clash()
+
+
+@pytest.mark.xfail(reason="`stat` does not show whether more than the kind of file is wanted", strict=True)
+def test_a_folder_has_the_same_time_for_every_rank(job):
+    os.utime(job.ranks[0].cwd, (1, 1))  # as if its `mkdir` had come at another time than the others' start
+    assert all(calls.exists(".") for calls in job.ranks.values())
+    assert len({os.stat(calls.cwd).st_mtime for calls in job.ranks.values()}) == 1 or job.clash()

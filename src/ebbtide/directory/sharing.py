@@ -14,7 +14,6 @@ import fnmatch
 import os
 import re
 import zlib
-from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import Literal
@@ -56,6 +55,7 @@ _AFFECTED_BY: dict[Use, tuple[Use, ...]] = {
 _CHANGES: tuple[Use, ...] = ("wrote", "made", "removed")
 _ALL_CHANGES: tuple[Use, ...] = (*_CHANGES, "discarded", "made first", "locked")
 _MODULES = (b".py", b".pyc", b".so")
+_Children = dict[bytes, dict[str, bytes]]  # by folder and name, the paths that some rank has changed
 _FOR_EVER = 1 << 62  # in place of an iteration
 
 
@@ -93,7 +93,6 @@ def find_clash(encoded: Iterable[bytes], in_mid_step: bool = False) -> str | Non
         return None
     # The two earliest, as (iteration, rank). Ranks that have only set the file up are listed under its checksums.
     changers = defaultdict[tuple[Use, bytes], dict[bytes | None, list[tuple[int, int]]]](dict)
-    children = defaultdict[bytes, set[bytes]](set)
     for uses in ranks:
         for change in _ALL_CHANGES:
             for path, (first, _) in uses.of(change).items():
@@ -105,10 +104,12 @@ def find_clash(encoded: Iterable[bytes], in_mid_step: bool = False) -> str | Non
                 for key, since in firsts.items():
                     found = changers[change, path]
                     found[key] = sorted([*found.get(key, ()), (since, uses.rank)])[:2]
-                children[os.path.dirname(path) or TOP].add(path)
-    in_order = {folder: sorted(paths) for folder, paths in children.items()}
+    children: _Children = {}
+    for path in sorted({path for _, path in changers}):
+        folder, _, name = path.rpartition(b"/")
+        children.setdefault(folder or TOP, {})[os.fsdecode(name)] = path
     for uses in ranks:
-        for path, last, changes in _needs(uses, in_order):
+        for path, last, changes in _needs(uses, children):
             for change in changes:
                 for key, earliest in changers.get((change, path), {}).items():
                     is_alike = key is not None and key == uses.set_up.get(path)
@@ -123,7 +124,7 @@ def find_clash(encoded: Iterable[bytes], in_mid_step: bool = False) -> str | Non
     return None
 
 
-def _needs(uses: Uses, children: dict[bytes, list[bytes]]) -> Iterator[tuple[bytes, int, tuple[Use, ...]]]:
+def _needs(uses: Uses, children: _Children) -> Iterator[tuple[bytes, int, tuple[Use, ...]]]:
     """Each path that the rank has depended on, until which iteration, and the changes that would have mattered."""
     for use, changes in _AFFECTED_BY.items():
         for path, (_, last) in uses.of(use).items():
@@ -131,26 +132,26 @@ def _needs(uses: Uses, children: dict[bytes, list[bytes]]) -> Iterator[tuple[byt
             yield path, last, _AFFECTED_BY["made"] if then_made else changes
             if use == "read" and path in uses.of("wrote"):
                 yield path, last, ("discarded",)
-    listings = [(children.get(folder, []), span) for folder, span in uses.of("listed").items()]
+    listings = [([*children.get(folder, {}).values()], span) for folder, span in uses.of("listed").items()]
     listings += [(_matches(pattern, children), span) for pattern, span in uses.of("matched").items()]
     for paths, (first_listed, last) in listings:
         for path in paths:
             own = uses.of("wrote").get(path) or uses.of("made").get(path)
             yield path, last, ("removed",) if own and own[0] < first_listed else _CHANGES
     for watched in uses.of("watched"):
-        for path in watched, *children.get(watched, ()):
+        for path in watched, *children.get(watched, {}).values():
             yield path, _FOR_EVER, _AFFECTED_BY["entered"] if path == watched else (*_CHANGES, "discarded")
     for folder, (_, last) in uses.of("imported").items():
-        for path in children.get(folder, ()):
+        for path in children.get(folder, {}).values():
             is_own = path in uses.of("wrote") or path in uses.of("made")
-            if not is_own and (path.endswith(_MODULES) or path + b"/__init__.py" in children.get(path, ())):
+            if not is_own and (path.endswith(_MODULES) or "__init__.py" in children.get(path, ())):
                 yield path, last, _CHANGES
 
 
-def _matches(pattern: bytes, children: dict[bytes, list[bytes]]) -> list[bytes]:
-    """Only paths that begin as the pattern does are tried, since each of many ranks may have a pattern of its own."""
-    folder, name = os.path.split(pattern)
-    start, paths = os.path.join(folder, re.split(rb"[*?[]", name)[0]), children.get(folder or TOP, [])
-    paths = paths[bisect_left(paths, start) : bisect_right(paths, start, key=lambda path: path[: len(start)])]
-    names = fnmatch.filter((os.fsdecode(path[len(pattern) - len(name) :]) for path in paths), os.fsdecode(name))
-    return [os.path.join(folder, os.fsencode(match)) for match in names]
+def _matches(whole_pattern: bytes, children: _Children) -> list[bytes]:
+    """Each of many ranks may have a pattern of its own, so its plain parts first rule out most names, cheaply."""
+    paths = children.get(os.path.dirname(whole_pattern) or TOP, {})
+    names, pattern = list(paths), os.fsdecode(os.path.basename(whole_pattern))
+    for part in filter(None, re.split("[*?]", pattern.partition("[")[0])):
+        names = [name for name in names if part in name]
+    return [paths[name] for name in fnmatch.filter(names, pattern)]
