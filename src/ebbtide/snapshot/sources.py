@@ -12,7 +12,9 @@ import os
 import re
 import stat
 import threading
+from collections import defaultdict
 from contextlib import suppress
+from functools import cached_property
 
 from ebbtide.snapshot import known_files, pages, procfs
 from ebbtide.snapshot.errors import Unsavable
@@ -44,6 +46,10 @@ class Sources:
         self._saved_from: dict[Inode, int] = {}  # the offset from which a deleted file is saved to its end
         self._searched: set[Inode] = set()
 
+    @cached_property
+    def _holders(self) -> "_Holders":
+        return _Holders()
+
     def of_descriptor(self, link: str, name: str, status: os.stat_result, flags: int) -> Named | Nameless:
         inode, writes = procfs.inode(status), bool(flags & (os.O_WRONLY | os.O_RDWR))
         if name.endswith(procfs.DELETED) and stat.S_ISREG(status.st_mode) and status.st_nlink:
@@ -72,7 +78,7 @@ class Sources:
         """Its path, unless that has been removed."""
         view, path = self._tree.view, self._path(name, inode)
         is_private = view.at_home(view.from_kernel(name))
-        if not is_private and ((path and not view.mount_of(path)) or _held_by_another_rank(inode, can_map=False)):
+        if not is_private and ((path and not view.mount_of(path)) or self._holders.share(inode)):
             raise Unsavable(f"others may use the named pipe {view.inside(name)}", Refusal.DESCRIPTOR)
         return os.fsencode(view.inside(path or ""))
 
@@ -206,7 +212,7 @@ class Sources:
             is_own = _NEVER_NAMED.search(name) or (removal and removal.is_own)
             is_upgraded = not (writes or is_open or removal or view.mount_of(path))  # a library, too many to search for
             if name[0] == "/" and view.is_watched(path) and not is_own and not is_upgraded:
-                if _held_by_another_rank(inode):
+                if self._holders.share(inode):
                     raise Unsavable(view.inside(path), Refusal.SHARED_DELETED_FILE)
                 if (writes or view.mount_of(path)) and _file_system(path) not in _OF_ONE_HOST:
                     raise Unsavable(f"one on another host may hold {view.inside(path)}", Refusal.SHARED_DELETED_FILE)
@@ -231,20 +237,33 @@ def _file_system(path: str) -> int:
     return int(found[0])
 
 
-def _held_by_another_rank(inode: Inode, can_map: bool = True) -> bool:
-    """Whether a process of another tracer holds the file, and any holder can write it. Each would get a copy."""
-    by_another = writable = False
-    for process in glob.glob("/proc/[0-9]*"):
-        with suppress(OSError):  # it is another user's, or has ended
-            if not (tracer := int(procfs.fields(f"{process}/status")["TracerPid"])):
-                continue
-            pid = int(os.path.basename(process))
-            areas = procfs.areas(pid) if can_map else []
-            writes = ["mw" in area.flags for area in areas if area.inode == inode and area.permissions[3] == "s"]
-            for number in os.listdir(f"{process}/fd"):
-                with suppress(FileNotFoundError):
-                    if procfs.inode(os.stat(f"{process}/fd/{number}")) == inode:
-                        writes.append(bool(procfs.position_and_flags(pid, int(number))[1] & os.O_ACCMODE))
-            by_another |= bool(writes) and tracer != threading.get_native_id()
-            writable |= any(writes)
-    return by_another and writable
+class _Holders:
+    """What the host's traced processes hold. It is read once for a capture, as a rank may hold many deleted files."""
+
+    def __init__(self) -> None:
+        self._others: set[int] = set()  # the processes of other tracers
+        self._maps: dict[int, str] = {}
+        self._descriptors = defaultdict[Inode, list[tuple[int, int]]](list)
+        for process in glob.glob("/proc/[0-9]*"):
+            with suppress(OSError):  # it is another user's, or has ended
+                if not (tracer := int(procfs.fields(f"{process}/status")["TracerPid"])):
+                    continue
+                pid = int(os.path.basename(process))
+                if tracer != threading.get_native_id():
+                    self._others.add(pid)
+                self._maps[pid] = procfs.read(f"{process}/maps")
+                for number in os.listdir(f"{process}/fd"):
+                    with suppress(FileNotFoundError):
+                        self._descriptors[procfs.inode(os.stat(f"{process}/fd/{number}"))].append((pid, int(number)))
+
+    def share(self, inode: Inode) -> bool:
+        """Whether a process of another tracer holds the file, and any holder can write it. Each would get a copy."""
+        holds: list[tuple[int, bool]] = []
+        for pid, number in self._descriptors[inode]:
+            with suppress(OSError):
+                holds.append((pid, bool(procfs.position_and_flags(pid, number)[1] & os.O_ACCMODE)))
+        for pid in (pid for pid, text in self._maps.items() if f" {inode[1]} " in text):
+            with suppress(OSError):
+                shared = (area for area in procfs.areas(pid) if area.inode == inode and area.permissions[3] == "s")
+                holds += [(pid, "mw" in area.flags) for area in shared]
+        return any(pid in self._others for pid, _ in holds) and any(writes for _, writes in holds)
