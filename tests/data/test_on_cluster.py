@@ -308,9 +308,15 @@ def test_a_job_resumes_with_its_code_input_and_oldest_image_damaged(site):
 
 
 @pytest.mark.parametrize("victim", ["index", "piece"])
-def test_output_that_is_damaged_in_every_copy_is_named_and_the_rest_is_delivered(site, victim):
-    params = {"path": site.field, "iterations": 30, "nap_s": 0.03}
-    job, local = site.complete(jobs.Smooth, params), ebbtide.run(jobs.Smooth(**params | {"nap_s": 0}))
+def test_output_that_is_damaged_in_every_copy_is_named_and_the_rest_is_delivered(site, victim, tmp_path):
+    params = {"path": site.field, "iterations": 30, "nap_s": 0.03, "until": str(tmp_path / "until")}
+    job = site.client.submit(jobs.Smooth, params, workers=2).id
+    # The damage must lie between two checkpoints, with output before and after it.
+    first = eventually(lambda: site.client.job(job).saved, 120)
+    eventually(lambda: first < (now := site.client.job(job)).saved < now.iteration - 1, 120)
+    (tmp_path / "until").touch()
+    assert (status := site.client.wait(job, 120)).state == "completed", status.error
+    local = ebbtide.run(jobs.Smooth(site.field, iterations=status.iteration))
     names = sorted({path.name[:12] for path in site.objects(job, "output/*.copy")})
     by_size = sorted(site.objects(job, f"output/{names[1]}*.copy"), key=lambda path: path.stat().st_size)
     copy = by_size[0 if victim == "index" else -1]
@@ -330,7 +336,8 @@ def test_output_that_is_damaged_in_every_copy_is_named_and_the_rest_is_delivered
         (site.folder / name).write_text("whole")
         assert f"{name} is unchanged" in site.command("result", job, "--outputs", "--save", name, status=1).stderr
         assert (site.folder / name).read_text() == "whole"
-    assert len(site.client.outputs(job, range(int(names[1]) + 1, 30))) == 6 * (29 - int(names[1]))
+    later = range(int(names[1]) + 1, status.iteration)
+    assert later and len(site.client.outputs(job, later)) == 6 * len(later)
 
 
 def test_a_large_value_waits_out_an_outage_and_the_status_says_why(site, tmp_path):
