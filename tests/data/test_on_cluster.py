@@ -315,7 +315,8 @@ def test_output_that_is_damaged_in_every_copy_is_named_and_the_rest_is_delivered
     first = eventually(lambda: site.client.job(job).saved, 120)
     eventually(lambda: first < (now := site.client.job(job)).saved < now.iteration - 1, 120)
     (tmp_path / "until").touch()
-    assert (status := site.client.wait(job, 120)).state == "completed", status.error
+    status = site.client.wait(job, 120)
+    assert status.state == "completed", status.error
     local = ebbtide.run(jobs.Smooth(site.field, iterations=status.iteration))
     names = sorted({path.name[:12] for path in site.objects(job, "output/*.copy")})
     by_size = sorted(site.objects(job, f"output/{names[1]}*.copy"), key=lambda path: path.stat().st_size)

@@ -16,7 +16,7 @@ import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 
-FABRIC, PMI, BLOCK = "libfabric.so.1", "libpmi.so", "libblock.so"
+FABRIC, PMI, BLOCK, LENGTHS = "libfabric.so.1", "libpmi.so", "libblock.so", "liblengths.so"
 SOURCES = Path(__file__).parent / "c"
 _BUILT = Path(__file__).parent / "built"
 GLIBC = "2.28"  # the oldest that the `mpich` wheel runs on
@@ -28,7 +28,7 @@ class BuildError(Exception):
 
 @functools.cache
 def library_folder() -> Path:
-    """The folder that holds the three libraries. In a checkout whose C has changed, this builds them first."""
+    """The folder that holds the four libraries. In a checkout whose C has changed, this builds them first."""
     digest = hashlib.sha256(platform.machine().encode() + Path(__file__).read_bytes())
     for source in sorted([*SOURCES.glob("*.[ch]"), *SOURCES.glob("*.map")]):
         digest.update(source.read_bytes())
@@ -41,7 +41,8 @@ def library_folder() -> Path:
 def compile_into(folder: Path, compiler: Sequence[str]) -> None:
     """`compiler` is a command with its options, so that tests can build with sanitizers."""
     common = [*compiler, "-std=gnu11", "-D_GNU_SOURCE", "-Wall", "-shared", "-fPIC", "-fvisibility=hidden"]
-    separate = {PMI: [str(SOURCES / "pmi.c")], BLOCK: [str(SOURCES / "block.c")]}
+    small = {PMI: "pmi.c", BLOCK: "block.c", LENGTHS: "lengths.c"}
+    separate = {name: [str(SOURCES / source)] for name, source in small.items()}
     fabric = [source for source in map(str, sorted(SOURCES.glob("*.c"))) if [source] not in separate.values()]
     linking = ["-pthread", "-ldl", f"-Wl,-z,now,-soname,{FABRIC}", f"-Wl,--version-script={SOURCES / 'versions.map'}"]
     with tempfile.TemporaryDirectory() as cache:

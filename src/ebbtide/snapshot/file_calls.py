@@ -3,7 +3,6 @@
 import fcntl
 import mmap
 import os
-import re
 import stat
 from collections.abc import Iterator
 from contextlib import suppress
@@ -33,7 +32,7 @@ _FICLONE, _FICLONERANGE = 0x40049409, 0x4020940D
 _MAP_KIND = mmap.MAP_SHARED | mmap.MAP_ANONYMOUS
 _RWF_APPEND = 0x10
 _KEEP_SIZE = 1
-_PRELOADED = re.compile(rb"/fabric/built/\w+/libfabric\.so")
+_ASKS_ALOUD = b"/liblengths.so"
 _SET_LOCK = fcntl.F_SETLK, fcntl.F_SETLKW, 37, 38  # the last two are F_OFD_SETLK and F_OFD_SETLKW
 _FIRST_IS_A_DESCRIPTOR = """write writev pwrite64 pwritev pwritev2 ftruncate fallocate sendfile ioctl fchmod fchown
 getdents getdents64 flock fcntl statx"""
@@ -85,7 +84,7 @@ def _may_use_the_length(tree: Tree, task: Task, name: str, write: Write) -> bool
     """A static program, or one with a cleared environment, lacks `fabric/c/lengths.c`. So it may have asked unheard."""
     if write.append and not task.process.asks_aloud:
         mapped = (tree.stand_ins.get(area.name) or os.fsencode(area.name) for area in procfs.areas(task.tid))
-        task.process.asks_aloud = any(map(_PRELOADED.search, mapped))
+        task.process.asks_aloud = any(_ASKS_ALOUD in path for path in mapped)
     return not write.unlinked and (name == "fallocate" or (write.append and not task.process.asks_aloud))
 
 

@@ -2,6 +2,7 @@
  *
  * In private mode that may be a common log, of which the rank has only a part. The system calls do not show who asks,
  * since libc makes the same ones for every stream that it opens. But libc's own calls never come through here.
+ * It is a library of its own, since a block's children keep it when they lose the message library.
  * A question is repeated as a lookup of the file's name. See journal/a-common-logs-length.md.
  */
 #include "fabric.h"
