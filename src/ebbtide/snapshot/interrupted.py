@@ -11,17 +11,19 @@ import errno
 import os
 import socket
 import time
+from contextlib import suppress
 
 from ebbtide.snapshot import clocks, procfs
 from ebbtide.snapshot.head import Unfinished
 from ebbtide.snapshot.ptrace import Task, as_int
 from ebbtide.snapshot.table import DEVICES
-from ebbtide.snapshot.x86_64 import CALL_NAMES, CALL_NUMBERS, SYSCALL, Registers
+from ebbtide.snapshot.x86_64 import CALL_NAMES, CALL_NUMBERS, SYSCALL, Registers, call_code
 
 # Results that only a tracer sees. The kernel makes the call again, or fails it with EINTR if a handler runs.
 _AGAIN_IF_ASKED, _AGAIN, _AGAIN_FOR_THE_REST = -512, -514, -516
 _INTERRUPTED = -errno.EINTR, _AGAIN_IF_ASKED, _AGAIN, _AGAIN_FOR_THE_REST
 _RESTART = CALL_NUMBERS["restart_syscall"]
+_FUTEX_WAITS = 0, 9  # FUTEX_WAIT and FUTEX_WAIT_BITSET
 
 # Which argument has a wait's timeout.
 _TIMESPECS = {
@@ -102,9 +104,11 @@ def for_image(task: Task, registers: Registers) -> Registers | None:
 
 def _interruption(task: Task, registers: Registers, offsets: clocks.Offsets) -> Unfinished | None:
     name, result = CALL_NAMES.get(registers.number, ""), registers.result
+    if (registers.number, result) == (_RESTART, _AGAIN_FOR_THE_REST):
+        name = _restarted_call(task, registers)
     if name not in _FINISHED_HERE:
         return None
-    note = Unfinished(registers.number, registers.ip, registers.sp)
+    note = Unfinished(CALL_NUMBERS[name], registers.ip, registers.sp)
     if result in (-errno.EINTR, _AGAIN_FOR_THE_REST):
         if (timeout_ns := _timeout_ns(task, name, registers)) is not None:
             note.deadline_ns = min(offsets.now_ns() + timeout_ns, 1 << 62)
@@ -116,6 +120,31 @@ def _interruption(task: Task, registers: Registers, offsets: clocks.Offsets) -> 
             note.done = result
             return note
     return None
+
+
+def _restarted_call(task: Task, registers: Registers) -> str:
+    """Which sleep the kernel has restarted unseen, after waking the thread for a signal that another thread took.
+
+    Only four calls are restarted so, and they keep their arguments. Empty if those and the code leave a doubt.
+    """
+
+    def is_mapped(address: int) -> bool:
+        with suppress(OSError):
+            return address > 0 and bool(task.read(address, 1))
+        return False
+
+    first, second, third, fourth, *_ = registers.arguments
+    is_possible = {
+        "poll": not as_int(second) or (is_mapped(first) and is_mapped(first + 8 * as_int(second) - 1)),
+        "nanosleep": is_mapped(first) and (not second or is_mapped(second)),
+        "clock_nanosleep": as_int(first) <= time.CLOCK_TAI and is_mapped(third),
+        "futex": is_mapped(first) and second & 0x7F in _FUTEX_WAITS and is_mapped(fourth),
+    }
+    names = [name for name in is_possible if is_possible[name]]
+    if len(names) > 1:
+        code = task.read(registers.ip - len(call_code("poll")), len(call_code("poll")))
+        names = [name for name in names if code == call_code(name)]
+    return names[0] if names else ""
 
 
 def _timeout_ns(task: Task, name: str, registers: Registers) -> int | None:

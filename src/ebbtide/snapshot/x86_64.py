@@ -229,3 +229,8 @@ _INSTRUCTIONS = re.compile(
 def processor_class(cpuinfo: Mapping[str, str]) -> str:
     """Libraries choose their code once, so a rank stays among processors of one vendor with the same instructions."""
     return " ".join([cpuinfo["vendor_id"], *sorted(filter(_INSTRUCTIONS.match, cpuinfo["flags"].split()))])
+
+
+def call_code(name: str) -> bytes:
+    """The two instructions with which a C library usually makes a system call."""
+    return b"\xb8" + struct.pack("I", CALL_NUMBERS[name]) + SYSCALL
