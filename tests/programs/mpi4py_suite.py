@@ -44,8 +44,7 @@ def disturbed(modules: list[str], disturbance: Disturbance) -> tuple[Verdicts, S
 
 
 def _command(modules: list[str]) -> list[str]:
-    """As on any run across nodes, the tests of MPI-IO need a `TMPDIR` that all ranks see."""
-    setting_up = ["sh", "-c", 'MPI4PY_TEST_SPAWN=0 TMPDIR=$PWD exec "$@"', "sh"]
+    setting_up = ["sh", "-c", 'MPI4PY_TEST_SPAWN=0 exec "$@"', "sh"]
     return [*setting_up, sys.executable, "main.py", "-v", "--no-numba", *modules]
 
 

@@ -107,6 +107,11 @@ def test_a_mistake_is_named_at_submission(case, command, options, cause):
         submission(case, *(word.replace("CASE", str(case)) for word in command), **options)
 
 
+def test_a_substituted_process_is_refused(case):
+    with open(case / "input.dat") as deck, pytest.raises(ConfigError, match="cannot open this command's /dev/fd"):
+        submission(case, "./solver", f"/dev/fd/{deck.fileno()}")
+
+
 def test_a_job_file_gives_a_command_and_its_input_relative_to_itself(case):
     write(case, {"job.toml": 'command = ["./solver"]\nworkers = 6\nstdin = "input.dat"\n'})
     made = prepare(load_job_config(str(case / "job.toml")))

@@ -79,7 +79,7 @@ class _Update:
 
     def _listing(self, trees: Sequence[SavedTree]) -> dict[Path, Entry]:
         """With no shared file system each rank has had a tree of its own, so one name may have several versions."""
-        listings = {tree.rank: tree.entries(self._reader) for tree in trees if tree.rank != ELSEWHERE}
+        listings = {tree.rank: tree.results(self._reader) for tree in trees if tree.rank != ELSEWHERE}
         versions = {self._local(os.fsdecode(path)): found for path, found in versions_by_path(listings).items()}
         entries, inodes = dict[Path, Entry](), dict[tuple[int, int], int]()
         for path, (first, *others) in versions.items():

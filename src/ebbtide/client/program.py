@@ -3,6 +3,7 @@
 import logging
 import os
 import re
+import resource
 import shutil
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
@@ -19,6 +20,7 @@ log = logging.getLogger(__name__)
 
 STDIN_MEMBER = ".ebbtide-stdin"
 LONGEST_SCRIPT_BYTES = 1 << 20
+_DESCRIPTOR = re.compile(r"/(dev|proc/self)/fd/([3-9]|\d\d+)")
 _WORD = re.compile(r"[\w./+-]{1,255}", re.ASCII)
 
 
@@ -47,7 +49,21 @@ def plan_program(
     if stdin is not None:
         files = replace(files, size=files.size + os.path.getsize(stdin), added={STDIN_MEMBER: Path(stdin)})
     member = None if stdin is None else STDIN_MEMBER
-    return Program([first, *command[1:]], member, directory=names, python=python), files
+    words = [*(["/bin/sh"] if _is_bare_script(program) else []), first, *command[1:]]
+    stack_bytes, _ = resource.getrlimit(resource.RLIMIT_STACK)
+    return Program(words, member, directory=names, python=python, umask=_umask(), stack_bytes=stack_bytes), files
+
+
+def _is_bare_script(program: Path) -> bool:
+    """The kernel cannot start a text with no `#!`, so `mpiexec` gives it to the shell."""
+    with open(program, "rb") as file:
+        start = file.read(128)
+    return not start.startswith(b"#!") and b"\0" not in start
+
+
+def _umask() -> int:
+    os.umask(umask := os.umask(0o077))
+    return umask
 
 
 def _examine(
@@ -117,6 +133,8 @@ def _check_argument(word: str, root: Path, shipped: set[Path]) -> None:
     """The ranks run in a copy of the directory, where some paths would mean another file than here."""
     for text in filter(None, {word, word.partition("=")[2]}):
         path = Path(os.path.abspath(root / text))
+        if _DESCRIPTOR.fullmatch(text) and path.exists():
+            raise ConfigError(f"the ranks cannot open this command's {text}, as from `<(...)`; use a file, or a pipe")
         if not path.is_relative_to(root):
             if not os.path.isabs(text) and os.path.isdir(path.parent):
                 raise ConfigError(

@@ -32,6 +32,7 @@ from ebbtide.snapshot.file_events import (
     Write,
 )
 from ebbtide.snapshot.setup import is_within
+from ebbtide.store.trees import TEMPORARY
 
 _LONGEST_WAIT_S = 300.0
 _CREATION = os.O_CREAT | os.O_EXCL
@@ -61,6 +62,16 @@ class RankFiles:
     @property
     def watches_reads(self) -> bool:
         return bool(self.noter or self.elsewhere.stale)
+
+    @property
+    def temporary(self) -> str:
+        """A program's TMPDIR. It is the rank's own, as on a node, but its files' names hold for every rank."""
+        return f"{self.job_folder}/{TEMPORARY}/{self.rank}"
+
+    def make_temporary(self) -> None:
+        """Blocks."""
+        with self.lock, naming_trouble(self.temporary):
+            self._make_folder(self.temporary, self.noter, "made")
 
     def step(self, iteration: int, count_received: Callable[[], int] | None = None) -> None:
         """A Python job's rank is about to begin an iteration. `count_received` tells how many messages it has had.
@@ -222,13 +233,14 @@ class RankFiles:
         if is_renewed:
             del stale[path]
 
-    def _make_folder(self, folder: str, noter: Noter, use: Use) -> None:
+    def _make_folder(self, folder: str, noter: Noter | None, use: Use) -> None:
         if not os.path.lexists(folder):
             self._make_folder(os.path.dirname(folder), noter, use)
             self.journal.keep_name(folder)
             with suppress(OSError):  # the rank's own call then fails
                 os.mkdir(folder)
-                noter.note(use, folder)
+                if noter:
+                    noter.note(use, folder)
 
     def _detach_if_changed(self, event: FileEvent, noter: Noter) -> None:
         match event:

@@ -44,6 +44,8 @@ class Program(Struct, frozen=True):
     stdin_stream: str = ""
     directory: list[str] = []  # the absolute paths of the folder that was shipped; for the ranks, they mean its copy
     python: Interpreter | None = None
+    umask: int | None = None  # the submitter's
+    stack_bytes: int | None = None  # the submitter's soft limit, or -1 for none
 
 
 class JobSpec(Struct, frozen=True):

@@ -39,7 +39,7 @@ def command_for(settings: Settings, setup: Setup, cwd: str) -> Command:
     if program.python and program.python.is_ebbtides and name == program.python.path and not os.path.exists(name):
         name = sys.executable
     path = name if os.sep in name else setup.inside(_search(name, environment.get("PATH", os.defpath), cwd))
-    return Command([path, *arguments], environment, setup.inside(cwd))
+    return Command([path, *arguments], environment, setup.inside(cwd), program.umask, program.stack_bytes)
 
 
 def python_template(settings: Settings) -> Template:

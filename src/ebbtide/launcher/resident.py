@@ -174,6 +174,8 @@ class Resident:
     async def start(self, template: Template | None) -> None:
         setup, cwd = await self._set_up(None)
         settings = self._household.settings
+        if self._files and setup.temporary:
+            await asyncio.to_thread(self._files.make_temporary)
         try:
             self._adopt(await Rank.start(setup, command_for(settings, setup, cwd), template))
         except OSError as error:
@@ -288,6 +290,7 @@ class Resident:
             home=str(settings.scratch / f"home-{self.rank}-{os.urandom(4).hex()}"),
             job_folder=str(files.job_folder),
             given=self.ports.given,
+            temporary=files.temporary if settings.spec.program else None,
             watcher=_Except(str(settings.shared_arrays), files),
             borrowed=frozenset(files.shipped.lent),
             stand_in=StandIn(names, str(files.cwd), str(settings.code)) if names else None,

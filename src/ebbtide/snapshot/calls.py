@@ -2,7 +2,9 @@
 
 import errno
 import os
+import secrets
 import struct
+from functools import partial
 
 from ebbtide.snapshot import (
     cpu_time,
@@ -16,9 +18,11 @@ from ebbtide.snapshot import (
     table,
     x86_64,
 )
-from ebbtide.snapshot.path_calls import PATH_CALLS, named_paths
+from ebbtide.snapshot.file_events import Create
+from ebbtide.snapshot.path_calls import PATH_CALLS, NamedPath, named_paths
 from ebbtide.snapshot.ptrace import Task, as_int, syscall
 from ebbtide.snapshot.seccomp import ALWAYS, Test, When, has_any
+from ebbtide.snapshot.setup import TEMPORARY, is_within
 from ebbtide.snapshot.table import Refusal, Treatment
 from ebbtide.snapshot.tree import Tree
 from ebbtide.snapshot.view import AT_CWD
@@ -91,6 +95,8 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
             result = crossing.rename(tree, paths[0].host, paths[1].host) if is_rename else -errno.EXDEV
             registers.number, registers.result = -1, result
             return task.set_registers(registers)
+    if name == "bind" and paths and tree.setup.temporary and is_within(paths[0].host, tree.setup.temporary):
+        _bind_at_home(tree, paths[0])
     for event in file_calls.events(tree, task, name, arguments, paths):
         tree.tell(event, task)
     if name == "linkat" and tree.restored and paths[0].host.startswith("/proc/"):
@@ -103,6 +109,14 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
         plain.on_call(tree, task, name, registers, paths)
     elif redirected := {path.argument: tree.view.inside(path.host) for path in paths if path.is_redirected}:
         plain.rewrite_paths(tree, task, name, registers, paths, redirected)
+
+
+def _bind_at_home(tree: Tree, path: NamedPath) -> None:
+    """Only a listener in the rank's home can be restored, so the name in TMPDIR becomes a link to one there."""
+    if not os.path.lexists(path.host) and os.access(os.path.dirname(path.host), os.W_OK):
+        at_home = f"{TEMPORARY}/{secrets.token_hex(8)}"
+        tree.act(Create(path.host), partial(os.symlink, at_home, path.host))
+        path.host, path.needs_namespaces, path.is_redirected = tree.view.outside(at_home), True, True
 
 
 def _note_effect(tree: Tree, task: Task, name: str, option: int, value: int) -> None:

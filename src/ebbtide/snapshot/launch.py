@@ -4,7 +4,9 @@ import os
 import socket
 import struct
 
-from ebbtide.snapshot import enclosure, home, plain, printing, procfs, stub, x86_64
+from msgspec import structs
+
+from ebbtide.snapshot import enclosure, home, limits, plain, printing, procfs, stub, x86_64
 from ebbtide.snapshot.ptrace import ALL_SIGNALS, Task
 from ebbtide.snapshot.setup import TEMPORARY, Command
 from ebbtide.snapshot.stub import Call
@@ -15,7 +17,8 @@ from ebbtide.snapshot.tree import Tree
 def launch(tree: Tree, command: Command, template: Template | None) -> None:
     """Leaves the rank frozen."""
     home.make(tree.view.home)
-    command = Command(list(command.argv), {**command.env, "TMPDIR": TEMPORARY}, command.cwd)
+    temporary = tree.setup.inside(tree.setup.temporary or TEMPORARY)
+    command = structs.replace(command, argv=list(command.argv), env={**command.env, "TMPDIR": temporary})
     given = tree.setup.given
     tree.prints_freely = given.keys() >= set(printing.STREAMS)
     spare = dict(zip(given, sorted(set(range(1, 2 * len(given) + 1)) - set(given)), strict=False))
@@ -69,6 +72,10 @@ def _seize_fork(tree: Tree, template: Template, channel: socket.socket) -> Task:
 
 def _execute(tree: Tree, task: Task, command: Command) -> None:
     stub.run(task, enclosure.default_handlers())
+    if command.umask is not None:
+        stub.call(task, "umask", command.umask)
+    if command.stack_bytes is not None:
+        limits.set_stack(task.tid, command.stack_bytes)
     strings, tables = bytearray(), []
     for texts in command.argv, [f"{name}={value}" for name, value in command.env.items()]:
         addresses = []

@@ -45,5 +45,11 @@ def apply(pid: int, limits: Limits) -> None:
         resource.prlimit(pid, kind, (soft, hard))
 
 
+def set_stack(pid: int, stack_bytes: int) -> None:
+    wanted = of(pid)
+    wanted[resource.RLIMIT_STACK] = stack_bytes & _UNLIMITED, _UNLIMITED
+    apply(pid, wanted)
+
+
 def lift(pid: int) -> None:
     apply(pid, [(_UNLIMITED, _UNLIMITED)] * len(_KINDS))

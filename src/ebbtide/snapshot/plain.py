@@ -120,7 +120,7 @@ def rewrite_paths(
     if not changes:
         return
     if name in ("bind", "connect"):
-        if view.at_home(first.host):
+        if tree.plain and view.at_home(first.host):
             changes[1] = socket_address(tree, first.host) + b"\0"
         changes[1] = UNIX_FAMILY + changes[1]
         task.change_arguments(registers, {2: len(changes[1])})

@@ -29,6 +29,7 @@ class Setup(Struct, frozen=True, kw_only=True):
     home: str  # a folder that is made if need be, and removed after the rank; what it holds travels in the image
     job_folder: str  # not inside `home`; no file in it is in the image, so all must be in place before a restore
     given: Mapping[int, int]  # the rank's number for each of the worker's descriptors; the worker still owns these
+    temporary: str | None = None  # its TMPDIR, if that lies in `job_folder` rather than in `home`
     watcher: FileWatcher | None = None
     borrowed: frozenset[tuple[int, int]] = frozenset()  # the device and inode of files that are to show one link
     stand_in: StandIn | None = None  # it costs a stop at every call that names a path, and needs a tracer
@@ -51,8 +52,10 @@ class Command(Struct, frozen=True):
     """Paths are as the rank sees them."""
 
     argv: Sequence[str]  # the first is the program's path; PATH is not searched
-    env: Mapping[str, str]  # all of it, but for TMPDIR, which is set to a folder in the rank's home
+    env: Mapping[str, str]  # all of it, but for TMPDIR, which follows the `Setup`
     cwd: str
+    umask: int | None = None  # by default, the worker's
+    stack_bytes: int | None = None  # the soft limit, likewise; the host's hard limit caps it
 
 
 class Ending(Struct, frozen=True):

@@ -50,7 +50,7 @@ class Tree:
     def __init__(self, setup: Setup) -> None:
         self.setup = setup
         self.plain = setup.mode is Mode.PLAIN
-        self.rewrites_paths = self.plain or setup.stand_in is not None
+        self.rewrites_paths = self.plain or bool(setup.stand_in or setup.temporary)
         self.watches_reads = bool(setup.watcher and setup.watcher.watches_reads)
         self.stops = Stops()
         self.tasks: dict[int, Task] = {}  # by the host's ids, and without process 1

@@ -11,7 +11,7 @@ from contextlib import suppress
 
 from ebbtide.base import linux
 from ebbtide.base.folders import remove_tree
-from ebbtide.snapshot import home
+from ebbtide.snapshot import home, limits
 from ebbtide.snapshot.setup import Command, Ending, Setup
 from ebbtide.snapshot.tracer import promise
 
@@ -42,7 +42,7 @@ class Untraced:
             home.make(setup.home)
             if setup.cores:
                 os.sched_setaffinity(0, setup.cores)
-            env = {**command.env, "TMPDIR": f"{setup.home}/tmp"}
+            env = {**command.env, "TMPDIR": setup.temporary or f"{setup.home}/tmp"}
             process = subprocess.Popen(
                 command.argv, env=env, cwd=command.cwd, process_group=0, close_fds=False, preexec_fn=self._in_child
             )
@@ -60,6 +60,10 @@ class Untraced:
 
     def _in_child(self) -> None:
         linux.die_with_parent()
+        if self._command.umask is not None:
+            os.umask(self._command.umask)
+        if self._command.stack_bytes is not None:
+            limits.set_stack(0, self._command.stack_bytes)
         given = self._setup.given
         copies = {number: fcntl.fcntl(given[number], fcntl.F_DUPFD, max(given) + 1) for number in given}
         for descriptor in linux.open_descriptors():

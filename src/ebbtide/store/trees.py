@@ -24,6 +24,7 @@ from ebbtide.store.files import ABOVE, StoredFile
 PIECE_BYTES = 1 << 20  # files are compared, journalled and stored in pieces of this size, which is part of the format
 SHARED = -1  # in place of a rank: the tree that all ranks share
 ELSEWHERE = -2  # in place of a rank: files outside the job's directory, by absolute path and without their contents
+TEMPORARY = "tmpdir"  # at the top of a tree; it holds a folder for each rank of a program, which is its TMPDIR
 
 
 class Entry(Struct, frozen=True, array_like=True):
@@ -64,6 +65,10 @@ class SavedTree(Struct, frozen=True, array_like=True):
     def entries(self, reader: ChunkReader) -> list[Entry]:
         data = reader.read(self.listing) if isinstance(self.listing, Span) else self.listing
         return msgspec.msgpack.decode(zlib.decompress(data), type=list[Entry]) if data else []
+
+    def results(self, reader: ChunkReader) -> list[Entry]:
+        """The entries that the job's user gets."""
+        return [entry for entry in self.entries(reader) if entry.path.partition(b"/")[0] != TEMPORARY.encode()]
 
     def with_entries(self, entries: Sequence[Entry], objects: Objects, key: str) -> "SavedTree":
         """Stores the listing under `key`, if it is too long for a manifest."""
@@ -126,7 +131,7 @@ def _distinct(versions: list[tuple[int, Entry]]) -> list[tuple[int, Entry]]:
 
 def files_to_fetch(reader: ChunkReader, trees: Sequence[SavedTree]) -> list[StoredFile]:
     """The regular files, as a client fetches them. If several ranks wrote one name, every rank's part is listed."""
-    listings = {tree.rank: tree.entries(reader) for tree in trees if tree.rank != ELSEWHERE}
+    listings = {tree.rank: tree.results(reader) for tree in trees if tree.rank != ELSEWHERE}
     versions = [(_fetched_name(path, trees[0].start), found) for path, found in versions_by_path(listings).items()]
     files, reserved = dict[str, StoredFile](), {name for name, _ in versions}
     for name, found in versions:

@@ -62,7 +62,7 @@ def _state_share(ranks: Collection[SavedRank]) -> float:
 
 def _digest(tree: SavedTree, reader: ChunkReader) -> str:
     """Of the names and contents, and not of the times or of where the contents are stored."""
-    entries = sorted((one.path, one.mode, one.target, one.checksums) for one in tree.entries(reader))
+    entries = sorted((one.path, one.mode, one.target, one.checksums) for one in tree.results(reader))
     return values.checksum([msgspec.msgpack.encode(entries)])
 
 
