@@ -102,7 +102,6 @@ void inbox_close(void);
 void inbox_forget(void);
 int64_t inbox_put(int box, const struct iovec parts[2]); /* takes as many bytes as fit now */
 bool inbox_poll(void);
-bool are_siblings_stuck(void); /* the worker has other ranks, and none of them could use the core */
 
 /* link.c */
 extern int link_poller; /* -1 while the rank needs no sockets */

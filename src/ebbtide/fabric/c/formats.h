@@ -49,7 +49,6 @@ struct box {
     _Atomic uint32_t generation;
     _Alignas(CACHE_LINE) _Atomic uint64_t tail;
     _Alignas(CACHE_LINE) _Atomic uint32_t asleep;
-    _Atomic uint32_t needs_record; /* the rank has yielded in a wait, and has nothing to do until a record comes */
     _Atomic uint64_t bell; /* the address of the socket that wakes the rank, if it sleeps on sockets */
     _Alignas(CACHE_LINE) _Atomic int64_t worker_clock_ns; /* clock.c explains these two */
     _Atomic int64_t worker_unused_ns;

@@ -22,7 +22,6 @@ struct box* _Atomic own = &stand_in;
 struct segment* segment;
 static size_t segment_bytes;
 static int own_index;
-static int siblings[MAX_RANKS], sibling_count; /* the boxes of the worker's other ranks */
 
 static struct record* record_at(int box, uint64_t position) {
     return (struct record*)(segment->rings[box] + position % RING_BYTES);
@@ -89,22 +88,11 @@ bool inbox_poll(void) {
     return true;
 }
 
-bool are_siblings_stuck(void) {
-    for (int i = 0; i < sibling_count; i++) {
-        struct box* box = &segment->boxes[siblings[i]];
-        if (!box->needs_record || box->head != (box->tail | IS_OPEN)) return false;
-    }
-    return sibling_count;
-}
-
 void inbox_open(int descriptor) {
     segment_bytes = lseek(descriptor, 0, SEEK_END);
     segment = mmap(NULL, segment_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
     if (segment == MAP_FAILED) die("cannot map the machine's shared memory");
     own_index = segment->places[settings.rank].box;
-    for (struct place* place = segment->places; place < segment->places + settings.ranks; place++)
-        if (place->box != own_index && place->worker_box == segment->places[settings.rank].worker_box)
-            siblings[sibling_count++] = place->box;
     struct box* box = &segment->boxes[own_index];
     box->counters = stand_in.counters;
     box->bell = stand_in.bell;
@@ -135,5 +123,4 @@ void inbox_forget(void) {
     own = &stand_in;
     munmap(segment, segment_bytes);
     segment = NULL;
-    sibling_count = 0;
 }

@@ -61,11 +61,9 @@ EXPORT int sched_yield(void) {
 
 /* The lock is let go, since the core may be gone for long, and the keeper has handshakes to answer. */
 static bool yield(void) {
-    own->needs_record = !test_depth && !has_backlog() && link_poller < 0; /* siblings cannot see its sockets */
     unlock();
     syscall(SYS_sched_yield);
     lock();
-    own->needs_record = false;
     return progress();
 }
 
@@ -82,9 +80,7 @@ static bool rest(void) {
     }
     if (wait.polls == 2) own->counters.waits++;
     bool has_spun = !segment || wait.lasted_ns >= (int64_t)settings.spin_us * MICROSECOND;
-    /* Passing the core round ranks that all wait only empties its caches. A wrong guess costs POLLS_A_YIELD polls. */
-    bool is_core_wanted = settings.crowded && !are_siblings_stuck();
-    if (!has_spun) return (is_core_wanted || wait.polls % POLLS_A_YIELD == 0) && yield();
+    if (!has_spun) return (settings.crowded || wait.polls % POLLS_A_YIELD == 0) && yield();
     if (wait.polls - wait.polls_at_nap < POLLS_BEFORE_NAP) return false;
     wait.polls_at_nap = wait.polls;
     if (nap(clamp(wait.lasted_ns / 4, SHORTEST_NAP, is_threaded ? LONGEST_THREADED_NAP : LONGEST_NAP))) return true;
