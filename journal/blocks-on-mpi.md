@@ -31,7 +31,7 @@ A message that nobody received then looks like one that has come early from the 
 
 ## Timing
 
-The wall clock runs while a worker's other ranks have the core, so a rank reports processor time, less its time in `Block`'s calls and the spinning in its own MPI calls.
+The wall clock runs while a worker's other ranks have the core, so a rank reports processor time, less the message library's waits and copies.
 A real sleep therefore counts as no work, which is true: the sleeps of a worker's ranks overlap. A replay's sleep asks the worker for the core's turn instead.
 
 We first read the usual processor clocks. In a restored rank the tracer stops each such read, for 30-100 us, so a job that had moved once was slow for good. The rank now uses
@@ -45,7 +45,7 @@ Milliseconds an iteration under `ebbtide.run`, on one core of a very busy host, 
 | `cg` | 1.9-2.4 | 1.9-2.3 | 6.6-7.7 | 13-26 |
 | `relax` | 9.9-10.5 | 9.7-10.4 | 16-18 | 24-34 |
 
-One block a core costs nothing more. Eight take 1.5 to 3 times as long, where the prototype was near 0.5.0 on longer iterations. The layer has not been profiled yet.
+One block a core costs nothing more. Eight take 1.5 to 3 times as long, where the prototype was near 0.5.0 on longer iterations. [A later entry](small-messages.md) has its profile.
 
 ## The template
 
