@@ -47,5 +47,12 @@ def test_a_sleep_that_the_kernel_has_restarted_unseen_is_saved(tmp_path):
     (case := tmp_path / "case").mkdir()
     compile_in(case, SOURCE, "-pthread")
     spec = program_spec(["./a.out", str(stop := tmp_path / "stop")], 2)
-    outcome, summary = run(spec, case, OFTEN, lambda so_far: (so_far.refusals or so_far.moves > 1) and stop.touch())
-    assert (outcome.status, summary.refusals) == (0, [])
+    refusals = []
+
+    def on_progress(summary):
+        if not stop.exists() and (summary.refusals or summary.moves > 1):  # a rank that is ending is rightly refused
+            refusals.extend(summary.refusals)
+            stop.touch()
+
+    outcome, _ = run(spec, case, OFTEN, on_progress)
+    assert (outcome.status, refusals) == (0, [])
