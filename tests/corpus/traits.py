@@ -21,6 +21,10 @@ VARIES = {
     "*-Unseeded": ["state *"],
     "written_files.*database*": ["file *[0-9a-f].db*"],
     "*-WarnsThrice": ["stderr *"],
+    # A descriptor's number depends on the sockets that MPI has open. These emit whether a move has kept it.
+    "python_objects.number_of_a_descriptor": ["state *"],
+    "python_objects.descriptor_*in_the_state": ["state *"],
+    "python_objects.drawn_*descriptor": ["state *"],
 }
 # Files that several blocks add lines or rows to at once.
 IN_ANY_ORDER = {

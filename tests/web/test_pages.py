@@ -21,7 +21,8 @@ MARKUP = "<img src=x onerror=alert(1)>"
 TIMES = "\N{MULTIPLICATION SIGN}"
 CLOSING = "</script>" + MARKUP
 # Whether a canvas has a pixel that is far from grey, as only the lines of data are.
-HAS_COLOUR = """(canvas) => canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height).data
+HAS_COLOUR = """(canvas) => canvas.width > 0 &&
+    canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height).data
     .some((red, at, all) => at % 4 === 0 && all[at + 3] === 255 && all[at + 2] - red > 100)"""
 
 
@@ -205,7 +206,7 @@ def test_the_page_of_plots_stands_alone(page, tmp_path):
     expect(page.locator(".chart canvas")).to_have_count(3)
     for chart in page.locator(".chart").all():
         expect(chart.locator(".u-label")).to_have_text(["", "adaptive", "fixed"])
-        assert chart.locator("canvas").evaluate(HAS_COLOUR)
+        eventually(lambda chart=chart: chart.locator("canvas").evaluate(HAS_COLOUR))  # it is sized in a later frame
     chart = page.get_by_label("One job's size")
     chart.locator(".u-over").hover(position={"x": 40, "y": 40})
     expect(chart.locator(".u-value").last).to_have_text("2")
