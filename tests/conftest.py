@@ -114,6 +114,12 @@ def run_command(*words: object, cwd: Path, status: int | None = 0) -> subprocess
     return done
 
 
+def _delete_checkpoints(folder: Path) -> None:
+    """They take 100 MB or more for each cluster. The logs stay."""
+    for store in [folder / "cluster" / "checkpoints", *globbed(folder, "cluster/services/garage-*/data")]:
+        shutil.rmtree(store, ignore_errors=True)
+
+
 @pytest.fixture
 def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., "Cluster"]]:
     """Starts clusters as `quick_cluster` does. After the test, each must go down leaving nothing."""
@@ -121,7 +127,7 @@ def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable
 
     def start(**settings: Any) -> "Cluster":
         folder = tmp_path_factory.mktemp("cluster")
-        clusters.callback(shutil.rmtree, folder / "cluster" / "checkpoints", ignore_errors=True)  # 100 MB or more
+        clusters.callback(_delete_checkpoints, folder)
         return clusters.enter_context(quick_cluster(folder, **settings))
 
     with contextlib.ExitStack() as clusters:
@@ -143,5 +149,6 @@ def client(cluster: "Cluster") -> Iterator["Client"]:
 @pytest.fixture(scope="module")
 def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator["Cluster"]:
     """One cluster for all the tests of a module, which leave its services alone."""
-    with quick_cluster(tmp_path_factory.mktemp("cluster")) as started:
+    with quick_cluster(folder := tmp_path_factory.mktemp("cluster")) as started:
         yield started
+    _delete_checkpoints(folder)
