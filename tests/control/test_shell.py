@@ -56,6 +56,15 @@ async def test_bad_requests_name_their_cause(rig: Rig) -> None:
         assert (found, cause in problem["error"]) == (status, True), (path, problem)
 
 
+async def test_a_repeat_after_a_deletion_has_the_times_of_its_first_answer(rig: Rig) -> None:
+    await rig.running()
+    first = await rig.ok("POST", "/v1/jobs/plume/unpin", key="once")
+    await rig.ok("POST", "/v1/jobs/plume/cancel")
+    await rig.ok("POST", "/v1/jobs/plume/delete")
+    repeat = await rig.ok("POST", "/v1/jobs/plume/unpin", key="once")
+    assert repeat == first | {"spec": first["spec"] | {"params": {}}, "machines": {}}
+
+
 async def test_a_job_is_steered_and_every_view_matches_its_type(rig: Rig) -> None:
     job = (await rig.running())["id"]
     (coordinator,) = rig.crowd.coordinators.values()

@@ -115,7 +115,7 @@ async def _apply(call: Call, change: Callable[[float], T]) -> T:
 
 async def _changed(call: Call, change: Callable[[float], Job]) -> api.JobStatus:
     try:
-        return await _apply(call, lambda now: call.status(change(now)))
+        return await _apply(call, lambda now: views.status(call.core, now, change(now)))  # as kept for a repeat
     except DeletedError as deleted:
         return deleted.answer
 
