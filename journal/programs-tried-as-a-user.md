@@ -37,7 +37,8 @@ Only four calls restart so, and they keep their arguments. Those usually leave o
 Six ranks that each write, rename and remove a file in each of 260 steps took 31 s, against 13 s with no files. The largest part of the tracers' work was
 one `fsync` for each new name, of 2.6 to 5.6 ms, under the lock that a worker's ranks share. Next came making four inodes for each name, at up to 1.7 ms each.
 
-A new name destroys nothing, so its record is now synced in the background. A power cut in those milliseconds can lose the record; so could one before,
-since the record's own name was never synced. The mark of a rename is a hard link. Measured together, in three runs each, a step of one rank fell from 6.1-10.6 ms to 3.0-4.0 ms.
+A new name destroys nothing, so we tried syncing its record in the background. A power cut in those milliseconds can lose the record; so could one before,
+since the record's own name was never synced. The mark of a rename became a hard link. Measured together, in three runs each, a step of one rank fell from 6.1-10.6 ms to 3.0-4.0 ms.
 The whole job's times (36 s before and after, while the job with no files rose to 19 s) were lost in the host's noise.
+**We took both back:** a lost record leaves a file that a rollback should remove, and a gain that the whole job did not show was not worth a wider window.
 One log for each worker would save the other three inodes, but workers settle who came first by these names.

@@ -2,7 +2,6 @@
 
 import mmap
 import os
-import threading
 import time
 
 import pytest
@@ -10,7 +9,6 @@ import pytest
 from ebbtide.base.folders import remove_tree
 from ebbtide.directory.errors import CannotKeepFiles, Fenced
 from ebbtide.snapshot.file_events import END, Write
-from tests.conftest import eventually
 from tests.directory.random_runs import run_elsewhere
 from tests.directory.rig import APPEND, Job, contents
 
@@ -217,15 +215,3 @@ def test_no_call_goes_on_with_a_name_that_a_rollback_could_not_undo(tmp_path, se
 @pytest.mark.parametrize("seed", [146, 242, 330])
 def test_renamed_folders_are_undone_whatever_has_taken_their_places(tmp_path, seed):
     assert not run_elsewhere(tmp_path, seed)["stopped by name"]
-
-
-def test_a_rank_waits_for_the_disk_only_before_it_changes_what_was_there(tmp_path, home, monkeypatch):
-    job, syncing = Job(tmp_path), []
-    monkeypatch.setattr(os, "fsync", lambda _: syncing.append(threading.current_thread()))
-    for step in range(5):
-        job.ranks[0].write(home / "draft", b"restart")
-        job.ranks[0].rename(home / "draft", home / f"restart.{step}")
-    eventually(lambda: len(syncing) >= 6)
-    assert threading.current_thread() not in syncing
-    job.ranks[0].remove(home / "old")
-    assert threading.current_thread() in syncing

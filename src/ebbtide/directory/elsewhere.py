@@ -21,7 +21,6 @@ import stat
 import threading
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -49,7 +48,6 @@ from ebbtide.store.trees import PIECE_BYTES, Entry
 _BUSY, _IDLE = b"+", b"-"
 _CALL_NS = 10**9  # a change this soon after a killed rank was last known to be in a call is taken to be that call's
 _RENEW_EVERY_S = 0.2
-_SYNCING_THREADS = 4
 
 Point = tuple[int, int]  # an attempt, and an interval of its journal
 
@@ -94,10 +92,6 @@ class _Record:
 
     def was(self) -> Entry:
         return decode_entry((self.folder / "was").read_bytes())
-
-    def sync(self) -> None:
-        with suppress(FileNotFoundError), open(self.folder / "was", "rb") as was:  # unless the interval has gone
-            os.fsync(was.fileno())
 
     def notes(self) -> dict[Path, bytes]:
         return {note: note.read_bytes() for note in self.folder.glob("by.*")}
@@ -186,12 +180,10 @@ class Elsewhere:
         self.turn(0)
         self._closed = threading.Event()
         self._renewer = threading.Thread(target=self._renew_notes, name="elsewhere", daemon=True)
-        self._syncers = ThreadPoolExecutor(_SYNCING_THREADS, "elsewhere")
 
     def _undo(self, journal: Path, attempt: int) -> None:
         for interval in (one for one in reversed(intervals_in(journal)) if (attempt, one) >= self._began_from):
-            states = (was.read_bytes() for was in journal.glob(f"{interval}/*/was"))
-            paths = [decode_entry(state).path for state in states if state]  # a power cut may have beaten the sync
+            paths = [decode_entry(was.read_bytes()).path for was in journal.glob(f"{interval}/*/was")]
             records = [_Record(journal / str(interval), path) for path in sorted(paths)]
             renamed = [record for record in records if (record.folder / "renamed").exists()]
             # A renamed file leaves its new name only once it is back under its old one, so renames are undone together.
@@ -266,8 +258,7 @@ class Elsewhere:
         with fenced_if_missing():
             if path not in self._left:
                 record.folder.mkdir(exist_ok=True)
-                publish(record.folder / "was", msgspec.msgpack.encode(state), durably=bool(state.mode))
-                self._syncers.submit(record.sync)  # a new name destroys nothing, so the rank need not wait for this
+                publish(record.folder / "was", msgspec.msgpack.encode(state), durably=True)
                 if _has_several_names(path):  # records are kept by name, so an undo could part the names or mix states
                     (record.folder / "foreign").touch()
                     (record.folder / "linked").touch()
@@ -290,9 +281,7 @@ class Elsewhere:
     def note_rename(self, *paths: bytes) -> None:
         """One file is about to pass from one of these names to the other, or to have both."""
         for path in paths:
-            folder = _Record(self._interval, path).folder
-            with suppress(FileExistsError):  # a link costs far less than a new file
-                os.link(folder / "was", folder / "renamed")
+            (_Record(self._interval, path).folder / "renamed").touch()
         if self._mapped.intersection(paths):
             self._mapped.update(paths)
 
