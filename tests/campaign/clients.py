@@ -42,7 +42,7 @@ class JobPlan:
     def submit(self, client: Client, block_s: float = BLOCK_S, **more: object) -> str:
         target, params = f"{JOBS}:{self.kind.__name__}", {**self.params, "block_s": block_s, **more}
         sizes = {"workers": self.workers, "min_workers": 1, "max_workers": max(12, self.workers)}
-        return client.submit(target, params, policy=self.policy, submission_id=self.key, **sizes, **self.options).id
+        return client.submit(target, params, policy=self.policy, submission_id=self.key, **sizes | self.options).id
 
     def reference(self, max_iterations: int | None = None):
         return ebbtide.run(self.kind(**self.params, block_s=0), max_iterations)
