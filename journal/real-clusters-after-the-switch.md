@@ -72,3 +72,26 @@ one job shared cores, but no worker was struck while it waited for one. Each run
 therefore hardly tried with processes; that needs the usual ten jobs, on more cores.
 
 The runs also showed a cost. A completed job kept every stream of pages that its last images referred to: up to 1 GB, for 24 ranks with 10 MB of state.
+
+## Why so few jobs shared cores
+
+The guess above, that it needed more cores, was wrong. We recorded the policy's reasons in a further run, and found three causes.
+
+1. **The jobs were late.** They last under a minute, and on starved cores one rollback cost up to 25 s. Two of three took 5 and 19 times their fixed-size time.
+   A late job rightly keeps whole cores.
+2. **The one with slack shrank to a single whole worker,** which at a stretch of 3 costs about as little as sharing.
+3. **[Sharing waits for slack of four times the job's start.](one-core-hosts.md)** A first start took up to about 10 s here, and the median move 1 to 3 s. So the rule is now
+   more cautious than it was meant to be. We kept it, since it delays a job only once, and we had no quiet fleet on which to see who would be late without it.
+
+The sharing jobs now have a stretch of 8 and at least 4 workers. No check was changed. So they narrow and spread on shared cores, and only a pin widens them.
+Each run had embedded stores and five busy cores.
+
+| seed | options | faults | jobs checked | verdict |
+| --- | --- | --- | --- | --- |
+| 4101 | `--jobs 5` | 200 | 12 | **failed** its coverage: it reached no program, and read no job with restored variables. No answer was wrong, and the audit held on 38,624 facts. |
+| 4102 | `--sharing --jobs 6`, the earlier jobs | about 32 | | stopped after 100 s, once it had shown the causes |
+| 4103 | `--sharing --jobs 8` | 300 | 14 | clean, on 56,819 facts. Eight jobs shared cores, and each of the seven aimed faults struck 4 or 5 times. |
+
+We also ran two jobs that really compute, with a serial phase, on quiet cores at real speed and the default stretch, once. The Python job began to share within 50 s, and
+widened from 2 workers to 4, on a claim of 1.5 cores. An MPI program of two ranks had not begun after 140 s. It gained only 3 s of slack in 100 s, where the
+stretch allows 10, and we have not found why.

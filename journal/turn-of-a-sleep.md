@@ -39,3 +39,25 @@ time is measured, and is charged to the job. The audit's `on-a-core` leaves it o
 
 The stretch under this scheme has not been measured against the prototype's figures. It is tested only to be right, free of deadlock,
 and able to take a core from a step that never ends.
+
+## A waiter wakes the holder
+
+A test expected a relaxed job to wait over 1 s for cores, and it waited 0.98 s. We first blamed the busy host. But its history showed an urgent neighbour
+that lost 25 ms at every barrier: it lent its core, and the borrower kept that until its next look. Shorter gaps between looks would cost every worker
+processor time. So the table now wakes the worst holder that a waiter outranks.
+
+These are the cores that an urgent job got, of a claim of 1.8, beside a job with steps of 0.2 s. Each figure is one second on a quiet machine of two cores.
+
+| the urgent job's iteration | before | after |
+| --- | --- | --- |
+| 40 ms of sleeps | 0.32, 1.20, 1.20 | 1.60, 1.60, 1.68 |
+| 40 ms of computing | 0.30, 1.47, 1.30 | 1.46, 1.44, 1.42 |
+| 4 ms of computing | 0.24, 0.26, 0.30 | 0.50, 0.43, 0.43 |
+
+A claim is still not met in full. The policy keeps jobs that wait this often on whole cores.
+
+## A wait for a core is no stall
+
+With that change, the same test's job was killed for a stall of 1 s in its import, after about half a second on a core. The agent looked once a second, and
+counted the whole second unless the worker was paused at that moment. That is right on average, but not for a short `stall_s`. The worker now shows
+the agent a clock that stops while its ranks are paused.
