@@ -4,11 +4,12 @@ import errno
 import os
 import signal
 import sys
+from unittest.mock import Mock, call
 
 import msgspec
 import pytest
 
-from ebbtide.snapshot import table, x86_64
+from ebbtide.snapshot import procfs, table, x86_64
 from ebbtide.snapshot.errors import Unsavable
 from ebbtide.snapshot.file_events import END
 from ebbtide.snapshot.table import Refusal
@@ -199,3 +200,20 @@ async def test_a_capture_says_whether_the_rank_holds_locks(mode, states):
             await run.until_printed()
             await run.rank.freeze()
             assert (await run.rank.capture()).holds_locks == (case == "locks")
+
+
+async def test_a_rank_with_a_deleted_file_is_captured_without_searching_other_jobs(mode, monkeypatch):
+    argv = "/bin/sh", "-c", "echo > f; exec 3< f; rm f; echo ready; exec sleep 600"
+    async with (
+        Run(*argv, mode=mode, job="ours") as run,
+        Run(*argv, mode=mode, job="ours") as fellow,
+        Run(*argv, mode=mode, job="theirs") as stranger,
+    ):
+        for one in run, fellow, stranger:
+            await one.until_printed()
+        await fellow.move()
+        await stranger.move()
+        monkeypatch.setattr(procfs, "read_bytes", spy := Mock(wraps=procfs.read_bytes))
+        await run.checkpoint()
+        assert call(f"/proc/{fellow.rank.pid}/maps") in spy.call_args_list
+        assert call(f"/proc/{stranger.rank.pid}/maps") not in spy.call_args_list

@@ -284,6 +284,7 @@ class Resident:
         )
         names = settings.spec.program.directory if settings.spec.program else []
         setup = Setup(
+            job=settings.job,
             number=self.rank,
             ranks=settings.spec.blocks,
             mode=settings.host.mode,

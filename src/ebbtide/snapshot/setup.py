@@ -23,6 +23,7 @@ class Mode(enum.Enum):
 class Setup(Struct, frozen=True, kw_only=True):
     """A rank's surroundings on one host. None of this is in its image."""
 
+    job: str = ""  # its id
     number: int  # of the rank in its job; each rank gets process ids of its own
     ranks: int = 2048  # in the job, or more
     mode: Mode  # `this_host().mode`, or a lesser one; a restored rank keeps the mode of its image

@@ -7,12 +7,9 @@
 """
 
 import ctypes
-import glob
 import os
 import re
 import stat
-import threading
-from collections import defaultdict
 from contextlib import suppress
 from functools import cached_property
 
@@ -20,6 +17,7 @@ from ebbtide.snapshot import known_files, pages, procfs
 from ebbtide.snapshot.errors import Unsavable
 from ebbtide.snapshot.file_calls import present_name
 from ebbtide.snapshot.head import Given, Head, KnownFile, Named, Nameless, NamelessFile, Source, Span, Stored
+from ebbtide.snapshot.holders import Holders
 from ebbtide.snapshot.image import MappedFile
 from ebbtide.snapshot.procfs import Area, Inode
 from ebbtide.snapshot.ptrace import Task, syscall
@@ -47,8 +45,8 @@ class Sources:
         self._searched: set[Inode] = set()
 
     @cached_property
-    def _holders(self) -> "_Holders":
-        return _Holders()
+    def _holders(self) -> Holders:
+        return Holders()
 
     def of_descriptor(self, link: str, name: str, status: os.stat_result, flags: int) -> Named | Nameless:
         inode, writes = procfs.inode(status), bool(flags & (os.O_WRONLY | os.O_RDWR))
@@ -235,35 +233,3 @@ def _file_system(path: str) -> int:
         continue
     syscall("statfs", os.fsencode(path), found := (ctypes.c_long * 15)())
     return int(found[0])
-
-
-class _Holders:
-    """What the host's traced processes hold. It is read once for a capture, as a rank may hold many deleted files."""
-
-    def __init__(self) -> None:
-        self._others: set[int] = set()  # the processes of other tracers
-        self._maps: dict[int, str] = {}
-        self._descriptors = defaultdict[Inode, list[tuple[int, int]]](list)
-        for process in glob.glob("/proc/[0-9]*"):
-            with suppress(OSError):  # it is another user's, or has ended
-                if not (tracer := int(procfs.fields(f"{process}/status")["TracerPid"])):
-                    continue
-                pid = int(os.path.basename(process))
-                if tracer != threading.get_native_id():
-                    self._others.add(pid)
-                self._maps[pid] = procfs.read(f"{process}/maps")
-                for number in os.listdir(f"{process}/fd"):
-                    with suppress(FileNotFoundError):
-                        self._descriptors[procfs.inode(os.stat(f"{process}/fd/{number}"))].append((pid, int(number)))
-
-    def share(self, inode: Inode) -> bool:
-        """Whether a process of another tracer holds the file, and any holder can write it. Each would get a copy."""
-        holds: list[tuple[int, bool]] = []
-        for pid, number in self._descriptors[inode]:
-            with suppress(OSError):
-                holds.append((pid, bool(procfs.position_and_flags(pid, number)[1] & os.O_ACCMODE)))
-        for pid in (pid for pid, text in self._maps.items() if f" {inode[1]} " in text):
-            with suppress(OSError):
-                shared = (area for area in procfs.areas(pid) if area.inode == inode and area.permissions[3] == "s")
-                holds += [(pid, "mw" in area.flags) for area in shared]
-        return any(pid in self._others for pid, _ in holds) and any(writes for _, writes in holds)

@@ -15,7 +15,7 @@ from contextlib import suppress
 from typing import Any, TypeVar
 
 from ebbtide.base.folders import remove_tree
-from ebbtide.snapshot import calls, enclosure, file_calls, interrupted, plain, plain_ids, procfs, vdso
+from ebbtide.snapshot import calls, enclosure, file_calls, holders, interrupted, plain, plain_ids, procfs, vdso
 from ebbtide.snapshot.errors import RankGone, Unsavable
 from ebbtide.snapshot.ptrace import AT_SYSCALL, BIRTHS, Event, Task
 from ebbtide.snapshot.setup import Ending
@@ -93,6 +93,7 @@ class Tracer:
             if tree.setup.cores:
                 os.sched_setaffinity(0, tree.setup.cores)
             begin()
+            holders.name_tracer(tree.setup.job)
             self._freezing = True
             self.begun.set_result(None)
             while tree.tasks and not tree.killed:
