@@ -1,4 +1,4 @@
-# A demo that measures itself in two minutes
+# A demo that measures itself
 
 ## The problem
 
@@ -107,3 +107,33 @@ The baseline and the times here cover the iterations only. The hot blocks' work 
 In the last run the same blocks took 24% longer than in the fixed-size run that followed. No estimate made during one run can know how fast the
 host will be in the next, so a ratio above 1.10 remains possible on a busy host. These runs also had the policy's new margin of 4%.
 Four runs with the mended estimate and without that margin took 0.88, 0.95, 0.93 and 0.94, for bills 11 to 29% lower. One of them never grew.
+
+## The third form: beside `mpiexec`
+
+The second form compared Ebbtide with itself at fixed size, which hid its own overhead. The demo now runs two mpi4py programs under the real `mpiexec`.
+Then it runs them on a cluster, with a Python job that must give one program's bits. A machine is killed at half of one job's `mpiexec` time, whenever
+the last save was. The bill for `mpiexec` is worked out from its times, with average boots and no idle core.
+
+| option | verdict |
+| --- | --- |
+| Three jobs at once on four cores | `mpiexec`'s ranks would spin against each other, or each job would have one rank. So they take turns, unless twelve cores are in use. |
+| Run the Python job's 16 blocks as 16 ranks of `mpiexec` on four cores | They would spin too. Its reference is the same sweep as a program of four ranks. |
+| Run `mpiexec` in the user's own environment | **The first run showed 0.19 of `mpiexec`'s time, and a bill 43% lower, with no resize at all.** Ebbtide raises glibc's thresholds for returning memory, and the solvers' temporary arrays were faulted in again and again without that. `mpiexec` now gets the same variables. |
+
+For 20 iterations under `mpiexec`, the stencil took 8.9 s, and 8.5 with its ranks bound to cores, which had been the other guess. With the thresholds too it took 2.3 s.
+The sweep took 5.4, 5.7 and 3.8 s.
+
+These are all the runs of full length, on four cores that other work shared, on a host with a load average of 140 to 370. Times are over `mpiexec`'s,
+and a star marks the job that lost a machine. Every answer had the same bits.
+
+| run | `flame-mpi` | `sweep-mpi` | `sweep-job` | shrinks by the policy | bill, against `mpiexec` |
+| --- | --- | --- | --- | --- | --- |
+| An ordinary user, from a wheel | **1.54*** | 1.05 | 0.98 | none | 215 against 182 |
+| `make demo` in a fresh clone | **1.41** | 0.91* | 0.75 | one, of `sweep-job` | 226 against 224 |
+| An ordinary user, on cores that were idle at the start | 0.96 | **1.31*** | **1.34** | none | 198 against 166 |
+
+**So the demo does not yet show a saving.** Much of the spread is the host's: in the second run the stencil's busiest rank had computed for 32 s when it
+had waited 17 s for its core. But a one-minute job also has little room. By the policy's constants, halving four workers needs about 2.3 s of slack at this
+speed. The start costs over 1 s, a rebalance took 0.2 to 0.7 s, and slack grows by at most 0.1 s a second. So no program can halve in its first 35 s or so.
+
+Not tried: quiet cores throughout, longer jobs, and the side-by-side form. Killing the machine just after a save, or loosening the jobs' stretch, would improve the table, and be staging.

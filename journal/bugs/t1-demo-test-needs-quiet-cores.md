@@ -24,6 +24,7 @@ has about 45. That is why the old test stays too.
 **Other plans for the demo** were tried, three runs each on four cores: the present one, a third swell, and `lend=0`. All nine grew and shrank, so
 nothing showed another plan to be better. In one run of the present plan, the only growth came in the last tenth.
 
-**Open.** A demo on four cores may still show no growth. The old test is kept unchanged, as an expected failure that may pass.
+**Open.** Since ranks became processes, the demo's jobs [seldom shrink on four busy cores](../demo.md#the-third-form-beside-mpiexec), so its bill is
+above `mpiexec`'s. The old test is kept, as an expected failure that may pass.
 
 **Tests.** `tests/cli/test_demo.py`, and `tests/known_issues/test_demo.py`.
