@@ -202,8 +202,8 @@ async def test_a_capture_says_whether_the_rank_holds_locks(mode, states):
             assert (await run.rank.capture()).holds_locks == (case == "locks")
 
 
-async def test_a_rank_with_a_deleted_file_is_captured_without_searching_other_jobs(mode, monkeypatch):
-    argv = "/bin/sh", "-c", "echo > f; exec 3< f; rm f; echo ready; exec sleep 600"
+async def test_a_capture_searches_for_deleted_files_once_and_only_in_its_own_job(mode, monkeypatch):
+    argv = "/bin/sh", "-c", "touch f g; exec 3< f 4< g; rm f g; echo ready; exec sleep 600"
     async with (
         Run(*argv, mode=mode, job="ours") as run,
         Run(*argv, mode=mode, job="ours") as fellow,
@@ -215,5 +215,5 @@ async def test_a_rank_with_a_deleted_file_is_captured_without_searching_other_jo
         await stranger.move()
         monkeypatch.setattr(procfs, "read_bytes", spy := Mock(wraps=procfs.read_bytes))
         await run.checkpoint()
-        assert call(f"/proc/{fellow.rank.pid}/maps") in spy.call_args_list
+        assert spy.call_args_list.count(call(f"/proc/{fellow.rank.pid}/maps")) == 1
         assert call(f"/proc/{stranger.rank.pid}/maps") not in spy.call_args_list
