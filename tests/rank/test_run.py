@@ -232,3 +232,16 @@ def test_ctrl_c_interrupts_the_caller_and_leaves_no_rank(tmp_path):
     pids = [int(path.name.removeprefix("pid-")) for path in tmp_path.glob("pid-*")]
     assert len(pids) == 2
     eventually(lambda: not any(map(linux.is_running, pids)))
+
+
+def test_a_repeating_timer_that_is_left_running_does_not_kill_a_block_at_its_exit(tmp_path):
+    main = """
+        def ring(job, block):
+            import signal
+            signal.signal(signal.SIGALRM, lambda *_: None)
+            signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+            return block.index
+        show(Job(ring))
+    """
+    done = run_script(tmp_path, main)
+    assert (done.returncode, done.stdout) == (0, "[0, 1]\n"), done.stderr

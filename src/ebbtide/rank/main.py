@@ -4,6 +4,7 @@ import atexit
 import ctypes
 import os
 import select
+import signal
 import sys
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -65,6 +66,8 @@ class Rank:
         self._doing: str | None = None  # as in "block 3 failed in iteration 7"; None at a boundary
         self._outer_unraisable_hook, sys.unraisablehook = sys.unraisablehook, self._on_unraisable
         os.register_at_fork(after_in_child=self._hook.refuse_calls)
+        for timer in signal.ITIMER_REAL, signal.ITIMER_VIRTUAL, signal.ITIMER_PROF:
+            atexit.register(signal.setitimer, timer, 0)  # Python drops its handlers as it exits, so a ring would kill
         atexit.register(self._let_go)  # so it runs after the job's own handlers
 
     def serve(self) -> None:
