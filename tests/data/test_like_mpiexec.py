@@ -165,8 +165,7 @@ def test_jobs_that_need_no_shared_file_system(in_mode, mode, tmp_path, group):
 @pytest.mark.parametrize("mode", ["shared"], indirect=True)
 @pytest.mark.parametrize("group", JOINED)
 def test_jobs_whose_ranks_need_each_others_files(in_mode, mode, tmp_path, group):
-    start = preamble(mode) * (group == "large files")  # that job's first need is a shell's wildcard, in `result`
-    check_against_mpiexec(in_mode, tmp_path, JOINED[group], ["build", "step"], mode, start)
+    check_against_mpiexec(in_mode, tmp_path, JOINED[group], ["build", "step"], mode)
 
 
 def submit(client, folder, kind, **params):
