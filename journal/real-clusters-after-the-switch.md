@@ -67,7 +67,7 @@ It found two mistakes in the campaign itself. A job that was meant to keep only 
 landed, since a rank's tracer is a thread of the worker. That now fails the campaign too.
 
 Two runs with `--sharing` had 150 faults and 12 jobs each. No answer was wrong and the audit held, but both failed their checks of coverage. In the first no job
-shared a core: at five times real speed, a start and frequent saves take more than the 10% of slack. Those jobs now have a stretch of 3. In the second,
+shared a core: at five times real speed, a start and frequent saves take more than the 10% of slack. In the second, with a stretch of 3,
 one job shared cores, but no worker was struck while it waited for one. Each run also missed a move's drain for one kind of job. Faults on shared cores are
 therefore hardly tried with processes; that needs the usual ten jobs, on more cores.
 
@@ -83,14 +83,16 @@ The guess above, that it needed more cores, was wrong. We recorded the policy's 
 3. **[Sharing waits for slack of four times the job's start.](one-core-hosts.md)** A first start took up to about 10 s here, and the median move 1 to 3 s. So the rule is now
    more cautious than it was meant to be. We kept it, since it delays a job only once, and we had no quiet fleet on which to see who would be late without it.
 
-The sharing jobs now have a stretch of 8 and at least 4 workers. No check was changed. So they narrow and spread on shared cores, and only a pin widens them.
+With `--slack` the sharing jobs have a stretch of 8 and at least 4 workers. So they narrow and spread on shared cores, and only a pin widens them.
+The checks are the same, but the workload is easier: it avoids the third cause, which is the system's, and pins at 2 or 3 workers are refused.
+It at first replaced the jobs with default limits. After an independent review (by a model), plain `--sharing` has those again. **It has not passed since ranks became processes.**
 Each run had embedded stores and five busy cores.
 
 | seed | options | faults | jobs checked | verdict |
 | --- | --- | --- | --- | --- |
 | 4101 | `--jobs 5` | 200 | 12 | **failed** its coverage: it reached no program, and read no job with restored variables. No answer was wrong, and the audit held on 38,624 facts. |
-| 4102 | `--sharing --jobs 6`, the earlier jobs | about 32 | | stopped after 100 s, once it had shown the causes |
-| 4103 | `--sharing --jobs 8` | 300 | 14 | clean, on 56,819 facts. Eight jobs shared cores, and each of the seven aimed faults struck 4 or 5 times. |
+| 4102 | `--sharing --jobs 6`, with a stretch of 3 | about 32 | | stopped after 100 s, once it had shown the causes |
+| 4103 | `--sharing --slack --jobs 8` | 300 | 14 | clean, on 56,819 facts. Eight jobs shared cores, and each of the seven aimed faults struck 4 or 5 times. |
 
 We also ran two jobs that really compute, with a serial phase, on quiet cores at real speed and the default stretch, once. The Python job began to share within 50 s, and
 widened from 2 workers to 4, on a claim of 1.5 cores. An MPI program of two ranks had not begun after 140 s. It gained only 3 s of slack in 100 s, where the

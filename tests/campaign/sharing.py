@@ -30,23 +30,24 @@ ON_CORES = {
     "freeze_suspended": ("suspended", "pause_machine"),
     "kill_agent": ("suspended", "kill_agent"),
 }
-# Only a job with slack begins to share cores, and the campaign's rollbacks take several times a job's own time. With so
-# much slack one whole core would cost as little as sharing, so the jobs must also stay wide.
-LIMITS = {"stretch": 8.0, "min_workers": 4}
+# For `--slack`. Only a job with slack begins to share cores, and rollbacks can take several times a job's own time.
+# With so much slack one whole core would cost as little as sharing, so the jobs must also stay wide.
+SLACK_LIMITS = {"stretch": 8.0, "min_workers": 4}
 ON_CLAIMS = "takeover_at_claim"
 AIMED_AT_SHARING = (*ON_CORES, ON_CLAIMS)
 SHARING_ACTIONS = ("read a job's files", "read a job's printed lines")
 
 
-def with_sharing_jobs(others: DrawPlan) -> DrawPlan:
+def with_sharing_jobs(others: DrawPlan, slack: bool) -> DrawPlan:
     """Makes most of the jobs `SerialChurn` jobs."""
+    limits = SLACK_LIMITS if slack else {}
 
     def draw_plan(draw: random.Random, iterations: int) -> JobPlan:
         if draw.random() < 0.3:
             return others(draw, iterations)
         length = draw.randint(iterations // 4, iterations // 2)
         params = {"blocks": BLOCKS, "iterations": length, "words": 64, "seed": draw.getrandbits(32)}
-        return JobPlan(SerialChurn, params, draw.randint(4, 8), "adaptive", secrets.token_hex(8), LIMITS)
+        return JobPlan(SerialChurn, params, draw.randint(4, 8), "adaptive", secrets.token_hex(8), limits)
 
     return draw_plan
 
