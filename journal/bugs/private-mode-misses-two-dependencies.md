@@ -15,5 +15,8 @@ the error, so the calls do not show whether the job uses the answer.
 it, does not find the one that another has made. To call that a need would stop `if not exists: mkdir`. To ask the coordinator at each lookup would stop constructors that
 all clear one output folder, which 0.5.0 allowed.
 
+A question about the length is heard by wrappers of libc's functions. A raw system call, or `fstatat` with an empty name, goes round them, and silently gets
+the length of the rank's own part. This part has no test of its own.
+
 **Test.** `TakesTheLead`, `LocksToLead` and `HeadsAnEmptyLog` in `tests/data/test_like_mpiexec.py`, and `tests/directory/test_ways_to_learn.py`. What is left is in
 `tests/known_issues/test_private_directories.py`.

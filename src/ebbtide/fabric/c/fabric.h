@@ -16,6 +16,7 @@
  *   pmi.c        a separate small library, which Open MPI 4 needs at start-up
  *   block.c      another, which starts and ends MPI in a Python job's block
  *   pmix.c       what Open MPI 5 needs in its place
+ *   lengths.c    a separate library too, by which the tracer hears a program ask for a common log's length
  *
  * One lock guards all of this library's private memory. Each function here needs it held, unless it says otherwise.
  */
