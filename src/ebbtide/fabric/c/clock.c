@@ -152,6 +152,7 @@ void clock_receive(struct arrival arrival, int64_t bytes) {
 EXPORT void ebbtide_add_work(int64_t nanoseconds) {
     lock();
     int64_t work_ns = end_lap(PROGRAM).cpu_ns + nanoseconds;
+    thread.turn_ns = 0; /* the block has left MPI, so a sleep that follows is no part of its last wait */
     own->counters.work_ns += work_ns;
     advance(work_ns);
     unlock();
