@@ -47,7 +47,7 @@ MUTANTS = [
         "no-standby",
         "A standby takes over from a silent leader",
         RECORDS + "a_paused_leader_is_succeeded_and_changes_nothing_when_it_wakes[sqlite]",
-        ("store/records.py", "return SqliteRecords(spec)", "return SqliteRecords(SqliteSpec(spec.path, 1e9))"),
+        ("store/backends.py", "return SqliteRecords(spec)", "return SqliteRecords(SqliteSpec(spec.path, 1e9))"),
     ),
     mutant(
         "never-off",
