@@ -58,6 +58,8 @@ Simulated bills, in machine-minutes. The bound never binds in `thrash`, so its 0
 | `fleet` | 8,845 | 8,848 |
 | `stampede` | 21,300 | 21,317 |
 
+No job of `fleet` or `stampede` was late, before or after the bound. The worst stretch went from 0.994 to 0.997 in `fleet`, and from 1.021 to 1.020 in `stampede`.
+
 ## The leader
 
 | change | what it gained |
@@ -70,6 +72,33 @@ Simulated bills, in machine-minutes. The bound never binds in `thrash`, so its 0
 
 These were single runs on a very busy host. Small batches of rollbacks first made recovery *slower* than it need be: a job that shares
 is on 22 machines, so each batch of 80 jobs sent new orders to half of the fleet, and each machine answered.
+
+## Two runs of `crowded`
+
+Each is one run of `python -m benchmarks.controller_scale crowded`, on cores of its own. The first had simulations on the VM's other cores. The second had 12 of
+32 AMD EPYC cores. The demo and the benchmarks of small jobs and recovery ran on the rest, and took the load average to 137 or more for a while.
+
+| | target | c9107789 | 38b8a56c |
+| --- | --- | --- | --- |
+| The slowest pass, by the wall | 250 ms | **717 ms** | **847 ms,** as jobs began to share |
+| `status`, p99, by phase | 250 ms | 107 to 236 ms | 100 to **1,249 ms,** and **2,245** after the crash |
+| 10,000 submissions | | 306 s | 357 s |
+| Rollbacks in the wave of preemptions | none | none, for 325 notices | none, for 385 |
+| Every job iterates after the crash | 20 s | cut off | **34.6 s** |
+
+The second run in full:
+
+| phase | seconds | machines at its end | the leader's cores | its MiB | mean pass, ms | `status`: median, p99 and worst, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| share | 46 | 3,036 | 0.94 | 426 | 358 | 41, 1,249, 1,780 |
+| queue | 357 | 1,921 | 1.02 | 614 | 330 | 33, 676, 2,265 |
+| steady | 16 | 1,921 | 0.76 | 615 | 172 | 10, 100, 154 |
+| preemption | 64 | 1,722 | 0.96 | 693 | 311 | 22, 342, 928 |
+| crash | 25 | 2,190 | 1.02 | 618 | 465 | 54, 2,245, 2,632 |
+
+The crash took 87 machines, and a standby led after 10.9 s. There were 704 jobs on those machines, and 704 rollbacks, and the median job iterated again after 31 s.
+The controller met no error. **So only the target for preemptions is met.** The second run is worse in every time that both have, and its recovery is slower than the 23.8 s above.
+We do not know whether its neighbours or the commits between the two are the cause. A run with the whole VM to itself would tell.
 
 ## What is left
 

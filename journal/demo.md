@@ -136,4 +136,17 @@ and a star marks the job that lost a machine. Every answer had the same bits.
 had waited 17 s for its core. But a one-minute job also has little room. By the policy's constants, halving four workers needs about 2.3 s of slack at this
 speed. The start costs over 1 s, a rebalance took 0.2 to 0.7 s, and slack grows by at most 0.1 s a second. So no program can halve in its first 35 s or so.
 
-Not tried: quiet cores throughout, longer jobs, and the side-by-side form. Killing the machine just after a save, or loosening the jobs' stretch, would improve the table, and be staging.
+### On cores of its own
+
+These runs of 38b8a56c had their cores to themselves, on a 32-core VM whose other cores ran other benchmarks. Every answer had the same bits.
+
+| run | `flame-mpi` | `sweep-mpi` | `sweep-job` | shrinks by the policy | bill, against `mpiexec` |
+| --- | --- | --- | --- | --- | --- |
+| Four cores | 0.80 | 1.07* | 0.76 | three, of `sweep-job` | 194 against 216 |
+| Four cores again | 0.99 | 1.08* | 0.94 | three, of `sweep-job` | 182 against 178 |
+| Side by side, on twelve of sixteen cores | 1.06 | **1.15*** | **1.12** | one, of `sweep-job` | 193 against 174 |
+
+The first row is no evidence of a saving: its `mpiexec` runs took 68 and 72 s, against 56 in the second, and neither program shrank. The third began just as a benchmark
+on the same cores had been killed, with the load average still at 137.
+
+Not tried: a wholly idle host, and longer jobs. Killing the machine just after a save, or loosening the jobs' stretch, would improve the table, and be staging.

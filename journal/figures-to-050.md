@@ -166,6 +166,27 @@ python -m benchmarks.recovery
 | the leader is killed | a standby leads, and ends leaked machines | 5.9 s | 6.2 s | 10 s |
 | the only controller dies (embedded stores) | idle or stalled machines are off | 90 to 110 s | 110 s | 120 s |
 
+## The controller
+
+Agents and coordinators are stand-ins on TLS sockets, on 6 to 12 cores of a busy host. The targets, for 1,000 machines, are half
+a core and a p99 of 100 ms for `status`.
+
+```sh
+python -m benchmarks.controller_scale load --times 10
+python -m benchmarks.controller_scale peak --share
+```
+
+| machines, jobs | phase | the leader's cores | `status`, p99 | release |
+| --- | --- | --- | --- | --- |
+| 1,000, 400, whole cores | steady | 0.20 to 0.24 | 3 to 5 ms | 0.2.0 |
+| 10,000, 4,000, whole cores | steady | 0.80 to 0.86 | 38 to 55 ms | 0.2.0 |
+| 1,000, 400, 96,000 workers that share | steady | 0.36 to 0.37 | 23 to 27 ms | 0.4.0 |
+| | all grow at once | **0.66 to 0.71** | 59 to 92 ms | 0.4.0 |
+| | after the leader and 50 machines die | **0.68 to 0.74** | **0.4 to 1.0 s** | 0.4.0 |
+
+In that failure, each lost machine rolled back five jobs that share cores, against one with whole cores. They iterated again
+after 16 s.
+
 ## What the fixes of 0.5.0 cost
 
 The commit before the fixes (2993430) and the fixed code (26a8516 for the solvers, 0aa7044 for the rest) ran alternately on 32 quiet cores. Each figure is the median of three short runs,
