@@ -16,7 +16,7 @@ class ConjugateGradients(Job):
     """Solves the system by conjugate gradients, with each block holding some rows of the matrix."""
 
     def __init__(
-        self, size: int = 256, blocks: int = 32, inner: int = 5, tolerance: float = 1e-8, iterations: int = 100_000
+        self, size: int = 256, blocks: int = 128, inner: int = 5, tolerance: float = 1e-8, iterations: int = 100_000
     ) -> None:
         self.graph = Graph(size * size, blocks)
         self.size, self.blocks, self.inner, self.tolerance, self.iterations = size, blocks, inner, tolerance, iterations

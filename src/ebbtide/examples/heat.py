@@ -15,7 +15,7 @@ RATE = 0.2  # time step over cell width squared; stable up to 0.25
 class Heat(Job):
     """Steps the temperature of the plate, with each block holding one rectangle of it."""
 
-    def __init__(self, size: int = 512, blocks: int = 32, iterations: int = 100, substeps: int = 1) -> None:
+    def __init__(self, size: int = 512, blocks: int = 128, iterations: int = 100, substeps: int = 1) -> None:
         self.grid = Grid((size, size), blocks)
         self.blocks, self.iterations, self.substeps, self.width = blocks, iterations, substeps, 1 / (size + 1)
 

@@ -23,7 +23,7 @@ class Integrate(Job):
     def __init__(
         self,
         cases: int = 256,
-        blocks: int = 32,
+        blocks: int = 128,
         iterations: int = 60,
         frequency: float = 200.0,
         swing: float = 20.0,

@@ -23,7 +23,7 @@ Array = np.ctypeslib.ndpointer(np.float64, ndim=2, flags="C_CONTIGUOUS")
 class Poisson(Job):
     """Hands each block's arrays to the C kernel, with callbacks through which the kernel communicates."""
 
-    def __init__(self, size: int = 256, blocks: int = 32, inner: int = 10, tolerance: float = 1e-10) -> None:
+    def __init__(self, size: int = 256, blocks: int = 128, inner: int = 10, tolerance: float = 1e-10) -> None:
         self.grid = Grid((size, size), blocks)
         self.blocks, self.inner, self.tolerance, self.width = blocks, inner, tolerance, 1 / (size + 1)
         self.kernel = CDLL(str(Path(__file__).with_name("libnative.so"))).cg_steps

@@ -20,7 +20,7 @@ class Relax(Job):
     def __init__(
         self,
         size: int = 512,
-        blocks: int = 32,
+        blocks: int = 128,
         moves: int = 60,
         waves: int = 1,
         sweeps: int = 8,
