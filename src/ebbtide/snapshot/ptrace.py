@@ -7,6 +7,7 @@ import ctypes
 import enum
 import errno
 import os
+import resource
 import signal
 import struct
 import time
@@ -351,7 +352,15 @@ class Task:
     def write_anywhere(self, address: int, data: bytes) -> None:
         """Slower than `write`, but it can change code, and makes a stack grow."""
         with open(f"/proc/{self.tid}/mem", "r+b", buffering=0) as memory:
-            os.pwrite(memory.fileno(), data, address)
+            try:
+                os.pwrite(memory.fileno(), data, address)
+            except OSError:  # a stack grows only within the writer's limit, and the task may have raised its own
+                soft, hard = resource.getrlimit(resource.RLIMIT_STACK)
+                resource.setrlimit(resource.RLIMIT_STACK, (hard, hard))
+                try:
+                    os.pwrite(memory.fileno(), data, address)
+                finally:
+                    resource.setrlimit(resource.RLIMIT_STACK, (soft, hard))
 
     def read_words(self, address: int, count: int) -> tuple[int, ...]:
         return struct.unpack(f"{count}q", self.read(address, 8 * count))
