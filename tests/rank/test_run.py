@@ -245,3 +245,18 @@ def test_a_repeating_timer_that_is_left_running_does_not_kill_a_block_at_its_exi
     """
     done = run_script(tmp_path, main)
     assert (done.returncode, done.stdout) == (0, "[0, 1]\n"), done.stderr
+
+
+def test_a_daemon_thread_does_not_crash_a_block_that_waits_for_the_others_to_exit(tmp_path):
+    main = """
+        def spin(job, block):
+            import time, uvloop
+            def tick(): loop.call_later(0.7, tick)
+            (loop := uvloop.new_event_loop()).call_soon(tick)
+            threading.Thread(target=loop.run_forever, daemon=True).start()
+            atexit.register(time.sleep, 2 * block.index)
+            return block.index
+        show(Job(spin))
+    """
+    done = run_script(tmp_path, main)
+    assert (done.returncode, done.stdout) == (0, "[0, 1]\n"), done.stderr

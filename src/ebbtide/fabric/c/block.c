@@ -2,6 +2,8 @@
  * disturbs nothing that the job has set up, and all ranks end it alike. The job's own calls to start or end it come
  * here, and do nothing. This is a library of its own, because a program's calls must reach its MPI. */
 #include <dlfcn.h>
+#include <pthread.h>
+#include <signal.h>
 #include <stdlib.h>
 #include <unistd.h>
 
@@ -11,10 +13,20 @@ enum { SUCCESS = 0, THREAD_MULTIPLE = 3 };
 static int thread_level;
 static int (*finalize)(void);
 static pid_t finished_process;
+static pthread_t exiting_thread;
+
+/* A plain process would be gone by now. Daemon threads run on, and crash if they call the ended Python. */
+static void park(int number) {
+    while (!pthread_equal(pthread_self(), exiting_thread)) pause();
+    signal(number, SIG_DFL);
+}
 
 /* MPI_Finalize waits for all ranks. So neither a forked child calls it, nor a rank that exits within a hook. */
 static void end_mpi(void) {
-    if (getpid() == finished_process) finalize();
+    if (getpid() != finished_process) return;
+    exiting_thread = pthread_self();
+    signal(SIGSEGV, park);
+    finalize();
 }
 
 /* `library` is the handle of any library that links to the MPI. A failure aborts the process. */
