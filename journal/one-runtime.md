@@ -65,3 +65,15 @@ and each showed a weak test.
 | `switch-dropped`, `wait-is-stall` | The test or the edit no longer reached the rule. |
 | `core-overuse-forgotten` | The test ended before the successor's first `Go` had arrived. |
 | `stranded-kept` | A slower rule released the machines just within the test's time. |
+
+## What only the whole suite found
+
+Two tests failed once each in whole runs, and passed every time alone. Both were faults of the system, and each now has a test that always shows it.
+
+- **A write below a rank's stack pointer failed with EIO.** We had taken it that `/proc/PID/mem` grows a stack as the rank itself would. It goes by
+  the *writer's* limit, so a rank that had raised its own, and was interrupted within 144 bytes of its stack's end, crashed its worker.
+- **A block with an event loop in a daemon thread crashed at its exit.** `MPI_Finalize` runs after the interpreter has ended, and waits for all ranks. That
+  stretched a window of microseconds, in which CPython 3.11 crashes on a call from a thread, to seconds. Ending MPI before Python would break libraries
+  that use it in exit handlers. So a thread that faults at that stage is parked, as if the process had gone.
+
+The examples briefly had 32 blocks by default, to follow the manual's advice. That changed their digests and refused over 32 workers, so they have 128 again.
