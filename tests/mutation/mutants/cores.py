@@ -31,7 +31,7 @@ MUTANTS = [
         "endless-turn",
         "A holder that does not look at the table loses its core to a better waiter",
         UNIT + "a_holder_that_fails_inside_the_lock_loses_the_lock_and_its_core",
-        (TABLE, "if not (worst := self._worst_outranked(waiter, overdue, now)):", "if True:"),
+        (TABLE, "if not (worst := self._worst_outranked(waiter, overdue, now)):", "if not (worst := 0):"),
     ),
     mutant(
         "suspension-is-work",
