@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from pathlib import Path
 
 import aiohttp
@@ -9,6 +10,7 @@ import msgspec
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from ebbtide.control.core.controller import Controller
 from ebbtide.control.shell.server import serve
 from ebbtide.protocol import api
 from ebbtide.store import sqlite
@@ -63,6 +65,22 @@ async def test_a_repeat_after_a_deletion_has_the_times_of_its_first_answer(rig: 
     await rig.ok("POST", "/v1/jobs/plume/delete")
     repeat = await rig.ok("POST", "/v1/jobs/plume/unpin", key="once")
     assert repeat == first | {"spec": first["spec"] | {"params": {}}, "machines": {}}
+
+
+async def test_no_meter_is_shown_beyond_the_time_of_a_step_that_may_yet_stop_it(rig: Rig, monkeypatch) -> None:
+    job, stepping, is_held, meters = (await rig.running())["id"], Controller.stepping, asyncio.Event(), []
+
+    def held_once(core, now, unread_since):
+        if not is_held.is_set():
+            meters.append(core.jobs[job].tasks.run_seconds(now))
+            is_held.set()
+            for _ in range(200):
+                yield time.sleep(0.005)
+        return (yield from stepping(core, now, unread_since))
+
+    monkeypatch.setattr(Controller, "stepping", held_once)
+    await is_held.wait()
+    assert [(await rig.ok("GET", f"/v1/jobs/{job}"))["run_s"]] == meters
 
 
 async def test_a_job_is_steered_and_every_view_matches_its_type(rig: Rig) -> None:

@@ -92,7 +92,8 @@ class Call:
 
     @property
     def now(self) -> float:
-        return self.leader.now()
+        """No later than a step that is under way, which may yet stop a job's meters as of its own time."""
+        return min(self.leader.now(), self.leader.stepping_at)
 
     @property
     def caller(self) -> Caller:

@@ -82,6 +82,7 @@ class LeaderTerm:
         self._this_commit: list[asyncio.Future[None]] = []
         self._watchers: dict[str, set[asyncio.Future[None]]] = defaultdict(set)
         self._handoff_watchers: dict[asyncio.Future[HandoffView], Callable[[HandoffView], bool]] = {}
+        self.stepping_at = math.inf  # the time of the step that is under way
         self._slowest_pass_s = 0.0
         self._over = False
 
@@ -259,7 +260,9 @@ class LeaderTerm:
     async def _step(self) -> Batch:
         planner = self.core.planner
         passes, began, now = planner.passes, time.thread_time(), self.now()
+        self.stepping_at = now
         batch = await in_slices(self.core.stepping(now, self._inbox.waiting_since))
+        self.stepping_at = math.inf
         if planner.passes != passes:
             took_s = time.thread_time() - began
             self._timings.plan.observe(took_s)
