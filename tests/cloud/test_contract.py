@@ -8,9 +8,9 @@ import time
 import pytest
 
 from ebbtide.cloud import reaper
-from ebbtide.cloud.backends import open_provider
 from ebbtide.cloud.ec2.launch import ENLISTED_TAG
 from ebbtide.cloud.provider import CloudError, NoCapacityError, ThrottledError
+from ebbtide.cloud.registry import open_provider
 from ebbtide.cloud.simulated import messages
 from tests.cloud.local_ec2 import local_ec2
 from tests.cloud.test_simulated import Bench, until

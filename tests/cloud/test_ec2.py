@@ -12,10 +12,10 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer as LocalServer
 
-from ebbtide.cloud.backends import open_provider
 from ebbtide.cloud.ec2 import provider as ec2_provider
 from ebbtide.cloud.ec2.launch import AFTER_REBOOT, GuestSettings, user_data
 from ebbtide.cloud.provider import CloudError, NoCapacityError, RejectedError
+from ebbtide.cloud.registry import open_provider
 from ebbtide.cloud.spec import Ec2Spec
 from ebbtide.protocol.agent_settings import Bootstrap
 from ebbtide.protocol.control import MachineReport

@@ -10,7 +10,8 @@ from types import SimpleNamespace
 import pytest
 
 from ebbtide.base import linux
-from ebbtide.cloud.reaper import EC2_FROZEN_S, FreezeTimer
+from ebbtide.cloud.reaper import FreezeTimer
+from ebbtide.cloud.spec import Ec2Spec
 from ebbtide.cluster import shutdown
 from tests.cloud.test_ec2 import BOOTSTRAP, ec2, opened  # noqa: F401
 from tests.cloud.test_reaper import first_overdue, shown
@@ -19,7 +20,7 @@ from tests.runtime.test_stall_leaks import after_a_silent_step
 
 @pytest.mark.xfail(reason="only EC2's status check sees a frozen machine, and may take over 90 s", strict=True)
 def test_a_machine_that_freezes_on_ec2_ends_within_two_minutes():
-    freezes = FreezeTimer(EC2_FROZEN_S)
+    freezes = FreezeTimer(Ec2Spec.frozen_s)
     assert any(freezes.overdue(["m"] if at >= 100 else [], at) for at in range(120))
 
 

@@ -1,6 +1,6 @@
-"""Where machines come from: the `Provider` interface, its two implementations, and the reaper of leaked machines.
+"""Where machines come from: the `Provider` interface, its implementations, and the reaper of leaked machines.
 
-`provider.py` is the interface. `backends.py` chooses between `ec2/` and `simulated/`, by the settings in `spec.py`.
+`provider.py` is the interface. `registry.py` opens the provider that the settings in `spec.py` name; each has a folder.
 `reaper.py` ends the machines that cannot end themselves, and `understudy.py` keeps it running. `watchdog.py` ends a
 machine whose agent hangs.
 """

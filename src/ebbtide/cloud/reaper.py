@@ -18,9 +18,9 @@ from msgspec import Meta, Struct
 
 from ebbtide.base.history import History
 from ebbtide.base.service import run_service
-from ebbtide.cloud.backends import open_provider
 from ebbtide.cloud.leader_watch import LeaderWatch, keep_watching
 from ebbtide.cloud.provider import Instance, Provider
+from ebbtide.cloud.registry import RegisteredSpec, open_provider
 from ebbtide.cloud.spec import ProviderSpec
 from ebbtide.cloud.understudy import run_with_understudy
 from ebbtide.protocol.control import ABANDONED_S
@@ -29,7 +29,6 @@ CALL_TIMEOUT_S = 10.0  # doubles while calls run out of time, since a large flee
 LONGEST_CALL_S = 160.0
 FORGET_AFTER_S = 600.0  # a machine may drop out of listings for a while, and come back
 LONGEST_GAP_S = 30.0  # between two reports that a machine is frozen; in a longer gap it may have run
-EC2_FROZEN_S = 30.0  # EC2's status check takes a minute or more to notice a frozen machine
 UNLED_S = 100.0  # with no leader for this long, a machine that came up would power off. So no boot is waited for
 
 Seconds = Annotated[float, Meta(gt=0)]
@@ -40,13 +39,13 @@ log = logging.getLogger(__name__)
 class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     """In real seconds. A machine that never comes up is usually ended by the age of `boot_s + lag_s + every_s`."""
 
-    provider: ProviderSpec
+    provider: RegisteredSpec
     deployment: str
     history: str | None = None
     boot_s: Seconds = 90.0  # the longest healthy boot
     lag_s: Seconds = 15.0  # the longest from then until a listing shows the machine's mark
     every_s: Seconds = 3.0
-    frozen_s: Seconds = 100.0  # a machine that the cloud reports as frozen for this long is ended
+    frozen_s: Seconds = ProviderSpec.frozen_s  # a machine that the cloud reports as frozen for this long is ended
     controllers: list[str] = []  # the addresses of their APIs
     ca_pem: str | None = None  # the authority behind their certificates
 

@@ -1,20 +1,43 @@
 """Which cloud to use, as settings files state it."""
 
-from typing import Annotated
+from typing import Annotated, ClassVar, Self
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, structs
 
 
-class SimulatedSpec(Struct, frozen=True, tag="simulated", tag_field="kind", forbid_unknown_fields=True):
+class ProviderSpec(Struct, frozen=True, tag_field="kind", forbid_unknown_fields=True):
+    """One provider's settings. Its class says what a cluster has to know of that kind of provider."""
+
+    implementation: ClassVar[str]  # "module:Class". It is imported on use, since clouds' client libraries are heavy
+    title: ClassVar[str]  # as in "EC2 machines"
+    frozen_s: ClassVar[float] = 100.0  # the reaper ends a machine that the provider reports as frozen for this long
+    is_remote: ClassVar[bool] = False  # its machines never share a controller's loopback address or disk
+    place_key: ClassVar[str | None] = None  # the setting that says where machines are, which cannot change under them
+
+    def for_cluster(self, slots_per_machine: int, directory: str) -> Self:
+        """This table of a cluster file, with what it takes from the rest of the file."""
+        return self
+
+
+class SimulatedSpec(ProviderSpec, frozen=True, tag="simulated"):
     """How to reach a simulated cloud."""
+
+    implementation = "ebbtide.cloud.simulated.client:SimulatedProvider"
+    title = "simulated"
 
     url: str  # "http://127.0.0.1:PORT", or "https://HOST:PORT"
     token: str
     ca_pem: str | None = None  # for HTTPS: the authority that issued the certificate of "cloud"
 
 
-class Ec2Spec(Struct, frozen=True, kw_only=True, tag="ec2", tag_field="kind", forbid_unknown_fields=True):
+class Ec2Spec(ProviderSpec, frozen=True, kw_only=True, tag="ec2"):
     """The `[cloud.ec2]` table of a cluster file."""
+
+    implementation = "ebbtide.cloud.ec2.provider:Ec2Provider"
+    title = "EC2"
+    frozen_s = 30.0  # EC2's status check takes a minute or more to notice a frozen machine
+    is_remote = True
+    place_key = "region"
 
     region: str
     image: str  # an AMI with cloud-init, systemd and `ebbtide[ec2]`
@@ -38,5 +61,5 @@ class Ec2Spec(Struct, frozen=True, kw_only=True, tag="ec2", tag_field="kind", fo
         if any(key.startswith("ebbtide:") for key in self.tags):
             raise ValueError('`tags` that begin with "ebbtide:" are reserved')
 
-
-ProviderSpec = SimulatedSpec | Ec2Spec
+    def for_cluster(self, slots_per_machine: int, directory: str) -> Self:
+        return structs.replace(self, slots_per_machine=slots_per_machine)

@@ -169,7 +169,7 @@ class Cluster(Handle):
                 )
 
     def _check_ports(self) -> None:
-        used = self.deployment.ports[1:] if self.config.cloud.ec2 else self.deployment.ports
+        used = self.deployment.ports[1:] if self.config.cloud.table else self.deployment.ports
         if self.config.first_port and (taken := [port for port in used if not is_free(port)]):
             raise ClusterError(f"another program has port {taken[0]}; end that, or choose another `first_port`")
 

@@ -3,7 +3,7 @@
 import ipaddress
 import re
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
 from msgspec import Meta, Struct, structs
 
@@ -11,7 +11,8 @@ from ebbtide.arithmetic.kernels import KERNEL_VARIABLES
 from ebbtide.base.cluster_files import JOB_DIRECTORIES
 from ebbtide.base.tomlfile import ConfigError, absolute_folder, read_toml
 from ebbtide.client.access import DEFAULT_DIRECTORY
-from ebbtide.cloud.spec import Ec2Spec
+from ebbtide.cloud.registry import KINDS, RegisteredSpec
+from ebbtide.cloud.spec import Ec2Spec, SimulatedSpec
 from ebbtide.control.settings import Tuning
 from ebbtide.store.blobs import check_endpoint
 from ebbtide.transport.sockets import is_loopback
@@ -34,7 +35,7 @@ class PoolConfig(Struct, frozen=True):
 class CloudConfig(Struct, frozen=True):
     """The `[cloud]` table."""
 
-    kind: Literal["simulated", "ec2"] = "simulated"
+    kind: str = "simulated"  # a key of `KINDS`
     slots_per_machine: Annotated[int, Meta(ge=1, le=1024)] = 16
     quota: Annotated[int, Meta(ge=1, le=1_000_000)] = 64  # the most machines that the cloud lets us hold
     boot_s: tuple[Seconds, Seconds] = (30.0, 90.0)
@@ -45,6 +46,11 @@ class CloudConfig(Struct, frozen=True):
     machines_per_host: Annotated[int, Meta(ge=1)] = 1  # on each host that signs up
     own_cores: bool = False  # a host runs only as many simulated machines as can have a CPU of their own for each slot
     ec2: Ec2Spec | None = None
+
+    @property
+    def table(self) -> RegisteredSpec | None:
+        """The table that is named after `kind`, if that kind has one."""
+        return getattr(self, self.kind, None)
 
 
 class ControllersConfig(Struct, frozen=True):
@@ -161,7 +167,7 @@ def check(config: ClusterConfig) -> None:
     if len(set(config.controller_hosts)) > 1 and not config.replicated:
         raise ConfigError("controllers on several hosts cannot share SQLite; set `replicated = true`")
     _check_hosts(config)
-    _check_ec2(config)
+    _check_provider(config)
     if stores.s3:
         _check_bucket(stores.s3)
 
@@ -184,20 +190,28 @@ def _check_bucket(s3: BucketConfig) -> None:
             raise ConfigError(f"`stores.s3.{key}` has a space at one end, or an invisible character; paste it again")
 
 
-def _check_ec2(config: ClusterConfig) -> None:
-    cloud = config.cloud
-    if (cloud.kind == "ec2") != (cloud.ec2 is not None):
-        raise ConfigError('`cloud.kind = "ec2"` and a [cloud.ec2] table go together; add the other, or remove this one')
-    if cloud.ec2 is None:
-        return
-    if cloud.ec2.slots_per_machine not in (cloud.slots_per_machine, CloudConfig().slots_per_machine):
-        raise ConfigError("move `cloud.ec2.slots_per_machine` under [cloud]")
-    if config.speed != 1:
+def _check_provider(config: ClusterConfig) -> None:
+    cloud, usual_slots = config.cloud, CloudConfig().slots_per_machine
+    if (kind := KINDS.get(cloud.kind)) is None:
+        choices = ", ".join(f'"{name}"' for name in sorted(KINDS))
+        raise ConfigError(f"`cloud.kind` must be one of {choices}, not {cloud.kind!r}")
+    for name in KINDS:
+        if hasattr(cloud, name) and (cloud.kind == name) != (getattr(cloud, name) is not None):
+            raise ConfigError(
+                f'`cloud.kind = "{name}"` and a [cloud.{name}] table go together; add the other, or remove this one'
+            )
+    if getattr(cloud.table, "slots_per_machine", usual_slots) not in (cloud.slots_per_machine, usual_slots):
+        raise ConfigError(f"move `cloud.{cloud.kind}.slots_per_machine` under [cloud]")
+    if config.speed != 1 and kind is not SimulatedSpec:
         raise ConfigError("`speed` cannot shorten a real cloud's boots or minutes; remove it")
-    if not config.spread:
-        raise ConfigError("EC2 machines cannot reach controllers on loopback; set `controllers.hosts` and `cloud.host`")
-    if not (config.replicated or config.stores.s3 or config.stores.checkpoints):
-        raise ConfigError("EC2 machines cannot see this host's disk; add [stores.s3], or set `replicated = true`")
+    if kind.is_remote and not config.spread:
+        raise ConfigError(
+            f"{kind.title} machines cannot reach controllers on loopback; set `controllers.hosts` and `cloud.host`"
+        )
+    if kind.is_remote and not (config.replicated or config.stores.s3 or config.stores.checkpoints):
+        raise ConfigError(
+            f"{kind.title} machines cannot see this host's disk; add [stores.s3], or set `replicated = true`"
+        )
 
 
 def _check_hosts(config: ClusterConfig) -> None:

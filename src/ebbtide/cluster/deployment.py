@@ -57,7 +57,7 @@ def plan_deployment(config: ClusterConfig) -> Deployment:
     wanted = 1 + 2 * len(config.controller_hosts)
     if old := read_deployment(directory):
         _check_same_shape(old.config, config)
-        _check_region(old, config)
+        _check_place(old, config)
         if not any(service.running for service in list_services(directory)):
             return Deployment(old.name, config, _ports_after_down(old, config))
         if old.config.first_port != config.first_port:
@@ -109,18 +109,18 @@ def _check_same_shape(old: ClusterConfig, new: ClusterConfig) -> None:
             )
 
 
-def _check_region(old: Deployment, new: ClusterConfig) -> None:
-    """Nothing could end a machine in a region that the cluster has left."""
-    was, now = old.config.cloud.ec2, new.cloud.ec2
-    if not was or not now or was.region == now.region:
+def _check_place(old: Deployment, new: ClusterConfig) -> None:
+    """Nothing could end a machine in a place, such as a region, that the cluster has left."""
+    was, now = old.config.cloud.table, new.cloud.table
+    if not was or not (key := was.place_key) or getattr(was, key) == getattr(now, key):
         return
     import asyncio
 
-    from ebbtide.cloud.backends import open_provider
     from ebbtide.cloud.provider import CloudError
+    from ebbtide.cloud.registry import open_provider
 
     async def held() -> list[str]:
-        provider = open_provider(was, old.name)
+        provider = open_provider(was.for_cluster(old.config.cloud.slots_per_machine, new.directory), old.name)
         try:
             return [instance.id for instance in await provider.instances()]
         finally:
@@ -129,8 +129,8 @@ def _check_region(old: Deployment, new: ClusterConfig) -> None:
     with contextlib.suppress(CloudError):  # or a mistyped region could never be corrected
         if machines := asyncio.run(held()):
             raise ConfigError(
-                f"`cloud.ec2.region` cannot change while {was.region} has machines of this cluster, such as "
-                f"{machines[0]}; run `ebbtide down` first"
+                f"`cloud.{new.cloud.kind}.{key}` cannot change while {getattr(was, key)} has machines of this cluster, "
+                f"such as {machines[0]}; run `ebbtide down` first"
             )
 
 

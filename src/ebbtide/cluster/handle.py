@@ -9,7 +9,7 @@ from ebbtide.client import Client
 from ebbtide.client.access import read_access
 from ebbtide.client.calls import PATIENCE_S
 from ebbtide.client.transport import Transport
-from ebbtide.cloud.spec import ProviderSpec
+from ebbtide.cloud.registry import RegisteredSpec
 from ebbtide.cluster.deployment import (
     Deployment,
 )
@@ -19,7 +19,7 @@ from ebbtide.transport.sockets import listen
 
 
 class _HasProvider(Struct):
-    provider: ProviderSpec
+    provider: RegisteredSpec
 
 
 class Handle:
@@ -33,7 +33,7 @@ class Handle:
         self.history = Path(self.config.history) if self.config.history else None
 
     @property
-    def provider(self) -> ProviderSpec:
+    def provider(self) -> RegisteredSpec:
         return msgspec.json.decode((self.service("reaper").folder / SETTINGS).read_bytes(), type=_HasProvider).provider
 
     def client(self, patience_s: float = PATIENCE_S) -> Client:

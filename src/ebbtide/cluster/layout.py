@@ -24,8 +24,9 @@ from ebbtide.base.cluster_files import (
 )
 from ebbtide.client.access import Access
 from ebbtide.cloud import reaper
+from ebbtide.cloud.registry import RegisteredSpec
 from ebbtide.cloud.simulated import settings as simulated
-from ebbtide.cloud.spec import ProviderSpec, SimulatedSpec
+from ebbtide.cloud.spec import SimulatedSpec
 from ebbtide.cluster.config import ClusterConfig
 from ebbtide.cluster.deployment import STORE_PORT_OFFSET, Deployment, first_port
 from ebbtide.cluster.errors import ClusterError
@@ -110,14 +111,13 @@ class FolderWriter:
         except (OSError, BlobsError) as error:
             raise ClusterError(f"cannot make the checkpoint store in {self._checkpoints}: {error}") from None
 
-    def _reaper(self, provider: ProviderSpec, controllers: list[str], ca_pem: str) -> None:
+    def _reaper(self, provider: RegisteredSpec, controllers: list[str], ca_pem: str) -> None:
         config = self._config
         settings = reaper.Settings(
             provider, self._deployment.name, config.history, controllers=controllers, ca_pem=ca_pem
         )
-        settings = structs.replace(settings, boot_s=max(settings.boot_s, config.cloud.boot_s[1] / config.speed))
-        if not isinstance(provider, SimulatedSpec):
-            settings = structs.replace(settings, frozen_s=reaper.EC2_FROZEN_S)
+        boot_s = max(settings.boot_s, config.cloud.boot_s[1] / config.speed)
+        settings = structs.replace(settings, boot_s=boot_s, frozen_s=provider.frozen_s)
         self._service("reaper", "reaper", config.cloud.host, "ebbtide.cloud.reaper", settings)
 
     def _stores(self, folder: Path, members: Stores | None) -> tuple[RecordsSpec, BlobsSpec]:
@@ -146,10 +146,15 @@ class FolderWriter:
             )
         return dataclasses.replace(stores, members=in_use)
 
-    def _cloud(self, authority: Authority) -> ProviderSpec:
+    def _cloud(self, authority: Authority) -> RegisteredSpec:
+        """A provider is either described by its table, or served by services of the cluster's own."""
+        cloud = self._config.cloud
+        if cloud.table:
+            return cloud.table.for_cluster(cloud.slots_per_machine, self._config.directory)
+        return self._simulated_cloud(authority)
+
+    def _simulated_cloud(self, authority: Authority) -> SimulatedSpec:
         config, cloud, port = self._config, self._config.cloud, self._deployment.ports[0]
-        if cloud.ec2:
-            return structs.replace(cloud.ec2, slots_per_machine=cloud.slots_per_machine)
         token = authority.secret_for("cloud-token")
         spec = SimulatedSpec(_url(cloud.host, port), token, authority.ca_pem if config.spread else None)
         starts_at_zero = cloud.capacity and cloud.capacity[0][0] == 0
@@ -187,7 +192,7 @@ class FolderWriter:
                 self._service("history-host", "cloud-host", None, "ebbtide.cloud.simulated.host", history_host)
         return spec
 
-    def _controllers(self, authority: Authority, provider: ProviderSpec) -> list[str]:
+    def _controllers(self, authority: Authority, provider: RegisteredSpec) -> list[str]:
         config, ports = self._config, self._deployment.ports
         members = self._store_members() if config.replicated else None
         places = list(zip(config.controller_hosts, ports[1::2], ports[2::2], strict=True))

@@ -201,8 +201,8 @@ def sweep_machines(cluster: Handle, known: Collection[str] = ()) -> tuple[list[s
     """
     import asyncio
 
-    from ebbtide.cloud.backends import open_provider
     from ebbtide.cloud.provider import CloudError
+    from ebbtide.cloud.registry import open_provider
 
     lag_s, doubt_s = LISTING_LAG_S / cluster.config.speed, DOUBT_S / cluster.config.speed
 

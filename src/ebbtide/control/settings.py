@@ -4,7 +4,7 @@ from typing import Final, Literal
 
 from msgspec import Struct, structs
 
-from ebbtide.cloud.spec import ProviderSpec
+from ebbtide.cloud.registry import RegisteredSpec
 from ebbtide.protocol.control import HEARTBEAT_S, SAVE_EVERY_S
 from ebbtide.store.blobs import BlobsSpec
 from ebbtide.store.records import RecordsSpec
@@ -83,7 +83,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     records: RecordsSpec
     blobs: BlobsSpec
     shared: str | None = None  # the deployment's folder on a file system that all its machines see
-    provider: ProviderSpec
+    provider: RegisteredSpec
     pool: PoolSettings = PoolSettings()
     tuning: Tuning = Tuning()
     speed: float = 1.0  # policy seconds to a real second

@@ -13,8 +13,8 @@ from msgspec import structs
 
 from ebbtide.base.history import History
 from ebbtide.base.service import ServiceError
-from ebbtide.cloud.backends import open_provider
 from ebbtide.cloud.provider import Provider
+from ebbtide.cloud.registry import open_provider
 from ebbtide.cloud.spec import ProviderSpec
 from ebbtide.control.core.failure_detector import TICK_S, Resignation
 from ebbtide.control.settings import Settings
