@@ -1,4 +1,4 @@
-"""A job of the fleet, for MPI: `mpiexec -n 8 python on_mpi.py JOB MINUTES`.
+"""A job of the fleet, for MPI: `mpiexec -n 8 python on_mpi.py JOB MINUTES [TILES]`.
 
 After each minute's worth of iterations it prints a line of JSON: the Unix time, the core-seconds that all ranks have
 spent outside calls of MPI, and the answer so far.
@@ -7,6 +7,7 @@ spent outside calls of MPI, and the answer so far.
 import json
 import sys
 import time
+from dataclasses import replace
 
 from jobs import JOBS
 from mpi4py import MPI
@@ -30,11 +31,13 @@ class TimedMessages:
 
 
 comm, job = MPI.COMM_WORLD, JOBS[sys.argv[1]]
+job = replace(job, tiles=int(sys.argv[3])) if sys.argv[3:] else job
+iterations = round(float(sys.argv[2]) * job.iterations_a_minute)
 solver, messages = job.solver(job, comm.rank, comm.size), TimedMessages(comm)
 state, began = solver.setup(), time.perf_counter()
-for iteration in range(int(sys.argv[2]) * job.iterations_a_minute):
+for iteration in range(iterations):
     solver.iterate(messages, state, iteration)
-    if (iteration + 1) % job.iterations_a_minute == 0:
+    if (iteration + 1) % job.iterations_a_minute == 0 or iteration + 1 == iterations:
         computing_s = comm.reduce(time.perf_counter() - began - messages.waited_s)
         if comm.rank == 0:
             print(json.dumps([time.time(), computing_s, state["answer"]]), flush=True)

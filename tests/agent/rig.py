@@ -66,7 +66,12 @@ class Rig:
         self._reported = asyncio.Event()
 
     async def start(
-        self, slots: int = 4, entry: str = "tests.agent.tasks:run", cpus: list[int] | None = None, **timeouts: float
+        self,
+        slots: int = 4,
+        entry: str = "tests.agent.tasks:run",
+        cpus: list[int] | None = None,
+        dedicated: bool = False,
+        **timeouts: float,
     ) -> None:
         listener = sockets.listen("127.0.0.1")
         bootstrap = Bootstrap([sockets.address_of(listener)], self.authority.issue("launch-1"))
@@ -83,6 +88,7 @@ class Rig:
             host="127.0.0.1",
             slots=slots,
             cpus=cpus,
+            dedicated=dedicated,
             directory=str(self.folder / "machine"),
             bootstrap=bootstrap,
             history=str(self.folder / "history"),

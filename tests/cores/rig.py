@@ -60,11 +60,16 @@ class SharedMachine(Rig):
         params = params or {}
         blocks = blocks or params.get("blocks", 8)
         archive, entry = bundles.bundle(target)
-        open_blobs(self.blobs).put(key := f"jobs/{name}/code.zip", [archive])
         limits = Limits(fixed or workers, 1, blocks)
         spec = JobSpec(name, entry, params, blocks, limits, "fixed", stall_s=stall_s)
+        return self.launch(spec, archive, workers, claim, lag_s, speed=speed)
+
+    def launch(self, spec, archive, workers, claim, lag_s=0.0, **options):
+        """`options` are fields of `LaunchSpec`."""
+        name = spec.name
+        open_blobs(self.blobs).put(key := f"jobs/{name}/code.zip", [archive])
         identity = self.authority.issue(f"job-{name}")
-        self.launch_specs[name] = LaunchSpec(spec, identity, self.blobs, key, values.checksum([archive]), speed)
+        self.launch_specs[name] = LaunchSpec(spec, identity, self.blobs, key, values.checksum([archive]), **options)
         coordinator, *tasks = itertools.islice(self._numbers, workers + 1)
         job = self.jobs[name] = Running(coordinator, tasks, claim, lag_s)
         self._order([TaskOrder(name, 1, task, "worker") for task in tasks])
