@@ -182,3 +182,21 @@ async def test_the_reaper_sees_its_clusters_leader_and_that_it_has_died(start_cl
                 await asyncio.sleep(0.05)
             cluster.service("controller-0").kill()
     assert watching.cancel()
+
+
+def withdrawn_at(health_at, starts_at):
+    boots = BootTimer(DEFAULTS.boot_s, DEFAULTS.lag_s)
+    for age in range(0, 9000, int(DEFAULTS.every_s)):
+        boots.leaders.answered(age, health_at(age))
+        queued, started = Instance("m", "t", LAUNCHED_AT, queued="waits"), Instance("m", "t", LAUNCHED_AT + starts_at)
+        if boots.overdue([queued if age < starts_at else started], age, LAUNCHED_AT + age):
+            return age
+    return None
+
+
+def test_a_wait_in_a_queue_is_no_part_of_a_boot():
+    assert 105 <= withdrawn_at(lambda age: leading(), starts_at=3600) - 3600 <= 112
+
+
+def test_a_queued_machine_is_withdrawn_within_two_minutes_of_the_leaders_death():
+    assert 95 <= withdrawn_at(lambda age: leading() if age < 600 else None, starts_at=3600) - 600 <= 110

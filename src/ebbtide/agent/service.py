@@ -191,9 +191,11 @@ class Agent:
         )
 
     def _heartbeat(self) -> None:
-        if self._machine.ends_at is None and (notice := self._directory / PREEMPTED_FILE).exists():
-            self._machine.preempted(time.monotonic(), float(notice.read_text() or USUAL_NOTICE_S))
-            self._history.note("preempted")
+        if (notice := self._directory / PREEMPTED_FILE).exists():
+            now, left_s = time.monotonic(), float(notice.read_text() or USUAL_NOTICE_S)
+            if self._machine.ends_at is None or now + left_s < self._machine.ends_at:  # a second one may be shorter
+                self._machine.preempted(now, left_s)
+                self._history.note("preempted")
         self._act(self._machine.tick(time.monotonic(), self._children.positions()))
         struct.pack_into(LEASE_FORMAT, self._lease_note, 0, self._heartbeats + 1, self._machine.lease_left_s)
         self._core_table.review()
@@ -320,5 +322,6 @@ class Agent:
             arithmetic=self._arithmetic.read(),
             packages=None if told == self._packages_as_of and self._uplink.heard else packages.installed(),
             trouble=self._trouble,
+            notice_left_s=self._machine.ends_at and self._machine.ends_at - self._reported_at,
         )
         self._uplink.send(msgspec.msgpack.encode(report))

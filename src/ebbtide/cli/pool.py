@@ -91,6 +91,7 @@ def pool(client: Client, max_machines: int | None, spare_machines: int | None, a
     output.print_fields(
         [
             ("Machines", f"{fleet.machines} ({fleet.booting} booting, {fleet.spare} spare, {fleet.draining} draining)"),
+            ("Asked for", f"{fleet.queued_machines} more, in the cloud's queue" if fleet.queued_machines else None),
             ("Cap", output.count(fleet.limits.max_machines, "machine")),
             ("Floor", f"as many free slots as {output.count(fleet.limits.spare_machines, 'spare machine')}"),
             ("Slots", f"{fleet.slots_used} of {fleet.slots} cores are claimed"),

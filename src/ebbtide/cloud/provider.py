@@ -35,6 +35,8 @@ class Instance(Struct, frozen=True):
     token: str
     launched_at: float  # Unix time by the cloud's clock, from which it is billed
     enlisted: bool = False  # it has marked itself as booted; the reaper ends old machines that lack this mark
+    slots: int = 0  # 0 stands for the pool's `slots_per_machine`
+    queued: str = ""  # why it has yet to start, if it waits in a queue. `launched_at` is then when it was asked for
 
 
 class Provider(Protocol):
@@ -62,7 +64,7 @@ class Provider(Protocol):
         """
 
     async def why_ended(self, ids: Sequence[str]) -> dict[str, str]:
-        """For those of the machines that the cloud knows to have ended, the reason that it gives."""
+        """For those of the machines that the cloud knows to have started and ended, the reason that it gives."""
 
     async def now(self) -> float:
         """The Unix time by the cloud's own clock, to within a second."""

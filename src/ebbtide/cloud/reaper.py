@@ -1,7 +1,7 @@
 """`python -m ebbtide.cloud.reaper SETTINGS.json`: ends a deployment's machines that cannot end themselves.
 
-A machine powers itself off when abandoned. One that never came up, or has frozen, needs somebody else, even while no
-controller runs. So this process needs only the cloud, keeps nothing on disk, and may run in many copies.
+A machine powers itself off when abandoned. One that never came up, has frozen or waits in a queue needs somebody else,
+even while no controller runs. So this process needs only the cloud, keeps nothing on disk, and may run in many copies.
 """
 
 import asyncio
@@ -65,18 +65,22 @@ class BootTimer:
         self.leaders = LeaderWatch()
 
     def has_new(self, listing: Sequence[Instance]) -> bool:
-        return any(instance.id not in self._known and not instance.enlisted for instance in listing)
+        return any(not (one.id in self._known or one.enlisted or one.queued) for one in listing)
 
     def overdue(self, listing: Sequence[Instance], asked_at: float, cloud_time: float) -> list[str]:
         """Returns the listed machines that should have marked themselves as booted by now, and have not.
 
         `asked_at` is when the cloud was asked for the listing, on a monotonic clock. `cloud_time` is the cloud's own
         Unix time then, or earlier, so that neither this host's clock nor a slow reply makes a machine seem older.
+        A machine has no age while it is queued. It is overdue once there is no leader to use it.
         """
         overdue, wait_s = [], self._boot_s + self._lag_s
-        if self.leaders.unled_s(asked_at) >= UNLED_S:
+        if is_unled := self.leaders.unled_s(asked_at) >= UNLED_S:
             wait_s = min(self._boot_s, ABANDONED_S) + self._lag_s
         for instance in listing:
+            if instance.queued:
+                overdue += [instance.id] * (is_unled and not instance.enlisted)
+                continue
             known = self._known.get(instance.id)
             if known is None:
                 launched_at = asked_at - max(cloud_time - instance.launched_at, 0.0)

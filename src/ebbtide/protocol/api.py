@@ -436,6 +436,7 @@ class Fleet(FleetSample, frozen=True, kw_only=True):
     running: int = 0
     waiting: int = 0
     omitted: int = 0  # entries of the two lists that match the filter, and are beyond the limit
+    queued_machines: int = 0  # in the cloud's queue, and so not among `machines`
 
 
 class HandoffView(Struct, frozen=True):

@@ -121,6 +121,7 @@ class MachineReport(Struct, frozen=True, tag=True):
     arithmetic: str = ""  # the machine's fingerprint; see `ebbtide.arithmetic`
     packages: dict[str, str] | None = None  # the version of each; only on a new link, and after a change
     trouble: str = ""  # what an operator must mend on this machine
+    notice_left_s: float | None = None  # if it is `preempted`
 
 
 class Assignment(Struct, frozen=True):

@@ -34,6 +34,7 @@ from ebbtide.scheduler.settings import PoolSettings
 __all__ = ["PREFIX", "Actions", "Ledger"]
 
 BOOT_SAMPLES = 32
+QUEUE_SAMPLES = 8  # fewer, since a queue changes from hour to hour
 OVERDUE_S = 5.0  # past the longest boot, a replacement is asked for
 GIVE_UP_FACTOR = 1.25  # times the longest boot, after which a machine ends with the period that it has paid for
 MOST_OPEN_LAUNCHES = 8
@@ -42,6 +43,7 @@ HURRY_S = 10.0  # for this long, the successor of a short-lived leader releases 
 MERGE_S = 1.0  # needs that arise within this long of a launch call share the next one
 CLOSING_DOUBT_S = 90.0  # a closed ledger looks this long for a launch's machines, since nobody will end them later
 PURGED_AFTER_S = 600.0  # a cloud that does not know a machine this long after its launch has ended and forgotten it
+COMING = (State.QUEUED, State.BOOTING)
 SERVING = (State.UP, State.DRAINING)
 
 
@@ -74,6 +76,8 @@ class Ledger:
         self._given_up: list[tuple[Launch, float]] = []  # those that were in doubt lately, for `close` to look for
         self._terminate_at: dict[str, float] = {}
         self._listed_at: dict[str, float] = {}  # when a listing last showed each machine
+        # Queued machines that came up before a listing said when they had started, and when each was asked for.
+        self._undated: dict[str, float] = {}
         self._list_at = self._merge_until = self._stepped_at = self._listening_since = now
         self._unwanted: bool | None = None  # whether more machines are on their way than are wanted; None until a plan
         self._dirty: dict[str, Machine | Launch | Totals | None] = {}
@@ -101,9 +105,10 @@ class Ledger:
 
     @property
     def boot_s(self) -> float:
-        """A cautious figure for how long a machine takes to come."""
+        """A cautious figure for how long a machine takes to come, with any wait in the cloud's queue."""
         boots = self.totals.boots_s
-        return max(boots) if len(boots) >= BOOT_SAMPLES // 2 else max([self.settings.boot_s, *boots])
+        boot_s = max(boots) if len(boots) >= BOOT_SAMPLES // 2 else max([self.settings.boot_s, *boots])
+        return boot_s + max(self.totals.queued_s, default=0.0)
 
     @property
     def unanswered(self) -> int:
@@ -119,7 +124,8 @@ class Ledger:
         """The most machines that may be asked for now."""
         room = 0 if self.closed else self.capacity.room(now, max(0, self.settings.quota - self.held))
         if backing_off(self.totals):
-            on_trial = self.launches or any(not m.overdue for m in self.by_state[State.BOOTING].values())
+            booting = self.by_state[State.BOOTING].values()
+            on_trial = self.launches or self.by_state[State.QUEUED] or any(not m.overdue for m in booting)
             return 0 if on_trial or now < next_trial_at(self.totals) else min(room, 1)
         return room
 
@@ -162,11 +168,10 @@ class Ledger:
         return not self.launches and not self.machines
 
     def missing_at_boot(self, now: float) -> list[str]:
-        """The booting machines that the last few listings have not shown. The cloud may have ended them."""
-        lag_s, booting = self.settings.listing_lag_s, self.by_state[State.BOOTING].values()
-        return [
-            machine.id for machine in booting if now - self._listed_at.get(machine.id, machine.launched_at) > lag_s / 2
-        ]
+        """The machines on their way that the last few listings have not shown. The cloud may have ended them."""
+        coming = (machine for state in COMING for machine in self.by_state[state].values())
+        since = now - self.settings.listing_lag_s / 2
+        return [machine.id for machine in coming if self._listed_at.get(machine.id, machine.launched_at) < since]
 
     def is_releasing(self, machine: str, token: str) -> bool:
         known = self.by_state[State.RELEASING].get(machine)
@@ -185,7 +190,7 @@ class Ledger:
         if known is None or known.token != token:
             return False
         self._seen(known)
-        if known.state is State.BOOTING:
+        if known.state in COMING:
             self._came_up(now, known, slots)
         if known.state not in SERVING:
             return False
@@ -199,10 +204,16 @@ class Ledger:
         self.reachable.add(machine)
         return True
 
+    def will_end(self, machine: str, at: float) -> None:
+        """A serving machine's agent says when its notice runs out. A second notice may bring that forward."""
+        known = self.machines[machine]
+        if known.ends_at is None or at < known.ends_at - OVERDUE_S:
+            known.ends_at, self._dirty[MACHINES + machine] = at, known
+
     def were_up(self, now: float, machines: Iterable[str]) -> None:
         """Marks machines as up because job records name them. They get no new work until their agents report."""
         for machine in machines:
-            if known := self.by_state[State.BOOTING].get(machine):
+            if (known := self.machines.get(machine)) and known.state in COMING:
                 self._came_up(now, known, known.slots)
 
     def quiet(self, machine: str) -> None:
@@ -301,6 +312,7 @@ class Ledger:
             known = self.machines.get(sighting.id) or self._record_sighting(now, sighting)
             self._listed_at[known.id] = now
             self._seen(known)
+            self._follow_queue(now, known, sighting)
             if known.state is State.GONE and now - known.since > lag_s:
                 self._move(now, known, State.RELEASING, "still listed after it was terminated")
         if len(machines) < len(self.machines):
@@ -319,15 +331,17 @@ class Ledger:
     def ended_at_boot(self, now: float, reasons: Mapping[str, str]) -> None:
         """The cloud says that these machines have ended, and why."""
         for id, reason in reasons.items():
-            if machine := self.by_state[State.BOOTING].get(id):
+            if (machine := self.machines.get(id)) and machine.state in COMING:
                 self.explain_failed_boot(now, why := f"the cloud ended it: {reason}")
                 if not machine.overdue:
                     self._boot_failed(now, machine)
+                if not machine.started:  # it started and ended between two listings
+                    self._left_queue(now, machine, now)
                 self._move(now, machine, State.RELEASING, why)
 
     def explain_failed_boot(self, now: float, cause: str) -> None:
         """Jobs that wait for machines show this cause. It is recorded too, since a back-off outlasts the error."""
-        if self.by_state[State.BOOTING]:
+        if any(self.by_state[state] for state in COMING):
             self.errors.record(now, "boot", CloudError(cause))
             if cause != self.totals.last_failure:
                 self._change_totals().last_failure = cause
@@ -444,13 +458,40 @@ class Ledger:
             totals.last_failure_at = now
         self._note(now, machine.id, "boot-failed", f"not up {now - machine.launched_at:.0f} s after its launch")
 
+    def _follow_queue(self, now: float, machine: Machine, sighting: Sighting) -> None:
+        if sighting.queued:
+            if machine.state is State.QUEUED:
+                machine.reason = sighting.queued  # not worth a write, since the next listing restates it
+        elif not machine.started:
+            self._left_queue(now, machine, sighting.launched_at)
+        elif (asked_at := self._undated.pop(machine.id, None)) is not None:
+            came_up_at = machine.launched_at
+            machine.launched_at = min(max(sighting.launched_at, asked_at), came_up_at)
+            self._dirty[MACHINES + machine.id] = machine
+            self._sample_boot(machine, came_up_at)
+
+    def _left_queue(self, now: float, machine: Machine, at: float) -> None:
+        totals, at = self._change_totals(), min(max(at, machine.launched_at), now)
+        totals.queued_s = [*totals.queued_s[1 - QUEUE_SAMPLES :], round(at - machine.launched_at, 1)]
+        machine.launched_at, machine.started = at, True
+        self._dirty[MACHINES + machine.id] = machine
+        self._move(now, machine, State.BOOTING, f"left the cloud's queue after {totals.queued_s[-1]:.0f} s")
+
+    def _sample_boot(self, machine: Machine, came_up_at: float) -> None:
+        if machine.launched_at >= self._listening_since and machine.id not in self._undated:
+            totals = self._change_totals()
+            totals.boots_s = [*totals.boots_s[1 - BOOT_SAMPLES :], round(came_up_at - machine.launched_at, 1)]
+
     def _came_up(self, now: float, machine: Machine, slots: int) -> None:
-        totals, boot_s = self._change_totals(), now - machine.launched_at
+        reason = f"came up in {now - machine.launched_at:.0f} s"
+        if not machine.started:
+            self._undated[machine.id] = machine.launched_at
+            self._left_queue(now, machine, now)
+        totals = self._change_totals()
         totals.failures_in_a_row, totals.last_boot_at, totals.last_failure = 0, now, ""
-        if machine.launched_at >= self._listening_since:
-            totals.boots_s = [*totals.boots_s[1 - BOOT_SAMPLES :], round(boot_s, 1)]
-        machine.slots, machine.overdue = min(slots, self.settings.slots_per_machine), False
-        self._move(now, machine, State.UP, f"came up in {boot_s:.0f} s")
+        self._sample_boot(machine, now)
+        machine.slots, machine.overdue = slots, False
+        self._move(now, machine, State.UP, reason)
 
     def _unlisted(self, now: float, machine: Machine) -> None:
         lag_s, listed_at = self.settings.listing_lag_s, self._listed_at.get(machine.id)
@@ -464,6 +505,9 @@ class Ledger:
         elif machine.state is State.RELEASING:
             if listed_at is not None and now - listed_at > lag_s:
                 self.terminated(now, [machine.id])
+        elif machine.state is State.QUEUED:  # it has no deadline that would end it
+            if now - max(listed_at or machine.since, self._listening_since) > lag_s:
+                self._move(now, machine, State.RELEASING, "it was taken out of the cloud's queue")
         elif listed_at is not None and now - listed_at > lag_s and machine.id not in self.reachable:
             # One that was never listed may just be newer than the listing; its boot deadline still applies.
             if machine.state is State.BOOTING and not machine.overdue:
@@ -472,7 +516,7 @@ class Ledger:
 
     def _record_sighting(self, now: float, sighting: Sighting) -> Machine:
         """Records a machine that the cloud or an agent has reported. If no open launch explains it, releases it."""
-        launch, slots = self.launches.get(sighting.token), self.settings.slots_per_machine
+        launch, slots = self.launches.get(sighting.token), sighting.slots or self.settings.slots_per_machine
         # The cloud's clock may differ from ours, but a machine was launched after it was asked for, and before now.
         launched_at = min(max(sighting.launched_at, launch.asked_at if launch else -math.inf), now)
         if known := self.machines.get(sighting.id):
@@ -481,6 +525,8 @@ class Ledger:
                 self._dirty[MACHINES + known.id] = known
             return known
         machine = Machine(sighting.id, sighting.token, launched_at, State.BOOTING, now, "launched", slots)
+        if sighting.queued:
+            machine.state, machine.reason, machine.started = State.QUEUED, sighting.queued, False
         if now - launched_at > self.settings.lease_s:  # the reply to a repeated launch also names machines long gone
             machine.unheard_since = launched_at
         self._index(machine)
@@ -546,6 +592,8 @@ class Ledger:
         return known
 
     def _periods(self, now: float, machine: Machine) -> int:
+        if not machine.started:
+            return 0
         ended_at = (machine.unheard_since or now) if machine.ended_at is None else machine.ended_at
         return max(1, math.ceil((ended_at - machine.launched_at) / self.settings.billing_s))
 

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from ebbtide.arithmetic.fingerprint import Fingerprint
 
-RECORD_VERSION = 3  # earlier versions lack some fields, and are read with their defaults
+RECORD_VERSION = 4  # earlier versions lack some fields, and are read with their defaults
 PREFIX = "pool/"
 MACHINES, LAUNCHES, TOTALS = f"{PREFIX}machines/", f"{PREFIX}launches/", f"{PREFIX}totals"
 
@@ -16,6 +16,7 @@ MACHINES, LAUNCHES, TOTALS = f"{PREFIX}machines/", f"{PREFIX}launches/", f"{PREF
 class State(StrEnum):
     """The stages of a machine's life, in order."""
 
+    QUEUED = "queued"  # it waits in the cloud's queue, as in Slurm's: neither billed nor timed
     BOOTING = "booting"  # billed, and its agent has not been heard yet
     UP = "up"
     DRAINING = "draining"  # an operator or a preemption notice wants it empty
@@ -24,6 +25,7 @@ class State(StrEnum):
 
 
 TRANSITIONS: dict[State, frozenset[State]] = {
+    State.QUEUED: frozenset({State.BOOTING, State.RELEASING}),
     State.BOOTING: frozenset({State.UP, State.RELEASING}),
     State.UP: frozenset({State.DRAINING, State.RELEASING}),
     State.DRAINING: frozenset({State.RELEASING}),
@@ -37,7 +39,7 @@ class Machine(Struct):
 
     id: str
     token: str
-    launched_at: float  # billed from here
+    launched_at: float  # billed from here. Until it has `started`, this is when it was asked for
     state: State
     since: float  # when it entered `state`
     reason: str  # why it did
@@ -47,6 +49,8 @@ class Machine(Struct):
     ended_at: float | None = None  # billed until here
     arithmetic: Fingerprint = ""  # as its agent last reported
     unheard_since: float | None = None  # after an outage of the controller: its last sign of life
+    started: bool = True  # false for one that has not left the cloud's queue, and so costs nothing
+    ends_at: float | None = None  # when the notice of its preemption runs out, if its agent has said
     version: int = RECORD_VERSION
 
 
@@ -68,6 +72,7 @@ class Totals(Struct):
     failed_boots: int = 0
     orphans: int = 0
     boots_s: list[float] = []  # the latest few
+    queued_s: list[float] = []  # how long the latest few machines waited in the cloud's queue
     failures_in_a_row: int = 0  # rounds of failed boots since a machine last came up
     last_failure_at: float = 0.0
     last_failure: str = ""  # why, if that is known
@@ -82,6 +87,8 @@ class Sighting(Struct, frozen=True):
     id: str
     token: str
     launched_at: float  # in policy seconds, like `now`
+    slots: int = 0  # this and the next are as in `Instance`
+    queued: str = ""
 
 
 class Note(Struct, frozen=True):

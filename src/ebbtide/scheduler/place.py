@@ -180,7 +180,7 @@ class Placement:
         if exact and tenant.whole and size < demand.regains:
             goal, exact = min(goal, demand.regains), False
         # A job that is below its own size takes a whole machine when no more are to be had, or that would stand empty.
-        takes_any = supply.is_full and not supply.booting and size < demand.reserved
+        takes_any = (supply.is_full or bool(supply.in_queue)) and not supply.booting and size < demand.reserved
         machine = supply.slots if takes_any else math.inf
         if not demand.sharing:
             is_final = goal == demand.size or (demand.exact and goal == demand.regains > size)

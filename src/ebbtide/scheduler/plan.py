@@ -116,6 +116,7 @@ class Cause(StrEnum):
     """Why a job does not have what it wants. The demand stays queued whichever it is."""
 
     BOOTING = "booting"  # machines are on their way
+    CLOUD_QUEUE = "cloud-queue"  # machines are asked for, and wait in the cloud's queue
     ADMISSION = "admission"  # the fixed sizes of older jobs fill the quota
     QUOTA = "quota"  # refused: the quota is used up
     CAPACITY = "capacity"  # refused: the cloud has no more machines
@@ -135,7 +136,7 @@ class Wait(Struct, frozen=True):
 
     @property
     def refused(self) -> bool:
-        return self.cause not in (Cause.BOOTING, Cause.ADMISSION)
+        return self.cause not in (Cause.BOOTING, Cause.CLOUD_QUEUE, Cause.ADMISSION)
 
 
 class Plan(Struct):

@@ -21,6 +21,7 @@ SWAP_ROOM = 0.06  # both are this much lower while jobs wait to swap workers, wh
 TOLERABLE_PART, TOLERABLE_MACHINES = 0.06, 0.4
 LOW_SLACK_S = 5.0  # a job with less cannot do without any of its claim
 PATIENCE_S = 20.0  # if jobs wait this long though the cores are there, those are too scattered, and a machine is added
+WITHDRAW_AFTER_S = 10.0  # a place in the cloud's queue costs nothing, so it is not given up for a brief dip in demand
 
 
 class Need:
@@ -87,6 +88,7 @@ class Provisioner:
         # Since when each job has been held back with no machine on its way. None stands for all that wait for workers.
         self._blocked_since: dict[str | None, float] = {}
         self._adding_for: set[str | None] = set()  # those for which machines are added, until they find room
+        self._needless_since: dict[str, float] = {}  # machines in the cloud's queue
 
     @property
     def is_adding_for_blocked_jobs(self) -> bool:
@@ -125,6 +127,8 @@ class Provisioner:
             if surplus >= slots and ledger.paid_s(now, booting) <= margin_s:
                 plan.release[booting.id] = f"still booting, and no longer needed: {surplus:.0f} slots would be idle"
                 surplus -= slots
+        awaited = max(queued, stranded, slots * bool(self._adding_for))
+        self._withdraw(plan, supply, min(surplus, supply.coming - awaited))
 
         is_short = missing > (0 if queued else need.tolerable())
         is_explained = supply.coming or supply.may_gain_room or is_short
@@ -146,3 +150,11 @@ class Provisioner:
                 f"jobs want {need.wanted:.0f} slots and {need.spare:.0f} spare;"
                 f" {need.cores:.0f} are up and {supply.coming} on their way"
             )
+
+    def _withdraw(self, plan: Plan, supply: Supply, surplus: float) -> None:
+        """Takes `surplus` cores out of the cloud's queue. The requests that have waited longest keep their places."""
+        needless = supply.in_queue[::-1][: max(int(surplus // supply.slots), 0)]
+        self._needless_since = {machine.id: self._needless_since.get(machine.id, supply.now) for machine in needless}
+        for machine, since in self._needless_since.items():
+            if supply.now - since >= WITHDRAW_AFTER_S:
+                plan.release[machine] = "still queued, and no longer needed"

@@ -55,7 +55,8 @@ class Supply:
         self.up, self.draining = ledger.by_state[State.UP], ledger.by_state[State.DRAINING]
         self.drained = {id: machine for id, machine in self.draining.items() if not machine.preempted}
         self.booting = [machine for machine in ledger.by_state[State.BOOTING].values() if not machine.overdue]
-        self.coming = (len(self.booting) + ledger.unanswered) * self.slots
+        self.in_queue = sorted(ledger.by_state[State.QUEUED].values(), key=lambda machine: machine.launched_at)
+        self.coming = (len(self.booting) + len(self.in_queue) + ledger.unanswered) * self.slots
         shortest_boot_s = min(ledger.totals.boots_s, default=0.0)
         due = sum(now - machine.launched_at >= shortest_boot_s for machine in self.booting)
         self.coming_soon = freeing + due * self.slots * SOON_PART
@@ -104,7 +105,9 @@ class Supply:
 
     def notice_left_s(self, machine: str) -> float:
         known = self.draining.get(machine)
-        return known.since + self.ledger.settings.notice_s - self.now if known and known.preempted else math.inf
+        if not (known and known.preempted):
+            return math.inf
+        return (known.ends_at or known.since + self.ledger.settings.notice_s) - self.now
 
     def explain(self, tenant: Tenant, size: int, missing: float, ahead: float, free: float, what: str) -> Wait:
         """Why a job that wants `size` workers waits for `missing` cores, behind jobs that wait for `ahead` cores."""
@@ -132,6 +135,8 @@ class Supply:
             reason += self._explain_loans(demand)
         else:
             cause, reason = Cause.BOOTING, "; ".join([f"it needs {numbers}", *self.ledger.errors.describe(self.now)])
+            if self.in_queue and ahead + missing - free - self.freeing > len(self.booting) * self.slots:
+                cause, reason = Cause.CLOUD_QUEUE, f"machine {self.in_queue[0].id} {self.in_queue[0].reason}; {reason}"
         return Wait(demand.job, cause, size, reason)
 
     def _explain_loans(self, waiting: Demand) -> str:

@@ -362,7 +362,7 @@ class Controller:
         ledger, by_state, archived = self.ledger, self.ledger.by_state, self.archiver.totals
         return FleetSample(
             at=now,
-            machines=len(ledger.machines) - len(by_state[State.GONE]),
+            machines=len(ledger.machines) - len(by_state[State.GONE]) - len(by_state[State.QUEUED]),
             booting=len(by_state[State.BOOTING]),
             spare=sum(not self.agents.is_busy(machine) for machine in by_state[State.UP]),
             slots_used=round(sum(job.tasks.slots for job in self.planner.front())),
@@ -473,6 +473,8 @@ class Controller:
             now * self.setup.speed, machine, token, report.slots, report.preempted, report.arithmetic
         ):
             return False
+        if report.notice_left_s is not None:
+            self.ledger.will_end(machine, (now + report.notice_left_s) * self.setup.speed)
         if returning:
             self.planner.request_pass()
         self.detector.heard(now, machine)

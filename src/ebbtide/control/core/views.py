@@ -153,6 +153,7 @@ def fleet(core: Controller, now: float, limit: int | None = None, text: str = ""
         speed=core.setup.speed,
         limits=core.machines.limits,
         draining=len(by_state[State.DRAINING]),
+        queued_machines=len(by_state[State.QUEUED]),
         slots=sum(ledger.machines[machine].slots for machine in core.machines.serving()),
         boot_s=ledger.boot_s,
         trouble=ledger.trouble(at),

@@ -14,8 +14,8 @@ from .records import JobRecord, tasks_of
 LEAK_S = 120.0
 ASLEEP_S = 3.0  # a leader writes a line every second, so after this long it was not running
 WAKING_S = 10.0  # after a pause, a simulated cloud has heard from its hosts within this long
-TRACKED_STATES = ("booting", "up", "draining")
-VOLUNTARY_REASONS = ("empty", "drained", "still booting")  # how the reason begins, when nothing forced a release
+TRACKED_STATES = ("queued", "booting", "up", "draining")
+VOLUNTARY_REASONS = ("empty", "drained", "still booting", "still queued")  # how an unforced release's reason begins
 
 Interval = tuple[float, float]
 

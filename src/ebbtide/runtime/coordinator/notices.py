@@ -33,9 +33,10 @@ class Notices:
         self._by_task: dict[int, _Notice] = {}
 
     def add(self, now: float, tasks: Iterable[int], left_s: float) -> None:
-        """Agents repeat a notice until their machine ends."""
+        """Agents repeat a notice until their machine ends. A second notice counts if it ends far sooner."""
         for task in tasks:
-            self._by_task.setdefault(task, _Notice(now, left_s))
+            if task not in self._by_task or now + left_s < self._by_task[task].at(1 - LAST_PART / 2):
+                self._by_task[task] = _Notice(now, left_s)
 
     def covers(self, tasks: Iterable[int]) -> bool:
         return not self._by_task.keys().isdisjoint(tasks)

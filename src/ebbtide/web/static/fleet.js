@@ -5,11 +5,11 @@ const FIRST_ROWS = 50;
 const MOST_ENDED = 1000; // the newest of those that match the filter
 const SLOW_EVERY_MS = 5000; // for the lists that grow with the cluster's age
 const MS_A_MACHINE = 5; // between fetches of the list of machines, so that a large pool costs the controller no more
-const MACHINE_KINDS = { busy: "in use", spare: "spare", booting: "booting", draining: "draining or leaving" };
+const MACHINE_KINDS = { busy: "in use", spare: "spare", booting: "queued or booting", draining: "draining or leaving" };
 
 function machineKind(machine) {
   if (machine.draining || machine.state === "releasing") return "draining";
-  if (machine.state === "booting") return "booting";
+  if (machine.state === "queued" || machine.state === "booting") return "booting";
   return Object.keys(machine.jobs).length ? "busy" : "spare";
 }
 
