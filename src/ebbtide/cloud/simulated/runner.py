@@ -3,18 +3,14 @@
 import asyncio
 import logging
 import os
-import subprocess
-import sys
 import tarfile
 from collections.abc import Callable, Coroutine
 from pathlib import Path
 
-from ebbtide.base.folders import remove_tree
 from ebbtide.base.service import ServiceError
-from ebbtide.base.task_folders import temporary_folders
-from ebbtide.cloud.simulated import kill_on_exit
+from ebbtide.cloud.agent_process import Site
 from ebbtide.cloud.simulated import messages as m
-from ebbtide.cloud.simulated.machine import SimulatedMachine, Site
+from ebbtide.cloud.simulated.machine import SimulatedMachine
 
 log = logging.getLogger(__name__)
 
@@ -29,20 +25,7 @@ class MachineRunner:
     def __init__(self, directory: Path, address: str, history: Path | None, cpu_sets: list[list[int]]) -> None:
         self._cpu_sets = cpu_sets
         self._send: Callable[[m.FromHost], None] = _drop
-        directory = directory.resolve()
-        # Whatever an earlier run left are the disks of machines that died with it. They hold credentials.
-        for folder in [one for disk in directory.glob("machines/*/disk") for one in temporary_folders(disk)]:
-            remove_tree(folder)
-        remove_tree(directory / "machines")
-        (directory / "logs").mkdir(parents=True, exist_ok=True)
-        (directory / "machines").mkdir(mode=0o700, exist_ok=True)
-        self._killer = subprocess.Popen(
-            [sys.executable, "-I", "-S", kill_on_exit.__file__],
-            stdin=subprocess.PIPE,
-            bufsize=0,
-            start_new_session=True,
-        )
-        self._site = Site(directory, address, history and history.resolve(), self._tell_killer)
+        self._site, self._address, self._history = Site(directory), address, history and history.resolve()
         self._machines: dict[str, SimulatedMachine] = {}
         self._wanted: set[str] = set()
         self._ended: dict[str, str] = {}  # kept while wanted, so that none starts twice
@@ -71,7 +54,7 @@ class MachineRunner:
         for machine in self._machines.values():
             machine.cut_power("its host stopped")
         await asyncio.gather(*self._tasks)
-        self._killer.communicate()
+        self._site.close()
 
     def _reconcile(self, boots: list[m.Boot]) -> None:
         self._wanted = {boot.id for boot in boots}
@@ -82,7 +65,7 @@ class MachineRunner:
             if boot.id not in self._machines and boot.id not in self._ended:
                 taken = [machine.cpus for machine in self._machines.values()]
                 cpus = next((cpus for cpus in self._cpu_sets if cpus not in taken), None)
-                self._machines[boot.id] = SimulatedMachine(boot, self._site, cpus)
+                self._machines[boot.id] = SimulatedMachine(boot, self._site, self._address, self._history, cpus)
                 self._spawn(self._run(boot.id))
         asyncio.get_running_loop().call_soon(self.report)
 
@@ -104,15 +87,11 @@ class MachineRunner:
         packed = self._site.directory / "history.tar.gz"
         if offset == 0:
             with tarfile.open(packed, "w:gz", compresslevel=3) as archive:
-                for path in sorted(self._site.history.glob("*.jsonl")) if self._site.history else ():
+                for path in sorted(self._history.glob("*.jsonl")) if self._history else ():
                     archive.add(path, path.name)
         with open(packed, "rb") as file:
             file.seek(offset)
             return file.read(m.HISTORY_CHUNK_BYTES)
-
-    def _tell_killer(self, line: str) -> None:
-        assert self._killer.stdin
-        self._killer.stdin.write(f"{line}\n".encode())
 
     def _spawn(self, work: Coroutine[None, None, None]) -> None:
         task = asyncio.create_task(work)

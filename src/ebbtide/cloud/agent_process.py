@@ -1,0 +1,160 @@
+"""A machine that is an agent's process on a host that outlives it, with a folder for its disk."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import signal
+import subprocess
+import sys
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+from typing import IO
+
+import msgspec
+
+from ebbtide.base import linux
+from ebbtide.base.folders import remove_tree
+from ebbtide.base.task_folders import temporary_folders
+from ebbtide.cloud import kill_on_exit
+from ebbtide.cloud.watchdog import until_lease_expires
+from ebbtide.job.process.environment import ENVIRONMENT
+from ebbtide.protocol.agent_settings import ENLISTED_FILE, PREEMPTED_FILE, Settings
+from ebbtide.store import disk
+
+ENLISTED_POLL_S = 0.05
+FROZEN_POLL_S = 1.0
+
+
+class Site:
+    """The folder that holds one host's machines. They end with the process that opened it, however that ends."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory.resolve()
+        # Whatever an earlier run left are the disks of machines that died with it. They hold credentials.
+        for folder in [one for old in self.directory.glob("machines/*/disk") for one in temporary_folders(old)]:
+            remove_tree(folder)
+        remove_tree(self.directory / "machines")
+        (self.directory / "machines").mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._killer = subprocess.Popen(
+            [sys.executable, "-I", "-S", kill_on_exit.__file__],
+            stdin=subprocess.PIPE,
+            bufsize=0,
+            start_new_session=True,
+        )
+
+    def disk_of(self, machine: str) -> str:
+        return str(self.directory / "machines" / machine / "disk")
+
+    def tell_killer(self, line: str) -> None:
+        assert self._killer.stdin
+        self._killer.stdin.write(f"{line}\n".encode())
+
+    def close(self) -> None:
+        self._killer.communicate()
+
+
+class AgentProcess:
+    """Runs one agent in a session of its own, and observes it from outside, as a hypervisor would."""
+
+    def __init__(self, site: Site, settings: Settings) -> None:
+        """`settings.directory` comes from `site.disk_of`."""
+        self.enlisted = self.frozen = False
+        self._site, self._settings = site, settings
+        self._disk = Path(settings.directory)
+        self._home = self._disk.parent
+        self._group: int | None = None
+        self._why_off: str | None = None  # why its power was cut
+
+    async def run(self, on_change: Callable[[], None]) -> str:
+        """Returns why it ended, once its processes are killed and its disk is gone."""
+        try:
+            self._disk.mkdir(parents=True)
+            (self._home / "agent.json").write_bytes(msgspec.json.encode(self._settings))
+            agent = await self._start()
+            self._group = agent.pid
+            self._site.tell_killer(f"+{agent.pid}")
+            if self._why_off:
+                self._signal(signal.SIGKILL)
+            watching = asyncio.create_task(self._watch(agent.pid, on_change))
+            watchdog = asyncio.create_task(self._end_with_lease())
+            status = await agent.wait()
+            watching.cancel()
+            watchdog.cancel()
+            self.cut_power("powered off" if status == 0 else f"its agent ended with status {status}")
+            self._group = None
+            self._site.tell_killer(f"-{agent.pid}")
+        except OSError as error:
+            self.cut_power(f"it could not start: {error}")
+        await asyncio.to_thread(remove_tree, self._home)
+        return str(self._why_off)
+
+    def cut_power(self, why: str) -> None:
+        self._why_off = self._why_off or why
+        self._signal(signal.SIGKILL)
+
+    def give_notice(self, left_s: float) -> None:
+        disk.replace(self._disk / PREEMPTED_FILE, str(left_s).encode())
+
+    async def _start(self) -> asyncio.subprocess.Process:
+        return await self._spawn({}, None)
+
+    async def _spawn(self, variables: Mapping[str, str], log: IO[bytes] | None) -> asyncio.subprocess.Process:
+        return await asyncio.create_subprocess_exec(
+            *(sys.executable, "-m", "ebbtide.agent", str(self._home / "agent.json")),
+            stdin=asyncio.subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+            cwd=self._disk,
+            env={**os.environ, **ENVIRONMENT, **variables},  # without ENVIRONMENT, the agent would start itself again
+            start_new_session=True,
+        )
+
+    async def _end_with_lease(self) -> None:
+        await until_lease_expires(self._disk)
+        self.cut_power("its lease ran out while its agent stood still")
+
+    async def _watch(self, agent: int, on_change: Callable[[], None]) -> None:
+        while not (self._disk / ENLISTED_FILE).exists():
+            await asyncio.sleep(ENLISTED_POLL_S)
+        self.enlisted = True
+        on_change()
+        while True:
+            await asyncio.sleep(FROZEN_POLL_S)
+            frozen = _is_stopped(str(agent), agent) and await asyncio.to_thread(_all_stopped, agent)
+            if frozen != self.frozen:
+                self.frozen = frozen
+                on_change()
+
+    def _signal(self, number: signal.Signals) -> None:
+        """Each task has a process group of its own. The agent's goes first, so that it starts no more of them.
+
+        Once the agent is killed, its lifeline kills the other groups.
+        """
+        if self._group is None:
+            return
+        for group in itertools.chain([self._group], _groups(self._group) if number != signal.SIGKILL else ()):
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(group, number)
+
+
+def _groups(session: int) -> Iterator[int]:
+    groups = set()
+    for pid in map(int, filter(str.isdecimal, os.listdir("/proc"))):
+        with contextlib.suppress(ProcessLookupError):
+            if os.getsid(pid) == session:
+                groups.add(os.getpgid(pid))
+    yield from groups
+
+
+def _is_stopped(pid: str, session: int) -> bool:
+    """False only for a process of this session that is able to run."""
+    try:
+        state, _, _, its_session, *_ = linux.status_fields(int(pid))
+    except (OSError, ValueError):  # it has ended
+        return True
+    return state in (b"T", b"Z") or int(its_session) != session
+
+
+def _all_stopped(session: int) -> bool:
+    return all(_is_stopped(pid, session) for pid in os.listdir("/proc") if pid.isdecimal())
