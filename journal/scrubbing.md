@@ -24,4 +24,7 @@ result. The test now deletes every second copy, lets the scrub run, deletes ever
 checkpoints, of which the scrub had read only the newer.
 
 **Not covered.** A running job's checkpoints and output, until it stops. What a failed job printed after its
-last checkpoint. States that 0.4.0 or an earlier release stored once: a second copy would double their size unasked.
+last checkpoint.
+
+**States that 0.4.0 stored once** were left out at first, since a copy doubles their size. But they were the only saved work that one damaged object could lose. They now come last, and only
+while a tenth of the store stays free; otherwise the leader logs that, and tries again each hour. Parity would take an eighth, but needs a new manifest, and so a new checksum in the job's record.

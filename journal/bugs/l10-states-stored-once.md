@@ -1,6 +1,6 @@
 # One damaged object lost a saved iteration, or a final state
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model). The manual admitted it.
 
@@ -14,6 +14,6 @@ state, so saving takes only the parity's memory more. A checkpoint's size counts
 **Test.** `tests/data/test_one_damaged_object.py`. On a real cluster,
 `test_a_flipped_bit_loses_neither_a_saved_state_nor_a_final_one` in `tests/faults/test_stored_objects.py`.
 
-**Left.** What earlier releases saved stays as it is, until the job saves again.
-So one damaged object still loses such a state. No fix was tried. This has no expected failure: the copies would have to be made by a cluster
-that runs on an old store, which is no quick test. The stored cluster of 0.4.0 in `tests/upgrade` has such objects, with no `.copy`.
+**Earlier releases.** What 0.4.0 and before saved stayed single until the job saved again, which an ended job never does. Readers already looked for a `.copy`,
+but for the one of `--from`. So [the scrub](../scrubbing.md) now writes it, as it would a lost one, and no manifest changes. `tests/store/test_scrub.py` and
+`test_a_scrub_gives_every_stored_state_a_second_copy` in `tests/upgrade/test_stored_cluster.py` test that.

@@ -15,10 +15,15 @@ import pytest
 
 import ebbtide
 from ebbtide.client import RefusedError, upload
+from ebbtide.client.saved import SavedData
 from ebbtide.cluster import attach, configure, shutdown
 from ebbtide.cluster.ports import choose_ports
 from ebbtide.job.loading import shipping
 from ebbtide.protocol.api import ENDED
+from ebbtide.store.backends import open_blobs
+from ebbtide.store.blobs import DirectorySpec
+from ebbtide.store.checkpoint import CheckpointReader
+from ebbtide.store.scrub import Scrub
 from ebbtide.transport.authority import Authority
 from tests.cluster.test_own_stores import accepting_loss
 from tests.conftest import eventually, globbed, run_command
@@ -282,3 +287,18 @@ def test_down_with_no_controller_leaves_the_records_as_the_earlier_release_can_o
     before = records()
     cluster.down()
     assert swept.called and before and records() == before
+
+
+@pytest.mark.parametrize("release", ["0.2.0", "0.4.0"])
+def test_a_scrub_gives_every_stored_state_a_second_copy(release, tmp_path):
+    with unpack(old := Stored(release), tmp_path) as cluster:
+        cluster.start()
+        with cluster.client() as client:
+            name = next(name for name in old.ended if old.jobs[name]["status"]["state"] == "completed")
+            ref, states = SavedData(client._transport, name)._newest.ref, plain(client.state(name, 0))
+            (manifest,) = cluster.directory.glob(f"**/{ref.key}")
+            blobs = open_blobs(DirectorySpec(str(manifest).removesuffix(ref.key)))
+            (scrub := Scrub(blobs)).checkpoint(ref)
+            scrub.finish()
+            blobs.delete([extent.key for extent in CheckpointReader(blobs).manifest(ref).blocks])
+            assert not scrub.losses and plain(client.state(name, 0)) == states

@@ -281,7 +281,7 @@ class CheckpointReader:
 
     def copy_state(self, extent: Extent, write: Callable[[Buffer], object]) -> None:
         """Passes a block's state to `write` chunk by chunk. `DamagedError` may be raised after bad data was passed."""
-        read = self.ranges_of(extent) if extent.span else partial(self._read_range, extent.key, extent.offset)
+        read = self.ranges_of(extent)
 
         def written() -> Iterator[Buffer]:
             for chunk in _in_chunks(extent):

@@ -4,6 +4,8 @@ An ordinary read stops at the first good copy, so it would find a lost second co
 Nothing is written here unless it has passed the checksums that the job's manifests hold.
 """
 
+import mmap
+import tempfile
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
@@ -15,13 +17,15 @@ from msgspec import msgpack
 
 from ebbtide.job import values
 from ebbtide.job.spec import CheckpointRef
-from ebbtide.store.blobs import COPY_SUFFIX, Blobs, MissingBlobError
+from ebbtide.store.blobs import COPY_SUFFIX, Blobs, Buffer, MissingBlobError, StoreFullError
 from ebbtide.store.bundle import large_files_of
 from ebbtide.store.checkpoint import READ_BYTES, CheckpointReader, Extent, OutputIndex, Shelf
 from ebbtide.store.chunks import CHUNK_BYTES, PAGE_BYTES, STRIPE_CHUNKS, Span, page_checksums, referenced
 from ebbtide.store.image_index import decode_index
-from ebbtide.store.redundancy import DamagedError, is_intact_document
+from ebbtide.store.redundancy import DamagedError, is_intact_document, original
 from ebbtide.store.trees import spans_of
+
+KEPT_FREE = 0.1  # of the store, for running jobs, before any state of an earlier release gets its second copy
 
 
 class Scrub:
@@ -35,6 +39,7 @@ class Scrub:
         self.losses: list[str] = []  # what could not be mended
         self._blobs, self._reader, self._rest = blobs, CheckpointReader(blobs), rest
         self._extents = defaultdict[str, set[Extent]](set)  # by the key of an object that is stored twice
+        self._stored_once: set[str] = set()  # those of them that hold states of 0.4.0 or earlier
         self._pages = defaultdict[tuple[str, int], dict[int, bytes]](dict)  # checksums, by a stream's key and size
 
     def document(self, key: str) -> None:
@@ -50,8 +55,8 @@ class Scrub:
             manifest = self._reader.manifest(ref)
             manifest = manifest if with_images else manifest.without_images
             self._mend_copies(ref.key, lambda data: values.checksum([data]) == ref.checksum)
-            stored_once = set(manifest.blocks if manifest.format < 4 else ())
-            self._add_pieces(extent for extent in manifest.extents if extent not in stored_once)
+            self._stored_once.update(extent.key for extent in manifest.blocks if manifest.format < 4)
+            self._add_pieces(manifest.extents)
             self.output(manifest.output_links)
             self._add_shelves(manifest.printed)
             self.streams(span for file in (*manifest.files, *manifest.files_of_states) for span in file.spans)
@@ -73,12 +78,13 @@ class Scrub:
             self._pages[span.key, span.stream_bytes] |= span.checksums_by_page()
 
     def finish(self) -> None:
-        for key, extents in self._extents.items():
-            if max(extent.offset + extent.length for extent in extents) <= READ_BYTES:  # only old formats have larger
-                self._mend_copies(key, partial(_holds, extents))
+        for key in sorted(self._extents.keys() - self._stored_once):
+            self._mend_pieces(key)
         for (key, size), checksums in self._pages.items():
             for stripe in sorted({page * PAGE_BYTES // (STRIPE_CHUNKS * CHUNK_BYTES) for page in checksums}):
                 self._mend_stripe(key, size, stripe, checksums)
+        for key in sorted(self._extents.keys() & self._stored_once):  # last, since the store may have no room for them
+            self._mend_pieces(key)
 
     @contextmanager
     def _noting_loss(self) -> Iterator[None]:
@@ -128,6 +134,9 @@ class Scrub:
             return None
 
     def _put(self, key: str, data: memoryview) -> None:
+        space = self._blobs.space() if key.endswith(COPY_SUFFIX) and original(key) in self._stored_once else None
+        if space and space.free_bytes - len(data) < KEPT_FREE * space.total_bytes:
+            raise StoreFullError(f"it has no room to spare for a second copy of {original(key)}")
         self.mended.append(key)
         self._blobs.put(key, [data])
 
@@ -138,6 +147,34 @@ class Scrub:
             self.losses.append(f"{key} has no intact copy")
         for name in set(names).difference(intact) if intact else ():
             self._put(name, *intact.values())
+
+    def _mend_pieces(self, key: str) -> None:
+        """Only old formats have an object too large for memory. Its copy is made in a temporary file."""
+        extents, names = self._extents[key], (key, key + COPY_SUFFIX)
+        if (size := max(extent.offset + extent.length for extent in extents)) <= READ_BYTES:
+            return self._mend_copies(key, partial(_holds, extents))
+        if not (intact := [name for name in names if all(self._has_piece(name, extent) for extent in extents)]):
+            return self.losses.append(f"{key} has no intact copy")
+        for name in set(names).difference(intact):
+            with tempfile.TemporaryFile() as file:
+                file.writelines(self._stream(intact[0], 0, size))
+                file.flush()
+                data = memoryview(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))
+            if not _holds(extents, data):
+                return self.losses.append(f"{key} has no intact copy")
+            self._put(name, data)
+        return None
+
+    def _has_piece(self, key: str, extent: Extent) -> bool:
+        try:
+            return values.checksum(self._stream(key, extent.offset, extent.length)) == extent.checksum
+        except MissingBlobError:
+            return False
+
+    def _stream(self, key: str, start: int, length: int) -> Iterator[Buffer]:
+        for offset in range(0, length, CHUNK_BYTES):
+            self._rest()
+            yield self._blobs.get(key, start + offset, min(CHUNK_BYTES, length - offset))
 
     def _mend_stripe(self, key: str, size: int, stripe: int, checksums: dict[int, bytes]) -> None:
         """`checksums` lacks the pages that the job no longer needs."""
