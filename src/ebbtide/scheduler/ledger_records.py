@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from ebbtide.arithmetic.fingerprint import Fingerprint
 
-RECORD_VERSION = 4  # earlier versions lack some fields, and are read with their defaults
+RECORD_VERSION = 3  # earlier versions lack some fields, and are read with their defaults
 PREFIX = "pool/"
 MACHINES, LAUNCHES, TOTALS = f"{PREFIX}machines/", f"{PREFIX}launches/", f"{PREFIX}totals"
 
