@@ -113,13 +113,18 @@ class Pool:
         self.arithmetic: dict[str, str] = {}
         self.restart()
 
+    def slots_of(self, machine: str) -> int:
+        return self.slots
+
     def set_quota(self, quota: int) -> None:
         self.settings = msgspec.structs.replace(self.settings, quota=quota)
         self.ledger.configure(self.settings)
 
     def preempt(self, machine: str) -> None:
         token = self.ledger.machines[machine].token
-        self.ledger.heard(self.now, machine, token, self.slots, preempted=True, arithmetic=self.arithmetic[machine])
+        self.ledger.heard(
+            self.now, machine, token, self.slots_of(machine), preempted=True, arithmetic=self.arithmetic[machine]
+        )
 
     def restart(self) -> None:
         """A successor that knows only what was committed."""
@@ -193,7 +198,9 @@ class Pool:
             if machine.up_s is not None:
                 if machine.id not in self.arithmetic:
                     self.arithmetic[machine.id] = self.delivers()
-                self.ledger.heard(now, machine.id, machine.token, self.slots, arithmetic=self.arithmetic[machine.id])
+                self.ledger.heard(
+                    now, machine.id, machine.token, self.slots_of(machine.id), arithmetic=self.arithmetic[machine.id]
+                )
         for job in self.jobs.values():
             if job.pending and now >= job.settles_at and job.declines:
                 job.pending, job.declines = None, job.declines - 1
@@ -256,7 +263,7 @@ class Pool:
         moved = [self.jobs[name] for name in (*self.plan.claims, *(grant.job for grant in self.plan.grants))]
         unknown = sum(job.sharing.serial_part * job.cores for job in moved if job.sharing)
         for machine, cores in self.granted().items():
-            most = max(before[machine], self.slots * (1 + OVERBOOKING)) + unknown
+            most = max(before[machine], self.slots_of(machine) * (1 + OVERBOOKING)) + unknown
             assert cores <= most + ROUNDING, f"{cores} cores of {machine} are claimed"
 
     def _check(self, actions: Actions) -> None:
@@ -264,7 +271,7 @@ class Pool:
         for job in self.jobs.values():
             for machine, count in job.held.items():
                 used[machine] += count * (1 if job.claim is None else job.least_share)
-        assert max(used.values(), default=0) <= self.slots + ROUNDING, "a machine is overbooked"
+        assert all(used[machine] <= self.slots_of(machine) + ROUNDING for machine in used), "a machine is overbooked"
         assert all(wait.reason for wait in self.plan.waits)
         occupied = set(used).union(*(job.machines for job in self.jobs.values()))
         occupied.update(job.pending.coordinator for job in self.jobs.values() if job.pending)

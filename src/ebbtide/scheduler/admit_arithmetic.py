@@ -18,6 +18,7 @@ from ebbtide.scheduler.admit import admit
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import Machine, State
 from ebbtide.scheduler.plan import Cause, Demand, Stage, Wait
+from ebbtide.scheduler.sizes import Sizes
 
 FULL_ROUNDS = 3  # rounds of launches for all that a job lacks, before it gives up
 RETRY_AFTER_S = (60.0, 240.0, 960.0, 3840.0, 15360.0, 61440.0)  # the nth of these retries launches n machines
@@ -72,18 +73,18 @@ class Matching:
         self._unplaceable: set[str] = set()  # jobs that cannot run at all, and so are promised none of the quota
         self._known: set[str] = set()
 
-    def match(self, now: float, ledger: Ledger, demands: Sequence[Demand]) -> Match:
-        up, settings = ledger.by_state[State.UP], ledger.settings
+    def match(self, now: float, ledger: Ledger, sizes: Sizes, demands: Sequence[Demand]) -> Match:
+        up = ledger.by_state[State.UP]
         arrived = [up[machine] for machine in sorted(up.keys() - self._known)]
         self._known = set(up)
         unplaceable = [d for d in demands if d.job in self._unplaceable]
         others = [d for d in demands if d.job not in self._unplaceable]
-        jobs, waits = admit(others, settings.quota * settings.slots_per_machine)
+        jobs, waits = admit(others, sizes.quota_slots)
         kinds = {machine.arithmetic for machine in up.values()} | {d.arithmetic for d in jobs if d.arithmetic}
         if len(kinds) <= 1 and not self._searches and not unplaceable:
             only = next(iter(kinds), "")
             return Match([d if d.arithmetic == only else structs.replace(d, arithmetic=only) for d in jobs], waits)
-        mixed = _MixedPass(now, ledger, arrived, self._searches, Match([], waits, mixed=True))
+        mixed = _MixedPass(now, ledger, sizes, arrived, self._searches, Match([], waits, mixed=True))
         fitted = mixed.run([*jobs, *unplaceable])
         # A job that is no longer unplaceable goes through admission in the next pass.
         mixed.match.jobs = [fitted[d.job] for d in jobs if d.job in fitted]
@@ -96,12 +97,18 @@ class _MixedPass:
     """Shares out the slots of each arithmetic, in the allocator's order of rank, to see which jobs are short."""
 
     def __init__(
-        self, now: float, ledger: Ledger, arrived: list[Machine], earlier: dict[str, _Search], match: Match
+        self,
+        now: float,
+        ledger: Ledger,
+        sizes: Sizes,
+        arrived: list[Machine],
+        earlier: dict[str, _Search],
+        match: Match,
     ) -> None:
         self.match = match
         self.searches: dict[str, _Search] = {}
         self._now, self._ledger, self._arrived, self._earlier = now, ledger, arrived, earlier
-        self._up, self._slots = ledger.by_state[State.UP], ledger.settings.slots_per_machine
+        self._up, self._sizes = ledger.by_state[State.UP], sizes
         self._supply: Counter[Fingerprint] = Counter()  # the arithmetic of the newest machine comes first
         for machine in sorted(self._up.values(), key=lambda machine: -machine.launched_at):
             self._supply[machine.arithmetic] += machine.slots
@@ -117,8 +124,8 @@ class _MixedPass:
         fitted = {d.job: fit for d in ranked if (fit := self._fit(d))}
         if self._pool_is_full():
             self._stop_seeking()
-        match, slots = self.match, self._slots
-        match.missing = sum(-room for room in self._room.values() if room < 0) + self._retry_machines * slots
+        match, slots, retried = self.match, self._sizes.smallest, self._sizes.slots_of_next(self._retry_machines)
+        match.missing = sum(-room for room in self._room.values() if room < 0) + retried
         # While a search goes on, its unlike machines stay, or the cloud might hand out the same hosts again.
         if not any(search.seeking and search.misses for search in self.searches.values()):
             match.idle = sum(room - room % slots for room in self._room.values() if room > 0)
@@ -147,7 +154,7 @@ class _MixedPass:
 
     def _fit(self, demand: Demand) -> Demand | None:
         kind, kept = self._arithmetic(demand), self._kept(demand)
-        possible, share = demand.cores <= self._ledger.settings.quota * self._slots, _share(demand)
+        possible, share = demand.cores <= self._sizes.quota_slots, _share(demand)
         more, room = demand.size - kept if possible else 0, int(max(0, self._room[kind]) / share)  # in workers
         search = self._search(demand, kind, short=more > room)
         if search is None or not search.has_given_up or more <= room:

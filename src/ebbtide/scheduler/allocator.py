@@ -26,6 +26,7 @@ from ebbtide.scheduler.place import Placement
 from ebbtide.scheduler.place_balancer import Balancer
 from ebbtide.scheduler.plan import Demand, Grant, Plan, Stage, Wait
 from ebbtide.scheduler.provision import Need, Provisioner
+from ebbtide.scheduler.sizes import Sizes
 from ebbtide.scheduler.supply import SlowMachineReports, Supply
 from ebbtide.scheduler.tenant import Tenant
 
@@ -54,14 +55,16 @@ class Allocator:
     def planning(self, now: float, ledger: Ledger, demands: Sequence[Demand]) -> Work[Plan]:
         """`plan` as a generator that yields between slices of work. Its arguments must not change until it ends."""
         demands = with_few_cuts(demands)
-        match = self._matching.match(now, ledger, demands)
+        sizes = Sizes(ledger)
+        match = self._matching.match(now, ledger, sizes, demands)
         freeing, stuck = self._handoffs.update(now, demands)
-        supply = Supply(now, ledger, match.jobs, self._slow.update(now, match.jobs, ledger.by_state[State.UP]), freeing)
+        slow = self._slow.update(now, match.jobs, ledger.by_state[State.UP])
+        supply = Supply(now, ledger, sizes, match.jobs, slow, freeing)
         has = [demand.granted for demand in match.jobs]
-        allowed, gathering = within_quota(match.jobs, has, supply.quota * supply.slots)
+        allowed, gathering = within_quota(match.jobs, has, supply.quota_slots)
         fair = allowed
         if supply.short:
-            fair = within_capacity(match.jobs, has, allowed, supply.cores + len(supply.booting) * supply.slots)
+            fair = within_capacity(match.jobs, has, allowed, supply.cores + supply.booting_slots)
         tenants = [Tenant(demand, cores) for demand, cores in zip(match.jobs, fair, strict=True)]
         yield
         admitted = {demand.job for demand in match.jobs}
@@ -101,7 +104,7 @@ class Allocator:
         used = occupancy.occupied.union(*(grant.workers for grant in plan.grants))
         empty = {machine: why for machine, why in closed.items() if machine not in used}
         queued, stranded = placement.queued, placement.stranded
-        self._provisioner.provision(plan, supply, need, empty, len(leaving), queued, stranded, self._held_back)
+        self._provisioner.provision(plan, supply, need, empty, leaving, queued, stranded, self._held_back)
         return plan
 
     def _all_waits(self, placement: Placement, tenants: Sequence[Tenant]) -> list[Wait]:

@@ -77,19 +77,20 @@ class Consolidator:
 
     def consolidate(self, supply: Supply, need: Need, tenants: Sequence[Tenant], occupancy: Occupancy) -> None:
         """Sets `leaving`: the surplus machines that jobs should now move off."""
-        now, ledger, chosen, count = supply.now, supply.ledger, set(self.leaving), int(need.idle() // supply.slots)
-        if count <= 0:
+        now, ledger, chosen, idle = supply.now, supply.ledger, set(self.leaving), need.idle()
+        if idle < supply.slots:
             self.cancel()
             return
         left_s = {
             machine.id: left
             for machine in supply.up.values()
             if (left := ledger.paid_s(now, machine) - ledger.settings.release_margin_s) <= EMPTYING_S
+            and machine.slots <= idle
             and machine.id in ledger.reachable
             and machine.id not in need.match.needed
         }
         takes_s: dict[str, float] = {}
-        is_wasteful = count >= WASTEFUL_MACHINES and need.idle() >= WASTEFUL_IDLE * need.wanted
+        is_wasteful = idle >= WASTEFUL_MACHINES * supply.slots and idle >= WASTEFUL_IDLE * need.wanted
         for demand in (tenant.demand for tenant in tenants):
             # Sharing jobs leave only small gaps, so a job with whole cores would end up on many machines.
             stays = demand.anchored or (demand.sharing is None and need.shared >= 2 * supply.slots)
@@ -103,17 +104,21 @@ class Consolidator:
                 # A job with slow handoffs is asked as early as any is, though it may not be in time.
                 takes_s[machine] = max(takes_s.get(machine, QUICKEST_EMPTYING_S), min(handoff_s, 0.75 * EMPTYING_S))
         ranked = [
-            (machine not in chosen, occupancy.planned[machine] * WORKER_MOVE_SLOT_S + left * supply.slots, machine)
+            (
+                machine not in chosen,
+                occupancy.planned[machine] * WORKER_MOVE_SLOT_S + left * supply.up[machine].slots,
+                machine,
+            )
             for machine, left in left_s.items()
             if machine in chosen or left >= takes_s.get(machine, -math.inf)
         ]
-        self.leaving = _can_be_emptied([machine for _, _, machine in sorted(ranked)], count, supply, tenants, occupancy)
+        self.leaving = _can_be_emptied([machine for _, _, machine in sorted(ranked)], idle, supply, tenants, occupancy)
 
 
 def _can_be_emptied(
-    candidates: list[str], count: int, supply: Supply, tenants: Sequence[Tenant], occupancy: Occupancy
+    candidates: list[str], idle: float, supply: Supply, tenants: Sequence[Tenant], occupancy: Occupancy
 ) -> list[str]:
-    """The first `count` machines whose workers all fit on the others. Free cores may be in too small pieces."""
+    """The first machines, of `idle` slots at most, whose workers all fit in the gaps that the others have."""
     if not candidates:
         return []
     shares: dict[str, list[float]] = {machine: [] for machine in candidates}
@@ -128,7 +133,9 @@ def _can_be_emptied(
     }
     leaving: list[str] = []
     moving = 0
-    for machine in candidates[: count + SPARE_CANDIDATES]:
+    for machine in candidates[: int(idle // supply.slots) + SPARE_CANDIDATES]:
+        if supply.up[machine].slots > idle:
+            continue
         vacancies = by_kind[supply.up[machine].arithmetic]
         workers = sorted(shares[machine], reverse=True)
         emptiest = islice(filter(machine.__ne__, chain.from_iterable(vacancies.groups(0.0))), len(workers))
@@ -139,10 +146,11 @@ def _can_be_emptied(
             heapq.heapreplace(heap, (heap[0][0] + share, heap[0][1]))
         else:
             leaving.append(machine)
+            idle -= supply.up[machine].slots
             filled = {other: cores[other] + excess for excess, other in heap} | {machine: supply.up[machine].slots}
             planned.update(filled)
             vacancies.mark_changed(filled)
         moving += bool(workers)
-        if len(leaving) == count or moving >= MOST_EMPTYING:
+        if idle < supply.slots or moving >= MOST_EMPTYING:
             break
     return leaving

@@ -10,7 +10,7 @@ Where a pass cannot reach every job (see `effort`), those that recover, leave a 
 import bisect
 import math
 from collections.abc import Sequence
-from itertools import chain, islice
+from itertools import accumulate, chain, islice
 
 from ebbtide.base.work import Work
 from ebbtide.scheduler.ledger_records import Machine
@@ -140,11 +140,12 @@ class Placement:
         """
         self._effort.begin_step()
         supply = self._supply
-        launches = sorted(machine.launched_at for machine in supply.booting) if new else []
+        launches = sorted((machine.launched_at, machine.slots) for machine in supply.booting) if new else []
+        slots_by_then = list(accumulate((slots for _, slots in launches), initial=0))
         later, counted_on = [], 0.0
         for tenant in new:
             due_at, cores = tenant.demand.submitted_at + START_LEAD_S, tenant.demand.cores
-            in_time = max(0, bisect.bisect_right(launches, due_at) * supply.slots - counted_on)
+            in_time = max(0, slots_by_then[bisect.bisect_right(launches, (due_at, math.inf))] - counted_on)
             if supply.now < due_at or in_time >= cores:
                 later.append(tenant)
                 counted_on += cores

@@ -10,7 +10,7 @@ from collections.abc import Sequence, Set
 from ebbtide.scheduler.admit_arithmetic import Match
 from ebbtide.scheduler.occupancy import Occupancy
 from ebbtide.scheduler.plan import ROUNDING, Plan
-from ebbtide.scheduler.supply import Supply
+from ebbtide.scheduler.supply import Supply, slots_of
 
 # Shared claims may fill this part of their cores before a machine is launched, and must fit in the second part for one
 # to be emptied. The rest is room to move workers about in. It is not idle: any job may borrow it.
@@ -50,11 +50,11 @@ class Need:
         replaced = [machine for machine, replace in supply.slow.items() if replace]
         staying += sum(d.held.get(m, 0) for m in replaced for d in match.jobs if not d.leaves(m))
         self.wanted = sum(allowed) + stuck - max(match.unobtainable, staying)
-        self.spare = min(supply.ledger.settings.min_spare_slots, max(supply.quota * supply.slots - self.wanted, 0))
+        self.spare = min(supply.ledger.settings.min_spare_slots, max(supply.quota_slots - self.wanted, 0))
         # A slow machine that is not yet to be replaced counts only for the work that is on it.
         avoided = (supply.up[m].slots - occupancy.planned[m] for m, replace in supply.slow.items() if not replace)
         self.cores = supply.cores - sum(max(idle, 0) for idle in avoided)
-        self.unused = len(supply.up.keys() - occupancy.occupied - supply.slow.keys()) * supply.slots
+        self.unused = slots_of(supply.up[m] for m in supply.up.keys() - occupancy.occupied - supply.slow.keys())
 
     def missing(self) -> float:
         """The cores that are needed beyond those that are up or on their way. Negative if there is a surplus."""
@@ -101,15 +101,15 @@ class Provisioner:
         supply: Supply,
         need: Need,
         empty: dict[str, str],
-        leaving: int,
+        leaving: Sequence[str],
         queued: float,
         stranded: float,
         held_back: Set[str],
     ) -> None:
         """Adds releases and launches to the plan. `empty` gives the reason for each closed machine that is empty.
 
-        `leaving` machines are being emptied. Workers wait for `queued` cores, of which `stranded` are urgent and have
-        no room on any machine. The jobs in `held_back` wait for room for their claims.
+        The machines in `leaving` are being emptied. Workers wait for `queued` cores, of which `stranded` are
+        urgent and have no room on any machine. The jobs in `held_back` wait for room for their claims.
         """
         now, ledger, slots, missing = supply.now, supply.ledger, supply.slots, need.missing()
         # If passes come seldom, the next may be too late.
@@ -121,12 +121,12 @@ class Provisioner:
             elif ledger.is_due(now, ledger.machines[machine], margin_s):
                 paid_s = ledger.paid_s(now, ledger.machines[machine])
                 plan.release[machine] = f"empty, with {paid_s:.0f} s paid for: {empty[machine]}"
-        surplus = -missing - slots * leaving
+        surplus = -missing - slots_of(supply.up[machine] for machine in leaving)
         # While a job waits, any of the machines on their way may be the first to come.
         for booting in supply.booting if not (queued or self._adding_for) else ():
-            if surplus >= slots and ledger.paid_s(now, booting) <= margin_s:
+            if surplus >= booting.slots and ledger.paid_s(now, booting) <= margin_s:
                 plan.release[booting.id] = f"still booting, and no longer needed: {surplus:.0f} slots would be idle"
-                surplus -= slots
+                surplus -= booting.slots
         awaited = max(queued, stranded, slots * bool(self._adding_for))
         self._withdraw(plan, supply, min(surplus, supply.coming - awaited))
 
@@ -145,7 +145,8 @@ class Provisioner:
             self._adding_for.add(None)
         # If empty machines already have the room, more of them would not help.
         if is_short or urgent > 0 or (overdue and need.unused <= queued):
-            plan.launch = min(max(math.ceil(max(missing, urgent) / slots), 1), ledger.room(now))
+            count = supply.sizes.machines_for(max(missing, urgent), skipping=ledger.unanswered)
+            plan.launch = min(max(count, 1), ledger.room(now))
             plan.launch_reason = (
                 f"jobs want {need.wanted:.0f} slots and {need.spare:.0f} spare;"
                 f" {need.cores:.0f} are up and {supply.coming} on their way"

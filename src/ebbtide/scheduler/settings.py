@@ -6,7 +6,7 @@ from msgspec import Struct
 class PoolSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """The machines' size, the quota, and the cloud's timing and billing."""
 
-    slots_per_machine: int
+    slots_per_machine: int  # of a new machine, unless there are `offers`
     quota: int  # the most machines ever held, booting ones included
     boot_s: float = 90.0  # the longest that a healthy boot is expected to take
     least_boot_wait_s: float = 0.0  # however short `boot_s`, no machine is blamed sooner than this
@@ -20,6 +20,7 @@ class PoolSettings(Struct, frozen=True, forbid_unknown_fields=True):
     list_every_s: float = 3.0
     listing_lag_s: float = 15.0  # the longest that the cloud's listing may trail the truth
     call_timeout_s: float = 10.0  # a cloud call with no answer by then is made again
+    offers: dict[str, int] | None = None  # with own hosts: the slots of each machine that can be had, in launch order
 
     def __post_init__(self) -> None:
         positive = ("slots_per_machine", "billing_s", "launch_burst", "launches_per_s", "list_every_s")

@@ -3,11 +3,12 @@
 import heapq
 import math
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import Machine, State
 from ebbtide.scheduler.plan import ROUNDING, Cause, Demand, Stage, Wait
+from ebbtide.scheduler.sizes import Sizes
 from ebbtide.scheduler.tenant import Tenant
 
 SOON_PART = 0.15  # of the machines old enough to be up, about this part comes within a few seconds
@@ -45,21 +46,29 @@ def _found_slow(demands: Sequence[Demand]) -> set[str]:
     return agreed.union(*(d.avoid for d in demands if not d.anchored and not (d.claim and len(d.members) > 1)))
 
 
+def slots_of(machines: Iterable[Machine]) -> int:
+    return sum(machine.slots for machine in machines)
+
+
 class Supply:
     """What the ledger offers to one pass: the cores that are up or on their way, and the machines to avoid."""
 
-    def __init__(self, now: float, ledger: Ledger, jobs: Sequence[Demand], slow: dict[str, bool], freeing: float):
+    def __init__(
+        self, now: float, ledger: Ledger, sizes: Sizes, jobs: Sequence[Demand], slow: dict[str, bool], freeing: float
+    ):
         """`freeing` is what handoffs under way are about to give up."""
         self.now, self.ledger, self.freeing = now, ledger, freeing
-        self.slots, self.quota = ledger.settings.slots_per_machine, ledger.settings.quota
+        self.sizes, self.quota, self.quota_slots = sizes, ledger.settings.quota, sizes.quota_slots
+        self.slots = sizes.smallest  # stands for "one machine" in rules of thumb
         self.up, self.draining = ledger.by_state[State.UP], ledger.by_state[State.DRAINING]
         self.drained = {id: machine for id, machine in self.draining.items() if not machine.preempted}
         self.booting = [machine for machine in ledger.by_state[State.BOOTING].values() if not machine.overdue]
         self.in_queue = sorted(ledger.by_state[State.QUEUED].values(), key=lambda machine: machine.launched_at)
-        self.coming = (len(self.booting) + len(self.in_queue) + ledger.unanswered) * self.slots
+        self.booting_slots = slots_of(self.booting)
+        self.coming = self.booting_slots + slots_of(self.in_queue) + sizes.slots_of_next(ledger.unanswered)
         shortest_boot_s = min(ledger.totals.boots_s, default=0.0)
-        due = sum(now - machine.launched_at >= shortest_boot_s for machine in self.booting)
-        self.coming_soon = freeing + due * self.slots * SOON_PART
+        due = slots_of(machine for machine in self.booting if now - machine.launched_at >= shortest_boot_s)
+        self.coming_soon = freeing + due * SOON_PART
         self.may_gain_room = freeing > 0 or len(ledger.reachable) < len(self.up)  # with no machine added
         self.obstacle = ledger.obstacle(now)
 
@@ -119,10 +128,10 @@ class Supply:
         if ahead:
             numbers += f", and jobs ahead wait for {ahead:.4g}"
         rejected = obstacle is not None and obstacle[0] is Cause.CLOUD_ERROR
-        lacking = ahead + missing - free - self.freeing - (len(self.booting) * self.slots if rejected else self.coming)
+        lacking = ahead + missing - free - self.freeing - (self.booting_slots if rejected else self.coming)
         share = f"its share is {tenant.cores:.4g} of the {demand.cores:.4g} slots that it wants"
-        if demand.cores > quota * self.slots and not what:
-            cause, reason = Cause.TOO_LARGE, f"it wants {size} slots, and the whole quota has {quota * self.slots}"
+        if demand.cores > self.quota_slots and not what:
+            cause, reason = Cause.TOO_LARGE, f"it wants {size} slots, and the whole quota has {self.quota_slots}"
         elif not missing and obstacle and self.short:
             cause, reason = obstacle[0], f"{obstacle[1]}; {share}"
         elif not missing:
@@ -130,12 +139,14 @@ class Supply:
             reason = f"the quota of {quota} machines is in use, or reserved for jobs' fixed sizes; {share}"
         elif lacking > 0 and obstacle:
             cause, reason = obstacle[0], f"{obstacle[1]}; it needs {numbers}"
-        elif lacking > max(0, quota - held) * self.slots or (held >= quota and not self.coming and not self.freeing):
+        elif lacking > self.sizes.slots_of_next(max(0, quota - held)) or (
+            held >= quota and not self.coming and not self.freeing
+        ):
             cause, reason = Cause.QUOTA, f"{held} machines of a quota of {quota} are held; it needs {numbers}"
             reason += self._explain_loans(demand)
         else:
             cause, reason = Cause.BOOTING, "; ".join([f"it needs {numbers}", *self.ledger.errors.describe(self.now)])
-            if self.in_queue and ahead + missing - free - self.freeing > len(self.booting) * self.slots:
+            if self.in_queue and ahead + missing - free - self.freeing > self.booting_slots:
                 cause, reason = Cause.CLOUD_QUEUE, f"machine {self.in_queue[0].id} {self.in_queue[0].reason}; {reason}"
         return Wait(demand.job, cause, size, reason)
 
