@@ -2,6 +2,7 @@
 
 fleet             the bill and the lateness of twelve real solvers on real machines
 solvers           real solvers beside `mpiexec`, at fixed size
+baseline          the estimate of the fixed-size time beside `mpiexec`, at other sizes and among neighbours
 resize            what resizes, iterations and checkpoints cost, on one host or across slow links
 messages          the ranks' message library beside `mpiexec`
 programs          public MPI programs under faults; `programs.timing` times them beside `mpiexec`

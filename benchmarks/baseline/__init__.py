@@ -1,0 +1,1 @@
+"""The error of the estimate of a job's fixed-size time."""
