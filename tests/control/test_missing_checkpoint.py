@@ -73,11 +73,11 @@ def test_readers_are_sent_to_it_first_though_its_job_has_gone_back_and_ended(wor
     for term in 3, 4:
         world.coordinator(job).broken = Broken("it is missing or cut short", damaged=True, is_missing=True)
         world.until(lambda term=term: recovered(world, job, term))
-    assert [ref.iteration for ref in world.core.jobs[job].restorable] == [30]
+    assert [ref.iteration for ref in world.core.jobs[job].work.restorable] == [30]
     world.until(lambda: world.core.jobs[job].record.checkpoints)
     world.commands.cancel(world.now, world.key(), job)
     world.until(lambda: world.status(job).state == "cancelled")
-    newest, older, *_ = world.core.jobs[job].restorable
+    newest, older, *_ = world.core.jobs[job].work.restorable
     assert world.status(job).saved == newest.iteration == 30 > older.iteration
 
 

@@ -39,10 +39,10 @@ def test_the_job_begins_from_setup_says_why_and_shows_nothing_as_saved(world: Wo
 def test_its_old_checkpoint_can_be_read_until_it_has_passed_it_even_under_a_new_leader(world: World, job: str) -> None:
     world.take_over()
     world.until(lambda: world.status(job).iteration == 7)
-    assert [(ref.term, ref.iteration) for ref in world.core.jobs[job].restorable] == [(1, 10), (3, 5)]
+    assert [(ref.term, ref.iteration) for ref in world.core.jobs[job].work.restorable] == [(1, 10), (3, 5)]
     assert world.status(job).saved == 5
     world.until(lambda: world.status(job).iteration == 12)
-    assert [(ref.term, ref.iteration) for ref in world.core.jobs[job].restorable] == [(3, 10), (3, 5)]
+    assert [(ref.term, ref.iteration) for ref in world.core.jobs[job].work.restorable] == [(3, 10), (3, 5)]
     world.coordinator(job).ends_at = 14
     world.until(lambda: world.status(job).state == "completed")
     assert world.status(job).saved == 14

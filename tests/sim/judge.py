@@ -152,7 +152,7 @@ class Judge:
             if event == "term" and facts["state"] != "queued":
                 attempt, kept = facts["term"] - 1, facts["restore"].iteration if facts["restore"] else 0
             elif event == "ended":
-                attempt, kept = facts["term"], leader_term.core.jobs[facts["job"]].saved_iteration
+                attempt, kept = facts["term"], leader_term.core.jobs[facts["job"]].work.saved_iteration
             else:
                 continue
             name = facts["job"]

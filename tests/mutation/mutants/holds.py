@@ -128,7 +128,7 @@ MUTANTS = [
         "unsavable-stopped",
         "A shutdown does not stop a job that cannot be saved",
         "tests/control/test_unsavable.py::test_a_shutdown_waits_for_it_until_told_not_to_save",
-        (JOB, "elif self.unsavable and record.stop_by is None and", "elif False and"),
+        ("control/core/stopping.py", "if progress.is_unsavable and record.stop_by is None and", "if False and"),
     ),
     mutant(
         "held-in-mid-step",

@@ -21,6 +21,7 @@ from tests.mutation.mutant import (
     SEEDS,
     TASKS,
     WATCHDOG,
+    WORK,
     WORKER,
     mutant,
 )
@@ -92,13 +93,13 @@ MUTANTS = [
         "old-attempt-saves",
         "Only the current attempt saves",
         ATTEMPTS + "offers_that_are_late_or_of_an_older_attempt_are_refused",
-        (JOB, "if ref.term != self._saving_attempt or not own or", "if not own or"),
+        (WORK, "return ref.term == self.saving_attempt and (", "return ("),
     ),
     mutant(
         "late-manifest",
         "A late manifest does not wind the job back",
         ATTEMPTS + "offers_that_are_late_or_of_an_older_attempt_are_refused",
-        (JOB, " or (newest and ref.rank <= newest.rank):", ":"),
+        (WORK, " and (newest is None or ref.rank > newest.rank)", ""),
     ),
     mutant(
         "sweep-kept",

@@ -1,6 +1,6 @@
 """Rules that keep a job's saved work until its owner deletes it, in the records and then in the archive."""
 
-from tests.mutation.mutant import BOUNDARIES, COMMANDS, JOB, SEEDS, mutant
+from tests.mutation.mutant import BOUNDARIES, COMMANDS, JOB, SEEDS, WORK, mutant
 
 ARCHIVE, SAVED_WORK = "tests/control/test_archive.py::test_", "tests/control/test_saved_work.py::test_"
 
@@ -37,7 +37,7 @@ MUTANTS = [
         "origin-forgotten",
         "A job that started from another never falls back to its setup",
         SAVED_WORK + "a_job_whose_origin_is_damaged_fails_and_never_runs_its_setup",
-        (JOB, "else self.submitted.origin", "else None"),
+        (WORK, "else self._origin", "else None"),
     ),
     mutant(
         "machines-blamed",
@@ -95,7 +95,7 @@ MUTANTS = [
         "damage-drops-output",
         "Output stays published when the checkpoint that published it is given up",
         "tests/live/test_saved_work.py::test_output_outlives_the_damaged_checkpoint_that_published_it",
-        (JOB, "self._keep_output(record.restore.iteration, broken.output)", "pass"),
+        (WORK, "self.keep_output(damaged.iteration, broken.output)", "pass"),
     ),
     mutant(
         "erase-unfenced",

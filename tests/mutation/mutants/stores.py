@@ -1,6 +1,6 @@
 """Rules that detect damage, limit what it costs, and keep the stores sound."""
 
-from tests.mutation.mutant import CHECKPOINT, JOB, SEEDS, mutant
+from tests.mutation.mutant import CHECKPOINT, SEEDS, WORK, mutant
 
 CHECKPOINTS = "tests/data/test_checkpoints.py::test_"
 
@@ -21,7 +21,7 @@ MUTANTS = [
         "damage-retried",
         "After damage, the job goes back to an earlier checkpoint",
         SEEDS,
-        (JOB, "record.checkpoints.remove(record.restore)", "pass"),
+        (WORK, "record.checkpoints.remove(damaged)", "pass"),
     ),
     mutant(
         "parity-unchecked",

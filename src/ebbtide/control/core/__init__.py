@@ -4,6 +4,7 @@
     outbox                     the output of each step, and the rule that it is recorded before it is acted on
     records, owner, keys       what is kept in the record store, and whose it is; idempotency keys
     lifecycle, job             a job's table of transitions, and the state machine that follows it
+    saved_work, stopping       a job's checkpoints, and its wait for one before it stops
     tasks, sizing, backoff     a job's processes, its policy, and its restarts
     checkpoint_search          finds checkpoints that were stored while no controller was listening
     given_up                   finds checkpoints that were missing, and have come back

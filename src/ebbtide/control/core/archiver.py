@@ -159,7 +159,7 @@ class Archiver:
         """Queues an ended job for archiving."""
         self.release(job.id)
         self.ended[job.id] = job
-        imageless = tuple(job.restorable) if any(ref.final for ref in job.record.checkpoints) else ()
+        imageless = tuple(job.work.restorable) if any(ref.final for ref in job.record.checkpoints) else ()
         self.sweeps.add(job.full_id, job.record.keep_from, since + LINGER_S, imageless)
 
     def release(self, job: str) -> None:

@@ -145,7 +145,7 @@ class Commands:
                 f"job {source.id} has {source.spec.blocks} blocks and the new job has {spec.blocks}; "
                 "a job can start only from one with as many blocks"
             )
-        if not source.restorable:
+        if not source.work.restorable:
             raise ConflictError(f"job {source.id} has saved nothing to start from: it is {source.record.state}")
 
     def submit(
@@ -240,9 +240,9 @@ class Commands:
             job = self._writable(name)
             if job.record.state == "completed":
                 raise ConflictError(f"job {job.id} has ended (completed); `submit --from` can start from it")
-            if job.exit_status is not None:
+            if job.work.exit_status is not None:
                 raise ConflictError(
-                    f"the program of job {job.id} has ended, with status {job.exit_status}; run it anew"
+                    f"the program of job {job.id} has ended, with status {job.work.exit_status}; run it anew"
                 )
             if job.ended:
                 self._check_room_for_a_job()

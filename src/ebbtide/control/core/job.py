@@ -1,10 +1,10 @@
 """One job, as a state machine. `lifecycle` explains its states and attempts, and has the table of transitions.
 
-Only `Job` changes a job's record. Events come from four sources, and the class has a section for each: the allocator,
-the job's runtime, failures, and the operator. Nothing here knows what messages the runtime speaks; see `runtime`.
+Only `Job` changes a job's record: its checkpoints through `SavedWork`, and its stop through `Stopping`. Events come
+from four sources, and the class has a section for each: the allocator, the job's runtime, failures, and the operator.
+Nothing here knows what messages the runtime speaks; see `runtime`.
 """
 
-import math
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from copy import copy
@@ -26,7 +26,9 @@ from ebbtide.control.core.outbox import Adopt, Outbox
 from ebbtide.control.core.readers import Readers
 from ebbtide.control.core.records import JobRecord, SpecRecord, TasksRecord, code_key
 from ebbtide.control.core.save_budget import SaveBudget
+from ebbtide.control.core.saved_work import SavedWork
 from ebbtide.control.core.sizing import Sizing
+from ebbtide.control.core.stopping import PURPOSES, Progress, Stopping, Verdict
 from ebbtide.control.core.store_requests import Failed
 from ebbtide.control.core.tasks import Membership, TaskSet
 from ebbtide.control.settings import Tuning
@@ -34,7 +36,7 @@ from ebbtide.directory.shared_folder import NO_SHARED_FOLDER, SharedFolder
 from ebbtide.job.spec import CheckpointRef, Ending, Limits
 from ebbtide.model.lateness import Times, cautious_slack_s, lateness
 from ebbtide.model.load import Load
-from ebbtide.protocol.api import CANCEL_S, ENDED, UNSAVABLE_S, Resize, Sample, StopCause
+from ebbtide.protocol.api import ENDED, Resize, Sample, StopCause
 from ebbtide.protocol.control import Blame, Broken, Change, Loss, Phase, TaskStatus
 from ebbtide.scheduler.plan import Demand, Grant, Stage, Wait, demand_of
 from ebbtide.store.chunks import with_parity
@@ -43,23 +45,9 @@ from ebbtide.store.chunks import with_parity
 _ERROR_CHARS = 16_000
 _ENDING_CHARS = 2000
 _REF_CHARS = 1000
-_MOST_RETURNS = 3  # a checkpoint that is all there may yet be damaged
-_LINKS_BYTES = 2000
-# A stop waits this many times `suspend_s` for a checkpoint that is being stored. A store that is a folder can hang
-# without an error, so the wait must still end.
-_STORING_FACTOR = 20
-_SHORT_STEP_S = CANCEL_S / 3  # a stop takes up to two steps, and then a checkpoint
 # A program's rounds end by the clock, so even a hung one ends a few more in each attempt. Those are no progress.
 _IDLE_ROUNDS = 10
 _HIDDEN_STATE = "hidden state: "  # begins the error of a job that release 0.3.0 failed for keeping variables
-
-_STOP_PURPOSES: dict[StopCause, str] = {
-    "request": "in order to suspend",
-    "limit": "because it has reached a limit",
-    "shutdown": "because the cluster is shutting down",
-    "full_store": "because the checkpoint store is full",
-    "cancel": "in order to be cancelled",
-}
 
 
 @dataclass(frozen=True)
@@ -157,17 +145,12 @@ class Job:
         return min(max(size, limits.min_workers), limits.max_workers)
 
     @property
-    def exit_status(self) -> int | None:
-        """That of a program which has ended."""
-        ending = self.record.checkpoints[-1].ending if self.record.checkpoints else None
-        return ending.status if ending else None
+    def work(self) -> SavedWork:
+        return SavedWork(self.record, self.submitted.origin)
 
     @property
-    def keeps_later_data(self) -> bool:
-        """Whether readers may still ask for output or states that are later than this attempt's beginning."""
-        record = self.record
-        begins_at = record.restore.iteration if record.restore else 0
-        return bool(record.set_aside or record.missing) or max(record.kept_output, default=0) > begins_at
+    def _stopping(self) -> Stopping:
+        return Stopping(self.record, self.context.tuning.suspend_s)
 
     @property
     def code_key(self) -> str:
@@ -181,45 +164,6 @@ class Job:
         return (
             record.missing if may_restart and record.missing and record.iteration < record.missing.iteration else None
         )
-
-    @property
-    def owes_search(self) -> bool:
-        """Whether it has been resumed, and its last attempt may have stored more than is recorded."""
-        return self.record.unsearched is not None and self.record.state == "queued"
-
-    @property
-    def _saving_attempt(self) -> int | None:
-        """The only attempt whose checkpoints may be recorded. No later one has had tasks."""
-        return self.record.unsearched if self.owes_search else self.record.term
-
-    @property
-    def resume_point(self) -> CheckpointRef | None:
-        """Where a new attempt would begin. None stands for the job's setup."""
-        return self.record.checkpoints[-1] if self.record.checkpoints else self.submitted.origin
-
-    @property
-    def unused_libraries(self) -> tuple[str, ...]:
-        """The libraries in its machines' fingerprint that have had no part in its saved state."""
-        newest = self.resume_point or self.record.set_aside
-        return newest.unused_libraries if newest else ()
-
-    @property
-    def restorable(self) -> list[CheckpointRef]:
-        """The checkpoints that can be read, newest first. A missing one counts, so that readers find it or name it."""
-        refs = self.record.set_aside, self.record.missing, *reversed(self.record.checkpoints), self.submitted.origin
-        return [ref for ref in refs if ref]
-
-    @property
-    def saved_iteration(self) -> int:
-        return self.resume_point.iteration if self.resume_point else 0
-
-    @property
-    def saved(self) -> int | None:
-        """The saved iteration that its owner is shown. It goes back only if the job has to start again."""
-        record = self.record
-        if record.set_aside is None:
-            return record.saved
-        return record.checkpoints[-1].iteration if record.checkpoints else None
 
     @property
     def checkpoint_bytes(self) -> int:
@@ -303,7 +247,7 @@ class Job:
     def demand(self, now: float) -> Demand | None:
         """What the job asks of the allocator's next pass. None if it has no part of the quota."""
         record, tasks = self.record, self.tasks
-        if record.state == "suspended" or self.room_wait or self.owes_search:
+        if record.state == "suspended" or self.room_wait or self.work.owes_search:
             return None
         pinned = record.granted_pin if record.pin_waits and not self.has_tasks else record.pinned
         coordinator, others, members, busy = None, [], self.former_slots, False
@@ -349,10 +293,10 @@ class Job:
             demand.fallback = tasks.fallback
         demand.suspects, demand.barred = self._suspects.rank(now)
         has_published = record.saved is not None and (record.kept_output or not record.set_aside)
-        if self.has_tasks or self.resume_point or has_published:  # otherwise any machine will do
+        if self.has_tasks or self.work.resume_point or has_published:  # otherwise any machine will do
             demand.arithmetic = record.arithmetic
         if not self.has_tasks:  # its workers must all be alike, since they may import a library at any time
-            demand.unused_libraries = self.unused_libraries
+            demand.unused_libraries = self.work.unused_libraries
         return demand.backing_off() if now < self._retry_at or self.awaits_code else demand
 
     def grant(self, now: float, grant: Grant) -> None:
@@ -542,28 +486,19 @@ class Job:
     ) -> None:
         """Takes a stored checkpoint, if it is of this attempt and newer than the last. A final one completes the job.
 
-        The attempt number and the checkpoints are in one record, so an earlier attempt can never wind the job back.
         If the job `runs_on` beyond this checkpoint, a stop waits for the next, if that can come in time.
         """
-        record, newest = self.record, self.resume_point
-        # The runtime runs its user's code, so it may neither point at another job's data nor swell the record.
-        own = ref.key.startswith(f"jobs/{self.full_id}/") and len(ref.key + ref.checksum) <= _REF_CHARS
-        if ref.term != self._saving_attempt or not own or ref.size_bytes < 0 or (newest and ref.rank <= newest.rank):
+        record, highest = self.record, self.record.saved
+        if not (self._is_own(ref) and self.work.is_news(ref)):
             return
         if ref.ending:
             ref = structs.replace(ref, ending=Ending(ref.ending.status, ref.ending.cause[:_ENDING_CHARS]))
         self.context.save_budget.count_deleted(now, record.checkpoints[:-1])
-        record.checkpoints = [*(old for old in record.checkpoints if old.iteration < ref.iteration), ref][-2:]
-        if record.set_aside and (ref.final or ref.iteration >= record.set_aside.iteration):
-            record.set_aside = None
-        if record.missing and (ref.final or ref.iteration >= record.missing.iteration):
-            record.missing = None
+        self.work.add(ref)
         # After a damaged checkpoint or a new start, the job saves iterations again that it had saved before.
-        again = record.saved is not None and ref.iteration < record.saved
-        if record.saved is None or ref.iteration > record.saved:
-            record.saved = ref.iteration
-            if not (self.spec.program and record.fruitless and ref.iteration <= record.furthest):
-                self._reset_backoff()
+        again = highest is not None and ref.iteration < highest
+        if record.saved != highest:
+            self._count_progress(ref)
         record.iteration = max(record.iteration, ref.iteration)
         self._left_for_store, self._saved_at = 0, now
         self._outbox.note("resaved" if again else "saved", job=self.id, **structs.asdict(ref))
@@ -578,8 +513,13 @@ class Job:
         elif record.state == "suspending" and ref.iteration >= record.suspend_from and self.search.is_current(now):
             if not runs_on or self._has_longer_steps_than_a_stop:
                 self._finish_stop(now, "suspended")
-            elif record.stop_cause in (None, "request"):  # it has saved, so its time starts again
+            elif self._stopping.is_on_request:  # it has saved, so its time starts again
                 record.suspending_at, self._saved_while_stopping = now, True
+
+    def _is_own(self, ref: CheckpointRef) -> bool:
+        """The runtime runs its user's code, so it may neither point at another job's data nor swell the record."""
+        is_small = len(ref.key + ref.checksum) <= _REF_CHARS
+        return ref.key.startswith(f"jobs/{self.full_id}/") and is_small and ref.size_bytes >= 0
 
     def update_load(self, now: float, load: Load) -> None:
         """Runs the job's policy if it is due. For a job that has just completed, records whether it was late."""
@@ -608,7 +548,7 @@ class Job:
             self.fail(now, error)
             return
         record.rollbacks += 1
-        self._keep_output(loss.iteration, loss.output)
+        self.work.keep_output(loss.iteration, loss.output)
         self._set_checkpoints_aside("older_release")
         self._try_again(now, f"it starts again, because {loss.what[:_REF_CHARS]}")
 
@@ -620,19 +560,10 @@ class Job:
         self._try_again(now, cause)
         self.awaits_code = self.record.stop_cause is None and not self.ended
 
-    def _keep_output(self, iteration: int, links: bytes) -> None:
-        """Readers may have seen the output before `iteration`, so the job's second computation does not replace it."""
-        if 0 < len(links) <= _LINKS_BYTES and iteration > max(self.record.kept_output, default=0):
-            self.record.kept_output[iteration] = links
-
     def _set_checkpoints_aside(self, why: Literal["older_release", "file_in_parts"]) -> None:
-        """The job cannot go on from them. The newest can still be read, and can start another job."""
-        record = self.record
-        refs = filter(None, (record.set_aside, *record.checkpoints))
-        record.set_aside, record.checkpoints = max(refs, key=lambda ref: ref.rank, default=None), []
-        record.missing = None
+        newest = self.work.set_aside()
         self.search.forget()  # nor can it go on from any that are unrecorded
-        self._outbox.note("set_aside", job=self.id, why=why, key=record.set_aside and record.set_aside.key)
+        self._outbox.note("set_aside", job=self.id, why=why, key=newest and newest.key)
 
     def fail(self, now: float, error: str) -> None:
         if len(error) > _ERROR_CHARS:
@@ -735,7 +666,7 @@ class Job:
         """Ends a broken attempt, unless the store must first be searched for checkpoints that were never reported."""
         record, broken = self.record, self.broken
         assert broken is not None
-        if not self.search.may_end_attempt(now, record.term, self.resume_point):
+        if not self.search.may_end_attempt(now, record.term, self.work.resume_point):
             return
         if not broken.damaged and (limit := self.limit_reached(now)):  # with no controller, that ends its machines
             self.log.event(now, "limit", f"it has reached {limit}, and attempt {record.term} has ended: {broken.cause}")
@@ -750,11 +681,8 @@ class Job:
             losses.setdefault((task.machine, task.lost), f"task {number} on {task.machine}: {task.lost}")
         cause = "; ".join([broken.cause, *list(losses.values())[:3]])
         if broken.damaged and record.restore in record.checkpoints:
-            record.checkpoints.remove(record.restore)
+            self.work.give_up(record.restore, broken)
             self._outbox.note("damaged", job=self.id, key=record.restore.key)
-            if broken.is_missing and record.returns < _MOST_RETURNS:
-                record.missing = record.missing or record.restore
-            self._keep_output(record.restore.iteration, broken.output)
         elif broken.damaged and record.restore is not None and record.restore.is_origin:
             self.fail(now, f"its copy of the state of job {self.submitted.from_job} is damaged: {cause}")
             return
@@ -782,7 +710,7 @@ class Job:
             self.fail(now, f"{cause}, but the job that it starts from has that file only in parts")
         else:
             if record.shares_files:
-                self._keep_output(self.saved_iteration, broken.output)
+                self.work.keep_output(self.work.saved_iteration, broken.output)
                 self._set_checkpoints_aside("file_in_parts")
             what = "starts again, to write it whole" if record.shares_files else "goes on in one shared directory"
             record.shares_files = True
@@ -806,8 +734,8 @@ class Job:
         """Goes forward to a checkpoint that was given up as missing, and is back in the store."""
         if ref != self.wanted_back:
             return
-        record, cause = self.record, f"the checkpoint of iteration {ref.iteration} is back in the store"
-        record.checkpoints, record.missing, record.returns = [ref], None, record.returns + 1
+        cause = f"the checkpoint of iteration {ref.iteration} is back in the store"
+        self.work.return_to(ref)
         self._outbox.note("found_again", job=self.id, **structs.asdict(ref))
         self.log.event(now, "adopt", cause)
         self._next_attempt(now, Event.ROLL_BACK, cause)
@@ -815,14 +743,14 @@ class Job:
 
     def search_done(self, now: float, search: Adopt, found: CheckpointRef | None, failed: Failed | None) -> None:
         self.search.answered(now, search, failed, is_stopping=self.record.state == "suspending")
-        if found is not None and found.term == self._saving_attempt:
+        if found is not None and found.term == self.work.saving_attempt:
             self.log.event(now, "adopt", f"iteration {found.iteration} was saved while no controller was listening")
             self._outbox.note("adopted", job=self.id, term=found.term, iteration=found.iteration)
             self.record_checkpoint(now, found, found.running_s)
             if self.record.state == "completed":  # its time ended when it stored its result
                 self.record.suspended_s += now - (self.record.finished_at or now)
-            elif self.owes_search and self.resume_point != self.record.restore:  # which only a new attempt may change
-                self._requeue(now, "a later checkpoint was found")
+            elif self.work.owes_search and self.work.resume_point != self.record.restore:
+                self._requeue(now, "a later checkpoint was found")  # only a new attempt may change where it begins
 
     def _count_failure(self, now: float, blame: Blame) -> None:
         """An attempt that got further than any before it clears the count of crashes and kills."""
@@ -838,6 +766,10 @@ class Job:
         record.kills += blame == "kill"
         if blame == "machine" and record.term_began_at is None and self._was_refused:
             record.failed_starts += 1
+
+    def _count_progress(self, kept: CheckpointRef) -> None:
+        if not (self.spec.program and self.record.fruitless and kept.iteration <= self.record.furthest):
+            self._reset_backoff()
 
     def _reset_backoff(self) -> None:
         record = self.record
@@ -876,15 +808,9 @@ class Job:
         self.log.decision(now, "request", f"its limits are now {text}")
 
     def stop(self, now: float, cause: StopCause, save: bool = True) -> None:
-        """Suspends or cancels the job, once it has saved. A stop under way keeps its cause, unless this one cancels.
-
-        A request also replaces a shutdown as the cause, since `resume --all` is for the shutdown's jobs.
-        """
+        """Suspends or cancels the job, once it has saved. A stop under way keeps its cause, unless this one cancels."""
         record = self.record
-        if {cause, record.stop_cause} == {"request", "shutdown"}:
-            record.stop_cause = "request"
-            if record.suspending_at is not None and record.stop_by is None:  # so that it cannot be called off
-                record.stop_by = record.suspending_at + self.context.tuning.suspend_s
+        if self._stopping.merge_with_shutdown(cause):
             self.save()
         if record.state not in ("suspending", "suspended") or cause == "cancel":
             record.stop_cause = cause
@@ -896,14 +822,11 @@ class Job:
         if is_new := record.state != "suspending":
             self._move(Event.STOP)
             record.suspending_at, record.suspend_from = now, record.iteration
-        if not save:
-            record.stop_by = now
-        elif cause == "cancel":
-            record.stop_by = min(record.stop_by or math.inf, now + CANCEL_S)
+        self._stopping.set_deadline(now, cause, save)
         self.save()
         self._check_stop(now)
         if is_new and record.state == "suspending":
-            self.log.event(now, "suspend", f"saving, {_STOP_PURPOSES[cause]}")
+            self.log.event(now, "suspend", f"saving, {PURPOSES[cause]}")
 
     def resume(self, now: float, limits: Limits, new_arithmetic: bool) -> None:
         """Lets a job go on that is stopping, is suspended, has ended, backs off, or waits for room in the store."""
@@ -931,7 +854,7 @@ class Job:
     def needs_tick(self, now: float) -> bool:
         """Whether `tick` may have anything to do. Most jobs have not, and are spared a transaction."""
         if not self.has_tasks:
-            return self.owes_search
+            return self.work.owes_search
         is_waiting = self.record.state == "suspending" or self.search.is_retry_due(now) or self.awaits_store(now)
         return is_waiting or self.limit_reached(now) is not None or self._waits_for_room(now)
 
@@ -939,7 +862,7 @@ class Job:
         self.search.retry_if_due(now)
         if self.awaits_store(now):
             self.tasks.stop_meter(now)
-        if self.owes_search:
+        if self.work.owes_search:
             self._check_owed_search(now)
         elif self.record.state == "suspending":
             self._check_stop(now)
@@ -958,7 +881,7 @@ class Job:
 
     def _check_owed_search(self, now: float) -> None:
         assert self.record.unsearched is not None
-        if self.search.may_end_attempt(now, self.record.unsearched, self.resume_point):
+        if self.search.may_end_attempt(now, self.record.unsearched, self.work.resume_point):
             self.record.unsearched = None
             self.search.forget()
             self.save()
@@ -975,35 +898,27 @@ class Job:
         return load is not None and load.wall_s / context.speed > load.iterations * context.tuning.suspend_s > 0
 
     def _check_stop(self, now: float) -> None:
-        """Ends a suspending job's wait for a checkpoint, if there is nothing to save or the time is up.
-
-        A suspension on request that has saved nothing is then called off. Any other stop goes ahead, from the last
-        checkpoint.
-        """
-        record, patience_s = self.record, self.context.tuning.suspend_s
-        on_request = record.stop_cause in (None, "request")
-        # The step under way is unsaved too, and reports trail the job. But only a short step is worth a wait.
-        # A program may have written files before its first report, and Ctrl-C in `ebbtide run` should keep them.
-        may_have_files = self.spec.program is not None and record.stop_cause == "cancel"
-        is_soon = now - (record.suspending_at or now) < _SHORT_STEP_S
-        may_end_a_step = (record.iteration > 0 or may_have_files) and is_soon
-        has_begun = record.term_began_at is not None or (may_have_files and is_soon)
-        has_unsaved = record.iteration > self.saved_iteration or (may_end_a_step and self.phase != "finishing")
-        is_saved = not has_begun or not (on_request or has_unsaved)
-        is_storing = self._is_storing and not self.save_trouble
-        is_overdue = now - (record.suspending_at or now) > patience_s * (_STORING_FACTOR if is_storing else 1)
-        must_stop = is_overdue or (record.stop_by is not None and now >= record.stop_by)
-        skips_search = record.stop_cause == "cancel" and (self.search.found_store_down or self.search.is_slow(now))
-        if is_saved and self.search.is_current(now):
-            self._finish_stop(now, "suspended")
-        elif self.unsavable and record.stop_by is None and (on_request or record.stop_cause == "shutdown"):
-            # Nobody has asked for its work to be dropped. A shutdown waits, while the job runs on and tries again.
-            if on_request and now - (record.suspending_at or now) > UNSAVABLE_S:
+        """Ends a suspending job's wait for a checkpoint, if there is nothing to save or the time is up."""
+        record, search, patience_s = self.record, self.search, self.context.tuning.suspend_s
+        progress = Progress(
+            self.work.saved_iteration,
+            is_current=search.is_current(now),
+            is_program=self.spec.program is not None,
+            is_finishing=self.phase == "finishing",
+            is_storing=self._is_storing and not self.save_trouble,
+            is_unsavable=bool(self.unsavable),
+            has_saved=self._saved_while_stopping,
+        )
+        skips_search = record.stop_cause == "cancel" and (search.found_store_down or search.is_slow(now))
+        match self._stopping.judge(now, progress):
+            case Verdict.SAVED:
+                self._finish_stop(now, "suspended")
+            case Verdict.UNSAVABLE:
                 self._call_off_stop(now, f"the suspension is called off, since it cannot be saved: {self.unsavable}")
-        elif is_overdue and on_request and record.stop_by is None and not self._saved_while_stopping:
-            self._call_off_stop(now, f"the suspension is called off, since nothing was saved in {patience_s:g} s")
-        elif must_stop and (skips_search or self.search.may_end_attempt(now, record.term, self.resume_point)):
-            self._finish_stop(now, "suspended without saving again")
+            case Verdict.NOTHING_SAVED:
+                self._call_off_stop(now, f"the suspension is called off, since nothing was saved in {patience_s:g} s")
+            case Verdict.TIME_IS_UP if skips_search or search.may_end_attempt(now, record.term, self.work.resume_point):
+                self._finish_stop(now, "suspended without saving again")
 
     def _call_off_stop(self, now: float, why: str) -> None:
         if self.record.state == "suspended":
@@ -1054,7 +969,7 @@ class Job:
         self._release_tasks(now)
         self._move(event)
         record.term, record.term_began_at = record.term + 1, None
-        record.restore, record.iteration, self._retry_at = self.resume_point, self.saved_iteration, 0.0
+        record.restore, record.iteration, self._retry_at = self.work.resume_point, self.work.saved_iteration, 0.0
         self._sample_without_workers(now)
         facts = {"restore": record.restore, "state": record.state, "rollbacks": record.rollbacks, "cause": cause}
         self._outbox.note("term", job=self.id, term=record.term, **facts)

@@ -87,7 +87,7 @@ class BlockRuntime:
             rebalance=job.sizing.policy.rebalances,
             save_every_s=backoff.save_every_s(record, job.context.save_every_s),
             save_now=record.state == "suspending",
-            keeps_output=job.keeps_later_data,
+            keeps_output=job.work.keeps_later_data,
             report_every=job.context.heartbeats.jobs,
             claim=tasks.record.claim,
             lag_s=job.sizing.lag_s,

@@ -11,7 +11,7 @@ from ebbtide.protocol import api
 
 def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.JobSummary:
     record, advice = job.record, None if job.is_stopped else job.sizing.recommendation
-    resumes_from = job.saved_iteration if job.resume_point else None
+    resumes_from = job.work.saved_iteration if job.work.resume_point else None
     at_limit = job.is_stopped and job.limit_reached(now) is not None
     how = _how_to_resume(job.id, record.state, resumes_from, at_limit, job.spec.program is not None)
     summary = api.JobSummary(
@@ -26,7 +26,7 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
         wanted=0 if job.is_stopped else job.wanted,
         pinned=record.pinned,
         iteration=record.iteration,
-        saved=job.saved,
+        saved=job.work.saved,
         load=advice.load if advice else None,
         upper=advice.upper if advice else None,
         lower=advice.lower if advice else None,
@@ -43,8 +43,8 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
         time_s=job.time_s(now) * job.context.speed,
         late=job.lateness(now),
         claim=job.tasks.record.claim if job.has_tasks else None,
-        how_to_resume=None if job.exit_status else how,
-        exit_status=job.exit_status,
+        how_to_resume=None if job.work.exit_status else how,
+        exit_status=job.work.exit_status,
         unsavable=_unsavable(job),
     )
     if job.broken and job.awaits_store(now) and record.state != "suspending":  # the rollback is not recorded yet
@@ -78,7 +78,7 @@ def _how_to_resume(
 
 
 def _unsavable(job: Job) -> str | None:
-    since = f"since iteration {job.saved_iteration}" if job.resume_point else "so far"
+    since = f"since iteration {job.work.saved_iteration}" if job.work.resume_point else "so far"
     return job.unsavable and f"it cannot be saved ({job.unsavable}), so a stop would lose all its work {since}"
 
 
@@ -104,7 +104,7 @@ def obstacle(job: Job) -> str | None:
         return stopped
     if job.awaits_code:
         return f"it waits for its code to be back in the checkpoint store: {record.last_failure}"
-    if job.owes_search:
+    if job.work.owes_search:
         return f"it waits for the checkpoint store, which may hold later work of its last attempt{_store_trouble(job)}"
     if job.save_trouble:
         return f"{'it waits to save its end' if job.phase == 'finishing' else 'saving is delayed'}: {job.save_trouble}"

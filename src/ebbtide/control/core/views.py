@@ -42,7 +42,7 @@ def status(core: Controller, now: float, job: Job) -> api.JobStatus:
         fixed_machine_minutes=core.accounts.fixed_minutes(job),
         from_job=job.submitted.from_job,
         origin=api.Origin(origin.iteration, origin.stopped) if origin else None,
-        arithmetic=parts(without(job.record.arithmetic, job.unused_libraries)),
+        arithmetic=parts(without(job.record.arithmetic, job.work.unused_libraries)),
         slowed_save_s=save_s if job.has_tasks and save_s > job.context.tuning.save_every_s else None,
     )
 

@@ -36,7 +36,7 @@ async def logs(call: Call) -> api.Logs:
     lines = lines_after(job.log.lines if job.record.archive is None else (await _whole_log(call, job)).lines, after)
     if lines and job.log.has_unsaved_lines:  # an archived job's copy must write nothing
         await call.leader.apply(lambda _: job.log.save_lines() if call.core.jobs.get(job.id) is job else None)
-    checkpoint = job.restorable[0].key if job.restorable else ""
+    checkpoint = job.work.restorable[0].key if job.work.restorable else ""
     return api.Logs([line for _, line in lines], lines[-1][0] if lines else after, is_over, checkpoint)
 
 

@@ -40,7 +40,7 @@ _READABLE = re.compile(r"jobs/[^/]+/(state|constant|output|origin|files|written)
 
 async def checkpoint(call: Call) -> web.Response:
     job, back = call.job, int(call.number("back", 0))
-    state, refs, kept = job.record.state, job.restorable, dict(job.record.kept_output)
+    state, refs, kept = job.record.state, job.work.restorable, dict(job.record.kept_output)
     ref, with_trees = refs[back] if back < len(refs) else None, call.number("trees", 0)
 
     def describe() -> bytes:
@@ -63,14 +63,14 @@ async def hold(call: Call) -> None:
 async def hold_checkpoint(call: Call, job: Job, iteration: int) -> None:
     def tell_coordinator(now: float) -> None:
         if call.core.active.get(job.id) is job:
-            job.readers.hold(now, iteration, job.restorable)
+            job.readers.hold(now, iteration, job.work.restorable)
             call.core.outbox.resend_directives([job.id])
 
     await call.leader.apply(tell_coordinator)
 
 
 async def files(call: Call) -> web.Response:
-    job, refs, blobs = call.job.full_id, call.job.restorable, call.leader.resources.blobs
+    job, refs, blobs = call.job.full_id, call.job.work.restorable, call.leader.resources.blobs
 
     def newest() -> StoredFiles:
         losses: list[str] = []
@@ -99,7 +99,7 @@ async def add_input(call: Call) -> None:
 
 
 async def printed(call: Call) -> SavedPrintouts:
-    job, refs, blobs = call.job.full_id, call.job.restorable, call.leader.resources.blobs
+    job, refs, blobs = call.job.full_id, call.job.work.restorable, call.leader.resources.blobs
     with_unsaved, folder = call.number("unsaved", 0), store_folder(call)
 
     def find() -> SavedPrintouts:
@@ -113,7 +113,7 @@ async def printed(call: Call) -> SavedPrintouts:
         return SavedPrintouts(None, [], unsaved, damage, folder)
 
     found = await call.stored(find)
-    if found.damage and refs != call.job.restorable:
+    if found.damage and refs != call.job.work.restorable:
         raise BusyError("the job has replaced its checkpoint meanwhile")
     return found
 

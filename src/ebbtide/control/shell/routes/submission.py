@@ -191,7 +191,7 @@ async def _origin_bytes(call: Call, source: Job) -> int:
     """About how much room the copy needs in the checkpoint store."""
 
     def measure() -> int:
-        for ref in source.restorable:
+        for ref in source.work.restorable:
             with suppress(DamagedError):
                 return size_of_copy(call.leader.resources.blobs, ref)
         return 0
@@ -208,7 +208,7 @@ async def _copy_origin(
     """
 
     # From an older checkpoint, a job that takes no step would compute the result of another iteration.
-    candidates = source.restorable[: 1 if submission.keep_iterating is False else None]
+    candidates = source.work.restorable[: 1 if submission.keep_iterating is False else None]
 
     def copy() -> tuple[CheckpointRef, str | None]:
         damage = None
@@ -220,12 +220,12 @@ async def _copy_origin(
             except OlderFilesError as error:
                 raise ConflictError(str(error)) from None
             except DamagedError as error:
-                if ref not in source.restorable:
+                if ref not in source.work.restorable:
                     raise ConflictError(
                         f"job {source.id} saves faster than it can be copied; suspend it first"
                     ) from None
                 damage = str(error)
-        has_older = len(source.restorable) > len(candidates)
+        has_older = len(source.work.restorable) > len(candidates)
         advice = "; without --result-only the new job would start from an older checkpoint" if has_older else ""
         raise ConflictError(f"the saved state of job {source.id} is damaged or has been deleted: {damage}{advice}")
 

@@ -56,7 +56,7 @@ async def block(call: Call) -> web.StreamResponse:
     def body(published: Published) -> Iterator[Buffer]:
         return _pieces(published.state(int(call.request.match_info["block"])))
 
-    if not call.job.restorable:
+    if not call.job.work.restorable:
         raise ConflictError(f"job {call.job.id} has saved nothing: it is {call.job.record.state}")
     return await _stream(call, "application/octet-stream", body)
 
@@ -66,11 +66,11 @@ def _pieces(value: StoredValue) -> Iterator[Buffer]:
 
 
 async def _stream(call: Call, content_type: str, body: _Body) -> web.StreamResponse:
-    ref = next(iter(call.job.restorable), None)
+    ref = next(iter(call.job.work.restorable), None)
     try:
         return await _stream_from(call, ref, content_type, body)
     except LostError:
-        if ref is None or ref in call.job.restorable:
+        if ref is None or ref in call.job.work.restorable:
             raise
         raise ConflictError(f"job {call.job.id} saves faster than it can be read; suspend it first") from None
 

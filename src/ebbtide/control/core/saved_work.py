@@ -1,0 +1,105 @@
+"""The part of a job's record that says which checkpoints it has, and where its next attempt would begin."""
+
+from ebbtide.control.core.records import JobRecord
+from ebbtide.job.spec import CheckpointRef
+from ebbtide.protocol.control import Broken
+
+_MOST_RETURNS = 3  # a checkpoint that is all there may yet be damaged
+_LINKS_BYTES = 2000  # so that the record always fits one write
+
+
+class SavedWork:
+    """Reads and changes those fields of the record. It has no state of its own, and `Job` writes the record."""
+
+    def __init__(self, record: JobRecord, origin: CheckpointRef | None) -> None:
+        self._record, self._origin = record, origin
+
+    @property
+    def resume_point(self) -> CheckpointRef | None:
+        """The checkpoint from which a new attempt would begin. None stands for the job's setup."""
+        return self._record.checkpoints[-1] if self._record.checkpoints else self._origin
+
+    @property
+    def saved_iteration(self) -> int:
+        return self.resume_point.iteration if self.resume_point else 0
+
+    @property
+    def saved(self) -> int | None:
+        """The saved iteration that the job's owner is shown. It goes back only if the job has to start again."""
+        record = self._record
+        if record.set_aside is None:
+            return record.saved
+        return record.checkpoints[-1].iteration if record.checkpoints else None
+
+    @property
+    def restorable(self) -> list[CheckpointRef]:
+        """The checkpoints that can be read, newest first. A missing one counts, so that readers find it or name it."""
+        refs = self._record.set_aside, self._record.missing, *reversed(self._record.checkpoints), self._origin
+        return [ref for ref in refs if ref]
+
+    @property
+    def exit_status(self) -> int | None:
+        """That of a program which has ended."""
+        ending = self._record.checkpoints[-1].ending if self._record.checkpoints else None
+        return ending.status if ending else None
+
+    @property
+    def unused_libraries(self) -> tuple[str, ...]:
+        """The libraries in the machines' fingerprint that have had no part in the job's saved state."""
+        newest = self.resume_point or self._record.set_aside
+        return newest.unused_libraries if newest else ()
+
+    @property
+    def keeps_later_data(self) -> bool:
+        """Whether readers may still ask for output or states that are later than this attempt's beginning."""
+        record = self._record
+        begins_at = record.restore.iteration if record.restore else 0
+        return bool(record.set_aside or record.missing) or max(record.kept_output, default=0) > begins_at
+
+    @property
+    def owes_search(self) -> bool:
+        """Whether the job has been resumed, and its last attempt may have stored more than is recorded."""
+        return self._record.unsearched is not None and self._record.state == "queued"
+
+    @property
+    def saving_attempt(self) -> int | None:
+        """The only attempt whose checkpoints may be recorded. No later one has had tasks."""
+        return self._record.unsearched if self.owes_search else self._record.term
+
+    def is_news(self, ref: CheckpointRef) -> bool:
+        """The attempt number and the checkpoints are in one record, so an earlier attempt never winds the job back."""
+        newest = self.resume_point
+        return ref.term == self.saving_attempt and (newest is None or ref.rank > newest.rank)
+
+    def add(self, ref: CheckpointRef) -> None:
+        record = self._record
+        record.checkpoints = [*(old for old in record.checkpoints if old.iteration < ref.iteration), ref][-2:]
+        record.saved = max(record.saved or 0, ref.iteration)
+        if record.set_aside and (ref.final or ref.iteration >= record.set_aside.iteration):
+            record.set_aside = None
+        if record.missing and (ref.final or ref.iteration >= record.missing.iteration):
+            record.missing = None
+
+    def give_up(self, damaged: CheckpointRef, broken: Broken) -> None:
+        record = self._record
+        record.checkpoints.remove(damaged)
+        if broken.is_missing and record.returns < _MOST_RETURNS:
+            record.missing = record.missing or damaged
+        self.keep_output(damaged.iteration, broken.output)
+
+    def return_to(self, found: CheckpointRef) -> None:
+        record = self._record
+        record.checkpoints, record.missing, record.returns = [found], None, record.returns + 1
+
+    def set_aside(self) -> CheckpointRef | None:
+        """The job cannot go on from its checkpoints. Returns the newest, which can be read or can start another job."""
+        record = self._record
+        refs = filter(None, (record.set_aside, *record.checkpoints))
+        record.set_aside, record.checkpoints = max(refs, key=lambda ref: ref.rank, default=None), []
+        record.missing = None
+        return record.set_aside
+
+    def keep_output(self, iteration: int, links: bytes) -> None:
+        """Readers may have seen the output before `iteration`, so the job's second computation does not replace it."""
+        if 0 < len(links) <= _LINKS_BYTES and iteration > max(self._record.kept_output, default=0):
+            self._record.kept_output[iteration] = links

@@ -1,0 +1,95 @@
+"""The part of a job's record that says why it is stopping, and how long the stop may wait for a checkpoint."""
+
+import math
+from dataclasses import dataclass
+from enum import Enum, auto
+
+from ebbtide.control.core.records import JobRecord
+from ebbtide.protocol.api import CANCEL_S, UNSAVABLE_S, StopCause
+
+# A stop waits this many times `suspend_s` for a checkpoint that is being stored. A store that is a folder can hang
+# without an error, so the wait must still end.
+_STORING_FACTOR = 20
+_SHORT_STEP_S = CANCEL_S / 3  # a stop takes up to two steps, and then a checkpoint
+
+PURPOSES: dict[StopCause, str] = {
+    "request": "in order to suspend",
+    "limit": "because it has reached a limit",
+    "shutdown": "because the cluster is shutting down",
+    "full_store": "because the checkpoint store is full",
+    "cancel": "in order to be cancelled",
+}
+
+
+class Verdict(Enum):
+    """What a stopping job should do now."""
+
+    WAIT = auto()
+    SAVED = auto()  # it stops, and loses nothing
+    TIME_IS_UP = auto()  # it stops at its last checkpoint
+    UNSAVABLE = auto()  # its suspension is called off
+    NOTHING_SAVED = auto()  # likewise
+
+
+@dataclass(frozen=True)
+class Progress:
+    """What the leader knows of a stopping job's attempt."""
+
+    saved_iteration: int
+    is_current: bool  # the attempt has stored no checkpoint beyond those that it has reported
+    is_program: bool
+    is_finishing: bool
+    is_storing: bool  # a checkpoint is on its way to a store that is taking it
+    is_unsavable: bool
+    has_saved: bool  # during this stop, though the job had run past that checkpoint
+
+
+class Stopping:
+    """Reads and changes those fields of the record. `Job` changes the job's state, and writes the record."""
+
+    def __init__(self, record: JobRecord, patience_s: float) -> None:
+        self._record, self._patience_s = record, patience_s
+
+    @property
+    def is_on_request(self) -> bool:
+        return self._record.stop_cause in (None, "request")
+
+    def merge_with_shutdown(self, cause: StopCause) -> bool:
+        """A request replaces a shutdown as the cause, since `resume --all` is for the shutdown's jobs."""
+        record = self._record
+        if are_both := {cause, record.stop_cause} == {"request", "shutdown"}:
+            record.stop_cause = "request"
+            if record.suspending_at is not None and record.stop_by is None:  # so that it cannot be called off
+                record.stop_by = record.suspending_at + self._patience_s
+        return are_both
+
+    def set_deadline(self, now: float, cause: StopCause, save: bool) -> None:
+        if not save:
+            self._record.stop_by = now
+        elif cause == "cancel":
+            self._record.stop_by = min(self._record.stop_by or math.inf, now + CANCEL_S)
+
+    def judge(self, now: float, progress: Progress) -> Verdict:
+        """A suspension on request that saves nothing in time is called off. Any other stop then goes ahead."""
+        record, waited_s = self._record, now - (self._record.suspending_at or now)
+        if progress.is_current and self._has_nothing_to_save(progress, is_soon=waited_s < _SHORT_STEP_S):
+            return Verdict.SAVED
+        if record.stop_by is not None and now >= record.stop_by:
+            return Verdict.TIME_IS_UP
+        may_call_off = self.is_on_request and record.stop_by is None
+        if progress.is_unsavable and record.stop_by is None and (may_call_off or record.stop_cause == "shutdown"):
+            # Nobody has asked for its work to be dropped. A shutdown waits, while the job runs on and tries again.
+            return Verdict.UNSAVABLE if may_call_off and waited_s > UNSAVABLE_S else Verdict.WAIT
+        if waited_s <= self._patience_s * (_STORING_FACTOR if progress.is_storing else 1):
+            return Verdict.WAIT
+        return Verdict.NOTHING_SAVED if may_call_off and not progress.has_saved else Verdict.TIME_IS_UP
+
+    def _has_nothing_to_save(self, progress: Progress, is_soon: bool) -> bool:
+        record = self._record
+        # The step under way is unsaved too, and reports trail the job. But only a short step is worth a wait.
+        # A program may have written files before its first report, and Ctrl-C in `ebbtide run` should keep them.
+        may_have_files = progress.is_program and record.stop_cause == "cancel"
+        may_end_a_step = (record.iteration > 0 or may_have_files) and is_soon
+        has_begun = record.term_began_at is not None or (may_have_files and is_soon)
+        has_unsaved = record.iteration > progress.saved_iteration or (may_end_a_step and not progress.is_finishing)
+        return not has_begun or not (self.is_on_request or has_unsaved)
