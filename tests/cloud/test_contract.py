@@ -1,11 +1,13 @@
-"""What every provider must do, asked of the simulated cloud and of EC2 (a local one) alike."""
+"""What every provider must do, asked of the simulated cloud, a local EC2 and a real Slurm alike."""
 
 import contextlib
 import os
 import signal
+import socket
 import time
 
 import pytest
+from msgspec import structs
 
 from ebbtide.cloud import reaper
 from ebbtide.cloud.ec2.launch import ENLISTED_TAG
@@ -13,6 +15,7 @@ from ebbtide.cloud.provider import CloudError, NoCapacityError, ThrottledError
 from ebbtide.cloud.registry import open_provider
 from ebbtide.cloud.simulated import messages
 from tests.cloud.local_ec2 import local_ec2
+from tests.cloud.local_slurm import local_slurm
 from tests.cloud.test_simulated import Bench, until
 
 ROOM = 4
@@ -65,7 +68,36 @@ class Ec2:
         self.ec2.checks[cut_off] = {"instance": "failed", "system": "failed"}
 
 
-@pytest.fixture(params=[Simulated, Ec2])
+class Slurm:
+    async def start(self, bench, stack):
+        self.bench, self.slurm = bench, stack.enter_context(local_slurm(nodes=ROOM, cpus=1))
+        self.spec = self.slurm.spec(setup=(f'test -e "{self.slurm.folder}/$SLURM_JOB_NAME" || sleep 600',))
+        # A launch returns only once its machines have started, as on the other clouds. test_slurm.py has the queue.
+        self.slurm.stand_in("scontrol", '"$REAL" "$@" && while squeue -h -t pending | grep -q .; do sleep 0.1; done')
+        controller = stack.enter_context(socket.create_server(("127.0.0.1", 0)))  # a node must reach one to boot
+        bench.bootstrap = structs.replace(bench.bootstrap, controllers=[f"127.0.0.1:{controller.getsockname()[1]}"])
+
+    async def lose_reply(self):
+        lost = self.slurm.folder / "lost"
+        self.slurm.stand_in("sbatch", f'"$REAL" "$@" > {lost}; exit 1')
+        self.slurm.stand_in("squeue", f'rm {lost} && exit 1; exec "$REAL" "$@"')
+
+    async def launch_healthy(self, provider, token):
+        (self.slurm.folder / f"ours:{token}").touch()
+        return await provider.launch(token, 1, self.bench.bootstrap)
+
+    async def freeze_and_cut_off(self, frozen, cut_off):
+        for id in (frozen, cut_off):
+            await until((self.slurm.folder / "shared" / "ours" / "up" / id).exists)
+        self.slurm.run("scontrol", "suspend", frozen)
+        self.slurm.daemons[self.slurm.queue("%N")[cut_off]].send_signal(signal.SIGSTOP)
+
+
+# Slurm neither grants a launch in part nor throttles it. What it has no room for waits in its queue.
+with_no_queue = pytest.mark.parametrize("cloud", [Simulated, Ec2], indirect=True)
+
+
+@pytest.fixture(params=[Simulated, Ec2, Slurm])
 async def cloud(request, tmp_path):
     async with contextlib.AsyncExitStack() as stack:
         cloud = request.param()
@@ -104,6 +136,7 @@ async def test_a_launch_is_listed_with_its_token_and_time_and_repeats_nothing(cl
         assert abs(instance.launched_at - time.time()) < 50
 
 
+@with_no_queue
 async def test_a_launch_is_granted_in_part_and_then_refused(cloud):
     provider = cloud.provider()
     launched = await provider.launch("t-1", ROOM + 3, cloud.bootstrap)
@@ -124,6 +157,7 @@ async def test_a_launch_whose_reply_was_lost_is_repeated_without_a_second_machin
     assert len(await lists(provider, launched)) == 1
 
 
+@with_no_queue
 async def test_throttling_is_told_apart_from_other_errors(cloud):
     await cloud.throttle()
     provider = cloud.provider()

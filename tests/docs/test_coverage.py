@@ -41,7 +41,7 @@ def test_the_api_page_has_every_route_and_no_other():
 
 @pytest.mark.parametrize("struct", [ClusterConfig, JobConfig])
 def test_every_key_of_a_settings_file_is_described(struct):
-    manual = text("docs/configuration.md") + text("docs/deploying.md")
+    manual = text("docs/configuration.md") + text("docs/deploying.md") + text("docs/slurm.md")
     assert [key for key in keys(struct) if not re.search(rf"[`\[.]{key}[`\]]|^{key} = ", manual, re.M)] == []
 
 

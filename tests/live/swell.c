@@ -1,7 +1,7 @@
 /* An ordinary MPI program: swell STEPS PACE. Its output depends on every rank, message and step.
  *
  * While PACE is a symbolic link, each step also burns processor time: on every rank if the link says "even", and
- * otherwise mostly on rank 0. That changes no result.
+ * otherwise mostly on rank 0. If it says "waiting", each step sleeps instead. That changes no result.
  */
 #include <mpi.h>
 #include <stdio.h>
@@ -14,6 +14,7 @@ enum { CELLS = 4096 };
 static void burn(const char *pace, int rank) {
     char word;
     if (readlink(pace, &word, 1) != 1) return;
+    if (word == 'w') return (void)usleep(400000);
     clock_t until = clock() + CLOCKS_PER_SEC / (word == 'e' || rank == 0 ? 25 : 500);
     while (clock() < until) continue;
 }

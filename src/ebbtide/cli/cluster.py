@@ -84,7 +84,7 @@ def up(file: Path | None, replicated: bool, speed: float | None, place: Path | N
             ("Directory", str(cluster.directory)),
             ("Controllers", ", ".join(service.address or "" for service in cluster.services("controller"))),
             ("Records", "etcd, three members" if config.replicated else "SQLite"),
-            ("Cloud", simulated if cloud.kind == "simulated" else f"EC2; {machines}"),
+            ("Cloud", f"{cloud.table.title}; {machines}" if cloud.table else simulated),
         ]
     )
     if waiting := sum(job.stop_cause == "shutdown" for job in fleet.jobs):

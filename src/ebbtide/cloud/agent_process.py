@@ -24,6 +24,7 @@ from ebbtide.store import disk
 
 ENLISTED_POLL_S = 0.05
 FROZEN_POLL_S = 1.0
+POWERED_OFF = "powered off"  # why a machine ended, if nothing went wrong
 
 
 class Site:
@@ -81,7 +82,7 @@ class AgentProcess:
             status = await agent.wait()
             watching.cancel()
             watchdog.cancel()
-            self.cut_power("powered off" if status == 0 else f"its agent ended with status {status}")
+            self.cut_power(POWERED_OFF if status == 0 else f"its agent ended with status {status}")
             self._group = None
             self._site.tell_killer(f"-{agent.pid}")
         except OSError as error:

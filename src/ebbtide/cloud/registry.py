@@ -4,9 +4,10 @@ import pkgutil
 from typing import get_args
 
 from ebbtide.cloud.provider import Provider
+from ebbtide.cloud.slurm.spec import SlurmSpec
 from ebbtide.cloud.spec import Ec2Spec, ProviderSpec, SimulatedSpec
 
-RegisteredSpec = SimulatedSpec | Ec2Spec  # what a settings file may hold
+RegisteredSpec = SimulatedSpec | Ec2Spec | SlurmSpec  # what a settings file may hold
 KINDS: dict[str, type[ProviderSpec]] = {spec.__struct_config__.tag: spec for spec in get_args(RegisteredSpec)}
 
 

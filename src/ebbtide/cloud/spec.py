@@ -18,6 +18,10 @@ class ProviderSpec(Struct, frozen=True, tag_field="kind", forbid_unknown_fields=
         """This table of a cluster file, with what it takes from the rest of the file."""
         return self
 
+    async def warning(self) -> str | None:
+        """Why a launch with these settings would fail, if the provider can tell that at no cost."""
+        return None
+
 
 class SimulatedSpec(ProviderSpec, frozen=True, tag="simulated"):
     """How to reach a simulated cloud."""

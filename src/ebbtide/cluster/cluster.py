@@ -77,7 +77,14 @@ class Cluster(Handle):
             return standing.warning or (None if standing.ready else standing.detail)
         if service.kind == "cloud" and (service.running or not local) and (warning := self._cloud_warning()):
             return warning
+        if service.kind == "reaper" and service.running and (warning := self._provider_warning()):
+            return warning
         return service.disk_warning() if local else None
+
+    def _provider_warning(self) -> str | None:
+        import asyncio
+
+        return asyncio.run(self.provider.warning()) if self.config.cloud.table else None
 
     def _cloud_warning(self) -> str | None:
         import asyncio

@@ -12,6 +12,7 @@ from ebbtide.base.cluster_files import JOB_DIRECTORIES
 from ebbtide.base.tomlfile import ConfigError, absolute_folder, read_toml
 from ebbtide.client.access import DEFAULT_DIRECTORY
 from ebbtide.cloud.registry import KINDS, RegisteredSpec
+from ebbtide.cloud.slurm.spec import SlurmSpec
 from ebbtide.cloud.spec import Ec2Spec, SimulatedSpec
 from ebbtide.control.settings import Tuning
 from ebbtide.store.blobs import check_endpoint
@@ -46,6 +47,7 @@ class CloudConfig(Struct, frozen=True):
     machines_per_host: Annotated[int, Meta(ge=1)] = 1  # on each host that signs up
     own_cores: bool = False  # a host runs only as many simulated machines as can have a CPU of their own for each slot
     ec2: Ec2Spec | None = None
+    slurm: SlurmSpec | None = None
 
     @property
     def table(self) -> RegisteredSpec | None:
@@ -212,6 +214,8 @@ def _check_provider(config: ClusterConfig) -> None:
         raise ConfigError(
             f"{kind.title} machines cannot see this host's disk; add [stores.s3], or set `replicated = true`"
         )
+    if cloud.slurm and config.spread and not (config.replicated or config.stores.s3 or config.stores.checkpoints):
+        raise ConfigError("Slurm's nodes cannot see this host's disk; set `stores.checkpoints` to a shared folder")
 
 
 def _check_hosts(config: ClusterConfig) -> None:

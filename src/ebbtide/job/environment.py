@@ -51,7 +51,7 @@ def submitted(chosen: Mapping[str, str], is_program: bool = False) -> tuple[dict
     own = {name: value for name, value in os.environ.items() if name not in chosen and not _is_local(name)}
     left_out = {
         "they look like credentials, and would be stored with it (`--env NAME` passes one)": [
-            name for name, value in own.items() if _looks_secret(name, value)
+            name for name, value in own.items() if looks_secret(name, value)
         ],
         "the cluster sets them itself": [name for name, value in own.items() if fixed.get(name, value) != value],
         "they are not UTF-8": [name for name, value in own.items() if _NOT_TEXT.search(name + value)],
@@ -87,7 +87,7 @@ def rank_environment(job: Mapping[str, str] | None) -> dict[str, str]:
 
     `job` is None if an earlier release took the submission. Such a job has always had its machine's variables.
     """
-    machine = {name: value for name, value in os.environ.items() if not _looks_secret(name, value)}
+    machine = {name: value for name, value in os.environ.items() if not looks_secret(name, value)}
     if job is None:
         return machine | ENVIRONMENT
     own = {name: value for name, value in machine.items() if _OF_A_HOST.fullmatch(name)}
@@ -103,5 +103,5 @@ def _is_local(name: str) -> bool:
     return bool(_OF_A_HOST.fullmatch(name) or _OF_A_SESSION.fullmatch(name)) or name in KERNEL_VARIABLES
 
 
-def _looks_secret(name: str, value: str) -> bool:
+def looks_secret(name: str, value: str) -> bool:
     return bool(value and (_SECRET_NAME.search(name) or _SECRET_VALUE.search(value)))

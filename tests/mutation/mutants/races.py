@@ -63,7 +63,7 @@ MUTANTS = [
             "State.RELEASING: frozenset({State.GONE})",
             "State.RELEASING: frozenset(State)",
         ),
-        (LEDGER, "if known.state is State.BOOTING:", "if known.state in (State.BOOTING, State.RELEASING):"),
+        (LEDGER, "if known.state in COMING:", "if known.state in (*COMING, State.RELEASING):"),
     ),
     mutant(
         "unfenced-sqlite",

@@ -1,0 +1,82 @@
+"""Reads what `squeue` says of a deployment's jobs."""
+
+import math
+import os
+from dataclasses import dataclass
+from enum import Enum, auto
+
+from ebbtide.cloud.provider import CloudError
+from ebbtide.cloud.slurm.commands import Commands
+
+_FORMAT = "%j|%i|%T|%V|%S|%e|%N|%h|%r"  # the reason comes last, since it is free text
+
+
+class Stage(Enum):
+    """What one of Slurm's states means for a machine."""
+
+    QUEUED = auto()
+    RUNNING = auto()
+    FROZEN = auto()
+    ENDED = auto()
+
+
+# Any other state counts as running, so that a job in a state which a later Slurm adds is neither forgotten nor leaked.
+_STAGES = {
+    **dict.fromkeys(("PENDING", "CONFIGURING", "RESV_DEL_HOLD", "SPECIAL_EXIT"), Stage.QUEUED),
+    **dict.fromkeys(("REQUEUED", "REQUEUE_FED", "REQUEUE_HOLD"), Stage.QUEUED),
+    **dict.fromkeys(("SUSPENDED", "STOPPED"), Stage.FROZEN),
+    **dict.fromkeys(("COMPLETING", "STAGE_OUT", "COMPLETED", "CANCELLED", "FAILED", "TIMEOUT"), Stage.ENDED),
+    **dict.fromkeys(("PREEMPTED", "NODE_FAIL", "BOOT_FAIL", "DEADLINE", "OUT_OF_MEMORY", "REVOKED"), Stage.ENDED),
+}
+
+
+@dataclass(frozen=True)
+class Allocation:
+    """One job, or one task of a job array. Its times are Unix times, and infinite where Slurm has none."""
+
+    token: str
+    id: str  # "123", or "123_4" in an array
+    state: str
+    submitted_at: float
+    started_at: float
+    ends_at: float  # while it runs, this is the end of its time limit, or of a preemption's grace time
+    node: str  # empty if it has never had one
+    is_exclusive: bool
+    reason: str  # one of Slurm's reason codes, which an explanation may follow
+
+    @property
+    def stage(self) -> Stage:
+        return _STAGES.get(self.state, Stage.RUNNING)
+
+    @property
+    def request(self) -> int:
+        """The number that all tasks of one call of `sbatch` share."""
+        return int(self.id.partition("_")[0])
+
+    @property
+    def is_held(self) -> bool:
+        return self.stage is Stage.QUEUED and self.reason == "JobHeldUser"
+
+
+def job_name(deployment: str, token: str) -> str:
+    return f"{deployment}:{token}"
+
+
+async def list_allocations(commands: Commands, deployment: str, job: str | None = None) -> list[Allocation]:
+    """All of the deployment's that Slurm remembers, or just one. Slurm forgets a job some minutes after its end.
+
+    For one user or one job, slurmctld sends only their records. Any other filter makes it send the whole site's.
+    """
+    which = f"--jobs={job}" if job else f"--user={os.getuid()}"
+    options = "--noheader", "--all", "--array", "--states=all", f"--format={_FORMAT}"
+    lines, prefix = (await commands.run("squeue", which, *options)).split("\n"), job_name(deployment, "")
+    return [_parse(line.removeprefix(prefix)) for line in lines if line.startswith(prefix)]
+
+
+def _parse(line: str) -> Allocation:
+    try:
+        token, id, state, submitted, started, ends, node, sharing, reason = line.split("|", _FORMAT.count("|"))
+        started_at, ends_at = (float(time) if time.isdecimal() else math.inf for time in (started, ends))
+        return Allocation(token, id, state, float(submitted), started_at, ends_at, node, sharing == "NO", reason)
+    except ValueError:
+        raise CloudError(f"cannot read this line of squeue: {line!r}") from None

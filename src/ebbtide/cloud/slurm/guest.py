@@ -1,0 +1,178 @@
+"""What runs in an allocation: it runs the agent, marks the machine as booted, and gives notice of Slurm's end to it.
+
+When it exits, Slurm takes the allocation back.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+import os
+import socket
+import tempfile
+import time
+from collections.abc import Callable, Mapping
+from pathlib import Path
+
+from ebbtide.base.service import ServiceError, run_service
+from ebbtide.cloud.agent_process import POWERED_OFF, AgentProcess, Site
+from ebbtide.cloud.provider import CloudError
+from ebbtide.cloud.slurm.allocations import Allocation, list_allocations
+from ebbtide.cloud.slurm.batch import GuestSettings
+from ebbtide.cloud.slurm.commands import OF_A_LAUNCHER, Commands
+from ebbtide.cloud.slurm.folder import SharedFolder
+from ebbtide.protocol.agent_settings import USUAL_NOTICE_S, Settings
+from ebbtide.transport.sockets import split_address
+
+NOTICE_PART = 0.1  # of the time limit. A replacement may have to wait in the queue, and waiting costs nothing
+LONGEST_NOTICE_S = 1800.0
+ASK_EVERY_S = 300.0  # an operator may change a time limit, and no signal tells of that
+RETRY_S = 30.0
+REACH_S = 30.0  # for any controller to accept a connection
+DIAL_S = 3.0
+POLL_S = 0.5
+
+log = logging.getLogger(__name__)
+
+
+async def serve(guest: GuestSettings) -> None:
+    given = dict(os.environ)
+    for name in filter(OF_A_LAUNCHER.fullmatch, given):  # the agent and its ranks inherit what is left
+        del os.environ[name]
+    array, task = given.get("SLURM_ARRAY_JOB_ID"), given.get("SLURM_ARRAY_TASK_ID")
+    machine = f"{array}_{task}" if array else given["SLURM_JOB_ID"]
+    watch = EndWatch(guest, machine, given)
+    host, _ = await asyncio.gather(_own_address(guest.bootstrap.controllers), watch.ask())
+    cpus = own_cpus(given, os.sched_getaffinity(0))
+    with (
+        tempfile.TemporaryDirectory(prefix=f"ebbtide-{machine}-", ignore_cleanup_errors=True) as scratch,
+        contextlib.closing(Site(Path(scratch))) as site,
+    ):
+        settings = Settings(
+            machine=machine,
+            host=host,
+            slots=guest.slots,
+            directory=site.disk_of(machine),
+            bootstrap=guest.bootstrap,
+            memory_bytes=own_memory_bytes(given),
+            cpus=cpus,
+            dedicated=bool(cpus and watch.allocation and watch.allocation.is_exclusive),
+            launched_at=watch.allocation.started_at if watch.allocation else None,
+        )
+        log.info("machine %s is at %s; its CPUs are %s", machine, host, cpus or "not bound")
+        why = await _run(AgentProcess(site, settings), watch, lambda: SharedFolder(Path(guest.folder)).mark(machine))
+    if why != POWERED_OFF:
+        raise ServiceError(why)
+
+
+async def _run(agent: AgentProcess, watch: "EndWatch", mark: Callable[[], None]) -> str:
+    running, watching = asyncio.create_task(agent.run(mark)), asyncio.create_task(watch.run(agent))
+    try:
+        return await asyncio.shield(running)
+    finally:  # SIGTERM comes only once the allocation is over, and the ranks have had it too
+        watching.cancel()
+        agent.cut_power("Slurm ended the allocation")
+        await asyncio.wait([running, watching])
+
+
+def own_cpus(given: Mapping[str, str], allowed: set[int]) -> list[int] | None:
+    """None if Slurm has not bound the job to its CPUs. Other jobs are then not bound either, so no CPU is ours."""
+    return sorted(allowed) if len(allowed) <= int(given["SLURM_CPUS_ON_NODE"]) else None
+
+
+def own_memory_bytes(given: Mapping[str, str]) -> int:
+    """Where Slurm does not say, the job has the same part of the node's memory as of its CPUs."""
+    cpus = int(given["SLURM_CPUS_ON_NODE"])
+    if mebibytes := int(given.get("SLURM_MEM_PER_NODE", 0)) or int(given.get("SLURM_MEM_PER_CPU", 0)) * cpus:
+        return mebibytes << 20
+    return int(os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") * min(cpus / (os.cpu_count() or 1), 1))
+
+
+def notice_s(limit_s: float, chosen_s: float | None) -> float:
+    """It is never over half of the time limit, or machines would do little but replace each other."""
+    return min(chosen_s or min(max(NOTICE_PART * limit_s, USUAL_NOTICE_S), LONGEST_NOTICE_S), limit_s / 2)
+
+
+async def _own_address(controllers: list[str]) -> str:
+    """A node may be on several networks. Tasks listen on the one that leads to the controllers."""
+    deadline = time.monotonic() + REACH_S
+    while True:
+        for address in controllers:
+            try:
+                with await asyncio.to_thread(socket.create_connection, split_address(address), DIAL_S) as link:
+                    return str(link.getsockname()[0])
+            except OSError as error:
+                if time.monotonic() > deadline:
+                    raise ServiceError(
+                        f"this node cannot reach a controller at {address} ({error}); "
+                        "check `controllers.hosts` and the firewall"
+                    ) from None
+        await asyncio.sleep(1.0)
+
+
+class EndWatch:
+    """Gives notice of the allocation's end. A time limit and a preemption both show as the job's end time in Slurm."""
+
+    def __init__(self, guest: GuestSettings, machine: str, given: Mapping[str, str]) -> None:
+        self.allocation: Allocation | None = None
+        self._guest, self._machine, self._given = guest, machine, given
+        self._commands = Commands(guest.programs, given.get("SLURM_CONF"))
+        self._ask_at = 0.0
+        self._notice_at = self._ends_at = math.inf
+
+    async def run(self, agent: AgentProcess) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_sentinel())
+            tasks.create_task(self._keep_asking())
+            told = math.inf
+            while True:
+                if time.time() >= self._notice_at and self._ends_at < told:
+                    with contextlib.suppress(OSError):  # the next round tries again
+                        agent.give_notice(left_s := max(self._ends_at - time.time(), POLL_S))
+                        told = self._ends_at
+                        log.info("Slurm will end the allocation in %.0f s", left_s)
+                await asyncio.sleep(POLL_S)
+
+    async def ask(self) -> None:
+        self._ask_at = math.inf  # the sentinel may lower it meanwhile
+        try:
+            (found,) = await list_allocations(self._commands, self._guest.deployment, self._machine)
+        except (CloudError, ValueError) as error:
+            log.warning("cannot learn when the allocation ends, and will ask again: %s", error)
+            self._ask_at = min(self._ask_at, time.time() + RETRY_S)
+            return
+        if found.ends_at != self._ends_at:
+            # A grace time is measured against the limit that it has cut short.
+            limit_s = max(found.ends_at, self._ends_at if self.allocation else 0.0) - found.started_at
+            self._notice_at = found.ends_at - notice_s(limit_s, self._guest.notice_s)
+        self.allocation, self._ends_at = found, found.ends_at
+        self._ask_at = min(self._ask_at, time.time() + ASK_EVERY_S)
+        if time.time() < self._notice_at - RETRY_S:  # a notice cannot be taken back, and the limit may be raised
+            self._ask_at = min(self._ask_at, self._notice_at - RETRY_S)
+
+    async def _keep_asking(self) -> None:
+        while True:
+            if time.time() >= self._ask_at:
+                await self.ask()
+            await asyncio.sleep(POLL_S)
+
+    async def _keep_sentinel(self) -> None:
+        """Slurm tells of a preemption by SIGTERM to every process of a job's steps, and not to its batch script.
+
+        So the agent and its ranks stay in the batch script, and an idle step takes the signal. Where `srun` fails, this
+        loop comes down to asking every `RETRY_S`.
+        """
+        srun = os.path.join(self._guest.programs or "", "srun")
+        command = [srun, "--job-name=sentinel", "--ntasks=1", "--mpi=none", "--quiet", "sleep", "infinity"]
+        while True:
+            try:
+                step = await asyncio.create_subprocess_exec(*command, stdin=asyncio.subprocess.DEVNULL, env=self._given)
+                await step.wait()  # Slurm ends the step with the job
+            except OSError as error:
+                log.warning("a preemption may be noticed late, since srun does not run: %s", error)
+            self._ask_at = 0.0
+            await asyncio.sleep(RETRY_S)
+
+
+if __name__ == "__main__":
+    run_service(GuestSettings, serve)

@@ -1,0 +1,181 @@
+"""The `Provider` calls, on Slurm's commands.
+
+`sbatch` takes no token, and a request that it has given up on may still reach slurmctld later. So a launch is submitted
+*held*, which allocates nothing. Then the queue is listed, and only the token's oldest request is released.
+However many callers repeat a launch, and whichever replies are lost, they all release the same request.
+"""
+
+import asyncio
+import math
+import time
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+import msgspec
+
+from ebbtide.cloud.provider import CloudError, Instance, NoCapacityError, NoneLeftError, RejectedError
+from ebbtide.cloud.slurm.allocations import Allocation, Stage, list_allocations
+from ebbtide.cloud.slurm.batch import GuestSettings, batch_script, sbatch_options
+from ebbtide.cloud.slurm.commands import CommandFailedError, Commands
+from ebbtide.cloud.slurm.folder import UNLISTED_S, SharedFolder
+from ebbtide.cloud.slurm.spec import SlurmSpec
+from ebbtide.protocol.agent_settings import Bootstrap
+
+FIRST_LISTING_S = 2.0  # after a change or an error. The gaps then double, up to `list_every_s`
+HELD_S = 60.0  # no call of `launch` lasts longer
+
+
+class Listings:
+    """Answers most questions from the last call of `squeue`, since all users of a site share one slurmctld."""
+
+    def __init__(self, commands: Commands, deployment: str, every_s: float) -> None:
+        self._commands, self._deployment, self._every_s = commands, deployment, every_s
+        self._latest: list[Allocation] | CloudError = []
+        self._asked_at = self._answered_at = self._changed_at = -math.inf
+        self._one_at_a_time = asyncio.Lock()
+
+    def note_change(self) -> None:
+        self._changed_at = time.monotonic()
+
+    async def fresh(self) -> list[Allocation]:
+        self.note_change()
+        return await self.recent()
+
+    async def recent(self) -> list[Allocation]:
+        """The answer is newer than the last change that was noted."""
+        async with self._one_at_a_time:
+            now = time.monotonic()
+            gap_s = min(self._every_s, max(FIRST_LISTING_S, self._asked_at - self._changed_at))
+            if self._asked_at <= self._changed_at or now - self._answered_at >= gap_s:
+                try:
+                    self._latest = await list_allocations(self._commands, self._deployment)
+                except CloudError as error:
+                    if not isinstance(self._latest, CloudError):
+                        self._changed_at = max(self._changed_at, now - FIRST_LISTING_S)
+                    self._latest = error
+                self._asked_at, self._answered_at = now, time.monotonic()
+            if isinstance(self._latest, CloudError):
+                raise self._latest.with_traceback(None)
+            return self._latest
+
+
+class SlurmProvider:
+    """The `Provider` for Slurm. A deployment's machines are this user's jobs whose names begin with its own."""
+
+    def __init__(self, spec: SlurmSpec, deployment: str) -> None:
+        self._spec, self._deployment = spec, deployment
+        self._commands = Commands(spec.programs, spec.conf)
+        self._listings = Listings(self._commands, deployment, spec.list_every_s)
+        self._folder = SharedFolder(Path(spec.folder, deployment))
+        self._launching = asyncio.Lock()  # the ledger repeats a slow call, and that must not add to slurmctld's load
+        self._marked: set[str] = set()
+        self._tidied_at = self._refused_at = -math.inf
+        self._refusal = ""  # of the last request for a single machine that Slurm refused
+
+    async def launch(self, token: str, count: int, bootstrap: Bootstrap) -> list[Instance]:
+        async with self._launching:
+            found = [one for one in await self._listings.fresh() if one.token == token]
+            found = found or await self._submit(token, count, bootstrap)
+            _, first = min((one.submitted_at, one.request) for one in found)  # the numbers alone wrap round
+            if any(one.is_held and one.request == first for one in found):
+                await self._change("scontrol", "release", str(first))
+            await self._cancel(one for one in found if one.request != first)
+        return [_instance(one, set(), "just submitted") for one in found if one.request == first]
+
+    async def instances(self) -> list[Instance]:
+        marked = await asyncio.to_thread(self._folder.marked)
+        if marked is not None:
+            if marked - self._marked:  # a machine has left the queue
+                self._listings.note_change()
+            self._marked = marked
+        live = [one for one in await self._listings.recent() if one.stage is not Stage.ENDED]
+        if time.monotonic() - self._tidied_at > UNLISTED_S:
+            self._tidied_at = time.monotonic()
+            await asyncio.to_thread(self._folder.tidy, {one.token for one in live}, {one.id for one in live})
+        # A held request is no machine. If its launch has not released it by now, it is listed as an orphan.
+        return [_instance(one, marked) for one in live if not one.is_held or time.time() - one.submitted_at > HELD_S]
+
+    async def frozen(self) -> list[str]:
+        return [one.id for one in await self._listings.recent() if one.stage is Stage.FROZEN]
+
+    async def terminate(self, ids: Sequence[str]) -> list[str]:
+        """The listing must be fresh, since a slurmctld that has lost its state gives old numbers to other jobs."""
+        if wanted := set(ids):
+            await self._cancel(one for one in await self._listings.fresh() if one.id in wanted)
+        return []
+
+    async def ended_ago_s(self, ids: Sequence[str]) -> dict[str, float]:
+        return {one.id: time.time() - one.ends_at for one in await self._ended(ids) if math.isfinite(one.ends_at)}
+
+    async def why_ended(self, ids: Sequence[str]) -> dict[str, str]:
+        started = [one for one in await self._ended(ids) if one.node]
+        return await asyncio.to_thread(lambda: {one.id: self._why_ended(one) for one in started})
+
+    async def now(self) -> float:
+        """Slurm requires that all hosts' clocks agree, and has no cheap call that tells its own."""
+        return time.time()
+
+    async def close(self) -> None:
+        return None
+
+    async def _submit(self, token: str, count: int, bootstrap: Bootstrap) -> list[Allocation]:
+        """Only the listing that follows says whether `sbatch` has succeeded."""
+        spec, folder, refusal = self._spec, self._folder, None
+        if time.monotonic() - self._refused_at < spec.list_every_s:  # the ledger probes a limit every few seconds
+            raise NoneLeftError(self._refusal)
+        guest = GuestSettings(
+            self._deployment, str(folder.path), bootstrap, spec.slots_per_machine, spec.notice_s, spec.programs
+        )
+        try:
+            await asyncio.to_thread(folder.write_launch, token, msgspec.json.encode(guest))
+        except OSError as error:
+            raise RejectedError(f"cannot write to `cloud.slurm.folder`: {error}") from None
+        options = sbatch_options(spec, self._deployment, token, count, folder)
+        try:
+            await self._commands.run("sbatch", "--hold", *options, script=batch_script(spec, token, folder))
+        except CommandFailedError as error:
+            refusal = str(error)
+        listed = await self._listings.fresh()
+        if found := [one for one in listed if one.token == token]:
+            return found
+        if refusal is None:
+            raise RejectedError("sbatch took the request, but squeue does not list it by its name")
+        # A limit on a user's jobs, or on an array's size, may allow fewer machines, or more once others have ended.
+        if count > 1:
+            raise NoCapacityError(refusal)
+        if all(one.stage is Stage.ENDED for one in listed):
+            raise RejectedError(refusal)
+        self._refusal, self._refused_at = refusal, time.monotonic()
+        raise NoneLeftError(refusal)
+
+    async def _cancel(self, allocations: Iterable[Allocation]) -> None:
+        """The tasks of one array take one call to slurmctld together."""
+        tasks = defaultdict(list)
+        for one in allocations:
+            if one.stage is not Stage.ENDED:
+                tasks[one.request].append(one.id.partition("_")[2])
+        if ids := [f"{job}_[{','.join(some)}]" if all(some) else str(job) for job, some in tasks.items()]:
+            await self._change("scancel", "--quiet", *ids)
+
+    async def _change(self, *command: str) -> None:
+        try:
+            await self._commands.run(*command)
+        finally:
+            self._listings.note_change()
+
+    async def _ended(self, ids: Sequence[str]) -> list[Allocation]:
+        wanted = set(ids)
+        return [one for one in await self._listings.recent() if one.id in wanted and one.stage is Stage.ENDED]
+
+    def _why_ended(self, one: Allocation) -> str:
+        return f"{one.state} on {one.node}: {self._folder.last_line(one.id)} (see {self._folder.log_file(one.id)})"
+
+
+def _instance(one: Allocation, marked: set[str] | None, reason: str = "") -> Instance:
+    """A `reason` replaces Slurm's, for a request that has been released since it was listed."""
+    if one.node and one.stage is not Stage.QUEUED:
+        started_at = one.started_at if math.isfinite(one.started_at) else one.submitted_at
+        return Instance(one.id, one.token, started_at, marked is None or one.id in marked)
+    token = "" if one.is_held and not reason else one.token
+    return Instance(one.id, token, one.submitted_at, queued=f"waits in Slurm's queue ({reason or one.reason})")
