@@ -224,3 +224,27 @@ class Ported(ebbtide.Job):
             u[:512] += self.total + np.uint64(self.calls + RECENT[0] % 1000 + np.random.randint(1000))
         if self.variant == "daemon" and self.block_s and self.daemon is None:
             self.daemon = subprocess.Popen(["sleep", "3600"], start_new_session=True)
+
+
+class Diary(ebbtide.Job):
+    """Each block has 72 MiB of state, of which a step changes little. It prints, emits and writes in every step."""
+
+    def __init__(self, blocks, iterations, block_s, brake="/"):
+        self.blocks, self.iterations, self.block_s, self.brake = blocks, iterations, block_s, brake
+
+    def setup(self, block):
+        return {"words": np.arange(9 << 20, dtype=np.uint64) + block.index}
+
+    def step(self, block, state):
+        words, at = state["words"], block.iteration * 10_007
+        words[at + 10_007] += block.allreduce(int(words[at]) % 1009)
+        block.emit(int(words[at]))
+        if self.block_s:
+            time.sleep(0.25 * Path(self.brake).exists())
+            print(block.iteration, flush=True)
+            with open(f"diary-{block.index}.txt", "a") as diary:
+                print(block.iteration, file=diary)
+        return block.iteration == self.iterations - 1
+
+    def result(self, block, state):
+        return block.gather(int(state["words"].sum()))

@@ -23,8 +23,9 @@ def main():
     parser.add_argument("--marks", action="store_true", help="print how often each fault struck")
     parser.add_argument("--chatty", action="store_true", help="have all ranks send to each other in most steps")
     parser.add_argument("--sharing", action="store_true", help="have most jobs share cores, with changing claims")
+    parser.add_argument("--copying", action="store_true", help="have all jobs make fast copies, and damage those")
     options = parser.parse_args()
-    kind = {"chatty": options.chatty, "sharing": options.sharing}
+    kind = {"chatty": options.chatty, "sharing": options.sharing, "copying": options.copying}
     if options.story:
         outcome = play(options.first, story=True, **kind)
         print(*outcome.story, outcome if outcome.failure else f"passed; fingerprint {outcome.fingerprint}", sep="\n")

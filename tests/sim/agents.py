@@ -1,6 +1,7 @@
 """One machine's agent: the real `TaskManager`, with tasks of `tasks.py` for its processes."""
 
 from ebbtide.agent import machine
+from ebbtide.copies.keeper import Keeper, Room
 from ebbtide.protocol import peer
 from ebbtide.protocol.agent_settings import Timeouts
 from ebbtide.protocol.control import HEARTBEAT_S, Directive, MachineReport, Orders
@@ -68,6 +69,7 @@ class Agent(Process):
         self.uplink = None
         self.children = {}  # by the core's numbers; None for a base, a template or an unannounced task
         self._dead = set()
+        self.room, self.keepers, self._keeper_ports = Room(MEMORY_BYTES), {}, {}
         self._launch_specs = {}
         self._serial = 0
         self.after(0, self._heartbeat)
@@ -134,7 +136,8 @@ class Agent(Process):
         if self.uplink and self.alive:
             self._serial += 1
             who = self.host, self.incarnation, self._serial, self.host, self.world.slots, MEMORY_BYTES
-            self.uplink.send(MachineReport(*who, core.tasks(), core.launch_specs(), core.ends_at is not None))
+            facts = core.tasks(), core.launch_specs(), core.ends_at is not None
+            self.uplink.send(MachineReport(*who, *facts, keepers=dict(self._keeper_ports)))
 
     def _obey(self, orders):
         self._carry_out(self.core.apply_orders(orders, self.kernel.now))
@@ -155,6 +158,8 @@ class Agent(Process):
                     if (task := self.children[number]) and task.running:
                         self.world.tell(task, "dismissed", {})
                     self.kill_child(number)
+                case machine.KeepCopies(jobs, identities):
+                    self._keep(jobs, identities)
                 case machine.WarnCoordinator():
                     coordinator = self.world.ground.listeners[action.address]
                     self.kernel.stream(self, coordinator, coordinator.on_notice, action.tasks_here, action.left_s)
@@ -165,6 +170,14 @@ class Agent(Process):
                 case machine.PowerOff(why):
                     self.world.tell(self, "powering off", {"why": why})
                     self.world.cloud.end(self.host, "powered off")
+
+    def _keep(self, jobs, identities):
+        for job in sorted(self.keepers.keys() - jobs):
+            self.keepers.pop(job).close()
+            del self._keeper_ports[job]
+        for job in sorted(identities.keys() - self.keepers.keys()):
+            self.keepers[job], self._keeper_ports[job] = Keeper(self.room), self.world.ground.listen(self)
+            self.world.ground.keepers[f"{self.host}:{self._keeper_ports[job]}"] = self, self.keepers[job]
 
     def _fork(self, number, order=None):
         self.children[number] = None

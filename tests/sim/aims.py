@@ -94,6 +94,9 @@ _BLOWS = {
 }
 # Only chatty jobs reach this step, so it takes no turn among the aims.
 CROSSING, CROSSING_PARTIES = "collective: sending to another machine", (*_ANY, "rank")
+# Likewise, only jobs that make fast copies reach these.
+COPY_STEPS = ("copy: made", "copy: deciding to record it", "copy: recorded", "copy: saving it", "copy: giving it up")
+COPY_AIMS = [(step, party) for step in (*COPY_STEPS, "copy: loss recorded") for party in (*_ANY, "store")]
 _NOTES = {
     "gave": "handoff: giving a block",
     "took": "handoff: acknowledging a block",
@@ -104,6 +107,8 @@ _NOTES = {
     "hold": "hold: ordering it",
     "hold_refused": "hold: calling it off",
     "offer": "checkpoint: offering",
+    "copy_made": "copy: made",
+    "saving_copy": "copy: saving it",
     "restoring": "checkpoint: restoring",
 }
 _ACTIONS = {
@@ -130,6 +135,8 @@ _COMMITS = {
     "freed": ("handoff: deciding to free tasks", "handoff: freed tasks recorded"),
     "adopted": ("adoption: deciding", "adoption: recorded"),
     "saved": ("checkpoint: deciding to save", "checkpoint: save recorded"),
+    "copy": ("copy: deciding to record it", "copy: recorded"),
+    "copy_lost": ("copy: giving it up", "copy: loss recorded"),
 }
 
 

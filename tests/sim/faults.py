@@ -6,11 +6,13 @@ from collections import Counter
 from ebbtide.protocol.api import ENDED
 from tests.sim.cloud import Reaper
 from tests.sim.controllers import ControllerProcess
+from tests.sim.copies import DAMAGES, damage
 from tests.sim.model_ranks import SLOWEST_SPEED
 
 SERVICES = ("records", "cloud", "store", "client")
 LONG_SHARE = 0.015
 KINDS = {}  # each with its weight in a storm
+COPY_KINDS = ("damage_copy", "damage_copy", "lose_every_copy", "fill_room", "revert_keepers")  # only if jobs copy
 
 
 def fault(weight):
@@ -271,6 +273,50 @@ class Faults:
             return False
         self._excuse_task(task, math.inf)
         task.ranks.break_link()
+
+    def damage_copy(self):
+        """On one machine or on several, and makes the job need it."""
+        recorded = [(name, job.record.copy) for name, job in self.world.judge.jobs.items() if job.record]
+        if not (found := self._pick([(name, copy) for name, copy in recorded if copy and copy.holders])):
+            return False
+        name, stamp = found[0], (found[1].ref.term, found[1].ref.iteration)
+        holders = [agent for agent in self._agents() if name in agent.keepers]
+        for agent in self.draw.sample(holders, min(self.draw.choice((1, 1, 3)), len(holders))):
+            keeper = agent.keepers[name]
+            self._spoil(agent, name, keeper._held)
+            if rank := self._pick([held for held in keeper._held if held[0] == stamp]):
+                damage(keeper, rank, self.draw.choice(DAMAGES))
+        self.crash_task(self._pick(self.world.tasks(name)))
+
+    def lose_every_copy(self):
+        for agent in self._agents():
+            for name, keeper in agent.keepers.items():
+                self._spoil(agent, name, keeper._held)
+                keeper._held.clear()
+        return self.crash_task()
+
+    def fill_room(self):
+        if not (agent := self._pick(self._agents())):
+            return False
+        self._hold(agent.room, lambda on: setattr(agent.room, "most_bytes", 0 if on else math.inf))
+
+    def revert_keepers(self):
+        """Some time later the machine has again what it held now, as if it had been restored from a snapshot."""
+        if not (agent := self._pick([agent for agent in self._agents() if agent.keepers])):
+            return False
+        earlier = {name: (keeper, dict(keeper._held)) for name, keeper in agent.keepers.items()}
+
+        def revert():
+            for name, (keeper, held) in earlier.items():
+                self._spoil(agent, name, [*keeper._held, *held])
+                keeper._held, keeper._spare, keeper._newest = held, [], (0, 0)
+            self.crash_task()
+
+        self._heal(self._span(5), revert)
+
+    def _spoil(self, agent, name, held):
+        for stamp, _ in held:
+            self.world.judge.copies.spoiled[name, stamp].add(agent.host)
 
     def count_slowness(self, worker, step_s):
         """`slow_machine` never heals, so the time that it adds to a step is counted instead. Returns `step_s`."""

@@ -11,6 +11,7 @@ from ebbtide.job.spec import CheckpointRef, Ending
 from ebbtide.protocol.api import ENDED, ScaleStatus, job_id
 from ebbtide.scheduler import ledger_records as pool
 from ebbtide.store.checkpoint import CheckpointStore
+from tests.sim.copies import CopyJudge
 from tests.sim.model_ranks import is_consistent
 from tests.sim.ring import expected_printout, reference, stored_printout
 from tests.sim.tasks import MemoryBlobs, TaskShell, published
@@ -93,6 +94,12 @@ class Judge:
         self._steps_left, self._cut_short = 0, False  # of the newest commit; and whether any was left unfinished
         self.blobs = MemoryBlobs()  # a way in that no fault closes
         self.blobs.objects = world.ground.blobs.objects
+        self.copies = CopyJudge(self, demand)
+
+    def was_away(self, machine, since):
+        """Whether the machine has been released, has ended, or has been out of action since then."""
+        is_gone = machine in self._releasing or machine not in self.world.cloud.running_machines()
+        return is_gone or any(end >= since for _, end in self._troubles[machine])
 
     def excuse(self, who, for_s=math.inf):
         """A fault has put a machine, or a (job, task), out of action."""
@@ -296,6 +303,8 @@ class Judge:
                 task.unsaved.add(iteration)
                 spec = self.world.client.jobs[order.job]
                 attempt.in_last_round = event == "finishing" if spec.program else iteration == spec.params["iterations"]
+            case "saving_copy":
+                task.unsaved.add(iteration)
             case "part":
                 job.tasks[facts["seat"]].unsaved.remove(iteration)
             case "started":
@@ -352,7 +361,8 @@ class Judge:
 
     def _job_recorded(self, name, job, new):
         old, job.record = job.record, new
-        job.attempts.setdefault(new.term, Attempt(new.restore and new.restore.iteration))
+        begins = new.restore_copy.ref if new.restore_copy else new.restore
+        job.attempts.setdefault(new.term, Attempt(begins and begins.iteration))
         if new.state == "failed":
             demand("typo" in job.asked and "a typo" in new.error, "%s failed: %s", name, new.error)
             demand((new.checkpoints or [job.origin])[-1].stopped, "a typo has cost %s its last iterations", name)
@@ -374,6 +384,7 @@ class Judge:
                 may = ref.term == old.term or (ref.term == old.unsearched and never_ran)
                 demand(may, "attempt %d of %s saves in attempt %d", ref.term, name, old.term)
                 self._check_saved(name, job, ref)
+        lost_copy = self.copies.job_recorded(name, job, old, new)
         if new.term > old.term:
             restored = new.restore and new.restore.iteration
             saved = job.origin.iteration if job.origin and new.saved is None else new.saved
@@ -381,7 +392,7 @@ class Judge:
         else:
             return
         tasks = [(number, task) for number, task in job.tasks.items() if task.term == old.term and task.vital]
-        excused = any(self._troubled(name, number, task) for number, task in tasks)
+        excused = lost_copy or any(self._troubled(name, number, task) for number, task in tasks)
         # Damage excuses only the attempt that found it: one that began from a checkpoint which is now given up.
         excused |= job.damaged and old.restore in old.checkpoints and old.restore not in new.checkpoints
         stopped = self._torn_down or not job.asked.isdisjoint(("suspend", "change_limits", "resume"))

@@ -4,6 +4,7 @@ The ranks run `Ring`, with messages that are really in flight. So a capture that
 message, and the job then hangs or fails an assertion. The assertions are the interface's rules.
 """
 
+import operator
 import pickle
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -21,7 +22,7 @@ from ebbtide.runtime.worker.core import Worker
 from ebbtide.snapshot.image import PAGE_BYTES, Image
 from ebbtide.store.images import SavedRank, StoredImage
 from tests.sim import ring
-from tests.sim.tasks import TaskShell
+from tests.sim.tasks import Keepers, TaskShell
 
 SLOWEST_SPEED = 0.3  # of a machine that no fault has slowed
 FENCE_EVERY = 7  # steps
@@ -340,9 +341,16 @@ class ModelRanks:
             self._tell(fate)
 
 
+def memory_of(image):
+    return pickle.loads(image.pages)
+
+
 def is_consistent(checkpoints, manifest, blocks):
-    """Whether every message that a checkpoint's ranks have sent is one that they have received."""
-    memories = [pickle.loads(StoredImage(checkpoints, manifest.extents, rank).read().pages) for rank in range(blocks)]
+    return is_cut([memory_of(StoredImage(checkpoints, manifest.extents, rank).read()) for rank in range(blocks)])
+
+
+def is_cut(memories):
+    """Whether every message that these ranks have sent is one that they have received."""
     return sum(memory.sent - memory.received for memory in memories) == 0 and len({one.fences for one in memories}) == 1
 
 
@@ -351,7 +359,8 @@ class WorkerShell(TaskShell):
         super().__init__(ground, host, order)
         self.speed, self.copy_cpu_s = 1.0, 0.005
         self.upload_s = 0.0  # for a part that holds ranks
-        self.ranks, self._writer = ModelRanks(self, job, habits), PartWriter(order.term)
+        self.keepers = Keepers(self)
+        self.ranks, self._writer = ModelRanks(self, job, habits), PartWriter(order, self.keepers)
         self.core = Worker(order, job.model == "program", self.ranks, lambda: self.kernel.now)
         self.on_message, self.on_damaged = self.core.on_message, self.core.on_damaged
         self.on_store_delayed = self.core.on_store_delayed
@@ -367,14 +376,16 @@ class WorkerShell(TaskShell):
                 pass
             case actions.SendPayload():
                 self.send(action.task, peer.Payload(action.head, memoryview(b"".join(action.parts))), lane="bulk")
-            case actions.StorePart() if self.upload_s and action.copies:
+            case actions.StorePart() if self.upload_s and action.copies and not action.keep:
                 self.after(self.upload_s, self.in_background, lambda: self._store(action))
             case actions.StorePart():
                 self.in_background(lambda: self._store(action))
             case actions.StoreUnsaved():
                 self.in_background(self.core.on_unsaved_stored)
             case actions.FetchRanks():
-                self.in_background(lambda: self.core.on_fetched(*fetch(self.checkpoints, action, lambda call: call())))
+                self.in_background(
+                    lambda: self.core.on_fetched(*fetch(self.checkpoints, self.keepers, action, operator.call))
+                )
             case _:
                 super().carry_out(action)
 

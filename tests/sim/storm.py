@@ -6,11 +6,11 @@ import traceback
 from collections import Counter
 from dataclasses import dataclass
 
-from tests.sim.aims import AIMS, CROSSING, CROSSING_PARTIES
-from tests.sim.faults import KINDS
+from tests.sim.aims import AIMS, COPY_AIMS, CROSSING, CROSSING_PARTIES
+from tests.sim.faults import COPY_KINDS, KINDS
 from tests.sim.judge import Violation
 from tests.sim.owners import STORIES
-from tests.sim.world import BEGINNING, BOOT_S, World
+from tests.sim.world import BEGINNING, BOOT_S, SAVE_OFTEN_S, World
 
 STEP_S = 0.1
 STORM_S = 14.0
@@ -29,6 +29,7 @@ class Outcome:
     story: list[str]
     chatty: bool
     sharing: bool
+    copying: bool
 
     @property
     def fingerprint(self):
@@ -36,19 +37,21 @@ class Outcome:
 
     def __str__(self):
         command = f"python -m tests.sim {self.seed} --story" + " --chatty" * self.chatty + " --sharing" * self.sharing
+        command += " --copying" * self.copying
         return f"seed {self.seed}: {self.failure}\nto see it again: {command}"
 
 
-def play(seed, story=False, chatty=False, sharing=False):
+def play(seed, story=False, chatty=False, sharing=False, copying=False):
     """Seeds take the aims in turn, so any `len(AIMS)` running seeds try every party at every step."""
     draw = random.Random(f"storm {seed}")
     models, (step, party) = draw.sample(MODELS, 3), AIMS[seed % len(AIMS)]
     speed = draw.choice((1, 2, 4, 4, 4, 4))
-    world = World(seed, speed, draw.randint(2, 4), draw.randint(4, 7), draw.randint(1, 3), chatty, models, STEP_S)
+    sizes = draw.randint(2, 4), draw.randint(4, 7), draw.randint(1, 3)
+    world = World(seed, speed, *sizes, chatty, models, STEP_S, **({"save_every_s": SAVE_OFTEN_S} if copying else {}))
     in_waves, large_parts = "wave" in step or draw.random() < 0.25, "a part" in step or draw.random() < 0.4
     fierce = draw.random() < 0.12
     failure = None
-    with world.running(in_waves, large_parts, small_commits=draw.random() < 0.3):
+    with world.running(in_waves, large_parts, small_commits=draw.random() < 0.3, copying=copying):
         for aim in draw.sample(AIMS, 8 if fierce else draw.randint(0, 2)):
             world.aims.arm(*aim, chance=0.5, crash=draw.random() < 0.3)
         world.aims.arm(step, party, chance=0.8)
@@ -56,6 +59,8 @@ def play(seed, story=False, chatty=False, sharing=False):
         _brew(world, draw, step, fierce)
         if chatty:
             world.aims.arm(CROSSING, draw.choice(CROSSING_PARTIES), chance=0.02, crash=draw.random() < 0.6)
+        if copying:
+            _threaten_copies(world, draw)
         try:
             world.finish()
         except Violation as violation:
@@ -63,7 +68,7 @@ def play(seed, story=False, chatty=False, sharing=False):
         except Exception as error:
             failure = f"{error!r}\n{traceback.format_exc(limit=-4)}"
     lines = list(world.lines()) if story else []
-    return Outcome(seed, failure, +world.marks, world.kernel.now - BEGINNING, lines, chatty, sharing)
+    return Outcome(seed, failure, +world.marks, world.kernel.now - BEGINNING, lines, chatty, sharing, copying)
 
 
 def _order_work(world, draw, step, fierce, policies):
@@ -122,3 +127,11 @@ def _brew(world, draw, step, fierce):
     kernel.jitter_s = draw.choice((0.001, 0.004, 0.004, 0.01))
     world.noise = draw.choice((0, 0, 0.05, 0.3))
     kernel.after(3 * STORM_S, setattr, world, "noise", 0)
+
+
+def _threaten_copies(world, draw):
+    """Adds a job that spans two machines and runs for long enough to need its copies."""
+    world.client.later(0, world.client.submit, 6, 50, min(world.slots + 1, 5))
+    world.aims.arm(*COPY_AIMS[world.seed % len(COPY_AIMS)], chance=0.5, crash=draw.random() < 0.7)
+    for kind in draw.choices((*COPY_KINDS, "crash_machine", "restart_agent", "pause_machine"), k=draw.randint(1, 4)):
+        world.kernel.after(BOOT_S[1] / world.setup.speed + draw.uniform(2, STORM_S), world.faults.strike, kind)

@@ -1,10 +1,12 @@
 """Shells that run the real tasks in virtual time. Every message goes through the real codec."""
 
+import io
 import math
 
 import msgspec
 
 from ebbtide.base.trouble import Trouble
+from ebbtide.copies.keeper import Get, KeeperError
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import HEARTBEAT_S
 from ebbtide.runtime import actions
@@ -69,6 +71,9 @@ class Ground:
         self.kernel = kernel
         self.listeners = {}
         self.blobs = MemoryBlobs()
+        self.keepers = {}  # by address: the process that has it, and the `Keeper`
+        self.given = {}  # by job, machine, stamp and rank: when a keeper took those bytes, and the bytes
+        self.fetched = []  # the asking machine, the keeper's, and the rank
         self.history = []
         self.watchers = []  # each is called with (task, action) before the action is carried out
         self._ports = 0
@@ -77,6 +82,33 @@ class Ground:
         self._ports += 1
         self.listeners[f"{task.host}:{self._ports}"] = task
         return self._ports
+
+
+class Keepers:
+    """Implements `copies.client.Keepers` for one worker. A call takes no time."""
+
+    def __init__(self, task):
+        self._task, self._ground = task, task.ground
+
+    def put(self, machine, address, put, contents):
+        keeper = self._reach(machine, address)
+        with keeper.receiving(put) as arrival:
+            sent = io.BytesIO(b"".join(contents(arrival.has_base)))
+            assert all(sent.readinto(gap) == len(gap) for gap in arrival.gaps) and not sent.read()
+        held = memoryview(bytes(keeper.get(Get(put.stamp, put.rank))))
+        self._ground.given[self._task.order.job, machine, put.stamp, put.rank] = self._ground.kernel.now, held
+        return 0.0
+
+    def get(self, machine, address, wanted):
+        data = bytearray(self._reach(machine, address).get(wanted))
+        self._ground.fetched.append((self._task.host, machine, wanted.rank))
+        return memoryview(data)
+
+    def _reach(self, machine, address):
+        (process, keeper), here = self._ground.keepers[address], self._task.host
+        if not process.running or {(here, machine), (machine, here)} & self._ground.kernel.cuts:
+            raise KeeperError("it did not answer")
+        return keeper
 
 
 class TaskShell(Process):

@@ -9,8 +9,9 @@ from pathlib import Path
 import pytest
 
 import ebbtide
-from tests.sim.aims import AIMS, CROSSING, CROSSING_PARTIES, STEPS, mark
-from tests.sim.faults import KINDS
+from tests.sim import copies
+from tests.sim.aims import AIMS, COPY_AIMS, CROSSING, CROSSING_PARTIES, STEPS, mark
+from tests.sim.faults import COPY_KINDS, KINDS
 from tests.sim.owners import STORIES
 from tests.sim.ring import Ring
 from tests.sim.storm import play
@@ -61,6 +62,12 @@ def test_jobs_share_cores_through_every_aim(first):
     seeds = range(first, len(AIMS), 4)
     marks = sum((marks_of(seed, sharing=True) for seed in seeds), Counter())
     assert marks["a job is given a claim on shared cores"] > len(seeds)
+
+
+def test_jobs_that_make_fast_copies_survive_every_fault_of_those():
+    marks = sum((marks_of(seed, copying=True) for seed in range(2 * len(COPY_AIMS))), Counter())
+    wanted = *COPY_KINDS, copies.MADE, copies.RESTORED, copies.LOST, copies.SAVED_LATE
+    assert [name for name in wanted if not marks[name]] == []
 
 
 @pytest.mark.parametrize("seed", FOUND_BUGS)

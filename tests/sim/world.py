@@ -9,10 +9,10 @@ from unittest.mock import patch
 from ebbtide.autoscale.registry import POLICIES
 from ebbtide.control.core import outbox
 from ebbtide.control.core.controller import Setup
-from ebbtide.control.settings import PoolSettings
+from ebbtide.control.settings import PoolSettings, Tuning
 from ebbtide.protocol.api import ENDED
 from ebbtide.runtime.actions import Note
-from ebbtide.runtime.coordinator import checkpointer, waves
+from ebbtide.runtime.coordinator import checkpointer, copies, waves
 from ebbtide.scheduler.ledger_records import LAUNCHES, MACHINES
 from ebbtide.store import checkpoint, markers, origin
 from ebbtide.store.blobs import DirectorySpec
@@ -30,11 +30,14 @@ from tests.sim.tasks import Ground, TaskShell
 
 BEGINNING = 1_000_000.0
 BOOT_S = 2.0, 8.0  # policy seconds
+SAVE_OFTEN_S = 2.0  # policy seconds, for a world whose short jobs are to make many fast copies
 PATIENCE_S = 600.0  # from the healing of the last fault to the end of everything
 
 
 class World:
-    def __init__(self, seed, speed=4.0, slots=3, quota=6, controllers=2, chatty=False, models=("python",), step_s=0.05):
+    def __init__(
+        self, seed, speed=4.0, slots=3, quota=6, controllers=2, chatty=False, models=("python",), step_s=0.05, **tuning
+    ):
         """Jobs are of the kinds in `models`, in turn: see `Ring`."""
         self.models, self.step_s = itertools.cycle(models), step_s
         self.seed, self.slots, self.chatty = seed, slots, chatty
@@ -46,7 +49,9 @@ class World:
         self.marks = Counter()
         self.noise = 0.0  # the share of control messages that are lost, late or repeated
         pool = PoolSettings(slots, quota, boot_s=BOOT_S[1] + 2)
-        self.setup = Setup(lambda name: Identity(name, "", "", "", ""), DirectorySpec("/nowhere"), pool, speed=speed)
+        self.setup = Setup(
+            lambda name: Identity(name, "", "", "", ""), DirectorySpec("/nowhere"), pool, Tuning(**tuning), speed
+        )
         self.ground = Ground(self.kernel)
         self.judge, self.faults, self.aims = Judge(self), Faults(self), Aims(self)
         self.ground.watchers.append(self._watch)
@@ -56,17 +61,18 @@ class World:
         self.controllers = [ControllerProcess(self, f"controller-{number}") for number in range(controllers)]
 
     @contextmanager
-    def running(self, in_waves=False, large_parts=False, small_commits=False):
-        """Takes the nonces from the seed, and may lower three limits of size so that small jobs meet them."""
+    def running(self, in_waves=False, large_parts=False, small_commits=False, copying=False):
+        """Takes the nonces from the seed, and may lower limits of size so that small jobs meet them."""
         with ExitStack() as stack:
             nonces = SimpleNamespace(token_hex=lambda _: f"{next(self.numbers):x}")
             changes = [(checkpoint, "secrets", nonces), (markers, "secrets", nonces)]
-            copies = itertools.count(1)
-            changes += [(origin, "secrets", SimpleNamespace(token_hex=lambda _: f"{next(copies):016x}"))]
+            origins = itertools.count(1)
+            changes += [(origin, "secrets", SimpleNamespace(token_hex=lambda _: f"{next(origins):016x}"))]
             changes += [(waves, "LOCAL_BYTES_PER_S", 300), (waves, "REMOTE_BYTES_PER_S", 300)] * in_waves
             changes += [(waves, "SHORTEST_WAVE_S", waves.NOTICEABLE_S)] * in_waves
             changes += [(checkpointer, "INLINE_BYTES", 0)] * large_parts
             changes += [(outbox, "MAX_STEP_WRITES", 1)] * small_commits
+            changes += [(copies, "LARGE_STATE_BYTES", 0), (copies, "LOST_WORK_S", 2 * SAVE_OFTEN_S)] * copying
             stack.enter_context(patch.dict(POLICIES, fickle=Fickle))
             for change in changes:
                 stack.enter_context(patch.object(*change))

@@ -20,6 +20,7 @@ from ebbtide.launcher.cores.table import WORKERS_PER_CORE
 from ebbtide.protocol.agent_settings import Timeouts
 from ebbtide.protocol.control import HEARTBEAT_S, Blame, LaunchSpec, Orders, TaskOrder, TaskStatus
 from ebbtide.store.blobs import S3Spec
+from ebbtide.transport.identity import Identity
 
 MAX_TRIES = 3  # one death may be bad luck, but three in a row are a fault of the code or the machine
 REMEMBERED_TASKS = 4096  # that have run and been dismissed, in case a late order names one again
@@ -90,6 +91,14 @@ class ForgetJob:
 
 
 @dataclass(frozen=True)
+class KeepCopies:
+    """Keep the fast copies of exactly these jobs."""
+
+    jobs: list[str]
+    identities: dict[str, Identity]  # of those that may have no keeper yet
+
+
+@dataclass(frozen=True)
 class AskCoordinator:
     """Ask when a job last made progress, since its workers here may be too busy to hear. Answered by `served_at`."""
 
@@ -142,6 +151,7 @@ Action = (
     | StartTask
     | Kill
     | ForgetJob
+    | KeepCopies
     | AskCoordinator
     | WarnCoordinator
     | Enlist
@@ -216,6 +226,7 @@ class TaskManager:
         self._base_deaths = 0
         self._enlisted = False
         self._jobs: dict[str, _Job] = {}
+        self._keeps: list[str] = []
         self._tasks: dict[tuple[str, int], _Task] = {}
         self._retired: dict[tuple[str, int], None] = {}  # oldest first
         self._ticked_at = self._gathering_since = now
@@ -261,6 +272,9 @@ class TaskManager:
             self.newer_store = orders.store
         for name, launch in orders.launch_specs.items():
             self._jobs.setdefault(name, _Job(launch, now))
+        if orders.keeps != self._keeps or orders.identities:
+            self._keeps = orders.keeps
+            self._actions.append(KeepCopies(orders.keeps, orders.identities))
         wanted = {(order.job, order.task): order for order in orders.tasks}
         for key, task in list(self._tasks.items()):
             if key not in wanted:

@@ -23,6 +23,7 @@ from ebbtide.arithmetic import probes
 from ebbtide.base.history import History
 from ebbtide.base.linux import file_limit, tree_cpu_s
 from ebbtide.base.task_folders import temporary_folders
+from ebbtide.copies.serving import MachineKeepers
 from ebbtide.job import packages
 from ebbtide.job.process import crashes
 from ebbtide.launcher.cores.table import Cores, CoreTable
@@ -85,6 +86,8 @@ class Agent:
         self._cores = Cores.create(settings.slots, settings.cpus)
         self._core_table = CoreTable(self._cores, self._history)
         self._children = Children(self, first_base)
+        network = pkgutil.resolve_name(settings.network)()
+        self._keepers = MachineKeepers(settings.machine, settings.host, network, self._memory_bytes)
         self._cpu_s: dict[int, float] = {}  # by pid, as of the last question
         self._logs = Logs()
         self._log_owners: dict[int, tuple[str, int]] = {}  # by process, the job and task in whose log its output goes
@@ -247,6 +250,8 @@ class Agent:
             case machine.ForgetJob(job):
                 if job in self._folders:
                     remove_in_background(self._folders.pop(job))
+            case machine.KeepCopies(jobs, identities):
+                self._keepers.follow(jobs, identities)
             case machine.AskCoordinator():
                 self._ask(action)
             case machine.WarnCoordinator():
@@ -322,6 +327,8 @@ class Agent:
             arithmetic=self._arithmetic.read(),
             packages=None if told == self._packages_as_of and self._uplink.heard else packages.installed(),
             trouble=self._trouble,
+            keepers=self._keepers.ports,
+            kept_bytes=self._keepers.room.used_bytes,
             notice_left_s=self._machine.ends_at and self._machine.ends_at - self._reported_at,
         )
         self._uplink.send(msgspec.msgpack.encode(report))

@@ -143,7 +143,10 @@ def _print_status(job: api.JobStatus) -> None:
             ("Cores", _cores(job)),
             ("Machines", ", ".join(f"{machine} ({workers})" for machine, workers in job.machines.items())),
             ("Request", f"{request.workers} workers, {request.state}: {request.reason}" if request else None),
-            ("Iterations", f"{job.iteration} done, {job.saved or 0} saved"),
+            (
+                "Iterations",
+                f"{job.iteration} done, {job.saved or 0} saved" + f", {job.copied} copied" * bool(job.copied),
+            ),
             ("Saving", f"delayed: {job.save_trouble}" if job.save_trouble else slowed),
             ("Load", None if job.load is None else f"{job.load:.2f} ({thresholds})"),
             ("Slack", None if job.slack_s is None else output.duration(job.slack_s)),

@@ -209,6 +209,7 @@ class JobStatus(JobSummary, frozen=True, kw_only=True):
     arithmetic: dict[str, str] = {}  # the fingerprint of the machines that computed its saved state
     slowed_save_s: float | None = None  # the least policy time between its saves, if the store's room has lengthened it
     is_store_full: bool = False  # that is the `save_trouble`
+    copied: int | None = None  # the iteration of its fast copy, to which a crash would take it back
 
 
 class LogLine(Struct, frozen=True, omit_defaults=True):
@@ -372,6 +373,7 @@ class MachineView(Struct, frozen=True):
     reason: str
     arithmetic: dict[str, str] = {}  # its fingerprint
     claimed: float = 0.0  # the cores that its workers are guaranteed, with each job's claim divided evenly
+    copies_bytes: int = 0  # the memory that jobs' fast copies take on it
 
 
 class PoolLimits(Struct, frozen=True):

@@ -14,7 +14,7 @@ not. An **attempt** is one run of a job between two rollbacks, and the field `te
 
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from ebbtide.base.trouble import Trouble
 from ebbtide.directory.shared_folder import SharedFolder
@@ -75,6 +75,8 @@ class Orders(Struct, frozen=True, tag=True):
     renews: bool = True
     released: bool = False  # power off. A release is final, so it holds whatever the agent's incarnation
     store: S3Spec | None = None  # with any tasks: it may have changed since their launch specs were sent
+    keeps: list[str] = []  # keep the fast copies of exactly these jobs
+    identities: dict[str, Identity] = {}  # of those for which the agent's last report listed no keeper
 
 
 class TaskStatus(Struct, frozen=True, array_like=True, gc=False):
@@ -121,6 +123,8 @@ class MachineReport(Struct, frozen=True, tag=True):
     arithmetic: str = ""  # the machine's fingerprint; see `ebbtide.arithmetic`
     packages: dict[str, str] | None = None  # the version of each; only on a new link, and after a change
     trouble: str = ""  # what an operator must mend on this machine
+    keepers: dict[str, int] = {}  # by job, the port of the keeper of its fast copies
+    kept_bytes: int = 0  # the memory that those take
     notice_left_s: float | None = None  # if it is `preempted`
 
 
@@ -134,6 +138,25 @@ class Assignment(Struct, frozen=True):
     number: int
     workers: dict[int, str]  # the machine of each task
     coordinator: int
+
+
+class CopyRef(Struct, frozen=True):
+    """Names a fast copy. Its manifest is in the store, and its ranks are in the memory of these machines."""
+
+    ref: CheckpointRef
+    holders: tuple[str, ...]
+
+
+class CopyPlan(Struct, frozen=True):
+    """What a coordinator is told about fast copies. With no keepers it makes none."""
+
+    restore: CopyRef | None = None  # where the attempt begins, if that is no earlier than `Directive.restore`
+    recorded: CopyRef | None = None  # the newest
+    keepers: dict[str, str] = {}  # by machine, the "host:port" of each that listens
+    lasting: frozenset[str] = frozenset()  # those that may be given other machines' ranks
+    every_s: float = SAVE_EVERY_S  # the least policy seconds between copies
+    between_failures_s: float = 0.0  # how long the job may be expected to run between two rollbacks
+    between_losses_s: float = 0.0  # and between two that find no copy
 
 
 class Directive(Struct, frozen=True, tag=True):
@@ -165,6 +188,7 @@ class Directive(Struct, frozen=True, tag=True):
     ends_round: bool = False  # a program's round ends now
     saves_soon: bool = False  # take a checkpoint at the next boundary, whatever it costs
     shares_files: bool = False  # the job has left private mode, so all its ranks must have one directory
+    copies: CopyPlan = field(default_factory=CopyPlan)
 
 
 class Change(Struct, frozen=True):
@@ -188,6 +212,7 @@ class Broken(Struct, frozen=True):
     output: bytes = b""  # with `damaged`: the `Manifest.output_links` of that checkpoint, if its manifest is intact
     clash: bool = False  # `cause` names a file that one rank needs of another; `output` is of the newest checkpoint
     is_missing: bool = False  # with `damaged`: that checkpoint may yet come back
+    lost_copy: bool = False  # `CopyPlan.restore` cannot be read: begin from the saved checkpoint
 
 
 class Loss(Struct, frozen=True):
@@ -240,3 +265,6 @@ class JobReport(Struct, frozen=True, tag=True):
     failed: str | None = None  # the traceback or cause, if the job's own code has failed. This ends the job
     loss: Loss | None = None  # with `failed`: the job may start again instead, and never move
     lacks_upload: bool = False  # with `failed`: the job may instead wait until the store has its code and inputs again
+    wants_copies: bool = False  # saving alone would lose too much work in a crash, or cost too much
+    copy: CopyRef | None = None  # a fast copy that is whole but not yet recorded
+    ending_s: float = 0.0  # the real seconds that storing the job's end is expected to take

@@ -15,13 +15,15 @@ from msgspec import Struct, field
 from ebbtide.autoscale.priority import Priority
 from ebbtide.base.trouble import Trouble
 from ebbtide.job.spec import Ending
-from ebbtide.protocol.control import Blame, Change
-from ebbtide.store.checkpoint import Extent, Manifest, Piece
+from ebbtide.protocol.control import Blame, Change, CopyRef
+from ebbtide.store.checkpoint import Extent, KeptRank, Manifest, Piece
+from ebbtide.store.chunks import Span
 from ebbtide.store.trees import SavedTree
 from ebbtide.transport.pacing import UploadPriority
 
 SETUP = -1  # the number of the round in which the blocks are set up
 ONE_TIME_KINDS = ("output", "printed")  # of the pieces that a worker puts in one checkpoint, and cannot put in another
+HOLDERS = 2  # the machines that must hold each rank of a fast copy
 
 
 class _Message(Struct, frozen=True, array_like=True, tag=True):
@@ -50,6 +52,24 @@ class SaveOrder(Struct, frozen=True, array_like=True):
     inline_bytes: int  # a part this small goes to the coordinator, which stores many as one object
     previous: list[Extent] = []  # the images of the worker's ranks, in the checkpoint that this one follows
     keep_from: int = 0  # as in `Directive`
+
+
+class KeepOrder(Struct, frozen=True, array_like=True):
+    """Tells a worker what to do with its ranks in a fast copy."""
+
+    keepers: dict[str, str]  # addresses by machine. Each rank goes to the first `HOLDERS` that take it
+    recorded: tuple[int, int] | None  # the attempt and iteration of the copy that they must not drop
+    is_saved: bool  # `SaveCopy` will follow
+    with_mapped: bool  # no checkpoint has the files that the ranks map, so the worker of rank 0 stores those
+
+
+class CopySchedule(Struct, array_like=True):
+    """What a coordinator's successor must know of the attempt's fast copies."""
+
+    offered: CopyRef | None = None  # the newest that any report has named
+    tip: Manifest | None = None  # of the newest, whole or not, if no saved checkpoint is later
+    is_store_slow: bool = False
+    extra_gap_s: float = 0.0  # how much later than otherwise the next save may come, while copies cover the job
 
 
 class Unpublished(Struct, frozen=True, array_like=True):
@@ -95,6 +115,9 @@ class Go(_Message, frozen=True):
     serving: bool = True  # as in `Probe`
     trees: list[SavedTree] = []  # with `restore`: all the checkpoint's
     shares_files: bool = False  # in an attempt's first `Go`: as in `Directive`
+    kept: list[KeptRank] = []  # with `restore`, if that is a fast copy: this worker's ranks
+    keepers: dict[str, str] = {}  # with `kept`: addresses by machine, in the order in which to ask them
+    mapped: dict[str, Span] = {}  # with `kept`: as in the manifest. Saved images in `restore` list further files
 
 
 class Proceed(_Message, frozen=True):
@@ -152,6 +175,14 @@ class Halt(_Message, frozen=True):
 
 class SaveStates(_Message, frozen=True):
     """Store the ranks that were captured before `iteration`. Its `Go` may follow at any time."""
+
+    iteration: int
+    save: SaveOrder
+    keep: KeepOrder | None = None  # for a fast copy: only output and files go to the store
+
+
+class SaveCopy(_Message, frozen=True):
+    """Store the ranks of the fast copy that has just been made, and send another `Part`. Copies go on meanwhile."""
 
     iteration: int
     save: SaveOrder
@@ -356,6 +387,9 @@ class Part(_Message, frozen=True):
     trees: list[SavedTree] = []  # the job's files, stored already
     digests: list[str] = []  # at a program's end: of those trees, and of each rank's standard output
     state_share: float = 1.0  # of the bytes that `cpu_s` was spent on. The rest is interpreters and libraries
+    kept: list[KeptRank] = []  # in a fast copy
+    refusals: dict[str, str] = {}  # there too: why each of these machines did not take a rank
+    mapped: dict[str, Span] = {}  # see `KeepOrder.with_mapped`
 
 
 class SaveDelayed(_Message, frozen=True):
@@ -459,6 +493,8 @@ class Succeed(_Message, frozen=True):
     fence: int = 0  # the first that has not been passed
     first_makers: dict[bytes, int] = {}  # as in `FirstMaker`
     unpublished: Unpublished = field(default_factory=Unpublished)
+    copies: CopySchedule = field(default_factory=CopySchedule)
+    copied_ago_s: float = 0.0
 
 
 PeerMessage = (
@@ -472,6 +508,7 @@ PeerMessage = (
     | PassFence
     | Halt
     | SaveStates
+    | SaveCopy
     | SaveFinalStates
     | Finish
     | AllConcluded

@@ -11,7 +11,7 @@ from ebbtide.job.printed import Printout
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.launcher.interface import Order, RankCopy
 from ebbtide.protocol.control import JobReport
-from ebbtide.protocol.peer import Go, Move, PeerMessage, Place, Prefetch, SaveOrder
+from ebbtide.protocol.peer import Go, KeepOrder, Move, PeerMessage, Place, Prefetch, SaveOrder
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.checkpoint import Draft, Manifest, Piece
 
@@ -67,6 +67,7 @@ class StorePart:
     files: list[Boundary] = field(default_factory=list)  # each builds on the one before, and the last one counts
     copy_s: float = 0.0
     printed: Mapping[int, int] | None = None  # at a program's end: by rank, the checksum of its standard output
+    keep: KeepOrder | None = None  # for a fast copy
 
     @property
     def size(self) -> int:
@@ -101,6 +102,8 @@ class FetchRanks:
     @property
     def uses_images(self) -> bool:
         """Another job's images are never used, since they hold that job's code and parameters."""
+        if self.go.kept:
+            return any(rank.is_image for rank in self.go.kept)
         return not self.go.new_constants and any(extent.kind == "image" for extent in self.go.restore or ())
 
 
@@ -132,7 +135,7 @@ class WriteMarker:
 
     ref: CheckpointRef
     replaced: CheckpointRef | None
-    offer: CheckpointRef | None = None  # the newest checkpoint that must be kept
+    offer: CheckpointRef | None = None  # the newest checkpoint or fast copy that must be kept
 
 
 @dataclass(slots=True)

@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 from typing import Any, ParamSpec, TypeVar, cast
+from weakref import WeakValueDictionary
 
 from ebbtide.base.trouble import Trouble
 from ebbtide.runtime.context import TaskContext
@@ -140,31 +141,34 @@ class BackgroundStore:
         self._context, self._on_delayed, self._on_damaged, self._act = context, on_delayed, on_damaged, act
         self._loop = asyncio.get_running_loop()
         self.upload_rate = UploadRate()
-        self._upload: _Upload | None = None
+        self._uploads: WeakValueDictionary[int, _Upload] = WeakValueDictionary()  # the newest of each iteration
 
     def start(self, call: Callable[[CheckpointStore], None]) -> threading.Thread:
         thread = threading.Thread(target=self._run, args=(call,), name="store", daemon=True)
         thread.start()
         return thread
 
-    def upload(self, call: Callable[[CheckpointStore], None], size: int) -> None:
-        """As `start`, but at `upload_rate` if the store is across a network."""
+    def upload(self, iteration: int, call: Callable[[CheckpointStore], None], size: int | None) -> None:
+        """As `start`, but at `upload_rate` if it has a size and the store is across a network."""
         spec = self._context.launch.blobs
-        self.upload_rate.begin(size / UPLOADS_AT_ONCE)
-        upload = self._upload = _Upload(lambda: self._checkpoints.blobs, self._context.network, self.delayed)
+        if size is not None:
+            self.upload_rate.begin(size / UPLOADS_AT_ONCE)
+        ports = spec.ports if isinstance(spec, S3Spec) and size is not None else None
+        upload = _Upload(lambda: self._checkpoints.blobs, self._context.network, self.delayed)
+        self._uploads[iteration] = upload
 
         def at_limited_rate(_: CheckpointStore) -> None:
             if self.upload_rate.priority != "full":
                 time.sleep(AFTER_BOUNDARY_S)
-            with paced(spec.ports, self.upload_rate) if isinstance(spec, S3Spec) else contextlib.nullcontext():
+            with paced(ports, self.upload_rate) if ports else contextlib.nullcontext():
                 call(CheckpointStore(cast(Blobs, upload), self._context.order.job))
 
         self.start(at_limited_rate)
 
-    def cancel_upload(self) -> None:
-        """Ends the newest upload once its requests in flight have ended. If those were its last, it may yet answer."""
-        if self._upload:
-            self._upload.is_cancelled = True
+    def cancel_upload(self, iteration: int) -> None:
+        """Ends the upload once its requests in flight have ended. If those were its last, it may yet answer."""
+        if (upload := self._uploads.get(iteration)) is not None:
+            upload.is_cancelled = True
 
     def answer(self, callback: Callable[P, None], *args: P.args, **kwargs: P.kwargs) -> None:
         """From any thread: has the event loop run the callback."""

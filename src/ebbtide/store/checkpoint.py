@@ -95,6 +95,18 @@ class Extent(Struct, frozen=True, array_like=True):
     streams: tuple[tuple[str, int], ...] = ()  # the key and size of each shared stream that the piece refers to
 
 
+class KeptRank(Struct, frozen=True, array_like=True):
+    """One rank of a fast copy, which lies in the memory of some machines and not in the store."""
+
+    rank: int
+    stamp: tuple[int, int]  # the copy's attempt and iteration
+    task: int  # its worker
+    holders: list[str]
+    body_bytes: int
+    checksum: str
+    is_image: bool  # or else it is only its state
+
+
 class _Versioned(Struct):
     format: int
 
@@ -134,6 +146,8 @@ class Manifest(Struct, frozen=True):
     trees_before_result: list[SavedTree] | None = None  # of a final checkpoint
     printed: list[Shelf] = []  # all that its ranks had printed, oldest first
     program_digest: str = ""  # in a program's final checkpoint: of its files and its standard output
+    kept: list[KeptRank] = []  # in a fast copy, in place of states and images
+    mapped: dict[str, Span] = {}  # in a fast copy, by hash: files that its ranks map, until a saved image lists them
 
     @property
     def trees_of_states(self) -> list[SavedTree]:
@@ -213,6 +227,8 @@ class Draft(Struct, frozen=True):
     unused_libraries: tuple[str, ...] = ()  # by the workers of this attempt
     trees: list[SavedTree] = []
     program_digest: str = ""
+    kept: list[KeptRank] = []
+    mapped: dict[str, Span] = {}
 
 
 class OutputBatch(Struct, frozen=True):
@@ -350,6 +366,8 @@ class CheckpointStore(CheckpointReader):
                 trees_before_result=earlier,
                 printed=shelves,
                 program_digest=draft.program_digest,
+                kept=draft.kept,
+                mapped=draft.mapped,
             )
             where = self._put_index(blobs, draft.iteration, draft.term, "state", manifest)
         facts = draft.final, draft.stopped, False, manifest.size_bytes, unused

@@ -205,7 +205,7 @@ def _store_pages(
     tables, parts, start = [], [], 0
     for rank in ranks:
         end = start + len(rank.image.pages) // PAGE_BYTES
-        runs = _runs(new[(start <= new) & (new < end)] - start)
+        runs = runs_of(new[(start <= new) & (new < end)] - start)
         parts += [rank.image.pages[first * PAGE_BYTES : last * PAGE_BYTES] for first, last in runs]
         tables.append(rows.take(sources[start:end]))
         start = end
@@ -230,7 +230,7 @@ def _renumbered(rows: _Rows, numbers: Sequence[int]) -> _Rows:
     return rows
 
 
-def _runs(numbers: NDArray[np.integer]) -> Iterable[tuple[int, int]]:
+def runs_of(numbers: NDArray[np.integer]) -> Iterable[tuple[int, int]]:
     """The start and the end of each run of consecutive numbers, which are in rising order."""
     if not len(numbers):
         return []

@@ -39,7 +39,7 @@ def announce(
 ) -> bool:
     """Writes a marker for `ref`, and deletes the checkpoint `replaced`, with the files that it alone lists.
 
-    `kept` is the newest earlier checkpoint that stays.
+    `kept` is the newest earlier checkpoint or fast copy that stays.
     If a controller has closed the attempt, deletes nothing and returns True.
     """
     folder, name = _folder(job, ref.term), _name(ref)

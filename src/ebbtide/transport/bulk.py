@@ -23,11 +23,8 @@ Part = bytes | bytearray | memoryview
 log = logging.getLogger(__name__)
 
 
-class BulkListener:
-    """Receives payloads, and calls `on_payload(header, body)` in each connection's own thread.
-
-    The body is writable and aligned, and belongs to the callee.
-    """
+class StreamListener:
+    """Admits the holders of one identity, and calls `serve` in each connection's own thread."""
 
     def __init__(
         self,
@@ -35,11 +32,11 @@ class BulkListener:
         identity: Identity,
         network: Network,
         target: str,
-        on_payload: Callable[[bytes, memoryview], None],
+        serve: Callable[[Stream], None],
         stall_s: float = STALL_S,
     ) -> None:
         self._network, self._stall_s = network, stall_s
-        self._identity, self._target, self._on_payload = identity, target, on_payload
+        self._identity, self._target, self._on_admitted = identity, target, serve
         self._listener = listen(host)
         self.port: int = self._listener.getsockname()[1]
         self._lock = threading.Lock()
@@ -78,12 +75,7 @@ class BulkListener:
             with self._lock:
                 self._unproven.pop(stream, None)
                 self._admitted.add(stream)
-            while True:
-                header, body = stream.read_payload()
-                if self._closed.is_set():
-                    return
-                self._on_payload(header, body)
-                del body  # the callee alone decides how long it lives
+            self._on_admitted(stream)
         except OSError as error:  # it is the sender that reports a broken connection
             log.debug("bulk connection ended: %s", error)
         finally:
@@ -91,6 +83,34 @@ class BulkListener:
                 self._unproven.pop(stream, None)
                 self._admitted.discard(stream)
             stream.close()
+
+
+class BulkListener(StreamListener):
+    """Receives payloads, and calls `on_payload(header, body)` in each connection's own thread.
+
+    The body is writable and aligned, and belongs to the callee.
+    """
+
+    def __init__(
+        self,
+        host: str,
+        identity: Identity,
+        network: Network,
+        target: str,
+        on_payload: Callable[[bytes, memoryview], None],
+        stall_s: float = STALL_S,
+    ) -> None:
+        self._on_payload = on_payload
+        super().__init__(host, identity, network, target, self._receive, stall_s)
+
+    def _receive(self, stream: Stream) -> None:
+        stream.limit_stalls(None)  # a sender may be idle for any length of time
+        while True:
+            header, body = stream.read_payload()
+            if self._closed.is_set():
+                return
+            self._on_payload(header, body)
+            del body  # the callee alone decides how long it lives
 
 
 class BulkSender:

@@ -74,7 +74,7 @@ class Stream:
 
     def introduce(self, identity: Identity, target: str, stall_s: float) -> None:
         """The dialler's side of the handshake. From now on, a call that makes no progress for `stall_s` fails."""
-        self._limit_stalls(stall_s)
+        self.limit_stalls(stall_s)
         route = plain_route(self._socket.getsockname(), self._socket.getpeername())
         if route is None:
             self._secure(client_context(identity.ca_pem), tls_name(identity.name))
@@ -84,7 +84,7 @@ class Stream:
 
     def admit(self, identity: Identity, target: str, stall_s: float) -> None:
         """The listener's side of the handshake. Raises OSError unless the dialler holds the same identity."""
-        self._limit_stalls(stall_s)
+        self.limit_stalls(stall_s)
         route = plain_route(self._socket.getpeername(), self._socket.getsockname())
         if route is None:
             self._secure(server_context(identity), None)
@@ -92,9 +92,8 @@ class Stream:
         self.crosses_machines = not handshake.hello.machine_local
         self.greet(handshake.welcome)
         handshake.accept(self._read_greeting())
-        self._limit_stalls(None)  # a sender may be idle for any length of time
 
-    def _limit_stalls(self, seconds: float | None) -> None:
+    def limit_stalls(self, seconds: float | None) -> None:
         if isinstance(self._socket, ssl.SSLSocket):
             self._socket.settimeout(seconds)
             return
@@ -145,7 +144,7 @@ class Stream:
         start = -(ctypes.addressof(ctypes.c_char.from_buffer(space)) + header_size) % ALIGNMENT
         payload = space[start : start + header_size + body_size]
         with self._moving():
-            self._fill(payload)
+            self.read_into(payload)
         return bytes(payload[:header_size]), payload[header_size:]
 
     def interrupt(self) -> None:
@@ -158,10 +157,10 @@ class Stream:
 
     def _read(self, size: int) -> bytes:
         data = bytearray(size)
-        self._fill(memoryview(data))
+        self.read_into(memoryview(data))
         return bytes(data)
 
-    def _fill(self, view: memoryview) -> None:
+    def read_into(self, view: memoryview) -> None:
         flags = 0 if isinstance(self._socket, ssl.SSLSocket) else socket.MSG_WAITALL
         while view:
             count = self._socket.recv_into(view, min(len(view), 1 << 30), flags)

@@ -3,11 +3,14 @@
 from collections.abc import Callable, Container, Mapping
 from dataclasses import dataclass, field
 
+from msgspec import structs
+
 from ebbtide.control.core.failure_detector import Heartbeats
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import AgentRecord
 from ebbtide.protocol.control import LaunchSpec, MachineReport, Orders, TaskOrder, TaskStatus
 from ebbtide.store.blobs import BlobsSpec, S3Spec
+from ebbtide.transport.sockets import join_address
 
 TaskKey = tuple[str, int]  # a job's full id, and the number of one of its tasks
 _TROUBLE_CHARS = 500
@@ -24,6 +27,8 @@ class Agent:
     tasks: list[TaskStatus] = field(default_factory=list)
     status: dict[TaskKey, TaskStatus] = field(default_factory=dict)
     launch_specs: list[str] | None = None  # the jobs whose launch specs it has; None until it reports to this leader
+    keepers: dict[str, int] = field(default_factory=dict)  # this and the next are as in `MachineReport`
+    kept_bytes: int = 0
 
 
 class Agents:
@@ -37,6 +42,8 @@ class Agents:
         self.released: dict[str, None] = {}  # told to power off, and not yet known to be gone
         self._keeps_idle = False
         self._ordered: dict[str, dict[TaskKey, TaskOrder]] = {}
+        self._keepers: dict[str, set[str]] = {}  # by job, the machines that are to keep its fast copies
+        self._kept: dict[str, set[str]] = {}  # the same, by machine
 
     def order(self, machine: str, order: TaskOrder) -> None:
         self._ordered.setdefault(machine, {})[order.job, order.task] = order
@@ -51,6 +58,31 @@ class Agents:
 
     def ordered(self, machine: str) -> list[TaskOrder]:
         return list(self._ordered.get(machine, {}).values())
+
+    def keep_copies(self, job: str, machines: set[str]) -> None:
+        """Exactly these machines are to keep the job's fast copies."""
+        for machine in sorted(machines ^ self._keepers.pop(job, set())):
+            if jobs := self._kept.pop(machine, set()) ^ {job}:
+                self._kept[machine] = jobs
+            self._outbox.resend_orders([machine])
+        if machines:
+            self._keepers[job] = machines
+
+    def keepers_of(self, job: str) -> set[str]:
+        return self._keepers.get(job, set())
+
+    def kept_jobs(self, machine: str) -> int:
+        return len(self._kept.get(machine, ()))
+
+    def keeper_address(self, machine: str, job: str) -> str | None:
+        agent = self.known.get(machine)
+        return join_address(agent.record.host, agent.keepers[job]) if agent and job in agent.keepers else None
+
+    def apply_keepers(self, report: MachineReport) -> list[str]:
+        """Returns the jobs whose keeper on this machine has come or gone."""
+        agent = self.known[report.machine]
+        before, agent.keepers, agent.kept_bytes = agent.keepers, report.keepers, report.kept_bytes
+        return [] if before == report.keepers else sorted({job for job, _ in before.items() ^ report.keepers.items()})
 
     def is_busy(self, machine: str) -> bool:
         return machine in self._ordered
@@ -154,9 +186,10 @@ class Agents:
         stamp = self._outbox.leader, self._outbox.serial()
         renews = self._keeps_idle or bool(tasks)
         store = blobs if tasks and isinstance(blobs, S3Spec) else None
-        return Orders(
-            *stamp, agent.record.incarnation, tasks, launch_specs, self._heartbeats.machines, renews, store=store
-        )
+        keeps = sorted(self._kept.get(machine, ()))
+        identities = {job: launch_spec_of(job).identity for job in keeps if job not in agent.keepers}
+        orders = Orders(*stamp, agent.record.incarnation, tasks, launch_specs, self._heartbeats.machines, renews)
+        return structs.replace(orders, store=store, keeps=keeps, identities=identities)
 
 
 class LingeringTasks:

@@ -36,6 +36,7 @@ from ebbtide.control.core.failure_detector import TICK_S, FailureDetector, Heart
 from ebbtide.control.core.given_up import GivenUpSearch
 from ebbtide.control.core.job import Job, JobContext
 from ebbtide.control.core.job_log import JobLog
+from ebbtide.control.core.keepers import Keepers
 from ebbtide.control.core.keys import Keys
 from ebbtide.control.core.machine_packages import MachinePackages
 from ebbtide.control.core.machines import Machines
@@ -129,6 +130,7 @@ class Controller:
             lambda machine: machine in ledger.machines and ledger.machines[machine].preempted,
             shared=setup.shared,
         )
+        self._keepers = Keepers(outbox, self.agents, ledger)
         self._store_reach = StoreReach(outbox)
         self._outages = Outages(self.active, ledger, speed)
         self._roll_calls = RollCalls(outbox, self.detector, tuning.roll_call_s)
@@ -275,6 +277,7 @@ class Controller:
         """Brings the rest of the core in line with a job that may have changed."""
         self.keys.settle(now, job)
         self.storage.recount(job)
+        self._keepers.follow(job)
         if job.broken is not None and not job.search.is_under_way:
             tasks = job.tasks
             self._roll_calls.open(job.id, tasks.machines(), len(tasks.by_number), awaits_cause=not tasks.lost())
@@ -431,6 +434,8 @@ class Controller:
                 saved=record.saved,
                 checkpoints=list(record.checkpoints),
                 restore=record.restore,
+                copy=job.work.copy,
+                restore_copy=record.restore_copy,
                 set_aside=record.set_aside,
                 origin=job.submitted.origin,
                 assignment=assignment and assignment.number,
@@ -494,6 +499,9 @@ class Controller:
                     self.follow_up(now, job)
                 if status.ended is not None:
                     self._lose_task(now, job, status.task, status.ended, status.blame)
+        for kept in self.agents.apply_keepers(report):
+            if job := _by_full_id(self.active, kept):
+                self._keepers.follow(job)
         if ran_tasks and not report.tasks:
             self.planner.request_pass()
         if report.packages is not None:

@@ -37,7 +37,7 @@ from ebbtide.job.spec import CheckpointRef, Ending, Limits
 from ebbtide.model.lateness import Times, cautious_slack_s, lateness
 from ebbtide.model.load import Load
 from ebbtide.protocol.api import ENDED, Resize, Sample, StopCause
-from ebbtide.protocol.control import Blame, Broken, Change, Loss, Phase, TaskStatus
+from ebbtide.protocol.control import Blame, Broken, Change, CopyRef, Loss, Phase, TaskStatus
 from ebbtide.scheduler.plan import Demand, Grant, Stage, Wait, demand_of
 from ebbtide.store.chunks import with_parity
 
@@ -45,6 +45,7 @@ from ebbtide.store.chunks import with_parity
 _ERROR_CHARS = 16_000
 _ENDING_CHARS = 2000
 _REF_CHARS = 1000
+_HOLDERS_CHARS = 100_000
 # A program's rounds end by the clock, so even a hung one ends a few more in each attempt. Those are no progress.
 _IDLE_ROUNDS = 10
 _HIDDEN_STATE = "hidden state: "  # begins the error of a job that release 0.3.0 failed for keeping variables
@@ -105,6 +106,9 @@ class Job:
         self._saved_while_stopping = False  # but it had run past that checkpoint
         self._saved_at: float | None = None  # under this leader
         self._expected_bytes = 0  # of its first checkpoint
+        self.wants_copies = False  # as its runtime last said
+        self.keepers: dict[str, str] = {}  # this and the next are as in `CopyPlan`, and `keepers.Keepers` sets them
+        self.lasting_keepers: frozenset[str] = frozenset()
         # The rest describes the current attempt, and is cleared when the attempt ends.
         self.phase: Phase | None = None
         self.save_trouble: Trouble | None = None
@@ -293,7 +297,7 @@ class Job:
             demand.fallback = tasks.fallback
         demand.suspects, demand.barred = self._suspects.rank(now)
         has_published = record.saved is not None and (record.kept_output or not record.set_aside)
-        if self.has_tasks or self.work.resume_point or has_published:  # otherwise any machine will do
+        if self.has_tasks or self.work.newest or has_published:  # otherwise any machine will do
             demand.arithmetic = record.arithmetic
         if not self.has_tasks:  # its workers must all be alike, since they may import a library at any time
             demand.unused_libraries = self.work.unused_libraries
@@ -332,6 +336,9 @@ class Job:
         if record.launched_at is None and record.started_at is None:
             record.launched_at, record.suspended_at = now, None
         begins = f"iteration {record.restore.iteration}" if record.restore else "setup"
+        if record.restore_copy:
+            begins = f"the fast copy of iteration {record.restore_copy.ref.iteration}"
+        record.copy = record.restore_copy  # a released one belongs to a history that this attempt replaces
         self.log.event(now, "start", f"attempt {record.term} begins from {begins} on {grant.size} workers")
 
     def set_claim(self, now: float, claim: float | None) -> None:
@@ -516,6 +523,17 @@ class Job:
             elif self._stopping.is_on_request:  # it has saved, so its time starts again
                 record.suspending_at, self._saved_while_stopping = now, True
 
+    def record_copy(self, offer: CopyRef) -> None:
+        """Takes a fast copy, if it is of this attempt and later than all that the job has."""
+        ref, newest = offer.ref, self.work.newest
+        is_news = ref.term == self.record.term and (newest is None or ref.iteration > newest.iteration)
+        is_plain = not (ref.final or ref.stopped or ref.ending) and len(str(offer.holders)) <= _HOLDERS_CHARS
+        if is_news and is_plain and self._is_own(ref):
+            self.record.copy = offer
+            self._count_progress(ref)
+            self._outbox.note("copy", job=self.id, holders=offer.holders, **structs.asdict(ref))
+            self.save()
+
     def _is_own(self, ref: CheckpointRef) -> bool:
         """The runtime runs its user's code, so it may neither point at another job's data nor swell the record."""
         is_small = len(ref.key + ref.checksum) <= _REF_CHARS
@@ -658,8 +676,8 @@ class Job:
             self.break_attempt(Broken(f"{cause}, though the controller can: {status.store_trouble}"))
 
     def break_attempt(self, broken: Broken) -> None:
-        """The first cause is kept, unless a later one says that the checkpoint is damaged."""
-        if self.broken is None or broken.damaged:
+        """The first cause is kept, unless a later one says that the checkpoint or the copy is damaged."""
+        if self.broken is None or broken.damaged or broken.lost_copy:
             self.broken = broken
 
     def roll_back(self, now: float) -> None:
@@ -686,6 +704,11 @@ class Job:
         elif broken.damaged and record.restore is not None and record.restore.is_origin:
             self.fail(now, f"its copy of the state of job {self.submitted.from_job} is damaged: {cause}")
             return
+        elif broken.lost_copy and record.copy and record.copy == record.restore_copy:
+            self._outbox.note("copy_lost", job=self.id, key=record.copy.ref.key)
+            self.work.lose_copy()
+            self._try_again(now, f"its fast copy is lost: {cause}")  # this is still the same rollback
+            return
         else:
             self._count_failure(now, backoff.most_to_blame((task.blame for _, task in lost), broken.blame))
             if not lost:  # a stall or a broken link names no machine
@@ -706,7 +729,7 @@ class Job:
         record, cause = self.record, broken.cause[:_REF_CHARS]
         if self.context.shared is None:
             self.fail(now, f"{cause}, {NO_SHARED_FOLDER}")
-        elif record.shares_files and record.restore == self.submitted.origin:
+        elif record.shares_files and record.restore == self.submitted.origin and record.restore_copy is None:
             self.fail(now, f"{cause}, but the job that it starts from has that file only in parts")
         else:
             if record.shares_files:
@@ -952,6 +975,8 @@ class Job:
         if was_stopping != (record.state == "suspending"):
             self._outbox.note("stopping", job=self.id, begins=not was_stopping)
         self.room_wait = None
+        if self.is_stopped:
+            self.work.release_copy()
         if record.state == "queued":  # it is admitted as a new job is, and not by what its policy last wished for
             self.sizing.recommendation = self.sizing.resize_reason = None
         if record.state != "suspending":
@@ -969,10 +994,11 @@ class Job:
         self._release_tasks(now)
         self._move(event)
         record.term, record.term_began_at = record.term + 1, None
-        record.restore, record.iteration, self._retry_at = self.work.resume_point, self.work.saved_iteration, 0.0
+        self.work.begin_attempt()
+        self._retry_at = 0.0
         self._sample_without_workers(now)
         facts = {"restore": record.restore, "state": record.state, "rollbacks": record.rollbacks, "cause": cause}
-        self._outbox.note("term", job=self.id, term=record.term, **facts)
+        self._outbox.note("term", job=self.id, term=record.term, restore_copy=record.restore_copy, **facts)
 
     def _requeue(self, now: float, cause: str) -> None:
         self._next_attempt(now, Event.SUSPEND, cause)

@@ -44,7 +44,7 @@ from ebbtide.protocol.api import (
     ScaleStatus,
     StopCause,
 )
-from ebbtide.protocol.control import Assignment, Blame, Role
+from ebbtide.protocol.control import Assignment, Blame, CopyRef, Role
 
 FORMAT = 3  # earlier formats lack some fields, and are read with their defaults
 CLUSTER = "cluster"  # the write group, and the record, of whatever concerns no job
@@ -109,6 +109,9 @@ class JobRecord(Record):
     term: int = 1  # the number of the current attempt
     restore: CheckpointRef | None = None  # where this attempt begins
     checkpoints: list[CheckpointRef] = []  # the newest two that are not known to be damaged, oldest first
+    copy: CopyRef | None = None  # its newest fast copy, if no checkpoint is later. It has no holders after a stop
+    restore_copy: CopyRef | None = None  # the copy that this attempt begins from, in place of `restore`
+    lost_copies: int = 0  # how often an attempt has found its copy gone
     missing: CheckpointRef | None = None  # the newest one that was given up as missing, until the job passes it
     admitted_bytes: int = 0  # the size of its checkpoints when the store was last found to have room for them
     unsearched: int | None = None  # an attempt that was stopped while the store could not be searched for its work

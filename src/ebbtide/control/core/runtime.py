@@ -14,9 +14,14 @@ from ebbtide.control.core import backoff
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.job_log import RESIZES_A_PAGE
 from ebbtide.control.core.tasks import Membership
-from ebbtide.protocol.control import Broken, Directive, JobReport, LaunchSpec, Phase
+from ebbtide.protocol.control import Broken, CopyPlan, Directive, JobReport, LaunchSpec, Phase
 from ebbtide.store.blobs import BlobsSpec
 from ebbtide.transport.identity import Identity
+
+# Until a job's own history says otherwise, it is expected to run this long between two rollbacks, and between two
+# that find no fast copy. Both are policy seconds.
+_BETWEEN_FAILURES_S = 3600.0
+_BETWEEN_LOSSES_S = 86400.0
 
 
 class Runtime(Protocol):
@@ -95,6 +100,7 @@ class BlockRuntime:
             shares_files=record.shares_files,
             limit_s=self._limit_s(),
             limit_from_start=record.term_began_at is None,
+            copies=self._copy_plan(),
         )
         return dict.fromkeys(coordinators, directive)
 
@@ -120,6 +126,19 @@ class BlockRuntime:
         """The coordinator in charge judges every loss but its own. A successor cannot take over without it."""
         tasks = self._job.tasks
         return None if tasks.by_number[tasks.record.in_charge].lost is None else Broken("the coordinator was lost")
+
+    def _copy_plan(self) -> CopyPlan:
+        job, record, speed = self._job, self._job.record, self._job.context.speed
+        run_s = job.tasks.record.run_s
+        return CopyPlan(
+            record.restore_copy,
+            job.work.copy,
+            job.keepers,
+            job.lasting_keepers,
+            every_s=backoff.save_every_s(record, job.context.tuning.save_every_s),
+            between_failures_s=(_BETWEEN_FAILURES_S / speed + run_s) / (1 + record.rollbacks),
+            between_losses_s=(_BETWEEN_LOSSES_S / speed + run_s) / (1 + record.lost_copies),
+        )
 
     def _limit_s(self) -> float | None:
         """Lets the coordinator keep the job to its limits while no controller runs."""
@@ -150,6 +169,9 @@ class BlockRuntime:
         job.update_progress(now, report.iteration, report.running_s)
         for change in report.changes[-RESIZES_A_PAGE:]:
             job.record_resize(now, change)
+        job.wants_copies = report.wants_copies
+        if report.copy is not None:
+            job.record_copy(report.copy)
         if report.offer is not None:
             job.record_checkpoint(now, report.offer, report.running_s, report.runs_on)
         if report.failed is not None and job.has_tasks:  # the checkpoint may have ended the attempt

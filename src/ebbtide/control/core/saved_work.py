@@ -1,8 +1,11 @@
-"""The part of a job's record that says which checkpoints it has, and where its next attempt would begin."""
+"""The part of a job's record that says which checkpoints it has, and where its next attempt would begin.
+
+The record's fast copy always descends from its newest checkpoint. Whatever takes that checkpoint back drops the copy.
+"""
 
 from ebbtide.control.core.records import JobRecord
 from ebbtide.job.spec import CheckpointRef
-from ebbtide.protocol.control import Broken
+from ebbtide.protocol.control import Broken, CopyRef
 
 _MOST_RETURNS = 3  # a checkpoint that is all there may yet be damaged
 _LINKS_BYTES = 2000  # so that the record always fits one write
@@ -22,6 +25,16 @@ class SavedWork:
     @property
     def saved_iteration(self) -> int:
         return self.resume_point.iteration if self.resume_point else 0
+
+    @property
+    def copy(self) -> CopyRef | None:
+        """The fast copy from which a new attempt would begin instead."""
+        return copy if (copy := self._record.copy) and copy.holders else None
+
+    @property
+    def newest(self) -> CheckpointRef | None:
+        """The newest whole boundary, of either level."""
+        return self.copy.ref if self.copy else self.resume_point
 
     @property
     def saved(self) -> int | None:
@@ -46,7 +59,7 @@ class SavedWork:
     @property
     def unused_libraries(self) -> tuple[str, ...]:
         """The libraries in the machines' fingerprint that have had no part in the job's saved state."""
-        newest = self.resume_point or self._record.set_aside
+        newest = self.newest or self._record.set_aside
         return newest.unused_libraries if newest else ()
 
     @property
@@ -75,14 +88,31 @@ class SavedWork:
         record = self._record
         record.checkpoints = [*(old for old in record.checkpoints if old.iteration < ref.iteration), ref][-2:]
         record.saved = max(record.saved or 0, ref.iteration)
+        if record.copy and record.copy.ref.rank < ref.rank:  # one of the same boundary is quicker to restore
+            record.copy = None
         if record.set_aside and (ref.final or ref.iteration >= record.set_aside.iteration):
             record.set_aside = None
         if record.missing and (ref.final or ref.iteration >= record.missing.iteration):
             record.missing = None
 
+    def lose_copy(self) -> None:
+        self._record.copy = None
+        self._record.lost_copies += 1
+
+    def release_copy(self) -> None:
+        """The job gives up its machines. The copy's manifest still lists what the job printed after its last save."""
+        if copy := self._record.copy:
+            self._record.copy = CopyRef(copy.ref, ())
+
+    def begin_attempt(self) -> None:
+        record = self._record
+        record.restore, record.restore_copy = self.resume_point, self.copy
+        record.iteration = self.newest.iteration if self.newest else 0
+
     def give_up(self, damaged: CheckpointRef, broken: Broken) -> None:
         record = self._record
         record.checkpoints.remove(damaged)
+        record.copy = None
         if broken.is_missing and record.returns < _MOST_RETURNS:
             record.missing = record.missing or damaged
         self.keep_output(damaged.iteration, broken.output)
@@ -90,13 +120,14 @@ class SavedWork:
     def return_to(self, found: CheckpointRef) -> None:
         record = self._record
         record.checkpoints, record.missing, record.returns = [found], None, record.returns + 1
+        record.copy = None
 
     def set_aside(self) -> CheckpointRef | None:
         """The job cannot go on from its checkpoints. Returns the newest, which can be read or can start another job."""
         record = self._record
         refs = filter(None, (record.set_aside, *record.checkpoints))
         record.set_aside, record.checkpoints = max(refs, key=lambda ref: ref.rank, default=None), []
-        record.missing = None
+        record.missing = record.copy = None
         return record.set_aside
 
     def keep_output(self, iteration: int, links: bytes) -> None:

@@ -37,6 +37,7 @@ def status(core: Controller, now: float, job: Job) -> api.JobStatus:
         error=job.record.error,
         save_trouble=job.save_trouble.text if job.save_trouble else None,
         is_store_full=job.is_store_full,
+        copied=job.work.copy.ref.iteration if job.work.copy else None,
         request=request and scale_status(job, request),
         shadow_s=job.record.shadow_s,
         fixed_machine_minutes=core.accounts.fixed_minutes(job),
@@ -118,6 +119,7 @@ def machine(core: Controller, known: Machine) -> api.MachineView:
         reason="its agent is silent, so it may be gone" if is_silent else known.reason,
         arithmetic=parts(known.arithmetic),
         claimed=sum(workers * core.jobs[job].tasks.share for job, workers in jobs.items()),
+        copies_bytes=agent.kept_bytes if (agent := core.agents.known.get(known.id)) else 0,
     )
 
 

@@ -32,6 +32,8 @@ class JobRecord:
         self.restores: dict[int, Event | None] = {1: None}  # by attempt
         self.closed: dict[int, float] = {}  # when each attempt ended
         self.saved: dict[str, Event] = {}  # by key
+        self.copies: dict[str, Event] = {}  # the fast ones, by key
+        self.restored_copies: dict[int, Event | None] = {}  # by attempt
         self.placed: dict[int, str] = {}  # every task's machine
         self.held: dict[int, str] = {}
         self.given_up: dict[int, float] = {}  # when each task was freed or found lost
@@ -55,6 +57,8 @@ class JobRecord:
                 self.given_up.setdefault(event["seat"], event["t"])
             case "saved" | "resaved":
                 self.saved[event["key"]] = event
+            case "copy":
+                self.copies[event["key"]] = event
             case "damaged":
                 self.damaged = True
             case "set_aside":
@@ -77,6 +81,8 @@ class JobRecord:
                 for task in event["lost"]:
                     self.given_up.setdefault(task, event["t"])
                 self.saved |= {ref["key"]: ref for ref in event["checkpoints"]}
+                if copy := copy_in(event, "copy"):
+                    self.copies[copy["key"]] = copy
                 if event["state"] in ENDED:
                     self._end(event)
 
@@ -91,6 +97,7 @@ class JobRecord:
             self.state = None
         self.attempt = event["term"]
         self.restores.setdefault(self.attempt, event["restore"])
+        self.restored_copies.setdefault(self.attempt, copy_in(event, "restore_copy"))
 
     def _end(self, event: Event) -> None:
         self.state = self.endings[self.attempt] = event["state"]
@@ -105,6 +112,11 @@ class JobRecord:
         for task in tasks:
             self.held.pop(task, None)
             self.given_up.setdefault(task, at)
+
+
+def copy_in(event: Event, name: str) -> Event | None:
+    """A fast copy that the line names, in the form of a `copy` line."""
+    return {**copy["ref"], "holders": copy["holders"]} if (copy := event.get(name)) else None
 
 
 def tasks_of(assignment: Event) -> dict[int, str]:

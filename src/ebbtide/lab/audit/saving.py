@@ -1,4 +1,5 @@
-"""Promise 2: a saved checkpoint is whole and stays saved, and a crash rolls the job back to exactly that checkpoint."""
+"""Promise 2: a saved checkpoint is whole and stays saved, and a crash rolls the job back to exactly that checkpoint,
+or to exactly its newest fast copy if that is no earlier and has not been lost."""
 
 from bisect import bisect_left
 from collections import defaultdict
@@ -8,7 +9,7 @@ from itertools import accumulate
 from .attempts import SETUP, Attempt
 from .checks import Checks
 from .reading import Event
-from .records import ENDED, JobRecord
+from .records import ENDED, JobRecord, copy_in
 
 
 def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool, resumes: int) -> None:
@@ -22,6 +23,7 @@ def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool, res
     stopped = None  # the same, if a stop may have ended it. Only then may a resume find one of its checkpoints.
     last: Event | None = record.origin
     causes = {"older_release", "file_in_parts"}  # for which the job may yet start again
+    _judge_copies(checks, job, record)
     for event in record.events:
         match event["e"]:
             case "saved" | "resaved":
@@ -86,6 +88,38 @@ def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool, res
                 ended = event["state"] if event["state"] in ENDED else None
 
 
+def _judge_copies(checks: Checks, job: str, record: JobRecord) -> None:
+    """Checks that the job's fast copy only moved forward, and that each attempt was to begin from it."""
+    attempt, saved_at, copy = 1, SETUP, None
+    for event in record.events:
+        match event["e"]:
+            case "copy":
+                checks["saved-forward"].expect(
+                    event["term"] == attempt and event["iteration"] > max(saved_at, _rank(copy)[0]),
+                    "job %s: a copy of iteration %d by attempt %d was recorded out of turn",
+                    *(job, event["iteration"], event["term"]),
+                )
+                copy = event
+            case "saved" | "resaved":
+                saved_at, copy = event["iteration"], copy if _rank(copy) >= _rank(event) else None
+            case "copy_lost" | "damaged" | "set_aside" | "found_again" | "ended":
+                copy = None
+            case "term":
+                copy, named = None if event.get("state") == "suspended" else copy, copy_in(event, "restore_copy")
+                checks["rollback"].expect(
+                    _key(named) == _key(copy),
+                    "job %s: attempt %d was to begin from the copy %s, but the newest was %s",
+                    *(job, event["term"], named and named["key"], copy and copy["key"]),
+                )
+                attempt, saved_at = event["term"], _rank(event["restore"])[0]
+            case "inherited":
+                found, newest = copy_in(event, "copy"), event["checkpoints"][-1] if event["checkpoints"] else None
+                has_moved_on = event["term"] > attempt or event["state"] in ENDED
+                is_kept = has_moved_on or max(_rank(found), _rank(newest)) >= _rank(copy)
+                checks["inherited"].expect(is_kept, "job %s: leader %d lacks its newest copy", job, event["leader"])
+                attempt, saved_at, copy = event["term"], _rank(newest)[0], found
+
+
 def judge_takeovers(checks: Checks, events: list[Event]) -> None:
     """Checks that each new leader knew of every unfinished job."""
     known: set[str] = set()
@@ -105,11 +139,12 @@ def judge_takeovers(checks: Checks, events: list[Event]) -> None:
 
 def judge_attempts(checks: Checks, job: str, record: JobRecord, attempts: Mapping[int, Attempt], damaged: bool) -> None:
     """Checks that each checkpoint was whole, and that each attempt began from the right one."""
-    for number in {ref["term"] for ref in record.saved.values()}:
+    kept = [*record.saved.values(), *record.copies.values()]
+    for number in {ref["term"] for ref in kept}:
         if checks["complete"].expect(
             number in attempts, "job %s: attempt %d saved, and has left no record", job, number
         ):
-            refs = [ref for ref in record.saved.values() if ref["term"] == number]
+            refs = [ref for ref in kept if ref["term"] == number]
             _checkpoints(checks, attempts[number], refs, record.restores.get(number))
     deleted_before = run = 0
     for number, attempt in sorted(attempts.items()):
@@ -117,7 +152,7 @@ def judge_attempts(checks: Checks, job: str, record: JobRecord, attempts: Mappin
             deleted_before, run = 0, record.run_of(number)
         if checks["complete"].expect(number in record.restores, "%s is in no controller's record", attempt):
             restore = record.restores[number]
-            _beginning(checks, attempt, restore)
+            _beginning(checks, attempt, record.restored_copies.get(number) or restore)
             if restore and restore != record.origin and not damaged:
                 checks["kept"].expect(
                     restore["iteration"] >= deleted_before, "%s began from a deleted checkpoint", attempt
@@ -169,6 +204,7 @@ def judge_client(checks: Checks, events: list[Event], records: Mapping[str, JobR
 def _checkpoints(checks: Checks, attempt: Attempt, refs: list[Event], restore: Event | None) -> None:
     expect = checks["saved-whole"].expect
     offered = {(event["key"], event["iteration"], event["final"]) for event in attempt.lines_of["offer"]}
+    offered |= {(one["key"], one["iteration"], False) for one in attempt.lines_of["copy_made"] if one["whole"]}
     copies: defaultdict[int, dict[int, list[int] | None]] = defaultdict(dict)
     ends: defaultdict[int, dict[int, list[int] | None]] = defaultdict(dict)
     for task, worker in attempt.workers.items():
@@ -181,6 +217,8 @@ def _checkpoints(checks: Checks, attempt: Attempt, refs: list[Event], restore: E
     for ref in refs:
         iteration = ref["iteration"]
         expect((ref["key"], iteration, ref["final"]) in offered, "%s never stored %s", attempt, ref["key"])
+        if "holders" in ref:
+            expect(len(set(ref["holders"])) > 1, "%s: its copy of iteration %d is on one machine", attempt, iteration)
         if restore and restore.get("stopped"):
             only_result = ref["final"] and iteration == restore["iteration"] and not attempt.lines_of["iteration"]
             expect(only_result, "%s took more steps, though it began after the job's last", attempt)
@@ -203,13 +241,20 @@ def _beginning(checks: Checks, attempt: Attempt, restore: Event | None) -> None:
         if restore is None or task not in first_epoch.blocks:
             expect(not fetched, "%s: task %d restored state that it should not have", attempt, task)
         elif worker.runs or fetched:
-            stem = restore["key"].rpartition("-")[0]  # names the job, the iteration and the attempt
-            found = [
-                (event["iteration"], event["blocks"], {key.rpartition("-")[0] for key in event["keys"]})
-                for event in fetched
-            ]
-            right = found == [(first, first_epoch.blocks[task], {stem})]
+            source = (restore["term"], first) if "holders" in restore else _stem(restore["key"])
+            found = [(event["iteration"], event["blocks"], _sources(event)) for event in fetched]
+            right = found == [(first, first_epoch.blocks[task], {source})]
             expect(right, "%s: task %d did not restore its blocks from %s alone", attempt, task, restore["key"])
+
+
+def _sources(restoring: Event) -> set[object]:
+    """The checkpoints that a worker read, or else the attempt and iteration of each fast copy."""
+    return set(map(tuple, restoring["copies"]) if "copies" in restoring else map(_stem, restoring["keys"]))
+
+
+def _stem(key: str) -> str:
+    """Names the job, the iteration and the attempt."""
+    return key.rpartition("-")[0]
 
 
 def _rank(ref: Event | None) -> tuple[int, int, bool, bool]:

@@ -30,6 +30,7 @@ The other modules
     failures.py      when the attempt cannot go on, and who is to blame
     rounds.py        the iterations in progress, and which workers have finished them
     checkpointer.py  when to take a checkpoint, and the one in progress; unrecorded.py holds it until it is recorded
+    copies.py        whether to make fast copies, how often, and on which machines
     holds.py         drains and captures the ranks, before a wave or a checkpoint is announced
     fences.py        the exchanges in which all ranks wait for each other, such as PMI's
     program.py       whether an MPI program gets anywhere, and its exit status

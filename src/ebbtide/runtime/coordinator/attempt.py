@@ -1,6 +1,6 @@
 """The state of one attempt, which all the parts of its coordinator share."""
 
-from ebbtide.job.spec import Ending, JobSpec
+from ebbtide.job.spec import CheckpointRef, Ending, JobSpec
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import Broken, Directive, Phase, TaskOrder
 from ebbtide.runtime.actions import CoordinatorAction, Send
@@ -36,6 +36,7 @@ class Attempt:
         self.stale_files: list[str] = []  # as in `peer.Done`
         self.first_makers: dict[bytes, int] = {}  # as in `peer.FirstMaker`
         self.directive: Directive | None = None
+        self.unfetched: list[CheckpointRef] = []  # the manifests that it begins from: the saved one, then a copy's
         self.created_at = self.directive_heard_at = now
         self.predecessor: int | None = None  # the old coordinator, while workers may still send to it
         self.out: list[CoordinatorAction] = []

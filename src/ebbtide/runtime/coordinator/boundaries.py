@@ -8,7 +8,7 @@ on if the suspension is called off, or if the controller goes away.
 
 Finishing takes two checkpoints. The first saves the final states. Only then does the job's `result` run, and the second
 adds what it returned. An attempt that is restored from the first goes straight to the result. A program has only
-the second, which holds its files and output.
+the second, which holds its files and output. Neither waits for the saving of a fast copy, which is given up.
 """
 
 from ebbtide.protocol import peer
@@ -50,7 +50,7 @@ class Boundaries:
             may_begin = bool(hold.wave) or checkpointer.all_recorded or not is_suspending
             self._holds.advance(now, stands and may_begin and not reconfig.unacknowledged)
             if hold.stage is Stage.CAPTURED and not hold.wave:
-                self._save_captured(now, hold)
+                self._use_capture(now, hold, is_suspending)
             will_stop = is_suspending or self._limit.holds_job
             awaits_record = hold.stage is Stage.SAVING and will_stop and not checkpointer.all_recorded
             hold.was_suspended |= awaits_record
@@ -132,7 +132,7 @@ class Boundaries:
         names_successor = reconfig.awaits_succession and self._checkpointer.all_recorded and not is_suspending
         if self._attempt.program.abort or names_successor:
             return
-        saves = is_suspending or self._is_checkpoint_due(now, iteration)
+        saves = is_suspending or self._is_checkpoint_due(now, iteration) or self._is_copy_due(now, iteration)
         saves &= holds.may_try(now, Purpose.SAVE)
         may_move = not saves and holds.may_try(now, Purpose.MOVE) and not is_suspending
         wave = reconfig.next_wave(self._meter) if may_move else None
@@ -143,11 +143,21 @@ class Boundaries:
         """Whether to take a checkpoint at the boundary before `iteration`."""
         reconfig, checkpointer = self._reconfig, self._checkpointer
         due = checkpointer.due(now, reconfig.resizing(iteration), self._worker_bytes, reconfig.lengthy)
-        tasks, pending = {self._task, *reconfig.layout.members}, reconfig.pending
-        staying = {*pending.workers, pending.coordinator} if pending else tasks
-        due |= self.notices.calls_for_save(now, tasks, staying, checkpointer.copied_at, checkpointer.store_s)
+        due |= self._is_called_for(now, checkpointer.copied_at, checkpointer.store_s)
         may_save = checkpointer.may_begin and not checkpointer.has_stored(iteration)
         return self._attempt.directive is not None and may_save and (due or self._limit.owes_checkpoint)
+
+    def _is_copy_due(self, now: float, iteration: int) -> bool:
+        copies = self._checkpointer.copies
+        if not self._checkpointer.may_copy or self._checkpointer.has_stored(iteration):
+            return False
+        return now >= copies.due_at or self._is_called_for(now, copies.began_at, copies.took_s)
+
+    def _is_called_for(self, now: float, last_at: float, takes_s: float) -> bool:
+        """Whether a notice of preemption calls for another checkpoint, or another copy."""
+        tasks, pending = {self._task, *self._reconfig.layout.members}, self._reconfig.pending
+        staying = {*pending.workers, pending.coordinator} if pending else tasks
+        return self.notices.calls_for_save(now, tasks, staying, last_at, takes_s)
 
     def _is_wanted(self, hold: Hold, is_suspending: bool) -> bool:
         """Whether the reason for which the hold was planned still stands."""
@@ -155,13 +165,24 @@ class Boundaries:
             return False
         if hold.wave:
             return hold.wave.handoff is self._reconfig.handoff
-        return is_suspending or self._checkpointer.may_begin or (hold.stage is Stage.SAVING and self._limit.holds_job)
+        may_begin = self._checkpointer.may_begin or self._checkpointer.may_copy
+        return is_suspending or may_begin or (hold.stage is Stage.SAVING and self._limit.holds_job)
+
+    def _use_capture(self, now: float, hold: Hold, is_suspending: bool) -> None:
+        """A job that makes fast copies goes straight to the store only if it is about to stop."""
+        checkpointer, layout = self._checkpointer, hold.layout
+        if checkpointer.idle and (is_suspending or self._limit.owes_checkpoint or not checkpointer.copies.is_on):
+            self._save_captured(now, hold)
+            return
+        hold.stage, saves = Stage.SAVING, self._is_checkpoint_due(now, hold.iteration)
+        machines = {task: self._reconfig.places[task].machine for task in layout.members}
+        self._out += checkpointer.begin_copy(now, hold.iteration, layout, machines, self._meter.model.snapshot(), saves)
 
     def _save_captured(self, now: float, hold: Hold, stopped: bool = False) -> None:
-        checkpointer, directive = self._checkpointer, self._attempt.directive
+        checkpointer = self._checkpointer
         hold.stage, self._limit.owes_checkpoint = Stage.SAVING, False
         save = checkpointer.begin(now, hold.iteration, hold.layout.members, self._meter.model.snapshot(), stopped)
-        orders = checkpointer.share_out(save, hold.layout, directive.keep_from if directive else 0)
+        orders = checkpointer.share_out(save, hold.layout)
         kind = peer.SaveFinalStates if stopped else peer.SaveStates
         self._out += [Send([task], kind(hold.iteration, order)) for task, order in orders.items()]
 

@@ -5,9 +5,13 @@ coordinator stores a manifest, and offers the checkpoint to the controller to re
 
 A checkpoint that is given up gets no manifest. Every member still sends one `Part`, since the output in it has left the
 blocks for good. The next checkpoint publishes that output.
+
+A fast copy (copies.py) is collected in the same way. A job that makes copies saves by choosing one of them: once that
+copy's manifest is stored, the members store its ranks and send a second `Part`. Later copies need not wait for that.
 """
 
 import math
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -19,17 +23,22 @@ from ebbtide.job.spec import ORIGIN_TERM, CheckpointRef
 from ebbtide.protocol.control import SAVE_EVERY_S, Directive
 from ebbtide.protocol.peer import (
     ONE_TIME_KINDS,
+    CopySchedule,
     GiveUpSave,
     Go,
     PaceUpload,
     Part,
+    SaveCopy,
     SaveOrder,
+    SaveStates,
     Unpublished,
 )
 from ebbtide.runtime.actions import DiscardRolledBack, FetchManifest, Note, Send, Sweep, WriteMarker
+from ebbtide.runtime.coordinator.copies import Copies, best_gap_s
 from ebbtide.runtime.coordinator.rounds import EpochLayout
 from ebbtide.runtime.coordinator.unrecorded import Unrecorded
-from ebbtide.store.checkpoint import Draft, Extent, Manifest, Piece
+from ebbtide.store.checkpoint import Draft, Extent, KeptRank, Manifest, Piece
+from ebbtide.store.chunks import Span
 from ebbtide.store.trees import SavedTree
 from ebbtide.transport.pacing import UploadPriority
 
@@ -38,6 +47,7 @@ COPY_SHARE = 0.005  # the share of a worker's core that copying and storing its 
 # up cannot shorten that cost, so there the share grows with the speed, as far as the second figure.
 IMAGES_SHARE, MOST_IMAGES_SHARE = 0.02, 0.1
 STORE_SHARE = 1 / 3  # the share of the time for which a job may keep the store busy
+COVERED_STORE_SHARE = 0.1  # the same while fast copies cover it, which leaves the store to jobs that are ending
 NOTICE_SHARE = 0.4  # workers are warned this share of the interval ahead, to get memory for their copies
 LONGEST_WAIT_S = 120.0  # the longest that a checkpoint waits for a lengthy handoff to end
 LEAVERS_CRAWL_S = 30.0  # a departing worker waits for its upload, and its machine may be about to be preempted
@@ -48,7 +58,7 @@ INLINE_BYTES = 16 << 20  # the most data of one checkpoint that passes through t
 
 @dataclass
 class _Save:
-    """The checkpoint in progress."""
+    """A checkpoint or a fast copy in progress."""
 
     iteration: int
     final: bool
@@ -67,6 +77,17 @@ class _Save:
     digests: list[str] = field(default_factory=list)
     pieces: list[Piece] = field(default_factory=list)
     extents: list[Extent] = field(default_factory=list)
+    cpu_s: float = 0.0  # of the worker that took most
+    of_copy: Manifest | None = None  # the fast copy whose ranks it saves
+    # The rest is for a fast copy.
+    saved_by: EpochLayout | None = None  # its members, if it is to be saved
+    kept: list[KeptRank] = field(default_factory=list)
+    refusals: dict[str, str] = field(default_factory=dict)
+    mapped: dict[str, Span] = field(default_factory=dict)
+
+    @property
+    def owing(self) -> Iterable[int]:
+        return self.saved_by.members if self.saved_by else self.unstored
 
 
 class Checkpointer:
@@ -78,6 +99,7 @@ class Checkpointer:
         self.copied_at, self.store_s = -math.inf, 0.0  # when the last checkpoint began, and how long it took to store
         self.unpublished = Unpublished()
         self.unrecorded = Unrecorded()
+        self.copies = Copies(speed)
         self.has_final_states = False  # `base` holds the states after the job's last iteration
         self.result_ordered = False  # the checkpoint with the result has been ordered
         self.trouble: Trouble | None = None  # why the store is delaying a call
@@ -85,16 +107,28 @@ class Checkpointer:
         self._gap_s = 0.0  # from the last checkpoint to `due_at`
         self._postponed_at = self._move_over_at = -math.inf
         self._attempt, self._speed = attempt, speed
+        self._keep_from = 0  # as in the directive
         self._to_restore: list[Piece] = []  # the pieces of a small checkpoint, until the workers are sent them
         self._room_made_at: int | None = None  # the directive's `keep_from` when the store was last found full
         self._save: _Save | None = None
+        self._copy: _Save | None = None
+        self._copied_files_s = 0.0  # how long copies have spent on storing files since the last checkpoint
         self._kept: dict[int, Manifest] = {}  # by iteration, the checkpoints that it knows and that may still be needed
         self._swept_streams: set[str] | None = None  # the files' contents that the last sweep spared
         self._has_spared = False  # it also spared those of checkpoints that clients were reading
 
     @property
     def idle(self) -> bool:
-        return self._save is None
+        return self._save is None and self._copy is None
+
+    @property
+    def may_copy(self) -> bool:
+        return self._copy is None and (self._save is None or self._save.of_copy is not None) and self.copies.may_keep
+
+    @property
+    def newest(self) -> Manifest | None:
+        """The checkpoint or fast copy whose output and files the next one builds on."""
+        return self.copies.schedule.tip or self.base
 
     @property
     def output_links(self) -> bytes:
@@ -111,12 +145,24 @@ class Checkpointer:
     @property
     def unstored(self) -> set[int]:
         """Workers whose part is not stored yet, and so cannot be released."""
-        return self._save.unstored if self._save else set()
+        return {task for save in (self._save, self._copy) if save for task in save.owing}
 
     def follow(self, directive: Directive) -> list[Sweep]:
         """Once the controller has recorded a checkpoint, older ones can be deleted."""
-        self.interval_s = directive.save_every_s / self._speed
+        self.interval_s, self._keep_from = directive.save_every_s / self._speed, directive.keep_from
+        self.copies.follow(directive)
+        if not self.copies.schedule.is_store_slow:
+            self.copies.judge_store(self.interval_s)
+        self._put_off_save()
         return [self._sweep(directive, tuple(directive.held))] if self.unrecorded.recorded(directive.saved) else []
+
+    def _put_off_save(self) -> None:
+        """Only a save frees the files that copies have replaced, so it is not put off once those have cost more."""
+        schedule = self.copies.schedule
+        if self._copied_files_s <= max(self.store_s, self.interval_s):
+            later_s = min(max(self.copies.covers_until - self.due_at, 0.0), schedule.extra_gap_s)
+            self.due_at, self._gap_s = self.due_at + later_s, self._gap_s + later_s
+            schedule.extra_gap_s -= later_s
 
     def _sweep(self, directive: Directive, held: tuple[CheckpointRef, ...] = ()) -> Sweep:
         """Looks for contents of files to delete only if some may have been replaced, since that lists them all."""
@@ -146,27 +192,41 @@ class Checkpointer:
 
     def fetch(self, ref: CheckpointRef) -> FetchManifest:
         self.has_final_states = ref.stopped
-        return FetchManifest(ref, INLINE_BYTES)
+        copy = self.copies.plan.restore
+        return FetchManifest(ref, 0 if copy and copy.ref != ref else INLINE_BYTES)
 
     def fetched(self, manifest: Manifest, pieces: list[Piece]) -> None:
-        self.base, self._to_restore, self.trouble = manifest, pieces, None
+        self._to_restore, self.trouble = pieces, None
+        if manifest.kept:
+            self.copies.schedule = CopySchedule(tip=manifest, is_store_slow=True)
+        else:
+            self.base = manifest
 
-    def start(self, now: float, go: Go, layout: EpochLayout) -> list[Send]:
-        """Sends the attempt's first `Go`. After a restore it says where each member's blocks are stored."""
-        self.due_at = now + self.interval_s
-        if self.base is None:
+    def start(self, now: float, go: Go, layout: EpochLayout, machines: Mapping[int, str]) -> list[Send]:
+        """Sends the attempt's first `Go`. After a restore it says where each member's blocks are stored or kept."""
+        self.due_at, self.copies.began_at = now + self.interval_s, now
+        if (source := self.newest) is None:
             return [Send(layout.members, go)]
-        shares: dict[int, tuple[list[Extent], list[Piece]]] = {task: ([], []) for task in layout.members}
-        for extent in self.base.extents:
-            shares[layout.epoch.owners[extent.block]][0].append(extent)
+        extents, owners = source.extents, layout.epoch.owners
+        if self.base and source.kept:  # the saved images list files that the ranks map
+            extents = extents + [extent for extent in self.base.extents if extent.kind == "image"]
+        shares: dict[int, tuple[list[Extent], list[Piece], list[KeptRank]]] = {
+            task: ([], [], []) for task in layout.members
+        }
+        for extent in extents:
+            shares[owners[extent.block]][0].append(extent)
         for piece in self._to_restore:
-            shares[layout.epoch.owners[piece.block]][1].append(piece)
+            shares[owners[piece.block]][1].append(piece)
+        for rank in source.kept:
+            shares[owners[rank.rank]][2].append(rank)
         self._to_restore = []
-        go = replace(go, stopped=self.has_final_states, new_constants=self.base.term == ORIGIN_TERM)
-        return [
-            Send([task], replace(go, restore=where, pieces=pieces, trees=self.base.trees))
-            for task, (where, pieces) in shares.items()
-        ]
+        go = replace(go, stopped=self.has_final_states, new_constants=source.term == ORIGIN_TERM)
+        go = replace(go, trees=source.trees, mapped=source.mapped)
+        sends = []
+        for task, (where, pieces, kept) in shares.items():
+            keepers = self.copies.sources(machines[task], kept)
+            sends.append(Send([task], replace(go, restore=where, pieces=pieces, kept=kept, keepers=keepers)))
+        return sends
 
     def due(self, now: float, resizing: bool, worker_bytes: float, lengthy: bool = False) -> bool:
         """Whether a periodic checkpoint is due.
@@ -182,7 +242,8 @@ class Checkpointer:
 
     def near(self, now: float) -> bool:
         """Whether a checkpoint is so near that workers should get memory ready for their copies."""
-        return self.idle and now + NOTICE_SHARE * self.interval_s > self._next_at()
+        is_copy_near = self.may_copy and now + NOTICE_SHARE * self.copies.least_gap_s > self.copies.due_at
+        return is_copy_near or (self.idle and now + NOTICE_SHARE * self.interval_s > self._next_at())
 
     def holds_rebalance(self, now: float, worker_bytes: float, iteration_s: float) -> bool:
         """Whether a rebalance should wait, because a large copy has just been made or is about to be."""
@@ -203,13 +264,25 @@ class Checkpointer:
         self._save = _Save(iteration, final, stopped, set(members), model, now)
         return SaveOrder(INLINE_BYTES // len(members))
 
-    def share_out(self, save: SaveOrder, layout: EpochLayout, keep_from: int) -> dict[int, SaveOrder]:
+    def begin_copy(
+        self, now: float, iteration: int, layout: EpochLayout, machines: Mapping[int, str], model: bytes, saves: bool
+    ) -> list[Send]:
+        """Begins a fast copy. With `saves`, a checkpoint of the same boundary follows it."""
+        self._copy = copy = _Save(iteration, False, False, set(layout.members), model, now)
+        copy.saved_by, self.copies.began_at = layout if saves else None, now
+        has_images = self.base is not None and self.base.term != ORIGIN_TERM
+        copy.mapped = dict(self.newest.mapped) if self.newest and not has_images else {}
+        orders = self.copies.orders(machines, saves, with_mapped=not (has_images or copy.mapped))
+        save = SaveOrder(INLINE_BYTES // len(machines), keep_from=self._keep_from)
+        return [Send([task], SaveStates(iteration, save, keep)) for task, keep in orders.items()]
+
+    def share_out(self, save: SaveOrder, layout: EpochLayout) -> dict[int, SaveOrder]:
         """Each member's order. It names the last images of that member's ranks, so that only changes are stored."""
         previous: dict[int, list[Extent]] = {task: [] for task in layout.members}
         for extent in self.base.extents if self.base and self.base.term != ORIGIN_TERM else ():
             if extent.kind == "image":
                 previous[layout.epoch.owners[extent.block]].append(extent)
-        return {task: replace(save, previous=images, keep_from=keep_from) for task, images in previous.items()}
+        return {task: replace(save, previous=images, keep_from=self._keep_from) for task, images in previous.items()}
 
     def pace_upload(self, now: float, awaited: bool, moving: bool, leaving: bool, job_bytes: float) -> list[Send]:
         """Tells the workers, on any change, how much of the network a large upload may take.
@@ -227,33 +300,53 @@ class Checkpointer:
         return [] if told == priority else [Send(sorted(save.unstored), PaceUpload(priority))]
 
     def has_stored(self, iteration: int) -> bool:
-        return self.base is not None and self.base.iteration == iteration
+        return self.newest is not None and self.newest.iteration == iteration
 
-    def give_up(self, before: int) -> list[Note | Send]:
-        """Gives up a checkpoint that still awaits parts, if every member has copied it and run on to `before`."""
-        save = self._save
-        if save is None or save.is_given_up or not save.unstored or save.iteration >= before:
-            return []
-        save.is_given_up = True
-        return [
-            Note("gave_up_save", {"iteration": save.iteration}),
-            Send(sorted(save.unstored), GiveUpSave(save.iteration)),
-        ]
+    def give_up(self, before: int, only_saving_of_copy: bool = False) -> list[Note | Send]:
+        """Gives up whatever still awaits parts, if every member has copied it and run on to `before`."""
+        actions: list[Note | Send] = []
+        for save in filter(None, (self._save, self._copy)):
+            save.saved_by = None
+            is_meant = save.of_copy or not only_saving_of_copy
+            if is_meant and save.unstored and not save.is_given_up and save.iteration < before:
+                save.is_given_up = True
+                actions.append(Note("gave_up_save", {"iteration": save.iteration}))
+                actions.append(Send(sorted(save.unstored), GiveUpSave(save.iteration)))
+        return actions
+
+    def is_copy(self, iteration: int) -> bool:
+        """Whether the parts and the manifest of this iteration are, for now, those of a fast copy."""
+        return self._copy is not None and self._copy.iteration == iteration
 
     def add(self, task: int, part: Part) -> Draft | None:
         """Takes a worker's part. Returns the draft of the whole checkpoint once all parts are in."""
-        save = self._save
+        save = self._copy if self.is_copy(part.iteration) else self._save
         assert save and part.iteration == save.iteration
         save.unstored.remove(task)
         save.pieces += part.pieces
         save.extents += part.extents
         save.trees += part.trees
         save.digests += part.digests
+        save.kept += part.kept
+        save.refusals |= part.refusals
+        save.mapped |= part.mapped
+        save.cpu_s = max(save.cpu_s, part.cpu_s)
         images_share = min(IMAGES_SHARE * self._speed, MOST_IMAGES_SHARE)
         save.paid_off_s = max(save.paid_off_s, part.cpu_s * part.state_share / COPY_SHARE, part.cpu_s / images_share)
         save.files_s = max(save.files_s, part.files_s)
         save.unused_libraries = unused_by_both(save.unused_libraries, part.unused_libraries)
-        return None if save.unstored else self._draft(save)
+        if save.unstored:
+            return None
+        return self._draft_from_copy(save, save.of_copy) if save.of_copy else self._draft(save)
+
+    def _draft_from_copy(self, save: _Save, copy: Manifest) -> Draft | None:
+        """The checkpoint has the copy's output and files, and none of those of later copies."""
+        if save.is_given_up:
+            self._save = self.trouble = None
+            return None
+        extents = save.extents + [extent for extent in copy.extents if extent.kind == "position"]
+        draft = Draft(save.iteration, self._attempt, save.pieces, extents, copy, save.model, False)
+        return replace(draft, unused_libraries=save.unused_libraries, trees=copy.trees)
 
     def _draft(self, save: _Save) -> Draft | None:
         pieces, save.pieces = [*self.unpublished.pieces, *save.pieces], []
@@ -261,13 +354,15 @@ class Checkpointer:
         if save.is_given_up:
             extents = [extent for extent in save.extents if extent.kind in ONE_TIME_KINDS]
             self.unpublished = Unpublished(extents, [piece for piece in pieces if piece.kind in ONE_TIME_KINDS])
-            self._save = self.trouble = None
+            self._save = None if save is self._save else self._save
+            self._copy = self.trouble = None
             return None
         self.unpublished = Unpublished()
         if self.base and self.has_final_states:
             save.extents += (extent for extent in self.base.blocks if extent.kind != "image")
         facts = save.final, save.stopped, save.unused_libraries
-        draft = Draft(save.iteration, self._attempt, pieces, save.extents, self.base, save.model, *facts)
+        draft = Draft(save.iteration, self._attempt, pieces, save.extents, self.newest, save.model, *facts)
+        draft = replace(draft, kept=sorted(save.kept, key=lambda kept: kept.rank), mapped=save.mapped)
         return replace(
             draft, trees=save.trees, program_digest=values.digest(sorted(save.digests)) if save.digests else ""
         )
@@ -276,6 +371,26 @@ class Checkpointer:
         self.unrecorded.marker_written(closed)
         if self.idle:
             self.trouble = None  # the marker was the call that the store had delayed
+
+    def copy_committed(self, now: float, ref: CheckpointRef, manifest: Manifest) -> list[Note | Send]:
+        """The manifest of the fast copy is stored."""
+        copy, self._copy, self.copies.schedule.tip = self._copy, None, manifest
+        assert copy
+        took_s = now - copy.began
+        is_whole = self.copies.committed(ref, manifest.kept, copy.cpu_s, took_s - copy.files_s)
+        self._copied_files_s += copy.files_s
+        self.trouble = self.trouble if self._save else None
+        facts = {"iteration": ref.iteration, "key": ref.key, "whole": is_whole, "refusals": copy.refusals}
+        costs = {"bytes": sum(rank.body_bytes for rank in copy.kept), "took_s": took_s, "cpu_s": copy.cpu_s}
+        actions: list[Note | Send] = [Note("copy_made", facts | costs)]
+        if layout := copy.saved_by:
+            self._save = _Save(
+                copy.iteration, False, False, set(layout.members), copy.model, copy.began, of_copy=manifest
+            )
+            self._save.files_s = took_s
+            orders = self.share_out(SaveOrder(INLINE_BYTES // len(layout.members)), layout)
+            actions += [Send([task], SaveCopy(copy.iteration, order)) for task, order in orders.items()]
+        return actions
 
     def committed(self, now: float, ref: CheckpointRef, manifest: Manifest) -> list[WriteMarker]:
         """The manifest is stored. The next checkpoint is timed by what this one cost."""
@@ -287,7 +402,18 @@ class Checkpointer:
         self._gap_s = max(self.interval_s, save.paid_off_s, store_s / STORE_SHARE)
         self.due_at, self.copied_at, self.store_s = save.began + self._gap_s, save.began, store_s
         self._save, self.base, self.trouble, self.has_final_states = None, manifest, None, ref.stopped
+        self._time_saves_between_copies(save)
         if (replaced := self.unrecorded.newest) and not ref.final:
             self._kept.pop(replaced.iteration, None)
         self._kept.setdefault(ref.iteration, manifest)
-        return self.unrecorded.add(ref)
+        offered = self.copies.schedule.offered
+        return self.unrecorded.add(ref, offered.ref if offered else None)
+
+    def _time_saves_between_copies(self, save: _Save) -> None:
+        """While copies cover a job, saves guard only against the loss of those, which is far rarer than a crash."""
+        copies, schedule = self.copies, self.copies.schedule
+        copies.judge_store(max(self.interval_s, self.store_s / STORE_SHARE))
+        best_s = best_gap_s(save.cpu_s, copies.plan.between_losses_s)
+        schedule.extra_gap_s = max(max(best_s, self.store_s / COVERED_STORE_SHARE) - self._gap_s, 0.0)
+        schedule.tip, self._copied_files_s = schedule.tip if save.of_copy else None, 0.0
+        self._put_off_save()

@@ -17,6 +17,7 @@ from ebbtide.protocol.control import Directive, TaskOrder
 from ebbtide.runtime.actions import Commit, Connect, CoordinatorAction, Note, Send
 from ebbtide.runtime.coordinator.attempt import Attempt
 from ebbtide.runtime.coordinator.boundaries import Boundaries
+from ebbtide.runtime.coordinator.copies import near_their_copies
 from ebbtide.runtime.coordinator.failures import Failures
 from ebbtide.runtime.coordinator.holds import Purpose
 from ebbtide.runtime.coordinator.program import SHORTEST_ROUND_S
@@ -59,9 +60,12 @@ class Coordinator:
         attempt.claim.follow(directive)
         if attempt.phase == "waiting" and directive.founder == self._task:
             attempt.phase = "starting"
-            if directive.restore:
-                attempt.rounds.resume_at(directive.restore.iteration)
-                self._out.append(attempt.checkpointer.fetch(directive.restore))
+            attempt.checkpointer.copies.follow(directive)
+            copy = directive.copies.restore
+            attempt.unfetched = [ref for ref in (directive.restore, copy and copy.ref) if ref]
+            if attempt.unfetched:
+                attempt.rounds.resume_at(attempt.unfetched[-1].iteration)
+                self._out.append(attempt.checkpointer.fetch(attempt.unfetched[0]))
         self._apply_directive(now)
         attempt.limit.owes_checkpoint |= directive.saves_soon
         if directive.ends_round and attempt.live and attempt.is_program:
@@ -135,6 +139,10 @@ class Coordinator:
     def on_manifest(self, now: float, manifest: Manifest, pieces: list[Piece]) -> None:
         attempt = self.attempt
         attempt.checkpointer.fetched(manifest, pieces)
+        del attempt.unfetched[0]
+        if attempt.unfetched:
+            self._out.append(attempt.checkpointer.fetch(attempt.unfetched[0]))
+            return
         attempt.meter.restore(manifest.gauge or None)  # states from another job come with no performance model
         attempt.first_makers = first_makers_in(tree.uses for tree in manifest.trees)
         self._failures.refuse_older_files(manifest)
@@ -148,6 +156,10 @@ class Coordinator:
 
     def on_committed(self, now: float, ref: CheckpointRef, manifest: Manifest) -> None:
         attempt = self.attempt
+        if attempt.checkpointer.is_copy(ref.iteration):
+            self._out += attempt.checkpointer.copy_committed(now, ref, manifest)
+            self._review(now)
+            return
         # A program's round ends at another place in each attempt, so only its last checkpoint can be compared.
         digest = manifest.digest if ref.final or not attempt.is_program else None
         facts = {"iteration": ref.iteration, "key": ref.key, "final": ref.final, "digest": digest}
@@ -203,7 +215,7 @@ class Coordinator:
         for task in directive.lost:
             self._failures.lose(task, f"the process or machine of task {task} is gone", task)
         self._out += attempt.checkpointer.follow(directive)
-        if attempt.live and attempt.phase == "starting" and (attempt.checkpointer.base or not directive.restore):
+        if attempt.live and attempt.phase == "starting" and not attempt.unfetched:
             self._start(now, directive)
 
     def _start(self, now: float, directive: Directive) -> None:
@@ -217,16 +229,20 @@ class Coordinator:
             return
         if not workers.keys() <= reconfig.places.keys():
             return
-        first = checkpointer.base.iteration if checkpointer.base else peer.SETUP
-        layout = reconfig.start(first, model.plan(workers))
+        source, owners = checkpointer.newest, model.plan(workers)
+        first = source.iteration if source else peer.SETUP
+        if source and source.kept:
+            owners = near_their_copies(owners, workers, source.kept)
+        layout = reconfig.start(first, owners)
         self._take_charge(now)
         places = {task: reconfig.places[task] for task in layout.members}
         self._out.append(Connect(places, []))
         attempt.tell_members(peer.Prepare(0, places, [], {}, []))
         go = peer.Go(first, 0, layout.epoch, shares_files=directive.shares_files)
-        self._out += checkpointer.start(now, attempt.claim.with_priority(go, now, model, len(layout.members)), layout)
+        go = attempt.claim.with_priority(go, now, model, len(layout.members))
+        self._out += checkpointer.start(now, go, layout, workers)
         attempt.holds.place(layout)
-        if checkpointer.base:
+        if source:
             self._reporter.start_clock(now)
         if checkpointer.has_final_states:
             self._begin_finishing(now)
@@ -363,6 +379,8 @@ class Coordinator:
                 boundaries.give_up_late_checkpoint(now)
             elif attempt.phase == "finishing" and checkpointer.idle and not checkpointer.result_ordered:
                 boundaries.order_closing_checkpoint(now)
+            elif attempt.phase == "finishing":
+                self._out += checkpointer.give_up(attempt.rounds.iteration, only_saving_of_copy=True)
             if attempt.phase == "running" and (hold := attempt.holds.current) and boundaries.review_hold(now, hold):
                 self._begin_round(now)
             self._review_fence()

@@ -72,8 +72,11 @@ class Failures:
             self._broken_link = self._broken_link or (message.cause, now)
 
     def on_damaged(self, cause: Trouble) -> None:
-        output = self._attempt.checkpointer.output_links
-        self._attempt.broken = Broken(cause.text, damaged=True, output=output, is_missing=cause.kind is Kind.MISSING)
+        attempt, output = self._attempt, self._attempt.checkpointer.output_links
+        if attempt.checkpointer.copies.plan.restore and len(attempt.unfetched) < 2:  # the saved manifest is intact
+            attempt.broken = Broken(cause.text, lost_copy=True)
+        else:
+            attempt.broken = Broken(cause.text, damaged=True, output=output, is_missing=cause.kind is Kind.MISSING)
 
     # Files.
 

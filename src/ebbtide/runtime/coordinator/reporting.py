@@ -49,6 +49,8 @@ class Reporter:
 
     def read_load(self, now: float) -> None:
         self._load, self._load_read_at = self._attempt.meter.model.load(), now
+        worker_bytes = self._load.state_bytes / max(self._load.size, 1)
+        self._attempt.checkpointer.copies.judge_state(worker_bytes)
 
     def review(self, now: float, heartbeat: bool, checks_files: bool) -> list[Note | SendReport]:
         """Returns a report if anything has changed since the last one, or if `heartbeat` is set.
@@ -67,7 +69,8 @@ class Reporter:
         is_immovable = reconfig.is_immovable(now, attempt.holds.unsavable is not None)
         trouble = is_immovable, checkpointer.trouble, attempt.holds.unsavable, attempt.stale_files, broken, failed
         times = self._started_at, self._load_read_at
-        summary = phase, seen, reconfig.settled, self.holding, offer, has_newer, trouble, times
+        copying = checkpointer.copies.is_wanted, checkpointer.copies.offer
+        summary = phase, seen, reconfig.settled, self.holding, offer, has_newer, trouble, times, copying
         changed, self._reported = summary != self._reported, summary
         if not changed and not heartbeat:
             return []
@@ -101,6 +104,9 @@ class Reporter:
             failed=failed,
             loss=self._loss(attempt.loss) if failed and attempt.loss else None,
             lacks_upload=attempt.lacks_upload,
+            wants_copies=checkpointer.copies.is_wanted,
+            copy=checkpointer.copies.offer,
+            ending_s=0.0 if attempt.is_program else checkpointer.store_s,
         )
         if changed and broken:
             return [Note("broken", {"cause": broken.cause}), SendReport(report)]

@@ -56,6 +56,8 @@ class Succession:
             fence=attempt.fences.number,
             first_makers=attempt.first_makers,
             unpublished=attempt.checkpointer.unpublished,
+            copies=attempt.checkpointer.copies.schedule,
+            copied_ago_s=now - attempt.checkpointer.copies.began_at,
         )
         self._out.append(Note("succeeded", {"by": state.epoch.coordinator, "iteration": state.epoch.first}))
         self._out.append(Send([state.epoch.coordinator], state))
@@ -66,6 +68,7 @@ class Succession:
         attempt.predecessor = predecessor
         attempt.reconfig.inherit(predecessor, state)
         attempt.checkpointer.inherit(state.base, now + state.save_in_s, state.unpublished)
+        attempt.checkpointer.copies.inherit(state.copies, now - state.copied_ago_s)
         attempt.meter.restore(state.model)
         attempt.claim.restore(now + state.eligible_s)
         attempt.holds.placement_number, attempt.fences.number = state.placement, state.fence

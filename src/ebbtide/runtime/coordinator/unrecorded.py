@@ -31,7 +31,8 @@ class Unrecorded:
         """Whether another periodic checkpoint can be made without the unrecorded ones piling up."""
         return self.offer is None or not (self._closed or self._markers_in_flight)
 
-    def add(self, ref: CheckpointRef) -> list[WriteMarker]:
+    def add(self, ref: CheckpointRef, copy: CheckpointRef | None = None) -> list[WriteMarker]:
+        """`copy` is the newest fast copy that was offered. A later attempt may have begun from it, with its files."""
         if self.offer is None:
             self.offer, self._ticks = ref, 0
             return []
@@ -41,7 +42,10 @@ class Unrecorded:
             self.offer, self.newest, self._ticks = ref, None, MARKER_AFTER_TICKS
             return self._write_marker(ref, None)
         replaced, self.newest = self.newest, ref
-        return self._write_marker(ref, replaced)
+        if replaced and copy and replaced.iteration == copy.iteration:  # deleting the one would delete the other
+            replaced = None
+        kept = copy if copy and copy.iteration > self.offer.iteration else self.offer
+        return self._write_marker(ref, replaced, replaced and kept)
 
     def tick(self) -> list[WriteMarker]:
         self._ticks += 1
@@ -65,6 +69,8 @@ class Unrecorded:
         self._ticks = MARKER_AFTER_TICKS  # it has its marker already
         return True
 
-    def _write_marker(self, ref: CheckpointRef, replaced: CheckpointRef | None) -> list[WriteMarker]:
+    def _write_marker(
+        self, ref: CheckpointRef, replaced: CheckpointRef | None, kept: CheckpointRef | None = None
+    ) -> list[WriteMarker]:
         self._markers_in_flight += 1
-        return [WriteMarker(ref, replaced, replaced and self.offer)]
+        return [WriteMarker(ref, replaced, kept)]

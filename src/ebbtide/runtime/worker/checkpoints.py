@@ -3,19 +3,27 @@
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection
+from dataclasses import replace
 from functools import reduce
 from pathlib import Path
 
 import msgspec
+from msgspec import structs
 
 from ebbtide.arithmetic.libraries import OPTIONAL, unused_by_both
+from ebbtide.copies.client import Keepers
 from ebbtide.job import values
 from ebbtide.launcher.interface import RankCopy, Restore
 from ebbtide.protocol import peer
+from ebbtide.protocol.control import TaskOrder
 from ebbtide.runtime.actions import FetchRanks, StorePart
-from ebbtide.store.checkpoint import CheckpointReader, CheckpointStore, Extent, Piece
+from ebbtide.runtime.worker.copies import CopyWriter, Written, read_kept, with_own_memory
+from ebbtide.store.checkpoint import CheckpointReader, CheckpointStore, Extent, KeptRank, Piece
 from ebbtide.store.chunks import ChunkReader
+from ebbtide.store.image_index import decode_index
 from ebbtide.store.images import ImageWriter, SavedRank, StoredImage
+from ebbtide.store.mapped_files import store_for_all_jobs
+from ebbtide.store.redundancy import DamagedError
 from ebbtide.store.trees import ELSEWHERE, SavedTree
 
 Retry = Callable[[Callable[[], None]], None]
@@ -24,11 +32,38 @@ Retry = Callable[[Callable[[], None]], None]
 class PartWriter:
     """Stores one worker's parts, checkpoint after checkpoint."""
 
-    def __init__(self, attempt: int) -> None:
-        self._attempt, self._images = attempt, ImageWriter(attempt)
+    def __init__(self, order: TaskOrder, keepers: Keepers) -> None:
+        self._attempt, self._images = order.term, ImageWriter(order.term)
+        self._copies = CopyWriter(keepers, order.task)
+        self._kept: tuple[int, Written] | None = None  # the last copy's iteration, so that a repeat sends nothing
 
     def store(self, checkpoints: CheckpointStore, part: StorePart) -> peer.Part:
-        """Returns the message for the coordinator. Small pieces go in it, and are stored with other workers'."""
+        """Returns the message for the coordinator."""
+        return self._keep(checkpoints, part, part.keep) if part.keep else self._store(checkpoints, part)
+
+    def _keep(self, checkpoints: CheckpointStore, part: StorePart, keep: peer.KeepOrder) -> peer.Part:
+        if self._kept is None or self._kept[0] != part.iteration:
+            stamp = self._attempt, part.iteration
+            written = self._copies.write(stamp, part.copies, keep) if keep.keepers else Written([], {})
+            part.copies = [with_own_memory(copy) if keep.is_saved else copy for copy in part.copies]
+            self._kept = part.iteration, written
+        else:
+            written = self._kept[1]
+        mapped = {}
+        if keep.with_mapped and any(copy.rank == 0 for copy in part.copies):
+            files = {file.sha256: file for copy in part.copies if copy.saved for file in copy.saved.image.files}
+            mapped = store_for_all_jobs(checkpoints.blobs, checkpoints.job, files.values())
+        return structs.replace(
+            self._store(checkpoints, replace(part, copies=())),
+            cpu_s=part.copy_s + written.cpu_s,
+            unused_libraries=_unused_libraries(part.copies),
+            kept=written.ranks,
+            refusals=written.refusals,
+            mapped=mapped,
+        )
+
+    def _store(self, checkpoints: CheckpointStore, part: StorePart) -> peer.Part:
+        """Small pieces go in the message, and are stored with other workers'."""
         began, extents, pieces = time.thread_time(), [], list(part.pieces)
         began_at = time.monotonic()
         whole = {copy.rank: copy.saved for copy in part.copies if copy.saved}
@@ -40,7 +75,8 @@ class PartWriter:
         if sum(piece.data.nbytes for piece in pieces) > part.order.inline_bytes:
             extents, pieces = extents + checkpoints.store(part.iteration, self._attempt, pieces), []
         cpu_s, files_began = part.copy_s + time.thread_time() - began, time.monotonic()
-        if whole and not part.order.previous:  # a job's first images bring its libraries, which no later ones repeat
+        # A job's first images bring its libraries, which no later ones repeat, unless a fast copy has brought them.
+        if whole and not part.order.previous and self._kept is None:
             cpu_s, files_began = 0.0, began_at
         trees = []
         for boundary in part.files:
@@ -51,8 +87,12 @@ class PartWriter:
             digests = [f"output {rank} {checksum}" for rank, checksum in part.printed.items()]
             digests += [f"tree {one.rank} {_digest(one, checkpoints.chunks)}" for one in trees if one.rank != ELSEWHERE]
         share = _state_share(whole.values())
-        unused = reduce(unused_by_both, (copy.unused_libraries for copy in part.copies), tuple(OPTIONAL))
+        unused = _unused_libraries(part.copies)
         return peer.Part(part.iteration, extents, pieces, cpu_s, unused, files_s, trees, digests, share)
+
+
+def _unused_libraries(copies: Collection[RankCopy]) -> tuple[str, ...]:
+    return reduce(unused_by_both, (copy.unused_libraries for copy in copies), tuple(OPTIONAL))
 
 
 def _state_share(ranks: Collection[SavedRank]) -> float:
@@ -66,7 +106,9 @@ def _digest(tree: SavedTree, reader: ChunkReader) -> str:
     return values.checksum([msgspec.msgpack.encode(entries)])
 
 
-def fetch(reader: CheckpointReader, wanted: FetchRanks, retry: Retry) -> tuple[Restore, dict[int, memoryview]]:
+def fetch(
+    reader: CheckpointReader, keepers: Keepers, wanted: FetchRanks, retry: Retry
+) -> tuple[Restore, dict[int, memoryview]]:
     """Also returns how far each rank had printed.
 
     `retry` repeats a later read until the store answers: that of a mapped file which this machine lacks.
@@ -78,12 +120,16 @@ def fetch(reader: CheckpointReader, wanted: FetchRanks, retry: Retry) -> tuple[R
     kinds = ("position",) if wanted.uses_images else ("position", "state", "variables", "constant")
     pieces = go.pieces or reader.read([extent for extent in go.restore if extent.kind in kinds])
     data = {(piece.kind, piece.block): piece.data for piece in pieces}
-    copies = [
-        _read_whole(StoredImage(reader, by_rank[rank], rank), rank, retry)
-        if wanted.uses_images
-        else RankCopy(rank, None, data["state", rank], data.get(("variables", rank)), data.get(("constant", rank)))
-        for rank in wanted.ranks
-    ]
+    if go.kept:
+        kept = (_read_kept(reader, keepers, go, rank, retry) for rank in go.kept)
+        copies = [replace(copy, constant=data.get(("constant", copy.rank))) for copy in kept]
+    elif wanted.uses_images:
+        copies = [_read_whole(StoredImage(reader, by_rank[rank], rank), rank, retry) for rank in wanted.ranks]
+    else:
+        copies = [
+            RankCopy(rank, None, data["state", rank], data.get(("variables", rank)), data.get(("constant", rank)))
+            for rank in wanted.ranks
+        ]
     positions = {rank: piece for (kind, rank), piece in data.items() if kind == "position" and not go.new_constants}
     return Restore(copies, go.trees, go.new_constants, go.shares_files), positions
 
@@ -93,3 +139,19 @@ def _read_whole(stored: StoredImage, rank: int, retry: Retry) -> RankCopy:
         retry(lambda: stored.copy_file(sha256, destination))
 
     return RankCopy(rank, SavedRank(stored.read(), record=stored.record), copy_file=copy_file)
+
+
+def _read_kept(reader: CheckpointReader, keepers: Keepers, go: peer.Go, kept: KeptRank, retry: Retry) -> RankCopy:
+    """Keepers hold no mapped files. One that this machine lacks comes from the store, if the job has stored it."""
+
+    def copy_file(sha256: str, destination: Path) -> None:
+        spans = dict(go.mapped)
+        for image in (extent for extent in go.restore or () if extent.kind == "image" and sha256 not in spans):
+            spans |= {file.sha256: span for file, span in decode_index(reader.piece(image)).files}
+        if sha256 not in spans:
+            raise DamagedError(f"this machine lacks a file that rank {kept.rank} has mapped since it was last saved")
+        with destination.open("wb") as file:
+            file.writelines(reader.chunks.stream(spans[sha256]))
+
+    copy = read_kept(keepers, go.keepers, kept)
+    return replace(copy, copy_file=lambda sha256, destination: retry(lambda: copy_file(sha256, destination)))

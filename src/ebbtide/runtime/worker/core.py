@@ -14,7 +14,7 @@ hold. No round ends before the worker has all its ranks, and has attached them.
 The clock only times moves and dates output. No decision depends on it.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from enum import Enum, auto
 
 import msgspec
@@ -84,6 +84,8 @@ class Worker:
         self._is_halted = self._is_concluding = False
         self._crash: peer.Crashed | None = None
         self._part: StorePart | None = None  # of the checkpoint in progress, until the coordinator has it
+        self._to_save: Sequence[ranks.RankCopy] = ()  # the ranks of the last fast copy, if `SaveCopy` is to come
+        self._saving: StorePart | None = None  # those ranks, until the coordinator knows that they are stored
         self._awaited_copies = 0  # `Copied`, `Concluded` and `AllConcluded`, for that part
         self._after_keeping: list[WorkerAction] | None = None  # what waits while `KeepOutput` is carried out
         self._given_up: int | None = None  # the iteration of the last checkpoint that was given up
@@ -134,11 +136,18 @@ class Worker:
                 self._capture(message)
             case peer.AllStill(number) if self._hold and self._hold.number == number:
                 self._order(ranks.Examine())
-            case peer.SaveStates(iteration, save) | peer.SaveFinalStates(iteration, save):
+            case peer.SaveStates(iteration, save, keep):
+                self._begin_part(iteration, save, keep)
+            case peer.SaveFinalStates(iteration, save):
                 self._begin_part(iteration, save)
-            case peer.GiveUpSave(iteration):
+            case peer.SaveCopy(iteration, save):
+                self._saving, self._to_save = StorePart(iteration, save, copies=self._to_save), ()
+                self._out += [Note("saving_copy", {"iteration": iteration}), self._saving]
+            case peer.GiveUpSave(iteration) if self._saving and self._saving.iteration == iteration:
+                self.on_stored(self._saving, peer.Part(iteration, [], [], 0.0))
+            case peer.GiveUpSave(iteration) if self._part and self._part.iteration == iteration:
                 self._given_up = iteration
-                if self._part and not self._awaited_copies:
+                if not self._awaited_copies:
                     self._store_part(self._part)
             case peer.Finish(iteration, save):
                 self._out.append(
@@ -230,7 +239,10 @@ class Worker:
 
     def on_stored(self, stored: StorePart, part: peer.Part) -> None:
         if stored is self._part:  # an upload that was given up may yet end
-            self._part = None
+            self._part, self._to_save = None, stored.copies if stored.keep and stored.keep.is_saved else ()
+            self._tell_coordinator(part)
+        elif stored is self._saving:
+            self._saving = None
             self._tell_coordinator(part)
 
     def on_unsaved_stored(self) -> None:
@@ -279,7 +291,8 @@ class Worker:
         assert self.epoch and self.epoch.number == go.epoch, "every member is told of every new epoch"
         if go.restore is not None:
             keys = sorted({extent.key for extent in go.restore if extent.kind in ("state", "image")})
-            self._out.append(Note("restoring", {"iteration": go.iteration, "blocks": self._mine, "keys": keys}))
+            source = {"copies": sorted({rank.stamp for rank in go.kept})} if go.kept else {"keys": keys}
+            self._out.append(Note("restoring", {"iteration": go.iteration, "blocks": self._mine, **source}))
             self._out.append(fetch := FetchRanks(go, self._mine))
             self._starts_from_states = not fetch.uses_images
         elif go.iteration == peer.SETUP:
@@ -408,8 +421,8 @@ class Worker:
         movers = sorted(set(hold.movers).intersection(self._mine))
         self._order(ranks.Capture(hold.number, movers, images=hold.images, states=not hold.movers))
 
-    def _begin_part(self, iteration: int, save: peer.SaveOrder) -> None:
-        self._part = StorePart(iteration, save)
+    def _begin_part(self, iteration: int, save: peer.SaveOrder, keep: peer.KeepOrder | None = None) -> None:
+        self._part = StorePart(iteration, save, keep=keep)
         if self._hold:
             self._hold, self._awaited_copies = None, 1
             self._part.pieces += self._unsaved.take(self._mine)  # the ranks may print again before `Copied`

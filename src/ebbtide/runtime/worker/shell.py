@@ -2,9 +2,11 @@
 
 import threading
 import time
+from functools import partial
 
 from ebbtide.base.history import History
 from ebbtide.base.trouble import Trouble
+from ebbtide.copies.client import RemoteKeepers
 from ebbtide.directory.errors import CannotKeepFiles, DirectoryError
 from ebbtide.job.process import crashes
 from ebbtide.job.process.position import Position, tracker
@@ -39,7 +41,8 @@ class WorkerShell(Shell):
         self._ranks = make_ranks(context, history, self._on_event)
         self._core = core = Worker(context.order, is_program, self._ranks, time.time)
         self._store_io = BackgroundStore(context, core.on_store_delayed, core.on_damaged, self._act)
-        self._writer = PartWriter(context.order.term)
+        self._keepers = RemoteKeepers(context.launch.identity, context.network, context.machine)
+        self._writer = PartWriter(context.order, self._keepers)
         self._spool = Spool(context.order, self._store_io, self._throttle)
         self._bulk = BulkChannel(context, self.mesh, self._on_messages, self._on_lost)
         self._lease_renewal = LeaseRenewal(context.serving, time.perf_counter())
@@ -60,8 +63,8 @@ class WorkerShell(Shell):
                     self._store_io.upload_rate.set_priority(priority)
                 case peer.SaveStates():
                     self._spool.forget_waiting()
-                case peer.GiveUpSave():
-                    self._store_io.cancel_upload()
+                case peer.GiveUpSave(iteration):
+                    self._store_io.cancel_upload(iteration)
                 case peer.Go(new=peer.Epoch(coordinator=task)) if task in self._coordinators:
                     self._context.coordinated_by(self._coordinators[task], task)
             if isinstance(message, peer.Go | peer.Probe) and message.serving:
@@ -115,12 +118,12 @@ class WorkerShell(Shell):
             case SendPayload():
                 self._bulk.send(action)
             case StorePart() as part:
-                io.upload(lambda store: self._store(store, part), part.size)
+                io.upload(part.iteration, lambda store: self._store(store, part), None if part.keep else part.size)
             case StoreUnsaved() as unsaved:
                 io.start(lambda store: self._store_unsaved(store, unsaved))
             case FetchRanks() as wanted:
-                retry = io.retrying_store().retry
-                self._fetching = io.start(lambda store: io.answer(core.on_fetched, *fetch(store, wanted, retry)))
+                read = partial(fetch, keepers=self._keepers, wanted=wanted, retry=io.retrying_store().retry)
+                self._fetching = io.start(lambda store: io.answer(core.on_fetched, *read(store)))
 
     def _store(self, checkpoints: CheckpointStore, part: StorePart) -> None:
         """Runs in a thread."""

@@ -101,9 +101,13 @@ async def add_input(call: Call) -> None:
 async def printed(call: Call) -> SavedPrintouts:
     job, refs, blobs = call.job.full_id, call.job.work.restorable, call.leader.resources.blobs
     with_unsaved, folder = call.number("unsaved", 0), store_folder(call)
+    copies = [copy.ref] if with_unsaved and (copy := call.job.record.copy) else []
 
     def find() -> SavedPrintouts:
         unsaved = find_unsaved(blobs, job) if with_unsaved else []
+        for ref in copies:  # the workers have handed what was printed before a fast copy to that copy
+            with suppress(DamagedError):
+                return SavedPrintouts(ref, CheckpointReader(blobs).manifest(ref).printed, unsaved, [], folder)
         damage: list[str] = []
         for ref in refs:
             try:

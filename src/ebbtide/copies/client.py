@@ -1,0 +1,79 @@
+"""A worker's calls to keepers. Each blocks, takes a connection of its own, and fails with `KeeperError`.
+
+Put ──> Reply ──> the rank's bytes, or those that have changed ──> Reply
+Get ──> Reply, with the rank's bytes
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing, contextmanager
+from typing import Protocol
+
+import msgspec
+from msgspec import Struct
+
+from ebbtide.copies.keeper import Get, KeeperError, Put
+from ebbtide.store.blobs import Buffer
+from ebbtide.transport.identity import Identity
+from ebbtide.transport.network import Network
+from ebbtide.transport.sockets import split_address
+from ebbtide.transport.stream import Stream, framed
+
+STALL_S = 4.0  # a keeper that moves no byte for this long is passed over
+
+Contents = Callable[[bool], Sequence[Buffer]]  # what to send, given whether the keeper has the base
+
+
+class Reply(Struct, frozen=True, array_like=True):
+    refusal: str = ""
+    has_base: bool = False
+    cpu_s: float = 0.0  # that the keeper has spent on the call
+
+
+class Keepers(Protocol):
+    """The keepers of one job, each named by its machine and its address."""
+
+    def put(self, machine: str, address: str, put: Put, contents: Contents) -> float:
+        """Returns the keeper's processor time."""
+
+    def get(self, machine: str, address: str, wanted: Get) -> memoryview: ...
+
+
+def target_name(machine: str) -> str:
+    return f"keeper on {machine}"
+
+
+class RemoteKeepers:
+    """Implements `Keepers`, for a worker on `machine`."""
+
+    def __init__(self, identity: Identity, network: Network, machine: str) -> None:
+        self._identity, self._network, self._machine = identity, network, machine
+
+    def put(self, machine: str, address: str, put: Put, contents: Contents) -> float:
+        with self._asking(machine, address, put) as stream:
+            reply, _ = _read_reply(stream)
+            stream.write([memoryview(part) for part in contents(reply.has_base) if len(part)])
+            return _read_reply(stream)[0].cpu_s
+
+    def get(self, machine: str, address: str, wanted: Get) -> memoryview:
+        with self._asking(machine, address, wanted) as stream:
+            return _read_reply(stream)[1]
+
+    @contextmanager
+    def _asking(self, machine: str, address: str, request: Put | Get) -> Iterator[Stream]:
+        try:
+            stream = self._network.dial_stream(split_address(address), STALL_S, machine == self._machine)
+            with closing(stream):
+                stream.introduce(self._identity, target_name(machine), STALL_S)
+                stream.write(framed(msgspec.msgpack.encode(request), []))
+                yield stream
+        except (BlockingIOError, TimeoutError):
+            raise KeeperError(f"it did not answer for {STALL_S:g} s") from None
+        except OSError as error:
+            raise KeeperError(str(error)) from None
+
+
+def _read_reply(stream: Stream) -> tuple[Reply, memoryview]:
+    header, body = stream.read_payload()
+    if (reply := msgspec.msgpack.decode(header, type=Reply)).refusal:
+        raise KeeperError(reply.refusal)
+    return reply, body

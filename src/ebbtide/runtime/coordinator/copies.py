@@ -1,0 +1,185 @@
+"""Decides whether a job makes fast copies, how often, and where each rank goes. See journal/fast-copies.md.
+
+A copy is a checkpoint whose ranks go to keepers: one on the rank's own machine, and one on another. Its output, files
+and manifest go to the store, where no reader sees them until a saved checkpoint follows. The copy counts once the
+controller has recorded it. Only then may the next begin, so keepers need room for two.
+"""
+
+import math
+from collections import Counter, defaultdict, deque
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ebbtide.job.spec import CheckpointRef
+from ebbtide.protocol.control import CopyPlan, CopyRef, Directive
+from ebbtide.protocol.peer import HOLDERS, CopySchedule, KeepOrder
+from ebbtide.store.checkpoint import KeptRank
+
+LOST_WORK_S = 25.0  # the most that a crash should lose, besides the wait for a boundary
+MOST_SHARE = 0.02  # of a worker's core. Copies that would take more are further apart, and a crash then loses more
+NETWORK_SHARE = 0.5  # of the time, for which copies may be on their way
+LARGE_STATE_BYTES = 64 << 20  # for each worker. Storing this much every `LOST_WORK_S` would take too much of its core
+COVERED_GAPS = 2.5  # a save is put off while the recorded copy is no older than this many of the gaps between copies
+_MOST_SPEEDUP = 5  # by which a cluster that is sped up raises `MOST_SHARE`
+_MOST_DOUBLINGS = 3
+
+
+def best_gap_s(cost_s: float, between_failures_s: float) -> float:
+    """Young's interval, at which checkpoints and the work that failures undo take the least time together."""
+    return math.sqrt(2 * cost_s * between_failures_s)
+
+
+class Copies:
+    """The schedule of one attempt's copies, and the newest that it has offered. `Checkpointer` collects their parts."""
+
+    def __init__(self, speed: float) -> None:
+        self.plan = CopyPlan()
+        self.schedule = CopySchedule()
+        self._has_large_state = False
+        self.began_at = self._offer_began_at = -math.inf
+        self._speed = speed
+        self._saved_iteration = -1
+        self._failures = 0  # copies in a row that too few keepers took
+        # The least of these counts. The first two copies must find fresh memory, which later ones reuse.
+        self._cpu_s, self._took_s = deque([0.0], 3), deque([0.0], 3)
+
+    @property
+    def is_wanted(self) -> bool:
+        return self._has_large_state or self.schedule.is_store_slow
+
+    @property
+    def is_on(self) -> bool:
+        return self.is_wanted and len(self.plan.keepers) >= HOLDERS
+
+    @property
+    def offer(self) -> CopyRef | None:
+        offered = self.schedule.offered
+        is_open = offered and offered != self.plan.recorded and offered.ref.iteration > self._saved_iteration
+        return offered if is_open else None
+
+    @property
+    def may_keep(self) -> bool:
+        """Keepers drop all but the recorded copy for a new one, so it must be certain which that is."""
+        return self.is_on and self.offer is None
+
+    @property
+    def cpu_s(self) -> float:
+        return min(self._cpu_s)
+
+    @property
+    def took_s(self) -> float:
+        return min(self._took_s)
+
+    @property
+    def least_gap_s(self) -> float:
+        return self.plan.every_s / self._speed
+
+    @property
+    def gap_s(self) -> float:
+        longest_s = LOST_WORK_S / self._speed - self.took_s
+        best_s = best_gap_s(self.cpu_s, self.plan.between_failures_s) if self.cpu_s else longest_s
+        affordable_s = self.cpu_s / (MOST_SHARE * min(self._speed, _MOST_SPEEDUP))
+        return max(min(best_s, longest_s), self.least_gap_s, affordable_s, self.took_s / NETWORK_SHARE)
+
+    @property
+    def due_at(self) -> float:
+        """A copy that has lost a holder, or is about to, is soon replaced."""
+        recorded = self.plan.recorded
+        is_exposed = recorded is not None and not self.plan.lasting.issuperset(recorded.holders)
+        gap_s = max(self.least_gap_s, self.gap_s / 2) if is_exposed else self.gap_s
+        return self.began_at + gap_s * 2.0 ** min(max(self._failures - 1, 0), _MOST_DOUBLINGS)
+
+    @property
+    def covers_until(self) -> float:
+        """Until then a crash would lose little, though nothing were saved."""
+        return self._offer_began_at + COVERED_GAPS * self.gap_s if self.may_keep else -math.inf
+
+    def follow(self, directive: Directive) -> None:
+        self.plan, self._saved_iteration = directive.copies, directive.saved.iteration if directive.saved else -1
+
+    def inherit(self, schedule: CopySchedule, began_at: float) -> None:
+        self.schedule, self.began_at = schedule, began_at
+
+    def judge_state(self, worker_bytes: float) -> None:
+        self._has_large_state = worker_bytes >= LARGE_STATE_BYTES
+
+    def judge_store(self, gap_s: float) -> None:
+        """The store takes a checkpoint of this job once in `gap_s` at most."""
+        self.schedule.is_store_slow = gap_s > max(LOST_WORK_S, self.least_gap_s)
+
+    def orders(self, machines: Mapping[int, str], is_saved: bool, with_mapped: bool) -> dict[int, KeepOrder]:
+        """What to tell each worker, given its machine. With no keepers, the copy only leads to a save."""
+        plan, recorded = self.plan, self.plan.recorded
+        stamp = (recorded.ref.term, recorded.ref.iteration) if recorded else None
+        chosen = choose_keepers(machines, plan.lasting)
+        addresses = plan.keepers if self.may_keep else {}
+        return {
+            task: KeepOrder({one: addresses[one] for one in some if one in addresses}, stamp, is_saved, with_mapped)
+            for task, some in chosen.items()
+        }
+
+    def committed(self, ref: CheckpointRef, kept: Sequence[KeptRank], cpu_s: float, took_s: float) -> bool:
+        """Offers the copy, if it would outlast any one machine. Otherwise the recorded one is worth more."""
+        if not kept:
+            return False
+        if any(len(rank.holders) < HOLDERS for rank in kept):
+            self._failures += 1
+            return False
+        self.schedule.offered = CopyRef(ref, tuple(sorted({machine for rank in kept for machine in rank.holders})))
+        self._offer_began_at, self._failures = self.began_at, 0
+        self._cpu_s.append(cpu_s)
+        self._took_s.append(took_s)
+        return True
+
+    def sources(self, machine: str, kept: Sequence[KeptRank]) -> dict[str, str]:
+        """The keepers that a worker on `machine` asks for these ranks: its own first, and those in doubt last."""
+        holders = {holder for rank in kept for holder in rank.holders} & self.plan.keepers.keys()
+        in_order = sorted(holders, key=lambda holder: (holder != machine, holder not in self.plan.lasting, holder))
+        return {holder: self.plan.keepers[holder] for holder in in_order}
+
+
+def choose_keepers(machines: Mapping[int, str], lasting: frozenset[str]) -> dict[int, list[str]]:
+    """For each worker: its own machine, a partner, and a reserve in case one of those fails.
+
+    A partner is the machine of the worker half the job away, so each machine receives about as much as it sends.
+    """
+    tasks = sorted(machines, key=lambda task: (machines[task], task))
+    ring = [machines[task] for task in tasks]
+    others, chosen = sorted(lasting.difference(ring)), {}
+    for place, task in enumerate(tasks):
+        opposite = (place + len(ring) // 2) % len(ring)
+        candidates = dict.fromkeys([*ring[opposite:], *ring[:opposite], *others])
+        partners = [machine for machine in candidates if machine in lasting and machine != machines[task]]
+        chosen[task] = [machines[task], *partners[:HOLDERS]]
+    return chosen
+
+
+def near_their_copies(
+    planned: NDArray[np.int32], machines: Mapping[int, str], kept: Sequence[KeptRank]
+) -> NDArray[np.int32]:
+    """Gives each worker's ranks to a worker on a machine that holds them, where there is one.
+
+    A job that has its old size keeps its old groups of ranks. Otherwise the groups are those of `planned`.
+    """
+    has_old_size = len({rank.task for rank in kept}) == len(machines)
+    groups = defaultdict[int, list[KeptRank]](list)
+    for rank in kept:
+        groups[rank.task if has_old_size else int(planned[rank.rank])].append(rank)
+    held = Counter[tuple[int, str]]()
+    for group, ranks in groups.items():
+        for rank in ranks:  # its first holder counts double, or it might take the place of its partner's own ranks
+            held.update((group, machine) for machine in [rank.holders[0], *rank.holders])
+    free = defaultdict[str, list[int]](list)
+    for task, machine in sorted(machines.items(), reverse=True):
+        free[machine].append(task)
+    chosen: dict[int, int] = {}
+    for group, machine in sorted(held, key=lambda pair: -held[pair] / len(groups[pair[0]])):
+        if group not in chosen and free[machine]:
+            chosen[group] = free[machine].pop()
+    chosen |= zip(sorted(groups.keys() - chosen), sorted(machines.keys() - chosen.values()), strict=True)
+    owners = planned.copy()
+    for group, ranks in groups.items():
+        owners[[rank.rank for rank in ranks]] = chosen[group]
+    return owners

@@ -1,0 +1,123 @@
+"""Machines fail under jobs whose state is large enough for fast copies."""
+
+import pytest
+
+from ebbtide.cloud.simulated.messages import KillMachine
+from ebbtide.lab.audit import audit
+from tests.audit.conftest import Forgery
+from tests.campaign.clients import JobPlan
+from tests.campaign.jobs import Diary
+from tests.conftest import eventually
+
+ITERATIONS = 600
+
+
+@pytest.fixture
+def start_diary(start_scenario):
+    """The pool has machines of two slots, and a spare."""
+
+    def start(workers):
+        plan = JobPlan(
+            Diary, {"blocks": workers, "iterations": ITERATIONS}, workers, "fixed", "diary", {"max_workers": workers}
+        )
+        cloud = {"boot_s": [1, 3], "slots_per_machine": 2}
+        return start_scenario(plan=plan, speed=5, cloud=cloud, pool={"spare_machines": 1})
+
+    return start
+
+
+def await_unsaved_copy(scenario):
+    """Returns the job's status, once this attempt has made a copy that is later than its checkpoint."""
+    before = scenario.status.copied or 0
+    return eventually(lambda: (now := scenario.status) and (now.copied or 0) > max(before, now.saved) and now, 90)
+
+
+def await_new_attempt(scenario, after):
+    """Returns the controller's line about the first later attempt that iterates."""
+    eventually(lambda: (now := scenario.status).term > after.term and now.state == "running", 90)
+    eventually(lambda: scenario.recorded("coordinator", "iteration", term=scenario.status.term), 90)
+    return scenario.recorded("controller", "term")[-1]
+
+
+def assert_diary_is_right(scenario, tmp_path, rollbacks):
+    scenario.assert_completes(rollbacks)
+    blocks, expected = scenario.status.spec.blocks, [str(iteration) for iteration in range(ITERATIONS)]
+    lines = [line for line in scenario.client.logs(scenario.job) if line.rank is not None]
+    scenario.client.save_files(scenario.job, tmp_path / "files")
+    for rank in range(blocks):
+        assert "".join(line.text for line in lines if line.rank == rank).split() == expected
+        assert (tmp_path / "files" / f"diary-{rank}.txt").read_text().split() == expected
+    eventually(lambda: not any(machine.copies_bytes for machine in scenario.client.machines()))
+    scenario.cluster.down()
+    assert audit(scenario.cluster.history).complaints == []
+
+
+def test_a_job_goes_back_to_its_copy_and_only_the_lost_ranks_cross_the_network(start_diary, tmp_path):
+    scenario = start_diary(workers=3)
+    before = await_unsaved_copy(scenario)
+    victim = min(before.machines, key=before.machines.get)
+    survivors = [task for task in scenario.members() if task.machine != victim]
+    assert scenario.injector.task("kill_machine", scenario.job, *set(scenario.members()) - set(survivors))
+    attempt = await_new_attempt(scenario, before)
+    assert attempt["restore_copy"]["ref"]["iteration"] >= before.copied > before.saved
+
+    def ranks_on_survivor(term):
+        entered = scenario.recorded("worker", "enter", term=term, machine=survivors[0].machine)
+        return {rank for line in entered for rank in line["blocks"]}
+
+    assert len(ranks_on_survivor(attempt["term"]) & ranks_on_survivor(before.term)) == 2
+    assert_diary_is_right(scenario, tmp_path, rollbacks=1)
+    for forge, check in FORGERIES.items():
+        (tmp_path / forge.__name__).mkdir()
+        forge(history := Forgery(scenario.cluster.history, tmp_path / forge.__name__))
+        assert check in [one.name for one in audit(history.write()).checks if one.broken], forge.__name__
+
+
+def test_a_job_on_one_machine_outlives_it_and_then_the_loss_of_every_copy(start_diary, tmp_path):
+    scenario = start_diary(workers=2)
+    before = await_unsaved_copy(scenario)
+    assert len(before.machines) == 1
+    assert scenario.injector.task("kill_machine", scenario.job, scenario.members()[0])
+    assert await_new_attempt(scenario, before)["restore_copy"]["ref"]["iteration"] >= before.copied
+    before = await_unsaved_copy(scenario)
+    for machine in sorted(scenario.recorded("controller", "copy")[-1]["holders"], key=before.machines.__contains__):
+        assert scenario.injector.strike(KillMachine(machine))
+    attempt = await_new_attempt(scenario, before)
+    assert attempt["restore_copy"] is None and attempt["restore"]["iteration"] >= before.saved
+    assert_diary_is_right(scenario, tmp_path, rollbacks=2)
+
+
+def an_attempt_passes_over_its_copy(history):
+    history.first("controller", "term")["restore_copy"] = None
+
+
+def a_worker_restores_another_copy(history):
+    history.first("worker", "restoring")["copies"][0][1] -= 1
+
+
+def a_worker_restores_another_attempts_copy(history):
+    history.first("worker", "restoring")["copies"][0][0] += 1
+
+
+def an_old_attempt_has_a_copy_recorded(history):
+    late = history.all("controller", "copy", term=1)[-1]
+    history.put_after(history.first("controller", "term"), late | {"iteration": late["iteration"] + 1})
+
+
+def a_copy_lacks_a_rank(history):
+    iteration = history.all("controller", "copy", term=1)[-1]["iteration"]
+    history.first("worker", "copied", iteration=iteration)["blocks"] = []
+
+
+def a_copy_is_on_one_machine(history):
+    del history.first("controller", "copy")["holders"][1:]
+
+
+FORGERIES = {
+    an_attempt_passes_over_its_copy: "rollback",
+    a_worker_restores_another_copy: "rollback",
+    a_worker_restores_another_attempts_copy: "rollback",
+    an_old_attempt_has_a_copy_recorded: "saved-forward",
+    a_copy_lacks_a_rank: "saved-whole",
+    a_copy_is_on_one_machine: "saved-whole",
+}

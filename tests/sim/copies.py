@@ -1,0 +1,96 @@
+"""Fast copies in virtual time: the real `Keeper`, the faults that strike it, and the judge's rules about copies."""
+
+from collections import defaultdict
+from types import SimpleNamespace
+
+from ebbtide.job import values
+from ebbtide.protocol.api import ENDED
+from ebbtide.runtime.worker.copies import read_kept
+from ebbtide.store.checkpoint import CheckpointStore
+from tests.sim import ring
+from tests.sim.model_ranks import is_cut, memory_of
+
+DAMAGES = ("flipped", "torn", "stale", "missing")
+MADE, RESTORED, LOST, SAVED_LATE = (
+    "a copy is recorded",
+    "an attempt begins from a copy that is later than the saved checkpoint",
+    "an attempt finds its copy lost",
+    "a checkpoint is recorded after a later copy",
+)
+
+
+def damage(keeper, name, how):
+    """Spoils what a keeper holds of one rank."""
+    memory, size = keeper._held[name]
+    if how == "flipped":
+        memory[size // 2] ^= 1
+    elif how == "torn":
+        memory[size // 2 : size] = bytes(size - size // 2)
+    elif how == "stale" and (others := [other for other in keeper._held if other != name]):
+        other = max(others, key=lambda other: other[1] == name[1])
+        keeper._held[name], keeper._held[other] = keeper._held[other], keeper._held[name]
+    else:
+        del keeper._held[name]
+
+
+class CopyJudge:
+    """A copy is recorded only if it is whole and right, and a rollback goes to it unless two machines have failed."""
+
+    def __init__(self, judge, demand):
+        self._judge, self._world, self._demand = judge, judge.world, demand
+        self._recorded = {}  # by the key of each copy: when, and its ranks
+        self.spoiled = defaultdict(set)  # by job and stamp, the machines on which a fault has damaged the copy
+
+    def job_recorded(self, name, job, old, new):
+        """Returns whether the loss of a copy excuses the end of an attempt."""
+        demand, marks = self._demand, self._world.marks
+        had, has = (record.copy if record.copy and record.copy.holders else None for record in (old, new))
+        saved = new.checkpoints[-1].iteration if new.checkpoints else -1
+        if has:
+            demand(has.ref.iteration >= saved, "%s keeps a copy from before its checkpoint", name)
+            marks[SAVED_LATE] += old.checkpoints[-1:] != new.checkpoints[-1:] and has.ref.iteration > saved
+        if has and has != had:
+            demand(has.ref.term == old.term, "attempt %d of %s copies in attempt %d", has.ref.term, name, old.term)
+            demand(not had or has.ref.iteration > had.ref.iteration, "the copy of %s is wound back", name)
+            self._check_whole(name, job, has)
+            marks[MADE] += 1
+        if is_lost := new.lost_copies > old.lost_copies:
+            demand(job.damaged or self._may_be_lost(name, had), "%s loses %s, which a sound machine had", name, had)
+            marks[LOST] += 1
+        elif had and not has:
+            stopped = new.state in (*ENDED, "suspended", "queued") or (new.term > old.term and "resume" in job.asked)
+            demand(saved >= had.ref.iteration or stopped or job.damaged, "%s drops its copy for no reason", name)
+        if new.term > old.term and new.state not in ENDED:
+            demand(new.restore_copy == has, "%s has the copy %s, and restores %s", name, has, new.restore_copy)
+            marks[RESTORED] += bool(has) and has.ref.iteration > saved
+        return is_lost
+
+    def _check_whole(self, name, job, copy):
+        demand, params, given = self._demand, self._world.client.jobs[name].params, self._world.ground.given
+        if job.damaged and copy.ref.key not in self._judge.blobs.objects:
+            return  # as in `Judge._check_saved`
+        kept = CheckpointStore(self._judge.blobs, name).manifest(copy.ref).kept
+        demand([rank.rank for rank in kept] == list(range(params["blocks"])), "%s lacks a rank", copy)
+        demand({rank.stamp for rank in kept} == {(copy.ref.term, copy.ref.iteration)}, "%s is a mix", copy)
+        for rank in kept:
+            holders = {machine for machine in copy.holders if (name, machine, rank.stamp, rank.rank) in given}
+            demand(len(holders & {*rank.holders}) >= 2, "rank %d of %s is not on two machines", rank.rank, copy)
+        first_at = min(given[name, machine, rank.stamp, rank.rank][0] for rank in kept for machine in rank.holders)
+        self._recorded[copy.ref.key] = first_at, kept
+        as_given = SimpleNamespace(get=lambda machine, _, wanted: given[name, machine, wanted.stamp, wanted.rank][1])
+        copies = [read_kept(as_given, dict.fromkeys(rank.holders, ""), rank) for rank in kept]
+        memories = [memory_of(one.saved.image) for one in copies if one.saved]
+        demand(not memories or is_cut(memories), "%s is no consistent cut", copy)
+        if params["model"] != "program":
+            states = [values.dump_state(ring.state_of(memory.x, 0)) for memory in memories]
+            digest = values.digest(map(values.checksum, states or [[one.state] for one in copies]))
+            right = ring.reference(**params | {"iterations": copy.ref.iteration})
+            demand(digest == right.digest, "%s has wrong bits", copy)
+
+    def _may_be_lost(self, name, copy):
+        since, kept = self._recorded[copy.ref.key]
+
+        def has_failed(machine):
+            return machine in self.spoiled[name, kept[0].stamp] or self._judge.was_away(machine, since)
+
+        return any(all(map(has_failed, rank.holders)) for rank in kept)
