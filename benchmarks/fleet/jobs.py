@@ -28,6 +28,10 @@ class FleetJob:
     submit_minute: int = 0
     minutes: int = MINUTES
 
+    @property
+    def talks_at_each_step(self):
+        return self.solver in (solvers.Seismic, solvers.Maxwell, solvers.Krylov)
+
     def load(self, iteration):
         amplitude, period, phase = self.swing
         return 1 + amplitude * math.sin(2 * math.pi * (iteration / self.iterations_a_minute / period + phase))

@@ -8,15 +8,13 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks import yardstick
-from ebbtide.autoscale.adaptive import DWELL_S
-from ebbtide.autoscale.cost_model import Configuration, CostModel, Overheads, Rates
+from ebbtide.autoscale.adaptive import AMORTISED, DWELL_S
 from ebbtide.autoscale.policy import PEAK_MEMORY, Recommendation, Situation
 from ebbtide.autoscale.registry import make_policy
 from ebbtide.job.spec import Limits
 from ebbtide.lab.simulate.run import simulate
 from ebbtide.lab.workload.format import Cloud, Fault, Job, Noise, Workload
 from ebbtide.lab.workload.generate import generate
-from ebbtide.model.load import Load
 from ebbtide.scheduler.plan import Stage, demand_of
 from tests.autoscale.rig import BOOT_S, Solver, Steered
 
@@ -93,14 +91,15 @@ def test_a_steady_noisy_load_settles_at_one_size():
 class Advised:
     """A solver of 32 workers, half idle, that is given at once whatever its policy asks for."""
 
-    def __init__(self, slot_memory_bytes=0, **load):
+    def __init__(self, slot_memory_bytes=0, round_trip_s=0.0, **load):
         self.solver, self.policy = Solver(work_s=lambda _: 16.0, serial_s=0.5), make_policy("adaptive")
         self.claim, self._load, self._memory = None, load, slot_memory_bytes
+        self._round_trip_s = round_trip_s
 
     def step(self, **trouble) -> Recommendation:
         solver = self.solver
         solver.step(**trouble)
-        facts = (solver.limits, solver.size, solver.size, BOOT_S, self._memory, self.claim)
+        facts = (solver.limits, solver.size, solver.size, BOOT_S, self._memory, self.claim, self._round_trip_s)
         recommendation = self.policy.decide(
             replace(solver.model.load(), **self._load), Situation(solver.now, solver.now, *facts)
         )
@@ -122,16 +121,16 @@ def test_a_job_starts_on_whole_cores_and_then_claims_far_fewer_and_says_so():
 
 
 def test_a_job_with_very_frequent_reductions_keeps_whole_cores():
-    assert not any(recommendation.sharing for recommendation in Advised(turn_s=0.0005).run(600))
+    assert not any(recommendation.sharing for recommendation in Advised(turn_s=0.0001).run(600))
 
 
 def test_a_job_whose_workers_start_slowly_shares_only_once_its_slack_can_pay_for_the_moves():
-    quick, slow = (next(one for one in Advised(start_s=s).run(900) if one.sharing) for s in (0.0, 7.0))
+    quick, slow = (next(one for one in Advised(start_s=s).run(900) if one.sharing) for s in (0.0, 28.0))
     assert quick.slack_s < 7 and slow.slack_s >= 28
 
 
 def test_a_job_that_never_has_slack_shares_once_it_has_run_long_enough_to_repay_the_moves():
-    advised = Advised(start_s=1.0)
+    advised = Advised(start_s=400 / AMORTISED)
     advised.solver.now += 300  # an outage
     while not (recommendation := advised.step()).sharing:
         assert advised.solver.now < 400 + DWELL_S
@@ -157,7 +156,7 @@ def test_a_claim_covers_the_memory_of_the_workers():
 
 
 def test_a_job_that_wants_whole_cores_tells_the_pool_its_memory():
-    advised = Advised(slot_memory_bytes=100 << 20, turn_s=0.0005)
+    advised = Advised(slot_memory_bytes=100 << 20, turn_s=0.0001)
     recommendation = advised.run(100)[-1]
     demand = demand_of("j", advised.solver.limits, Stage.RUNNING, 0.0, recommendation, {}, {}, None)
     assert (demand.sharing, demand.memory_share) == (None, pytest.approx(0.64, rel=0.05))
@@ -214,21 +213,28 @@ def test_a_job_with_ample_slack_still_claims_what_it_uses():
 
 
 def test_a_job_that_waits_often_does_not_grow_onto_more_machines_to_catch_up():
-    advised = Advised(turn_s=0.005)
+    advised = Advised(round_trip_s=0.006, turn_s=0.005)
     advised.run(50)
     advised.step(extra_s=60)
     assert max(recommendation.size for recommendation in advised.run(100)) == 32
 
 
-def test_a_job_that_has_grown_is_not_sent_back_when_its_rate_of_waits_crosses_the_limit():
+@pytest.mark.parametrize(("round_trip_s", "together"), [(0.00005, False), (0.006, True)])
+def test_a_job_that_waits_often_is_spread_only_on_a_fast_network_and_shares_on_either(round_trip_s, together):
+    advised = Advised(round_trip_s=round_trip_s, turn_s=0.005)
+    last = advised.run(900)[-1]
+    assert (last.sharing.stays_together, last.size <= 32) == (together, together)
+    assert last.sharing.claim < 24
+    advised.policy = make_policy("adaptive")
+    assert advised.run(10)[-1].sharing.stays_together == together
+
+
+def test_a_job_whose_messages_prove_dear_once_it_is_spread_is_gathered_and_stays_so():
     advised = Advised()
-    advised.run(50)
-    load, trend = advised.solver.model.load(), Rates(60.0)
-    trend.add(Load(), replace(load, turn_s=0.005), 1.1)
-    for asked, may_have_36 in ((32, False), (36, True)):
-        situation = Situation(0.0, 0.0, advised.solver.limits, asked, asked, BOOT_S)
-        costs = CostModel(load, situation, Overheads(), trend, lend=True)
-        assert costs.possible[costs.at(Configuration(36, shared=False))] == may_have_36
+    advised.solver.overhead_s = lambda size: 0.5 if size > 32 else 0.002
+    recommendations = advised.run(1000)
+    assert max(one.size for one in recommendations[:100]) > 32
+    assert all(one.size <= 32 and (not one.sharing or one.sharing.stays_together) for one in recommendations[400:])
 
 
 def test_until_a_move_has_been_timed_its_pause_is_expected_from_the_workers_start():

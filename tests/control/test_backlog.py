@@ -157,6 +157,7 @@ def test_no_job_is_shown_as_recorded_between_the_slices_of_the_step_that_writes_
 def test_a_link_has_only_so_much_queued_and_after_a_long_wait_only_its_newest_is_read(world: World) -> None:
     class Link:
         backlog = 0
+        round_trip_s = None
         on_frame: Callable[[bytes], None]
 
         def send(self, frame: bytes) -> None:

@@ -48,6 +48,22 @@ def test_a_job_that_begins_to_share_is_spread_over_its_neighbours_machines() -> 
     assert all(max(job.members.values()) <= 3 for job in jobs)
 
 
+def test_a_job_that_stays_together_takes_guests_and_they_leave_when_it_needs_its_cores_back() -> None:
+    pool = Pool()
+    host, *guests = [pool.lend(f"j{n}", SLOTS, 7.6, fixed=SLOTS) for n in range(6)]
+    host.sharing = Sharing(7.6, stays_together=True)
+    settled(pool)
+    (home,) = host.members
+    host.sharing = Sharing(4.0, stays_together=True)
+    for guest in guests:
+        guest.share(5.0)
+    settled(pool)
+    assert sum(guest.members.get(home, 0) for guest in guests) >= 3
+    host.sharing = Sharing(8.0, stays_together=True)
+    settled(pool)
+    assert host.claim >= SHORT_PART * 8 and host.members == {home: SLOTS} and len(host.grants) == 1
+
+
 def test_a_claim_changes_with_no_move_where_its_machines_have_room() -> None:
     pool = Pool()
     job = pool.lend("a", SLOTS, 6.0, fixed=SLOTS)

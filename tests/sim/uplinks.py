@@ -13,6 +13,7 @@ class Wire:
     """One link. To `PeerConnections` it is an `ebbtide.transport.link.Link`."""
 
     backlog = 0
+    round_trip_s = None
 
     def __init__(self, uplink, leader_term):
         self.name, self.uplink, self.leader_term = uplink.name, uplink, leader_term

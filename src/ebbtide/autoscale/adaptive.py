@@ -15,7 +15,7 @@ from dataclasses import dataclass, field
 
 from msgspec import structs
 
-from ebbtide.autoscale.cost_model import MOST_CORES, Configuration, CostModel, Overheads, Rates, least_share
+from ebbtide.autoscale.cost_model import MOST_CORES, Configuration, CostModel, Mode, Overheads, Rates, least_share
 from ebbtide.autoscale.policy import Recommendation, Sharing, Situation
 from ebbtide.model.load import Load
 
@@ -30,11 +30,12 @@ FEEDBACK_S = 200.0  # a claim aims to bring the slack to its target in this long
 FASTEST = 1.25  # times its pace: the most that a job aims for while it catches up
 BAND = 0.04  # from the middle to each threshold
 LEAST_GAIN = 0.01  # of its cost, for a job to change its configuration
-SWITCH_GAIN = 0.03  # more, to begin or to stop sharing
-DWELL_S = 200.0  # between two such changes
+SWITCH_GAIN = 0.03  # more, to change its mode
+DWELL_S = 200.0  # between two such changes, or a quarter of it if the job needs the speed, or would gain this:
+LARGE_GAIN = 0.1
 LEAST_LOSS_S = 4.0  # to waits for cores, before a job stops sharing: a slow move can cost a second
 SHARING_MOVES = 4  # widening a job and spreading it over machines takes about this many moves
-AMORTISED = 100.0  # a job with too little slack for those moves may share once it has run this many times their cost
+AMORTISED = 30.0  # a job with too little slack for those moves may share once it has run this many times their cost
 SPREAD = 0.25  # of a machine's cores: a job that takes more at once waits longer for them
 
 
@@ -54,6 +55,7 @@ class Adaptive:
     _latest: Recommendation | None = field(default=None, init=False)
     _decided_at: float = field(default=0.0, init=False)
     _claim: float | None = field(default=None, init=False)  # that it has asked for; None for whole cores
+    _mode: Mode = field(default=Mode.WHOLE, init=False)
     _reconfigured_at: float = field(default=-math.inf, init=False)
     _losing_since: float = field(default=0.0, init=False)
     _whole_until: float = field(default=-math.inf, init=False)  # set when it loses time despite its claim
@@ -63,18 +65,22 @@ class Adaptive:
         self._smooth(load, situation)
         memory = float(least_share(load, situation, load.size)) if load.size else 1.0
         if load.calibrating or load.samples < FIRST_SAMPLES:
-            self._claim = self._latest = None
+            self._claim, self._latest, self._mode = None, None, Mode.WHOLE
             size, reason = situation.clamp(fixed), "measuring at fixed size"
             return Recommendation(size, reason, slack_s=slack_s, pause_s=load.pause_s, memory_share=memory)
         if not (load.curve.sizes and load.size and self._recent.allowed_s):
             least = memory if load.size else min((self._claim or 0.0) / situation.size, 1.0)
-            sharing = Sharing(self._claim, least) if self._claim else None
+            sharing = Sharing(self._claim, least, stays_together=self._together) if self._claim else None
             reason = "measuring again after a restart"
             return Recommendation(situation.asked, reason, slack_s=slack_s, sharing=sharing, memory_share=memory)
         if self._latest and self._latest.size == situation.asked and situation.now < self._decided_at + DECIDE_EVERY_S:
             return structs.replace(self._latest, slack_s=slack_s)
         self._latest, self._decided_at = self._recommend(load, situation, slack_s), situation.now
         return self._latest
+
+    @property
+    def _together(self) -> bool:
+        return self._mode is Mode.TOGETHER
 
     def _recommend(self, load: Load, situation: Situation, slack_s: float) -> Recommendation:
         fixed = situation.limits.workers
@@ -95,11 +101,13 @@ class Adaptive:
             return max(min(needed * pace, most), SAFE_PART * least_workers(slack_s), 1e-3)
 
         may_share, used = self._may_share(load, situation, slack_s), self._trend.used
-        self._overheads.measure(load, situation)
+        self._overheads.measure(load, situation, self._mode, self._recent)
         model = CostModel(load, situation, self._overheads, self._trend, may_share)
-        config = Configuration(situation.asked, self._claim is not None)
+        if self._claim and self._mode is Mode.WHOLE:  # a new controller knows only that the job shares
+            self._mode = model.better_shared_mode(situation.asked, _most_load(slack_s))
+        config = Configuration(situation.asked, self._mode)
         cores = self._claim or config.workers
-        needed = used if config.shared or model.possible[1].any() else float(model.costs[model.at(config)])
+        needed = used if self._claim or may_share else float(model.costs[model.at(config)])
         now, middle = needed / cores, needed / claim_for(needed)
         upper, lower, verdict = middle * (1 + BAND), middle * (1 - BAND), "between the thresholds"
         price = model.prices(_most_load(slack_s), least_workers(slack_s))[model.at(config)]
@@ -109,14 +117,16 @@ class Adaptive:
             most_load = min(_most_load(slack_s), 1.0)
             prices = model.prices(most_load, least_workers(slack_s - SPARE_SLACK_S))
             prices[model.slow(most_load)] = math.inf
-            prices[int(not config.shared)] *= 1 + SWITCH_GAIN
+            prices[[mode for mode in Mode if mode is not config.mode]] *= 1 + SWITCH_GAIN
             best, verdict = model.cheapest(prices), "no other size would do better"
             is_faster = (is_slow or slack_s < 0) and model.loads[model.at(best)] < model.loads[model.at(config)]
-            may_move = math.isinf(price) or situation.now - self._reconfigured_at >= DWELL_S / (4 if is_faster else 1)
+            dwell_s = DWELL_S / 4 if is_faster or prices.min() < price * (1 - LARGE_GAIN) else DWELL_S
+            may_move = math.isinf(price) or situation.now - self._reconfigured_at >= dwell_s
             if may_move and prices.min() < (math.inf if is_slow else price * (1 - LEAST_GAIN)):
                 why = "are needed to keep it on time" if math.isinf(price) or is_faster else "cost less"
                 config, self._reconfigured_at, verdict = best, situation.now, f"{best.workers} workers {why}"
-            self._claim = min(claim_for(self._trend.used), config.workers) if config.shared else None
+            self._mode = config.mode
+            self._claim = None if config.mode is Mode.WHOLE else min(claim_for(self._trend.used), config.workers)
 
         sharing = self._sharing(load, situation, config.workers, self._claim) if self._claim else None
         if sharing:
@@ -151,12 +161,13 @@ class Adaptive:
     def _sharing(self, load: Load, situation: Situation, workers: int, claim: float) -> Sharing:
         least = float(least_share(load, situation, workers))
         serial_part = load.serial_s / (load.serial_s + self._trend.work_s) if load.serial_machine else 0.0
-        return Sharing(max(claim, least * workers), least, SPREAD, serial_part, load.serial_machine, load.memory_bound)
+        claim, spread = max(claim, least * workers), 1.0 if self._together else SPREAD
+        return Sharing(claim, least, spread, serial_part, load.serial_machine, load.memory_bound, self._together)
 
 
 def _can_afford_sharing(load: Load, situation: Situation, slack_s: float) -> bool:
-    """Whether the job can pay for the moves that sharing begins with. They cost seconds on machines short of CPU."""
-    cost_s = SHARING_MOVES * max(load.start_s, load.pause_s)
+    """Whether the job can pay for the moves that sharing begins with. Between them they restart most ranks."""
+    cost_s = max(load.start_s, SHARING_MOVES * load.pause_s)
     return slack_s >= cost_s or situation.elapsed_s >= AMORTISED * cost_s
 
 

@@ -9,10 +9,14 @@ for while the job just stays on time:
 
 A job on shared cores pays only for its computing, and for the cores that must stand idle so that it is not kept waiting
 too long. The more of its time it can afford to wait, the fewer those are, so a job that scales well gets more workers.
+
+A job that shares is spread over machines, unless its messages would then cost too much. Then it stays *together*: it
+keeps its machines and at most its fixed size, and lends its waits to the jobs that are spread.
 """
 
 import math
-from typing import NamedTuple
+from enum import IntEnum
+from typing import Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,12 +26,11 @@ from ebbtide.model.load import Load
 
 Floats = NDArray[np.float64]
 
-WORKER_WASTE = 0.01  # each worker adds a process, messages and memory
+WORKER_WASTE = 0.005  # each worker adds a process and memory, besides its measured overhead
 QUEUE_WASTE = 0.01  # idle cores that keep waits short, which grow as the load nears 1
-FILLER_GAIN = 0.06  # a job that shares also fills cores that others leave idle
+FILLER_GAIN = 0.06  # a job that is spread also fills cores that others leave idle
 LEAST_WAIT = 0.05  # of its allowed time, which even the most urgent job spends waiting for shared cores
-WAIT_S = 0.004  # is added to each wait for other workers, once they are on other machines or must get a core
-MOST_WAITS_A_SECOND = 6.0  # a job whose workers wait for each other more often gains nothing from further machines
+WAKE_S = 0.0002  # of each wait is no use to other jobs: the rank polls, sleeps and must be woken
 NETWORK_BYTES_PER_S = 3e8  # what one core can encrypt and send, and receive and decrypt
 LATENESS_PRICE = 4.0  # to a job that is behind, 1% of time is worth this many percent of its fixed size
 SETTLED = 8  # samples at a size, before its overhead is believed
@@ -40,7 +43,7 @@ class Rates:
 
     def __init__(self, memory_s: float) -> None:
         self._memory_s = memory_s
-        self.wall_s = self.allowed_s = self.used_s = self.core_wait_s = 0.0
+        self.wall_s = self.allowed_s = self.used_s = self.computed_s = self.core_wait_s = 0.0
         self.work_s = self.waits = 0.0  # of an iteration: its parallel work, and how often a worker waits for others
 
     def add(self, before: Load, load: Load, stretch: float) -> None:
@@ -49,6 +52,7 @@ class Rates:
         self.wall_s = kept * self.wall_s + wall_s
         self.allowed_s = kept * self.allowed_s + stretch * max(load.baseline_s - before.baseline_s, 0.0)
         self.used_s = kept * self.used_s + load.used_s - before.used_s
+        self.computed_s = kept * self.computed_s + (load.busy_s - before.busy_s) * load.size
         self.core_wait_s = kept * self.core_wait_s + load.core_wait_s - before.core_wait_s
         self.work_s += (load.work_s - self.work_s) * wall_s / self.wall_s
         if load.turn_s and load.size:
@@ -59,72 +63,106 @@ class Rates:
         """The cores that the job uses, at the pace that it must keep."""
         return self.used_s / self.allowed_s
 
+    @property
+    def unproductive(self) -> float:
+        """The part of `used` that goes on polling, sending and the runtime itself."""
+        return max(self.used_s - self.computed_s, 0.0) / self.allowed_s
+
+
+class Mode(IntEnum):
+    """How a job's workers get their cores. It is the row of the cost model's arrays."""
+
+    WHOLE = 0
+    SPREAD = 1  # they share, with a few on each of many machines
+    TOGETHER = 2  # they share, on as few machines as with whole cores
+
+
+Kind = Mode | Literal["grown"]
+Added = tuple[float | Floats, float | Floats]  # seconds of an iteration, and cores
+
 
 class Configuration(NamedTuple):
-    """A number of workers, and whether they share cores with other jobs."""
+    """A number of workers, and how they get their cores."""
 
     workers: int
-    shared: bool
+    mode: Mode
+
+
+class Overhead(NamedTuple):
+    """What a kind of configuration costs beyond the job's own computing."""
+
+    seconds: float  # of an iteration
+    cores: float
+    size: int
+    measured_at: float
 
 
 class Overheads:
-    """An iteration's overhead, as last measured in each kind of configuration.
+    """The overhead that was last measured in each kind of configuration.
 
-    The kinds are whole cores up to the fixed size, more whole cores than that, and shared cores. The last two may put a
-    job on more machines, and only trying them shows what that costs.
+    The kinds are the modes, and "grown": more whole cores than the fixed size. That and spreading may put a job on more
+    machines, and only trying them shows what it costs.
     """
 
     def __init__(self) -> None:
-        self._seen: dict[str, tuple[float, int, float]] = {}  # when, at what size, and the overhead
+        self._seen: dict[Kind, Overhead] = {}
 
-    def measure(self, load: Load, situation: Situation) -> None:
-        now, is_grown = situation.now, load.size > situation.limits.workers
-        self._seen = {kind: seen for kind, seen in self._seen.items() if kind == "whole" or now - seen[0] < RETRY_S}
-        if load.settled >= SETTLED and load.size == situation.size:
-            kind = "shared" if situation.claim else "grown" if is_grown else "whole"
-            self._seen[kind] = now, load.size, load.overhead_s
+    def measure(self, load: Load, situation: Situation, mode: Mode, recent: Rates) -> None:
+        now = situation.now
+        kept = (kind for kind, seen in self._seen.items() if kind is Mode.WHOLE or now - seen.measured_at < RETRY_S)
+        self._seen = {kind: self._seen[kind] for kind in kept}
+        if load.settled >= SETTLED and load.size == situation.size and (mode is Mode.WHOLE) == (not situation.claim):
+            kind: Kind = "grown" if mode is Mode.WHOLE and load.size > situation.limits.workers else mode
+            self._seen[kind] = Overhead(load.overhead_s, recent.unproductive, load.size, now)
 
-    def predict_s(self, kind: str, workers: Floats, load: Load, waits: float) -> Floats:
-        """More workers are assumed to communicate more, but fewer are not trusted to communicate less."""
-        _, size, overhead_s = self._seen.get(kind) or self._seen.get("whole") or (0.0, load.size, load.overhead_s)
-        predicted_s: Floats = overhead_s * np.sqrt(np.maximum(workers / size, 1))
-        if kind != "whole" and kind not in self._seen:
-            predicted_s += WAIT_S * waits
-        return predicted_s
+    def predict(self, kind: Kind, workers: Floats, present: Overhead, added: Added) -> tuple[Floats, Floats]:
+        """The seconds and cores at each size. A kind that is untried is expected to cost `added` more than whole cores.
+
+        More workers are assumed to communicate more, but fewer are not trusted to communicate less.
+        """
+        known = self._seen.get(kind) or self._seen.get(Mode.WHOLE) or present
+        growth = np.sqrt(np.maximum(workers / known.size, 1))
+        more_s, more_cores = (0.0, 0.0) if kind in self._seen else added
+        return known.seconds * growth + more_s, known.cores * growth + more_cores
 
 
 class CostModel:
-    """The load and cost of every configuration, as arrays: row 0 for whole cores, row 1 for shared; a column a size."""
+    """The load and cost of every configuration, as arrays with a row for each mode and a column for each size."""
 
     def __init__(self, load: Load, situation: Situation, overheads: Overheads, trend: Rates, lend: bool):
-        limits, work_s, used = situation.limits, trend.work_s, trend.used
+        limits, work_s = situation.limits, trend.work_s
         self.workers = workers = np.frombuffer(load.curve.sizes, "<u2").astype(np.float64)
         shares = np.frombuffer(load.curve.shares, "<f4") * load.miss
         allowed_s = limits.stretch * max(load.serial_s + load.credit_s + work_s * load.fixed_share, 1e-9)
         computing = (load.serial_s + work_s * shares) / allowed_s
-        whole_s, grown_s, shared_s = (
-            overheads.predict_s(kind, workers, load, trend.waits) for kind in ("whole", "grown", "shared")
-        )
-        whole = computing + np.where(workers > limits.workers, grown_s, whole_s) / allowed_s
-        # A job that shares is spread over machines. If it is not yet, its messages will cost more than they do now.
-        network = load.sent_bytes / NETWORK_BYTES_PER_S / allowed_s if situation.claim is None else 0.0
-        shared = computing + shared_s / allowed_s + network / workers
-        waste = WORKER_WASTE * workers / limits.workers + QUEUE_WASTE / np.maximum(1 - shared, QUEUE_WASTE)
-        waste -= FILLER_GAIN
+        present = Overhead(load.overhead_s, trend.unproductive, load.size, situation.now)
         tied_up = workers * least_share(load, situation, workers)
-        self.loads: Floats = np.stack([whole, shared + LEAST_WAIT])
-        self.costs: Floats = np.stack([workers * whole, np.maximum((used + network) * (1 + waste), tied_up)])
-        fits = (workers >= situation.memory_floor(load)) & (workers <= limits.max_workers)
-        may_spread = situation.claim is not None or trend.waits <= MOST_WAITS_A_SECOND * allowed_s
-        # A job that has grown is judged by its measured overhead. Its rate of waits may hover round the limit.
-        may_grow = may_spread or situation.asked > limits.workers
-        most = max(math.ceil(MOST_CORES * limits.workers) if may_grow else limits.workers, situation.memory_floor(load))
-        self._fixed = self.at(Configuration(limits.workers, False))
-        self.possible = np.stack([fits & (workers <= most), fits & (lend and may_spread)])
+
+        def shared(mode: Mode, added: Added) -> tuple[Floats, Floats]:
+            seconds, cores = overheads.predict(mode, workers, present, added)
+            loads, used = computing + seconds / allowed_s, trend.used - present.cores + cores
+            waste = WORKER_WASTE * workers / limits.workers + QUEUE_WASTE / np.maximum(1 - loads, QUEUE_WASTE)
+            waste -= FILLER_GAIN * (mode is Mode.SPREAD)
+            return loads + LEAST_WAIT, np.maximum(used * (1 + waste), tied_up)
+
+        crossing_s, waking_s = trend.waits * situation.round_trip_s / 2, trend.waits * WAKE_S
+        polling, sending_s = workers * waking_s / allowed_s, load.sent_bytes / NETWORK_BYTES_PER_S
+        whole_s, _ = overheads.predict(Mode.WHOLE, workers, present, (0.0, 0.0))
+        grown_s, _ = overheads.predict("grown", workers, present, (crossing_s, 0.0))
+        whole = computing + np.where(workers > limits.workers, grown_s, whole_s) / allowed_s
+        spread = shared(Mode.SPREAD, (waking_s + crossing_s + sending_s / workers, polling + sending_s / allowed_s))
+        rows = (whole, workers * whole), spread, shared(Mode.TOGETHER, (waking_s, polling))
+        self.loads: Floats = np.stack([loads for loads, _ in rows])
+        self.costs: Floats = np.stack([costs for _, costs in rows])
+        least = situation.memory_floor(load)
+        fits = (workers >= least) & (workers <= limits.max_workers)
+        most = max(math.ceil(MOST_CORES * limits.workers), least), limits.max_workers * lend, limits.workers * lend
+        self.possible = np.stack([fits & (workers <= size) for size in most])
+        self._fixed = self.at(Configuration(limits.workers, Mode.WHOLE))
 
     def at(self, config: Configuration) -> tuple[int, int]:
         """The row and column of a configuration."""
-        return int(config.shared), min(int(self.workers.searchsorted(config.workers)), len(self.workers) - 1)
+        return config.mode, min(int(self.workers.searchsorted(config.workers)), len(self.workers) - 1)
 
     def prices(self, most_load: float, least_workers: float) -> Floats:
         """Each cost, plus a charge for load beyond `most_load`. It is infinite where the job cannot run."""
@@ -137,9 +175,13 @@ class CostModel:
         slow: NDArray[np.bool_] = self.loads > max(most_load, self.loads[self._fixed])
         return slow
 
+    def better_shared_mode(self, workers: int, most_load: float) -> Mode:
+        prices = self.prices(most_load, 0.0)
+        return min(Mode.SPREAD, Mode.TOGETHER, key=lambda mode: prices[self.at(Configuration(workers, mode))])
+
     def cheapest(self, prices: Floats) -> Configuration:
         row, column = divmod(int(prices.argmin()), len(self.workers))
-        return Configuration(int(self.workers[column]), bool(row))
+        return Configuration(int(self.workers[column]), Mode(row))
 
 
 def least_share(load: Load, situation: Situation, workers: float | Floats) -> Floats:

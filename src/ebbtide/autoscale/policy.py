@@ -24,6 +24,7 @@ class Situation(Struct, frozen=True):
     boot_s: float  # measured: about the longest that a machine takes to come
     slot_memory_bytes: int = 0  # a machine's memory for each core; 0 if unknown
     claim: float | None = None  # the cores that it has been granted; None if each worker has a whole one
+    round_trip_s: float = 0.0  # measured: between two machines
 
     def clamp(self, size: int) -> int:
         return min(max(size, self.limits.min_workers), self.limits.max_workers)
@@ -47,6 +48,7 @@ class Sharing(Struct, frozen=True):
     serial_part: float = 0.0  # of the claim is used by its serial phases,
     serial_machine: str = ""  # which run here
     memory_bound: bool = False  # it is best kept apart from other jobs that are
+    stays_together: bool = False  # it talks too often to be spread, so it is packed like a job with whole cores
 
 
 class Recommendation(Struct, frozen=True):

@@ -135,9 +135,15 @@ class Allocator:
         # than cores. So it moves even without slack.
         overbooked = set(filter(occupancy.is_overbooked, occupancy.cores))
         squeezed = {t.demand.job for t in sharers if not overbooked.isdisjoint(t.workers)}
+        # A job that stays together gets its room from its guests. It moves only if it has none that could.
+        pressed = [t for t in sharers if t.is_packed and (t.demand.job in self._held_back or t.demand.job in squeezed)]
+        crowded = {m for t in pressed for m in t.workers if occupancy.planned[m] > occupancy.cores.get(m, math.inf)}
+        guestless = crowded.difference(*(t.workers for t in sharers if not t.is_packed)) if crowded else crowded
 
         def may_move(tenant: Tenant) -> bool:
-            must = tenant.reasons or tenant.demand.job in squeezed
+            if tenant.is_packed:
+                return not guestless.isdisjoint(tenant.workers)
+            must = tenant.reasons or tenant.demand.job in squeezed or not crowded.isdisjoint(tenant.workers)
             return bool(must) or handoffs.affordable(now, tenant.demand) or occupancy.is_concentrated(tenant)
 
         movable = [tenant for tenant in sharers if not tenant.demand.busy and may_move(tenant)]
@@ -156,9 +162,9 @@ class Allocator:
                 self._lacked_room_at = now
 
     def _is_scattered(self, tenant: Tenant, supply: Supply) -> bool:
-        """Whether a job with whole cores has for a while been on far more machines than it needs."""
+        """Whether a job that is to be packed has for a while been on far more machines than it needs."""
         demand = tenant.demand
-        if not tenant.whole or demand.busy or demand.anchored or demand.stage is not Stage.RUNNING:
+        if not tenant.is_packed or demand.busy or demand.anchored or demand.stage is not Stage.RUNNING:
             return False
         is_settled = supply.now - self._handoffs.still_since[demand.job] >= GATHER_AFTER_S
         return is_settled and len(tenant.workers) > 1.5 * math.ceil(tenant.size / supply.slots)

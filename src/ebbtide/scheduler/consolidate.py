@@ -92,8 +92,9 @@ class Consolidator:
         takes_s: dict[str, float] = {}
         is_wasteful = idle >= WASTEFUL_MACHINES * supply.slots and idle >= WASTEFUL_IDLE * need.wanted
         for demand in (tenant.demand for tenant in tenants):
-            # Sharing jobs leave only small gaps, so a job with whole cores would end up on many machines.
-            stays = demand.anchored or (demand.sharing is None and need.shared >= 2 * supply.slots)
+            # Sharing jobs leave only small gaps, so a job that is packed would end up on many machines.
+            is_packed = demand.sharing is None or demand.sharing.stays_together
+            stays = demand.anchored or (is_packed and need.shared >= 2 * supply.slots)
             is_late_anyway = demand.slack_s <= -max(demand.pause_s, FAR_BEHIND_S)
             if stays or not (self._history.affordable(now, demand) or (is_wasteful and is_late_anyway)):
                 for machine in (*demand.held, demand.coordinator or ""):

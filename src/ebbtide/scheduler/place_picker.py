@@ -1,7 +1,7 @@
 """Part of placement: which machines a job's new workers go to, and which workers it gives up.
 
-A job with whole cores is kept on as few machines as can be, where its messages are cheapest. A job that shares is
-spread over several, a few workers on each, so that it seldom has to wait for many cores of one machine at once.
+A job that has whole cores, or that talks often, is packed on few machines, where its messages are cheapest. Any other
+is spread over several, a few workers on each, so that it seldom has to wait for many cores of one machine at once.
 """
 
 import heapq
@@ -28,7 +28,7 @@ class Picker:
         """
         occupancy, demand, workers = self._occupancy, tenant.demand, tenant.workers
         barred = None if even_barred else demand.barred
-        limit = count if tenant.whole else occupancy.limit(tenant, tenant.size + count)
+        limit = count if tenant.is_packed else occupancy.limit(tenant, tenant.size + count)
         rooms = {m: room for m in workers if (room := occupancy.room(tenant, m, wanted))}
         lacking = count + limit * CHOICE_IF_MEMORY_BOUND * tenant.sharing.memory_bound
         for group in occupancy.candidates(tenant, wanted):
@@ -37,15 +37,15 @@ class Picker:
                     rooms[machine] = room
                     if machine not in self._last and (lacking := lacking - min(room, limit)) <= 0:
                         break
-            # Whole cores are packed by best fit, so they are shown a machine of every fullness.
-            if lacking <= 0 and not tenant.whole:
+            # Packing is by best fit, so it needs a machine of every fullness.
+            if lacking <= 0 and not tenant.is_packed:
                 break
         occupancy.effort.spent += len(workers) + 3 * len(rooms)
         return rooms
 
     def take(self, tenant: Tenant, count: int, rooms: dict[str, int]) -> int:
         """Adds as many of `count` workers as these rooms hold. Returns how many are left over."""
-        fill = self._pack if tenant.whole else self._spread
+        fill = self._pack if tenant.is_packed else self._spread
         count = fill(tenant, count, {machine: room for machine, room in rooms.items() if machine not in self._last})
         for machine in sorted(rooms.keys() & self._last, key=lambda m: (m == tenant.demand.barred, m)):
             count -= self._add(tenant, machine, min(count, rooms[machine]))

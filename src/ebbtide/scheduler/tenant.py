@@ -26,6 +26,7 @@ class Tenant:
         # have been cut for a shrink that was then declined.
         least = max((demand.claim or 0.0) / max(self.size, 1), demand.memory_share)
         self.sharing = demand.sharing or Sharing(math.inf, least)
+        self.is_packed = self.whole or self.sharing.stays_together  # it is kept on as few machines as can be
         self.least = 1.0 if self.whole else min(self.sharing.least_share, 1.0)
         self.wants = self.has = 1.0
         self.serial = 0.0  # its serial phases weigh as much as this many more workers on their machine

@@ -21,7 +21,7 @@ from ebbtide.transport.encryption import Decrypter, Encrypter, Tunnel
 from ebbtide.transport.framing import LENGTH, Framer, FramingError
 from ebbtide.transport.handshake import MAX_GREETING_BYTES, Answering, Dialling, RefusedError, SecretFor, VersionError
 from ebbtide.transport.identity import Identity, client_context, server_context, tls_name
-from ebbtide.transport.sockets import is_unanswered, keep_alive, plain_route, split_address
+from ebbtide.transport.sockets import is_unanswered, keep_alive, least_round_trip_s, plain_route, split_address
 
 MAX_FRAME_BYTES = 1 << 30
 HANDSHAKE_S = 60.0
@@ -79,6 +79,13 @@ class Link(asyncio.Protocol):
         if not self._open:
             return 0 if self._closed else self._queued_bytes
         return self._transport.get_write_buffer_size() if self._transport else 0
+
+    @property
+    def round_trip_s(self) -> float | None:
+        """The shortest that the kernel has seen. None unless the link is open."""
+        if self._transport is None or self._transport.is_closing():
+            return None
+        return least_round_trip_s(self._transport.get_extra_info("socket"))
 
     def resume_writing(self) -> None:
         if self.on_room:

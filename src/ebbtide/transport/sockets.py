@@ -10,8 +10,8 @@ UNANSWERED_S = 30.0  # a host whose kernel answers nothing for this long cannot 
 LEAST_UNANSWERED_S = 4.0
 _KEEPALIVE_S, _KEEPALIVES = 5, 4
 _ANSWER_MS = 500
-# Of Linux's tcp_info: retransmits, probes, last_data_sent, last_ack_recv, bytes_acked and bytes_received.
-_TCP_INFO = struct.Struct("=2xBB40xI8xI60xQQ")
+# Of Linux's tcp_info: retransmits, probes, last_data_sent, last_ack_recv, bytes_acked, bytes_received and min_rtt.
+_TCP_INFO = struct.Struct("=2xBB40xI8xI60xQQ12xI")
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -83,13 +83,18 @@ def is_unanswered(connection: socket.socket, for_s: float) -> bool:
 
     `TCP_USER_TIMEOUT` would also end a connection to a process that merely does not read.
     """
-    resent, probes, sent_ms, acked_ms, _, _ = _tcp_info(connection)
+    resent, probes, sent_ms, acked_ms, *_ = _tcp_info(connection)
     return acked_ms > 1000 * for_s and (probes > 1 or (resent > 0 and _ANSWER_MS < sent_ms < acked_ms))
 
 
 def moved_bytes(connection: socket.socket) -> int:
     """How many bytes have arrived, at either end. It shows progress that buffers hide from reads and writes."""
-    return sum(_tcp_info(connection)[-2:])
+    *_, acked, received, _ = _tcp_info(connection)
+    return acked + received
+
+
+def least_round_trip_s(connection: socket.socket) -> float:
+    return _tcp_info(connection)[-1] / 1e6
 
 
 def _tcp_info(connection: socket.socket) -> tuple[int, ...]:

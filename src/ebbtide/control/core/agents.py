@@ -1,5 +1,7 @@
 """What each machine's agent has been told to run, and what it says that it runs."""
 
+import statistics
+from collections import deque
 from collections.abc import Callable, Container, Mapping
 from dataclasses import dataclass, field
 
@@ -39,11 +41,17 @@ class Agents:
         self._heartbeats = heartbeats
         self.known = {machine: Agent(record) for machine, record in records.items()}
         self.slot_memory_bytes = 0
+        self.round_trip_s = 0.0  # to a typical machine, which is taken for that between two machines
+        self._round_trips_s: deque[float] = deque(maxlen=15)
         self.released: dict[str, None] = {}  # told to power off, and not yet known to be gone
         self._keeps_idle = False
         self._ordered: dict[str, dict[TaskKey, TaskOrder]] = {}
         self._keepers: dict[str, set[str]] = {}  # by job, the machines that are to keep its fast copies
         self._kept: dict[str, set[str]] = {}  # the same, by machine
+
+    def add_round_trip(self, seconds: float) -> None:
+        self._round_trips_s.append(seconds)
+        self.round_trip_s = statistics.median(self._round_trips_s)
 
     def order(self, machine: str, order: TaskOrder) -> None:
         self._ordered.setdefault(machine, {})[order.job, order.task] = order

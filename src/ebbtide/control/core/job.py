@@ -599,6 +599,7 @@ class Job:
             boot_s=context.boot_s(),
             slot_memory_bytes=context.agents.slot_memory_bytes,
             claim=self.tasks.record.claim,
+            round_trip_s=context.agents.round_trip_s * context.speed,
         )
         if situation.claim is not None:
             self.tasks.charge_borrowed(now, load.used_s / context.speed)

@@ -162,6 +162,8 @@ class PeerConnections:
         if isinstance(report, MachineReport):
             peer, accepted = report.machine, self._core.machine_report(now, connection.link.name, report)
             report_every = self._core.heartbeats.machines
+            if accepted and connection.peer is None and (round_trip_s := connection.link.round_trip_s):
+                self._core.agents.add_round_trip(round_trip_s)
         else:
             peer, accepted = (report.job, report.task), self._core.job_report(now, connection.link.name, report)
             report_every = self._core.heartbeats.jobs
