@@ -31,6 +31,8 @@ class Solver:
     noise: float = 0.0
     jitter: float = 0.0  # of whole iterations
     contention: Callable[[int], float] = lambda size: 1.0
+    bus: Callable[[int], float] = lambda size: 1.0  # the slowness of memory, which the probe feels too
+    has_neighbours: bool = False
     overhead_s: Callable[[int], float] = lambda size: 0.002
     messages_s: float = 0.0  # of the overhead, what an ideal MPI would spend too
     computes: bool = False  # its workers time the probe, which a slow machine slows as much as their blocks
@@ -68,20 +70,22 @@ class Solver:
         timings[1, 0] = self.serial_s
         firsts = np.arange(self.limits.workers) * self.blocks // self.limits.workers
         self.fixed_s += np.add.reduceat(timings[0], firsts).max() + self.serial_s
-        timings[0] *= self.contention(self.size)
+        timings[0] *= self.contention(self.size) * self.bus(self.size)
         if self.slow:
             timings *= [self.slow.get(self.workers[task], 1.0) for task in self.owners.tolist()]
         if self.computes:
-            self.model.probed(
-                {task: 1e-4 * self.slow.get(name, 1.0) for task, name in self.workers.items()}, self.per_machine
-            )
+            slowness = {task: self.slow.get(name, 1.0) for task, name in self.workers.items()}
+            probes_s = {task: (1e-4 * slow, 4e-5 * slow * self.bus(self.size)) for task, slow in slowness.items()}
+            self.model.probed(probes_s, self.per_machine, self.has_neighbours)
         if spoil:
             spoil(timings)
-        self.last_s = np.bincount(self.owners, timings[0]).max() + timings[1, 0] + self.overhead_s(self.size) + extra_s
+        busiest_s = np.bincount(self.owners, timings[0]).max() + timings[1, 0]
+        self.last_s = busiest_s + self.overhead_s(self.size) + extra_s
         usage = Usage(timings.sum(), self.core_wait_s(self.iteration), 2 * self.size, 1000, 1 << 26)
+        clock_s = busiest_s + min(self.messages_s, self.overhead_s(self.size))
         self.last_s = float(self.last_s + usage.core_wait_s)
         timings = timings.astype(np.float32)
-        self.model.observe(self.last_s, timings, disturbed, self.messages_s, cold, usage)
+        self.model.observe(self.last_s, timings, disturbed, clock_s, cold, usage)
         self.iteration += 1
         self.now += self.last_s
         self.worker_s += self.last_s * self.size

@@ -65,7 +65,7 @@ def test_one_iteration_that_seemed_short_does_not_lower_the_baseline_for_good(ea
         solver.messages_s = -0.2 if iteration == early == 0 else 0.0
         solver.step(extra_s=-0.3 if iteration == early else 0.0)
     solver.resize(48)
-    assert solver.run(100).baseline_s == pytest.approx(solver.fixed_s - 0.3, rel=1e-3)
+    assert solver.run(100).baseline_s == pytest.approx(solver.fixed_s - 0.2 * (early == 0), rel=1e-4)
 
 
 def test_waits_that_were_measured_under_heavy_work_shrink_with_the_work():
@@ -159,15 +159,13 @@ def test_work_that_suddenly_gathers_in_a_few_blocks_is_soon_believed():
     assert solver.last_s < 2  # 10 s with no move
 
 
-@pytest.mark.parametrize(("exponent", "sizes"), [(-0.1, (24, 16, 11)), (0.6, (40, 56, 80)), (0.5, (24, 16, 11))])
-def test_blocks_that_run_differently_at_another_size_are_corrected_for(exponent, sizes):
-    solver = Solver(noise=0.03, jitter=0.005, contention=lambda size: (size / 32) ** exponent)
-    solver.run(60)
-    for size in sizes:
+@pytest.mark.parametrize("computes", [False, True])
+def test_ranks_that_would_each_have_a_core_take_the_time_of_their_clock_at_any_size(computes):
+    solver = Solver(blocks=32, limits=Limits(32, 1, 32), overhead_s=lambda _: 0.5, computes=computes)
+    for size, solver.messages_s in (32, 0.1), (16, 0.4), (5, 0.2):
         solver.resize(size)
-        load = solver.run(60)
-    assert load.baseline_s == pytest.approx(solver.fixed_s, rel=0.015)
-    assert load.baseline_s - load.doubt_s < solver.fixed_s
+        load = solver.run(20)
+    assert load.baseline_s == pytest.approx(solver.fixed_s + 20 * 0.7, rel=1e-4)
 
 
 def test_a_large_state_is_doubted_where_noise_hides_the_effect_of_size():

@@ -58,7 +58,7 @@ def test_workers_that_run_ahead_of_the_slowest_do_not_make_slack():
 @pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("exponent", [0.0, 0.3])
 def test_growth_onto_a_busy_memory_bus_makes_no_slack_where_noise_hides_it(exponent, seed):
-    solver = Solver(jitter=0.2, contention=lambda size: (size / 32) ** exponent, block_bytes=16 << 20, seed=seed)
+    solver = Solver(jitter=0.2, bus=lambda size: (size / 32) ** exponent, block_bytes=16 << 20, seed=seed)
     solver.computes, solver.per_machine = True, 48
     solver.run(60)
     solver.resize(48)

@@ -8,6 +8,7 @@ from ebbtide.job.spec import Limits
 from ebbtide.model.performance import PerformanceModel
 from ebbtide.model.speeds import WANDER
 from tests.autoscale.rig import Solver, tasks
+from tests.autoscale.test_real_cores import baseline_over_truth
 
 
 @pytest.mark.parametrize("work_s", [32.0, 1.0])
@@ -63,14 +64,48 @@ def test_a_hot_spot_on_one_machine_is_still_work():
     assert solver.run(100).baseline_s == pytest.approx(solver.fixed_s, rel=0.001)
 
 
-def test_neighbours_that_slow_every_machine_earn_no_more_than_machines_wander():
+def test_neighbours_that_slow_every_machine_earn_no_slack():
     solver = spread(noise=0.03)
     solver.run(20)
     solver.slow = dict.fromkeys(SLOWNESS, 1.6)
-    before, fixed_s = solver.run(100), solver.fixed_s
-    assert solver.run(100).baseline_s - before.baseline_s == pytest.approx(
-        WANDER * (solver.fixed_s - fixed_s), rel=0.02
-    )
+    assert baseline_over_truth(solver) == pytest.approx(1, rel=0.02)
+
+
+def started(**settings):
+    """A job that has run for a while at its fixed size, on one machine."""
+    solver = Solver(96, Limits(8, 1, 96), lambda _: 8.0, serial_s=0.0, computes=True, **settings)
+    solver.run(20)
+    return solver
+
+
+def test_neighbours_that_were_on_a_machine_before_the_job_earn_no_slack():
+    solver = started()
+    solver.slow = {f"full{number}": 1.11 for number in range(4)}
+    solver.move_to({task: f"full{task // 4}" for task in range(16)})
+    load = solver.run(100)
+    assert load.baseline_s == pytest.approx(solver.fixed_s, rel=0.01)
+    assert load.baseline_s - load.doubt_s < solver.fixed_s
+
+
+@pytest.mark.parametrize(
+    ("has_neighbours", "slowness", "believed"), [(False, 1.08, 1.08), (False, 1.6, WANDER), (True, 1.08, 1)]
+)
+def test_a_machine_wanders_as_it_would_under_mpiexec_only_while_it_has_no_other_job(has_neighbours, slowness, believed):
+    solver = started()
+    solver.slow, solver.has_neighbours = {"m00": slowness}, has_neighbours
+    assert baseline_over_truth(solver) == pytest.approx(believed, rel=0.005)
+
+
+def test_a_busy_memory_bus_takes_little_from_a_job_that_stays_in_its_cache():
+    solver = started(has_neighbours=True)
+    solver.bus, solver.contention = lambda _: 1.5, lambda _: 1 / 1.5
+    assert baseline_over_truth(solver) == pytest.approx(1, rel=0.025)
+
+
+def test_neighbours_do_not_shorten_the_time_that_a_job_sleeps():
+    solver = started(has_neighbours=True, overhead_s=lambda _: 1000.0, messages_s=1000.0)
+    solver.slow = {"m00": 2.0}
+    assert solver.run(80).baseline_s == pytest.approx(100 * 1001, rel=0.01)
 
 
 @pytest.mark.parametrize(("core_noise", "block_noise"), [(0.15, 0.02), (0.0, 0.2)])
@@ -120,7 +155,7 @@ def test_a_slowdown_that_both_the_probe_and_the_serial_phase_show_is_taken_out_o
 
 def test_speeds_are_forgotten_once_the_blocks_sleep():
     solver = spread()
-    solver.model.probed({task: 1e-4 * SLOWNESS[name] for task, name in solver.workers.items()}, 8)
+    solver.model.probed({task: (SLOWNESS[name],) * 2 for task, name in solver.workers.items()}, 8, False)
     solver.model.slept()
     solver.computes = False
     assert solver.run(30).baseline_s == pytest.approx(solver.fixed_s, rel=1e-4)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from ebbtide.fabric.placement import FixedSize
 from ebbtide.fabric.port import Waiting
 from tests.fabric.puppets import Puppets
 
@@ -83,10 +84,11 @@ def clocks(ranks: Puppets) -> list[int]:
     return [round(port.counters().clock_s / 100) * 100 for port in ranks.ports]
 
 
-@pytest.mark.parametrize(("workers", "expected"), [([0, 1, 2], [300, 500, 100]), ([0, 0, 1], [400, 600, 100])])
-def test_the_clock_follows_the_critical_path_on_the_same_workers(workers, expected):
+@pytest.mark.parametrize(("cores", "expected"), [([0, 1, 2], [300, 500, 100]), ([0, 0, 1], [400, 600, 100])])
+@pytest.mark.parametrize("workers", [[0, 1, 2], [0, 0, 1]])
+def test_the_clock_follows_the_critical_path_at_fixed_size_on_any_workers(workers, cores, expected):
     with Puppets(3) as ranks:
-        ranks.place([0, 0, 1], workers)
+        ranks.place([0, 0, 1], workers, fixed_size=FixedSize(cores))
         ranks.tell_all(SUM)
         ranks.answers()
         for rank, line in (2, "work(100)"), (1, "work(100)"), (0, "work(300), world.send(0, 1), world.send(0, 2)"):
@@ -94,10 +96,10 @@ def test_the_clock_follows_the_critical_path_on_the_same_workers(workers, expect
         ranks.ask(1, "world.recv(), work(200)")
         assert clocks(ranks) == expected
         ranks.drain()
-        ranks.place([0, 0, 1], workers, epoch=1)
-        ranks.ask(2, "world.recv()")  # sent in the last epoch
+        ranks.place([0, 1, 1])
+        ranks.ask(2, "world.recv()")  # sent in the last placement
         ranks.drain()
-        assert clocks(ranks) == [0, 0, 0]
+        assert clocks(ranks) == [*expected[:2], expected[0]]
 
 
 def test_computing_counts_as_work_and_waiting_does_not():

@@ -12,16 +12,16 @@ from ebbtide.runtime.coordinator.rounds import EpochLayout, Round
 class Metered:
     def __init__(self):
         self.meter = Meter(JobSpec("j", "j.py:J", {}, 4, Limits(2, 1, 4), "fixed"), 1.0)
-        self._layout, self._iteration, self._ideal_s = EpochLayout(Epoch(0, 0, [0, 0, 1, 1], 9)), 0, 0.0
+        self._layout, self._iteration, self._clock_s = EpochLayout(Epoch(0, 0, [0, 0, 1, 1], 9)), 0, 0.0
 
     def run(self, iterations, wall_s, timed_s=(1.0, 1.0), reports=({}, {})):
         """Returns the last iteration's unusual overhead, which a resize would report as its pause."""
         for _ in range(iterations):
-            self._ideal_s += max(timed_s)
+            self._clock_s += max(timed_s)
             current = Round(self._layout)
             for task, report in enumerate(reports):
                 timings = np.full(2, timed_s[task] / 2, np.float32).tobytes()
-                current.dones[task] = Done(self._iteration, 0, False, timings, 0, 0, ideal_s=self._ideal_s, **report)
+                current.dones[task] = Done(self._iteration, 0, False, timings, 0, 0, clock_s=self._clock_s, **report)
             extra_s = self.meter.observe(current, wall_s, {0: Place("", "a"), 1: Place("", "b")})
             self._iteration += 1
         return extra_s
@@ -30,16 +30,18 @@ class Metered:
 def test_the_cost_of_starting_workers_leaves_out_the_setup_and_ignores_the_result():
     meter, layout = Metered().meter, EpochLayout(Epoch(0, SETUP, [0, 0, 1, 1], 9))
     for iteration, age_s in ((SETUP, 7.0), (50, 900.0)):
-        dones = {task: Done(iteration, 0, False, b"", 0, 0, ideal_s=2.0) for task in (0, 1)}
+        dones = {task: Done(iteration, 0, False, b"", 0, 0, clock_s=2.0) for task in (0, 1)}
         meter.observe_setup(Round(layout, final=iteration != SETUP, dones=dones), age_s)
         assert meter.model.load().start_s == 5.0
 
 
-def test_time_in_which_another_process_had_the_core_is_lost_and_earns_no_slack():
+def test_a_new_coordinator_does_not_take_the_ranks_whole_past_for_one_iteration():
     job = Metered()
-    job.run(20, 1.6, (1.6, 1.2), ({"queued_s": 0.6}, {"queued_s": 0.2}))
-    load = job.meter.model.load()
-    assert (load.baseline_s, load.lost_s) == pytest.approx((20, 12), rel=1e-4)
+    job.run(20, 1.0)
+    model, job.meter = job.meter.model.snapshot(), Metered().meter
+    job.meter.restore(model)
+    job.run(5, 1.0)
+    assert job.meter.model.load().baseline_s == pytest.approx(25)
 
 
 def test_a_wait_for_the_core_scheduler_is_neither_overhead_nor_a_pause():
@@ -56,8 +58,8 @@ def test_a_delay_that_the_workers_waits_cannot_explain_is_overhead():
     assert job.run(1, 1.85, reports=({"core_wait_s": 0.1}, {})) == pytest.approx(0.7, abs=1e-3)
 
 
-@pytest.mark.parametrize(("second", "baseline_s"), [({"probe_s": 2e-4, "machine_cores": 8}, 2**0.5), ({}, 2.0)])
+@pytest.mark.parametrize(("second", "baseline_s"), [({"probe_s": (2e-4, 2e-4), "machine_cores": 8}, 2**0.5), ({}, 2.0)])
 def test_probes_count_only_while_most_workers_compute(second, baseline_s):
     job = Metered()
-    job.run(20, 2.0, (1.0, 2.0), ({"probe_s": 1e-4, "machine_cores": 8}, second))
+    job.run(20, 2.0, (1.0, 2.0), ({"probe_s": (1e-4, 1e-4), "machine_cores": 8}, second))
     assert job.meter.model.load().baseline_s == pytest.approx(20 * baseline_s, rel=1e-4)

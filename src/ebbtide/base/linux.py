@@ -89,11 +89,16 @@ def process_cpu_s(pid: int) -> float:
     return time.clock_gettime(~pid << 3 | _CPUCLOCK_SCHED)  # the clock that clock_getcpuclockid(3) would name
 
 
+def scheduled_s(pid: int) -> tuple[float, float]:
+    """For how long a process's first thread has run, and waited to. 0 if it has ended, or that is not counted."""
+    with suppress(OSError), open(f"/proc/{pid}/schedstat", "rb", buffering=0) as file:
+        ran_ns, queued_ns, _ = file.read().split()
+        return int(ran_ns) / 1e9, int(queued_ns) / 1e9
+    return 0.0, 0.0
+
+
 def queued_s(pid: int) -> float:
-    """For how long a process's first thread has waited for a processor. 0 if it has ended, or that is not counted."""
-    with suppress(OSError):
-        return int(Path(f"/proc/{pid}/schedstat").read_bytes().split()[1]) / 1e9
-    return 0.0
+    return scheduled_s(pid)[1]
 
 
 def private_bytes(pid: int) -> int:

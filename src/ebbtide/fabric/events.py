@@ -15,11 +15,11 @@ class Counters(Struct, frozen=True):
     collectives: int = 0  # blocking collectives over all ranks that the rank has entered
     waits: int = 0  # stretches of work that ended in a wait
     awaited: int = -1  # with `idle_s`: the sender that the rank's oldest open receive names, or -1
-    epoch: int = 0  # the one that `clock_s` belongs to
-    work_s: float = 0.0  # processor time outside the library and outside waits
+    library_s: float = 0.0  # processor time in calls, outside waits
+    work_s: float = 0.0  # the program's own time, between its calls: see `Port.allow_work`
     wait_s: float = 0.0
     wait_cpu_s: float = 0.0  # the part of `wait_s` in which the rank held a core
-    clock_s: float = 0.0  # what this epoch would have taken so far under an ideal MPI, on the same workers
+    clock_s: float = 0.0  # when the rank would have got this far under an ideal MPI, at the job's fixed size
     idle_s: float = 0.0  # for how long the rank has been in a wait in which nothing has happened; 0 if it is in none
 
 

@@ -31,7 +31,7 @@ class ReportKind(IntEnum):
 
 
 COUNTERS = struct.Struct("=13q")
-_COUNTS = 8  # the counters after these are nanoseconds
+_COUNTS = 7  # the counters after these are nanoseconds
 
 # version, kind, serial, rank, ranks, generation, spin_us, crowded, key, counters
 ORDER = struct.Struct(f"=8I32s{COUNTERS.size}s")
@@ -39,12 +39,12 @@ ORDER = struct.Struct(f"=8I32s{COUNTERS.size}s")
 REPORT = struct.Struct(f"=2I3q{COUNTERS.size}s")
 
 # A segment has a head, a place for each rank of the job, and then a box and a ring for each rank of the machine.
-SEGMENT_HEAD = struct.Struct("=4IQ40x")  # version, boxes, epoch, patience_ms, salt
+SEGMENT_HEAD = struct.Struct("=4IQ40x")  # version, boxes, call_overhead_ns, patience_ms, salt
 PLACE = struct.Struct("=3i2H16s")  # box, its worker's first box, node, address family, port, address
 BOXES_AT, BOX_BYTES = 68 << 10, 1 << 10
 RINGS_AT, RING_BYTES = BOXES_AT + MAX_RANKS * BOX_BYTES, 512 << 10
 # Within a box:
-IS_LIVE_AT, COUNTERS_AT, PARTNERS_AT = 512, 520, 768
+ALLOWED_WORK_AT, IS_LIVE_AT, COUNTERS_AT, PARTNERS_AT = 208, 512, 520, 768
 
 
 def unpack_counters(data: bytes) -> Counters:

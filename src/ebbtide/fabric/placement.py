@@ -9,6 +9,7 @@ import secrets
 import socket
 import struct
 import time
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -32,13 +33,20 @@ class Place(Struct, frozen=True, array_like=True):
     port: int
 
 
+class FixedSize(Struct, frozen=True):
+    """The run under `mpiexec` whose time the ranks' critical-path clocks keep."""
+
+    cores: Sequence[int] = ()  # of each rank, numbered from 0; by default each has its own
+    machine_cores: int = formats.MAX_RANKS
+    call_overhead_s: float = 0.0  # of the processor time before each call, which that run would not spend
+
+
 class Placement(Struct, frozen=True):
     """Every worker of the job must be given the same one."""
 
     number: int  # never used for another placement with the same secret
     places: list[Place]  # by rank
-    epoch: int = 0  # the critical-path clocks start from 0 whenever this changes
-    machine_cores: int = 0  # for those clocks: how many workers `mpiexec` would put on a machine; 0 means all
+    fixed_size: FixedSize = FixedSize()
     patience_s: float = 30.0  # for how long a peer may be unreachable before that is reported
 
 
@@ -78,6 +86,10 @@ class Segment:
             return None
         start = box + formats.COUNTERS_AT
         return formats.unpack_counters(self._memory[start : start + formats.COUNTERS.size])
+
+    def allow_work(self, rank: int, work_s: float) -> None:
+        with memoryview(self._memory).cast("q") as words:
+            words[(self._box_at(rank) + formats.ALLOWED_WORK_AT) // words.itemsize] = round(work_s * 1e9)
 
     def take_partners(self, rank: int) -> set[int]:
         start, size = self._box_at(rank) + formats.PARTNERS_AT, formats.MAX_RANKS // 8
@@ -145,12 +157,13 @@ class Segment:
         placement = self.placement
         salt = secrets.randbits(64) | 1  # odd, so that zeroed memory never looks like a stamped record
         patience_ms = round(placement.patience_s * 1000)
-        parts = [formats.SEGMENT_HEAD.pack(formats.VERSION, len(self._boxes), placement.epoch, patience_ms, salt)]
-        workers: dict[int, tuple[int, int]] = {}  # each one's first box, and its machine under `mpiexec`
-        for rank, place in enumerate(placement.places):
-            box = self._boxes.get(rank, -1)
-            node = len(workers) // placement.machine_cores if placement.machine_cores else 0
+        fixed, overhead_ns = placement.fixed_size, round(placement.fixed_size.call_overhead_s * 1e9)
+        parts = [formats.SEGMENT_HEAD.pack(formats.VERSION, len(self._boxes), overhead_ns, patience_ms, salt)]
+        cores = fixed.cores or range(len(placement.places))
+        core_boxes = {cores[rank]: box for rank, box in self._boxes.items()}
+        for rank, (place, core) in enumerate(zip(placement.places, cores, strict=True)):
+            boxes = self._boxes.get(rank, -1), core_boxes.get(core, -1)
             family = socket.AF_INET6 if ":" in place.host else socket.AF_INET
-            worker = workers.setdefault(place.worker, (box, node))
-            parts.append(formats.PLACE.pack(box, *worker, family, place.port, socket.inet_pton(family, place.host)))
+            address = family, place.port, socket.inet_pton(family, place.host)
+            parts.append(formats.PLACE.pack(*boxes, core // fixed.machine_cores, *address))
         return b"".join(parts)

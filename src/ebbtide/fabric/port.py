@@ -67,6 +67,7 @@ class Port:
         self._listener: socket.socket | None = None  # None unless the rank is to be attached
         self._serial = 0  # of the latest attach or drain
         self._partners: set[int] = set()
+        self._allowed_work_s = 0.0
         self._put_back_unread()
 
     @property
@@ -96,6 +97,7 @@ class Port:
             return
         self._partners = set(self.take_partners())
         self._segment, self._listener = segment, listener
+        self.allow_work(self._allowed_work_s)
         self._attach_if_joined()
 
     def drain(self) -> None:
@@ -121,6 +123,12 @@ class Port:
         if self._segment and self.rank in self._segment:
             self._state.counters = self._segment.counters(self.rank) or self._state.counters
         return self._state.counters
+
+    def allow_work(self, work_s: float) -> None:
+        """Until its `Counters.work_s` has reached this, the rank counts time off its core between calls as its own."""
+        self._allowed_work_s = work_s
+        if self._segment and self.rank in self._segment:
+            self._segment.allow_work(self.rank, work_s)
 
     def take_partners(self) -> list[int]:
         """The ranks that this one has sent to since the last call, other than within world collectives."""

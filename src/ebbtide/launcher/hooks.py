@@ -46,7 +46,7 @@ class Hooks:
         self._on_change, self._spend = on_change, spend
         self._end, self._loop = WorkerEnd(rank), asyncio.get_running_loop()
         self._unsent: deque[memoryview] = deque()
-        self._is_adopting = self._is_stepping = self._reads_input = self._is_throttled = self._is_closed = False
+        self._is_adopting = self._is_stepping = self._reads_input = self.is_throttled = self._is_closed = False
         self._lacks_input = False  # a read has found an input missing, which may explain a failure
         _installed()
         self._ours, self.theirs = socket.socketpair()
@@ -60,7 +60,7 @@ class Hooks:
     @property
     def position(self) -> Position | None:
         position = self._end.position
-        return position and position._replace(waits=self._reads_input or self._is_throttled)
+        return position and position._replace(waits=self._reads_input or self.is_throttled)
 
     @property
     def waiting(self) -> messages.Waiting | None:
@@ -98,7 +98,7 @@ class Hooks:
         self._answer(messages.Spent(held_s, self._settings.slowdown()))
 
     def throttle(self, is_on: bool) -> None:
-        self._is_throttled = is_on
+        self.is_throttled = is_on
         if self._is_closed:
             return
         if is_on:

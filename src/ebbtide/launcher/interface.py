@@ -421,9 +421,9 @@ class Usage:
     timings: Mapping[int, Sequence[float]]
     sizes: Mapping[int, int]  # by rank, about how many bytes a move would send
     partners: Mapping[int, Sequence[int]] = field(default_factory=dict)  # by rank, those that it sends to
-    queued_s: float = 0.0
-    ideal_s: float = 0.0
-    probe_s: float = 0.0
+    clock_s: float = 0.0
+    probe_s: tuple[float, float] | None = None
+    has_neighbours: bool = False
     machine_cores: int = 0
     used_s: float = 0.0
     core_wait_s: float = 0.0

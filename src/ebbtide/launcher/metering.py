@@ -7,8 +7,8 @@ is counted once.
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
-from os import getpid, sysconf
-from time import perf_counter, process_time
+from os import getpid
+from time import perf_counter
 from typing import NamedTuple
 
 from ebbtide.base import linux
@@ -16,8 +16,10 @@ from ebbtide.fabric.events import Counters
 from ebbtide.fabric.formats import RING_BYTES
 from ebbtide.job.process.position import Position
 from ebbtide.launcher.cores.probe import PROBE_EVERY_S, Probe
+from ebbtide.launcher.cores.table import CoreTable
 from ebbtide.launcher.cores.worker_core import WorkerCore
 from ebbtide.launcher.interface import Activity, Usage
+from ebbtide.launcher.own_time import Delays, OwnTime
 from ebbtide.launcher.resident import Resident
 
 READ_MEMORY_EVERY_S = 1.0
@@ -31,13 +33,10 @@ class _Account:
     """One rank's use of this worker."""
 
     counters: Counters  # at the end of the last round
+    own_time: OwnTime
     clocks: dict[int, float] = field(default_factory=dict)  # of its processes, as last read
     cpu_s: float = 0.0
-    cpu_at_round_s: float = 0.0
     cpu_at_activity_s: float = 0.0
-    children_at_round_s: float = 0.0
-    unhindered_s: float = 0.0  # up to the last round: free to run, and not queued for a processor
-    own_s: float = 0.0  # in this epoch: its work, and its own sleeps and waits for files
     polled_at_activity_s: float = 0.0
     memory_bytes: int = 0
     partners: list[int] = field(default_factory=list)
@@ -47,21 +46,22 @@ class _Round(NamedTuple):
     """What one rank has done in a round."""
 
     timings: list[float]
-    ideal_s: float  # since the epoch began
+    used_s: float  # processor time, outside waits
+    clock_s: float  # since the rank began
     waits: int
     sent_bytes: int  # to other workers, estimated from how many of its partners are there
 
 
 class Meter:
-    def __init__(self, residents: Mapping[int, Resident], machine_cores: int) -> None:
+    def __init__(self, residents: Mapping[int, Resident], cores: CoreTable) -> None:
         """`residents` is kept current by its owner."""
-        self._residents, self._machine_cores = residents, machine_cores
+        self._residents, self._cores = residents, cores
         self._accounts: dict[int, _Account] = {}
         self._cpu_s = self._busy_s = self._probed_at = self._read_memory_at = 0.0
-        self._probe, self._worker_cpu_s = Probe(), process_time()
+        self._probe, self._delays = Probe(), Delays(residents)
 
     def add(self, resident: Resident) -> None:
-        self._accounts[resident.rank] = _Account(resident.ports.fabric.counters())
+        self._accounts[resident.rank] = _Account(resident.ports.fabric.counters(), OwnTime(resident))
         self._read_memory_at = 0.0
 
     def cpu_s(self) -> float:
@@ -79,28 +79,31 @@ class Meter:
 
     def usage(self, iteration: int, core: WorkerCore) -> Usage:
         use, now = core.account(iteration), perf_counter()
-        worker_s, self._worker_cpu_s = process_time() - self._worker_cpu_s, process_time()
-        rounds = {rank: self._end_round(resident, worker_s) for rank, resident in self._residents.items()}
+        delayed_s = self._delays.take_s()
+        rounds = {rank: self._end_round(resident, delayed_s) for rank, resident in self._residents.items()}
         timings = {rank: one.timings for rank, one in rounds.items()}
         work_s = sum(map(sum, timings.values()))
         if core.only_sleeps:
             used_s, on_core_s = use.held_s, use.slept_s
         else:  # a worker with a whole core keeps it through its ranks' waits, which other jobs could have had
-            used_s, on_core_s = work_s if core.is_whole else use.held_s + use.borrowed_s, work_s - use.borrowed_s
+            used_s = sum(one.used_s for one in rounds.values()) if core.is_whole else use.held_s + use.borrowed_s
+            on_core_s = work_s - use.borrowed_s
         memory_bytes = self._read_memory() if now - self._read_memory_at > READ_MEMORY_EVERY_S else 0
-        probe_s = 0.0
+        probe_s = None
         if not core.only_sleeps and now - self._probed_at > PROBE_EVERY_S:
-            self._probed_at, probe_s = now, self._probe.time_s()
+            self._probed_at, probe_s = now, self._probe.times_s()
         return Usage(
             timings,
             sizes={rank: self._accounts[rank].memory_bytes for rank in self._residents},
             partners={rank: self._accounts[rank].partners for rank in self._residents},
-            ideal_s=max((one.ideal_s for one in rounds.values()), default=0.0),
+            clock_s=max((one.clock_s for one in rounds.values()), default=0.0),
             probe_s=probe_s,
-            machine_cores=0 if core.only_sleeps else self._machine_cores,
+            has_neighbours=probe_s is not None and self._has_neighbours(),
+            machine_cores=0 if core.only_sleeps else len(self._cores.holder),
             used_s=used_s,
             core_wait_s=use.waited_s,
-            turns=use.turns if core.only_sleeps else max([1, *(one.waits for one in rounds.values())]),
+            # The ranks that wait more often than that wait for each other too, as the root of a reduction does.
+            turns=use.turns if core.only_sleeps else min((one.waits for one in rounds.values()), default=0) or 1,
             sent_bytes=sum(one.sent_bytes for one in rounds.values()),
             memory_bytes=memory_bytes,
             spans=use.spans,
@@ -131,36 +134,25 @@ class Meter:
         running = (resident.hooks for resident in self._residents.values() if resident.is_computing)
         return [position for hooks in running if hooks and not hooks.is_sleeping and (position := hooks.position)]
 
-    def _end_round(self, resident: Resident, worker_s: float) -> _Round:
-        """`worker_s` is the worker's own processor time in the round, which includes that of tracing."""
+    def _has_neighbours(self) -> bool:
+        return len({job for pid, job in zip(self._cores.pid, self._cores.job, strict=True) if pid}) > 1
+
+    def _end_round(self, resident: Resident, delayed_s: float) -> _Round:
         account, port = self._accounts[resident.rank], resident.ports.fabric
-        before, now = account.counters, port.counters()
-        computed_s = max(account.cpu_s - account.cpu_at_round_s - (now.wait_cpu_s - before.wait_cpu_s), 0.0)
-        # The critical-path clock counts only computing, but a rank's sleeps and waits for files would take as long
-        # under `mpiexec`. All else that may have delayed the rank is taken off in full, so this errs on the low side.
-        unhindered_s = resident.active_s() - sum(map(linux.queued_s, resident.pids()))
-        blocked_s = unhindered_s - account.unhindered_s - (now.wait_s - before.wait_s) - computed_s - worker_s
-        account.own_s = blocked_s + now.work_s - before.work_s + (account.own_s if now.epoch == before.epoch else 0.0)
-        account.counters, account.cpu_at_round_s, account.unhindered_s = now, account.cpu_s, unhindered_s
+        before, account.counters = account.counters, (now := port.counters())
+        spent = account.own_time.end_round(before, now, delayed_s)
         partners = account.partners = port.take_partners() or account.partners
         leaving = sum(other not in self._residents for other in partners) / len(partners) if partners else 1.0
-        hooks = resident.hooks
+        timings = [spent.computed_s]
+        if resident.hooks and (finished := resident.hooks.finished):  # a block times its phases, but not its children
+            timings = [seconds + spent.children_s / len(finished.seconds) for seconds in finished.seconds]
         return _Round(
-            timings=self._with_children(resident, hooks.finished.seconds) if hooks and hooks.finished else [computed_s],
-            ideal_s=now.clock_s if hooks and hooks.has_slept else max(now.clock_s, account.own_s),
+            timings,
+            used_s=spent.computed_s + now.library_s - before.library_s,
+            clock_s=now.clock_s + spent.uncounted_s,
             waits=now.waits - before.waits,
             sent_bytes=round((now.bytes_sent - before.bytes_sent) * leaving),
         )
-
-    def _with_children(self, resident: Resident, timings: list[float]) -> list[float]:
-        """A block times only its own process. What its children have used in the round is spread over its phases."""
-        account, children_s = self._accounts[resident.rank], 0.0
-        for pid in resident.pids():
-            with suppress(OSError):
-                is_child = resident.process and pid != resident.process.pid
-                children_s += _reaped_cpu_s(pid) + (linux.process_cpu_s(pid) if is_child else 0.0)
-        used_s, account.children_at_round_s = max(children_s - account.children_at_round_s, 0.0), children_s
-        return [seconds + used_s / len(timings) for seconds in timings]
 
     def _read_memory(self) -> int:
         """The worker's own memory includes the buffers. Pages that ranks share count for each, as after a move."""
@@ -168,11 +160,6 @@ class Meter:
         for rank, resident in self._residents.items():
             self._accounts[rank].memory_bytes = sum(map(linux.private_bytes, resident.pids())) + RING_BYTES
         return linux.private_bytes(getpid()) + sum(self._accounts[rank].memory_bytes for rank in self._residents)
-
-
-def _reaped_cpu_s(pid: int) -> float:
-    """The processor time of the descendants that a process has waited for."""
-    return sum(map(int, linux.status_fields(pid)[13:15])) / sysconf("SC_CLK_TCK")
 
 
 def _wait_of(resident: Resident, counters: Counters) -> tuple[bool, int, str]:

@@ -1,18 +1,28 @@
 """A worker's part in the job's placements: its ranks' listeners, and its hold on the machine's segment."""
 
 import socket
-import zlib
 from collections.abc import Callable
 from contextlib import ExitStack
 
 import msgspec
 
-from ebbtide.fabric.placement import Place, Placement, Segment, listen
+from ebbtide.fabric.placement import FixedSize, Place, Placement, Segment, listen
 from ebbtide.launcher.interface import Attach, Open
 from ebbtide.launcher.settings import Settings
+from ebbtide.partition.assignment import even_layout
 from ebbtide.transport.sockets import patience_s
 
+CALL_S = 2e-6  # the Python that leads up to each of a block's sends and polls
+
 _decode_contact = msgspec.msgpack.Decoder(tuple[str, dict[int, int]]).decode  # an address, and each rank's port
+
+
+def _fixed_size(settings: Settings) -> FixedSize:
+    """Under `mpiexec` one rank would do the work of several blocks, but make only one block's calls."""
+    spec = settings.spec
+    workers = min(spec.limits.workers, spec.blocks)
+    overhead_s = 0.0 if spec.program else CALL_S * (1 - workers / spec.blocks)
+    return FixedSize(even_layout(spec.blocks, workers).tolist(), len(settings.cores.holder), overhead_s)
 
 
 class Placements:
@@ -43,10 +53,7 @@ class Placements:
             Place(opened.machines[task], task, contacts[task][0], contacts[task][1][rank])
             for rank, task in enumerate(opened.owners)
         ]
-        epoch = zlib.crc32(msgspec.msgpack.encode(opened.owners))
-        placement = Placement(
-            order.placement, places, epoch, len(settings.cores.holder), patience_s(settings.spec.stall_s)
-        )
+        placement = Placement(order.placement, places, _fixed_size(settings), patience_s(settings.spec.stall_s))
         spent = ExitStack()
         if self._segment:
             spent.callback(self._segment.close)

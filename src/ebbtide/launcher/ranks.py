@@ -42,7 +42,7 @@ class ProcessRanks:
         self._residents: dict[int, Resident] = {}
         self._packed: dict[int, Resident] = {}
         self._placements = Placements(settings)
-        self._meter = Meter(self._residents, len(settings.cores.holder))
+        self._meter = Meter(self._residents, settings.cores)
         self._core = WorkerCore(settings.cores, settings.job, settings.speed, self)
         self._household = Household(settings, self._background, self._core, self._follow_ranks)
         self._departures, self._arrivals = Departures(self._household), Arrivals(self._household)

@@ -1,17 +1,14 @@
 """The baseline estimate: how long the job so far would have taken under `mpiexec`, at its fixed size.
 
-It is the solver's own computing, plus what an ideal MPI would spend on its messages. It leaves out all overhead.
+It is the solver's own time, plus what an ideal MPI would spend on its messages. It leaves out all overhead.
 """
 
 import math
 
 from msgspec import Struct, field
 
-from ebbtide.model.contention import Contention
-
 LEAST_DOUBT = 0.003  # of the total
 NOISE_SIGMAS = 3.0
-CONTENTION_SIGMAS = 1.5
 INDEPENDENT_SAMPLES = 1000  # timing noise is never quite independent, so it stops averaging out
 MESSAGE_SAMPLES = 16
 
@@ -20,10 +17,8 @@ class Baseline(Struct):
     """The running total of the estimate, and what bounds its error. It is stored in `state.ModelState`."""
 
     other_s: float = 0.0  # setup, serial phases, messages and the result, which no size changes
-    # Kept by the size at which it was measured, so that what is learned about a size corrects the past as well.
-    parallel_s: dict[int, float] = field(default_factory=dict)
-    corrected_s: float = 0.0  # the sum of `parallel_s`, with the contention at each size taken out
-    contention_error_s: float = field(default=0.0, name="crowding_error_s")
+    parallel_s: float = field(default=0.0, name="corrected_s")
+    speed_doubt_s: float = field(default=0.0, name="crowding_error_s")
     iterations: int = 0
     squares: float = 0.0  # of the iterations' times, for the error of their sum
     # Moving averages of an iteration under the fixed-size run's map.
@@ -33,30 +28,23 @@ class Baseline(Struct):
 
     @property
     def total_s(self) -> float:
-        return self.other_s + self.corrected_s
+        return self.other_s + self.parallel_s
 
     def add_setup(self, seconds: float) -> None:
         self.other_s += seconds
 
-    def add(self, size: int, parallel_s: float, other_s: float, factor: float, error: float) -> None:
-        """Adds an iteration on `size` workers, where contention scaled its work by `factor`, within `error`."""
+    def add(self, parallel_s: float, other_s: float, speed_doubt: float) -> None:
+        """Adds an iteration, of whose parallel time the part `speed_doubt` may be slowness and not work."""
         self.other_s += other_s
-        self.parallel_s[size] = self.parallel_s.get(size, 0.0) + parallel_s
-        self.corrected_s += parallel_s / factor
-        self.contention_error_s += parallel_s / factor * error
+        self.parallel_s += parallel_s
+        self.speed_doubt_s += parallel_s * speed_doubt
         self.iterations += 1
         self.squares += parallel_s * parallel_s
 
-    def correct(self, contention: Contention, fixed: int) -> None:
-        """Applies a new estimate of the contention to all past iterations."""
-        corrected = {size: total / contention.factor(size, fixed) for size, total in self.parallel_s.items()}
-        self.corrected_s = sum(corrected.values())
-        self.contention_error_s = sum(total * contention.error(size, fixed) for size, total in corrected.items())
-
     def doubt_s(self, noise: float) -> float:
         """A bound on the error. Another fixed-size run would draw its slowest workers anew, with relative `noise`."""
-        noise_s = noise * max(math.sqrt(self.squares), self.corrected_s / math.sqrt(INDEPENDENT_SAMPLES))
-        errors_s = NOISE_SIGMAS * noise_s + CONTENTION_SIGMAS * self.contention_error_s
+        noise_s = noise * max(math.sqrt(self.squares), self.parallel_s / math.sqrt(INDEPENDENT_SAMPLES))
+        errors_s = NOISE_SIGMAS * noise_s + self.speed_doubt_s
         return LEAST_DOUBT * self.total_s + errors_s
 
     def measure_messages(self, compute_s: float, messages_s: float) -> None:

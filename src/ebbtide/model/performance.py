@@ -45,14 +45,6 @@ class Usage(NamedTuple):
 NO_USAGE = Usage()
 
 
-class _SizeEffects(NamedTuple):
-    """What the model expects of the job's present size."""
-
-    contention: float = 1.0  # a block's cost, over its cost at the fixed size
-    contention_error: float = 0.0  # relative
-    best_share: float = 0.0  # under a good partition map; 0 until the weights are known
-
-
 class PerformanceModel:
     """One job's model. The coordinator calls `place` for each partition map, and `observe` for each iteration.
 
@@ -64,13 +56,14 @@ class PerformanceModel:
         self._limits = limits
         self._timer = FixedSizeTimer(state, limits.workers)
         self._filter, self._window, self._averages = SampleFilter(state), SampleWindow(), SampleAverages(state)
-        self._forecast, self._at_size = Forecast(), _SizeEffects()
+        self._forecast = Forecast()
+        self._best_share = 0.0  # at the present size, under a good partition map; 0 until the weights are known
         self._repartitioner = Repartitioner(state)
         self._layout: PartitionMap | None = None
         self._layout_before: PartitionMap | None = None  # kept after a move, until the moved blocks have been timed
         self._usage = NO_USAGE  # of the newest iteration
         self._worker_bytes = 0
-        self._blamed_at: dict[str, int] = {}  # how often each machine had been probed when its blocks slowed down
+        self._blamed_at: dict[str, float] = {}  # how often each machine had been probed when its blocks slowed down
         self._recalibrate()
 
     # What the coordinator tells the model.
@@ -100,11 +93,12 @@ class PerformanceModel:
         """Updates part of the neighbour graph and of the blocks' sizes. `empty_bytes` of each are not state."""
         self._repartitioner.describe(partners, block_bytes, empty_bytes)
 
-    def probed(self, probes_s: Mapping[int, float], machine_cores: int) -> None:
+    def probed(self, probes_s: Mapping[int, tuple[float, float]], machine_cores: int, has_neighbours: bool) -> None:
         """Takes the times of the workers' speed probes, by task, before the iteration in which they ran."""
         assert self._layout
-        self._state.speeds.add(probes_s, self._layout.machines)
-        if not (self._repartitioner.rebalances or self._state.contention.memory_bound):
+        is_alone = self._layout.size == self._timer.fixed_size and not has_neighbours
+        self._state.speeds.add(probes_s, self._layout.machines, is_alone)
+        if not (self._repartitioner.rebalances or self._state.speeds.memory_bound):
             self._clear_sound_machines(self._layout)
         self._timer.update_speeds(self._layout, machine_cores)
 
@@ -122,30 +116,32 @@ class PerformanceModel:
         """Takes the time that Ebbtide itself needed to start, connect and fill the job's first workers."""
         self._state.record_start(max(float(overhead_s), 0.0))
 
-    def add_setup(self, seconds: float, workers: int) -> None:
-        """Adds to the baseline what loading the job, its setup or its result took on this many workers."""
-        self._state.add_setup(seconds * min(workers / self._timer.fixed_size, 1.0))
+    def add_setup(self, seconds: float) -> None:
+        """Adds to the baseline what loading the job, its setup or its result would have taken."""
+        self._state.add_setup(seconds)
 
     def observe(
         self,
         wall_s: float,
         timings: NDArray[np.float32],
         disturbed: bool,
-        messages_s: float = 0.0,
+        clock_s: float | None = None,
         cold: bool = False,
         usage: Usage = NO_USAGE,
+        count: float = 1.0,
     ) -> float:
         """Takes one iteration: seconds in user code by [phase, block]. A handoff, copy or restore `disturbed` it.
 
-        `messages_s` is what an ideal MPI would have added to the busiest workers' time. The iteration is `cold` if it
-        is some worker's first, in which that worker may have compiled what the fixed-size run compiled only once.
+        `clock_s` is how far it has advanced the ranks' critical-path clock. The iteration is `cold` if it is some
+        worker's first, in which that worker may have compiled what the fixed-size run compiled only once. It is added
+        to the totals `count` times, which need not be a whole number.
 
         Returns the seconds of the busiest workers' time that were put down to a cold start or a stall, and not to work.
         """
         state, layout, timer = self._state, self._layout, self._timer
         if layout is None:
             raise RuntimeError("the performance model must be told the partition map before the first iteration")
-        state.add_usage(float(wall_s), float(usage.used_s), float(usage.core_wait_s))
+        state.add_usage(count * float(wall_s), count * float(usage.used_s), count * float(usage.core_wait_s))
         self._usage, self._worker_bytes = usage, usage.memory_bytes or self._worker_bytes
         wall_s = float(wall_s - usage.core_wait_s)  # all below is about the job, and not about its neighbours
         cold = cold and state.baseline.iterations > 0
@@ -161,23 +157,30 @@ class PerformanceModel:
         stalled = not cold and self._filter.is_stall(seen)
         usable &= not stalled
         fixed_s, serial_s = self._fixed_size_times(seen, cold, stalled)
-        compute_s = fixed_s / self._at_size.contention + serial_s
+        compute_s = fixed_s + serial_s
         busiest_s = seen.busiest_s + seen.busiest_serial_s
         doubted_s = busiest_s * (1 - (fixed_s + serial_s + TINY_S) / (seen.fixed_s + seen.serial_s + TINY_S))
-        state.add_computing(compute_s, busy_s, lost_s=max(wall_s - busiest_s - float(messages_s), 0.0) + doubted_s)
-        if timer.has_fixed_size_map and not (cold or stalled):
-            messages_s = self._measure_messages(float(messages_s), compute_s, busiest_s, wall_s, usable)
+        lost_s = max(wall_s - self.ideal_s(busiest_s, clock_s), 0.0) + doubted_s
+        state.add_computing(compute_s, count * busy_s, count * lost_s)
+        if timer.has_clock and clock_s is not None and not (cold or stalled):
+            messages_s = _beyond_computing_s(float(clock_s), seen)
+            if usable and state.baseline.iterations:  # the first iteration overlaps the setup
+                state.baseline.measure_messages(compute_s, messages_s)
         else:
             messages_s = state.baseline.messages_s(compute_s)
 
         sample = self._filter.batch(seen) if usable else None
         if sample and (wall_s >= SAMPLE_S or not self._check_machines(layout, sample, usable=True)):
             self._add_sample(layout, sample)
-        at_size = self._at_size
-        state.baseline.add(layout.size, fixed_s, serial_s + messages_s, at_size.contention, at_size.contention_error)
+        doubt = state.speeds.doubt(timer.fixed_size / layout.size)
+        state.baseline.add(count * fixed_s, count * (serial_s + messages_s), doubt)
         return doubted_s
 
     # What the coordinator asks the model.
+
+    def ideal_s(self, busiest_s: float, clock_s: float | None) -> float:
+        """The least that an iteration could take on the present workers, from their busiest and from the clock."""
+        return max(busiest_s, float(clock_s or 0.0)) if self._timer.has_clock else busiest_s
 
     def plan(self, workers: Mapping[int, str]) -> NDArray[np.int32]:
         """The owner of each block among these tasks, each of which gets at least one block."""
@@ -187,7 +190,7 @@ class PerformanceModel:
         """A new map for the same workers, if it would repay the move."""
         if self._layout is None:
             return None
-        return self._repartitioner.rebalance(self._layout, self._averages.share.mean, self._at_size.best_share)
+        return self._repartitioner.rebalance(self._layout, self._averages.share.mean, self._best_share)
 
     def block_graph(self, target: NDArray[np.int32]) -> tuple[NDArray[np.float64], Neighbours] | None:
         """The blocks' weights and neighbours, for a caller that would rearrange this map. None if it must not."""
@@ -217,7 +220,7 @@ class PerformanceModel:
             serial_s=state.serial_s.mean,
             overhead_s=state.overhead_s.mean,
             credit_s=state.baseline.messages_s(state.last_compute_s),
-            share=averages.share.mean * self._at_size.contention,
+            share=averages.share.mean,
             fixed_share=state.fixed_share.mean,
             curve=self._forecast.curve,
             miss=state.miss.mean or 1.0,
@@ -229,7 +232,7 @@ class PerformanceModel:
             turn_s=(state.work_s + state.serial_s.mean) / int(usage.turns) if usage.turns else 0.0,
             sent_bytes=float(usage.sent_bytes),
             worker_bytes=int(self._worker_bytes),
-            memory_bound=state.contention.memory_bound,
+            memory_bound=state.speeds.memory_bound,
             slow_machines=self._timer.machines_worth_leaving,
             calibrating=state.samples < CALIBRATION,
         )
@@ -266,8 +269,9 @@ class PerformanceModel:
         elif state.serial_s.surprised_by(seen.serial_s) and self._serial_time_shows_speed():
             usual_work_s, usual_serial_s = map(statistics.median, zip(*state.recent, strict=True))
             serial_ratio = (seen.serial_s + TINY_S) / (usual_serial_s + TINY_S)
-            work_ratio = seen.work_s / self._at_size.contention / usual_work_s
-            changed = machines.compare_serial(layout.names[0], serial_ratio, work_ratio)
+            work_ratio = seen.work_s / usual_work_s
+            probed = float(state.slowness(layout.names)[0] / machines.factors(layout.names)[0])  # is already taken out
+            changed = machines.compare_serial(layout.names[0], serial_ratio * probed, work_ratio * probed)
         if changed:
             self._recalibrate()
             self._window.shorten()
@@ -299,30 +303,16 @@ class PerformanceModel:
 
         A stalled iteration counts as a usual one, and a cold one counts for no more than the one before it.
         """
-        state, contention = self._state, self._at_size.contention
-        if stalled:
-            return state.fixed_share.mean * state.work_s * contention, seen.serial_s
-        part = state.last_compute_s / (seen.fixed_s / contention + seen.serial_s + TINY_S) if cold else 1.0
-        return seen.fixed_s * min(part, 1.0), seen.serial_s * min(part, 1.0)
-
-    def _measure_messages(
-        self, messages_s: float, compute_s: float, busiest_s: float, wall_s: float, usable: bool
-    ) -> float:
-        """The time for messages that counts towards the baseline, in an iteration under the fixed-size run's map."""
         state = self._state
-        # A slow machine also lengthens the waits for it, so those are scaled down as the computing was.
-        messages_s *= min(compute_s / (busiest_s + TINY_S), 1.0)
-        # The first iteration overlaps the setup, and a late report makes the next iteration seem short.
-        if usable and state.baseline.iterations:
-            state.baseline.measure_messages(compute_s, min(messages_s, max(wall_s - busiest_s, state.overhead_s.mean)))
-        return min(messages_s, wall_s - busiest_s)
+        if stalled:
+            return state.fixed_share.mean * state.work_s, seen.serial_s
+        part = state.last_compute_s / (seen.fixed_s + seen.serial_s + TINY_S) if cold else 1.0
+        return seen.fixed_s * min(part, 1.0), seen.serial_s * min(part, 1.0)
 
     def _add_sample(self, layout: PartitionMap, seen: Sample) -> None:
         state = self._state
-        surprised = self._averages.add(seen, self._at_size.best_share, float(self._usage.core_wait_s))
-        if state.contention.learn(layout.size, self._timer.fixed_size, seen.work_s / state.speeds.level_s):
-            self._recalibrate()
-        state.add_sample(seen.work_s / self._at_size.contention, seen.serial_s)
+        surprised = self._averages.add(seen, self._best_share, float(self._usage.core_wait_s))
+        state.add_sample(seen.work_s, seen.serial_s)
         if (window := self._window.add(seen.times, is_first=not state.weights.seen)) is not None:
             self._learn_weights(layout, window)
         elif surprised:
@@ -343,21 +333,26 @@ class PerformanceModel:
         timer.update_weights()
         # A worker is taken to go through its state once between two waits. Workers that sleep have timed no probe.
         passes = max(self._usage.turns / layout.size, 1.0) if state.speeds.machines else 0.0
-        denser = min(int(np.bincount(layout.task_hosts).max()), timer.machine_cores) > timer.fixed_size
         state_bytes = self._repartitioner.state_bytes
-        refitted = state.contention.expect(state_bytes / timer.fixed_size, passes * state_bytes / state.work_s, denser)
-        if refitted or self._forecast.is_stale(weights):
+        state.speeds.describe(state_bytes / timer.fixed_size, passes * state_bytes / state.work_s)
+        if self._forecast.is_stale(weights):
             self._recalibrate()
         self._repartitioner.check_balance(layout)
 
     def _recalibrate(self) -> None:
-        """Updates everything that is derived from the contention, the machines' speeds, the weights and the map."""
-        state, layout, fixed = self._state, self._layout, self._timer.fixed_size
-        contention = state.contention
-        state.baseline.correct(contention, fixed)
-        if state.weights.seen:
-            self._forecast.update(state.weights, contention, self._limits)
-        if layout is not None:
-            self._timer.update_map(layout)
-            size, best_share = layout.size, self._forecast.share(layout.size)
-            self._at_size = _SizeEffects(contention.factor(size, fixed), contention.error(size, fixed), best_share)
+        """Updates everything that is derived from the machines' speeds, the weights and the map."""
+        if self._state.weights.seen:
+            self._forecast.update(self._state.weights, self._limits)
+        if self._layout is not None:
+            self._timer.update_map(self._layout)
+            self._best_share = self._forecast.share(self._layout.size)
+
+
+def _beyond_computing_s(clock_s: float, seen: Sample) -> float:
+    """What the fixed-size run would spend beyond its busiest workers' computing: on messages, waits, sleeps and files.
+
+    A slow machine also lengthens the waits for it, so as much of the clock as can be computing is corrected for speed.
+    """
+    compute_s = seen.fixed_s + seen.serial_s
+    slowness = (seen.uncorrected_s + TINY_S) / (compute_s + TINY_S)
+    return clock_s - min(clock_s / slowness, seen.work_s + seen.serial_s) * (slowness - 1) - compute_s

@@ -11,7 +11,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.job.spec import Limits
-from ebbtide.model.contention import Contention
 from ebbtide.model.load import Curve
 from ebbtide.model.weights import Weights
 
@@ -88,7 +87,6 @@ class Forecast:
         self._sizes = np.zeros(0, dtype=np.int64)
         self._shares = np.zeros(0)
         self._limits: Limits | None = None
-        self._exponents = (0.0, 0.0)
         self._unevenness = self._noise = 0.0
         self._not_before = 0
 
@@ -102,7 +100,7 @@ class Forecast:
             or self._not_before < 32
         )
 
-    def update(self, weights: Weights, contention: Contention, limits: Limits) -> None:
+    def update(self, weights: Weights, limits: Limits) -> None:
         blocks = len(weights.mean)
         if limits != self._limits or self.is_stale(weights):
             smallest, largest = (min(size, blocks, LARGEST) for size in (limits.min_workers, limits.max_workers))
@@ -110,14 +108,10 @@ class Forecast:
             self._shares = busiest_shares(weights.denoised(), weights.noise, self._sizes)
             self._limits, self._unevenness, self._noise = limits, _unevenness(weights), weights.noise
             self._not_before = weights.seen + min(3 * weights.seen, 48)
-        elif max(abs(new - old) for new, old in zip(contention.exponents, self._exponents, strict=True)) < 0.002:
-            return
-        self._exponents = contention.exponents
-        contended = self._shares * [contention.factor(size, limits.workers) for size in self._sizes.tolist()]
-        self.curve = Curve(self._sizes.astype("<u2").tobytes(), contended.astype("<f4").tobytes())
+            self.curve = Curve(self._sizes.astype("<u2").tobytes(), self._shares.astype("<f4").tobytes())
 
     def share(self, size: int) -> float:
-        """The predicted share at this size, without contention; 0 while there is no curve."""
+        """The predicted share at this size; 0 while there is no curve."""
         return float(np.interp(size, self._sizes, self._sizes * self._shares)) / size if len(self._sizes) else 0.0
 
 

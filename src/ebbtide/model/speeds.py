@@ -1,7 +1,9 @@
 """How fast a job's machines are running, from a small fixed computation that its workers time now and then.
 
 Block timings cannot tell heavy work from a slow machine, unless the difference is large and sudden. The probe can,
-since its work never changes. See journal/baseline-with-neighbours.md.
+since its work never changes. The baseline is estimated for the speed that the probe showed while the job had machines
+to itself, at its fixed size, or for the present speed if that is higher. So whatever neighbours cost comes out of the
+job's slack. See journal/baseline-with-neighbours.md and journal/fixed-size-clock.md.
 """
 
 import math
@@ -14,18 +16,31 @@ import numpy as np
 from numpy.typing import NDArray
 
 MEMORY = 32  # readings over which a machine's speed is averaged
-FIRST_READINGS = 8  # these give its usual speed
+RECENT = 6  # the same for the job's median machine, which has more probes to a reading
+FIRST_READINGS = 8  # these give the job's usual speed, even if it is never alone
 WANDER = 1.1  # rented machines slow down this much by themselves, and would do so under `mpiexec` too
 CORE_WANDER = 1.5  # if a worker's time has changed by this factor more than the median worker's, its work has changed
+CACHE_BYTES = 2 << 20  # a worker whose state is smaller than this cannot feel the memory bus
+STREAMING_BYTES_PER_S = 2e8  # a worker that goes through a larger state faster than this is memory-bound
+# How far a job's speed follows the memory's, and not the core's. For a memory-bound job that rises with its state.
+LEAST_MEMORY_PART, MOST_MEMORY_PART, UNCACHED_BYTES = 0.05, 0.9, 48 << 20
+SLOWDOWN_DOUBT = 0.25  # of what is taken out for neighbours, since no job feels them just as the probe does
+EVICTION_DOUBT = 0.09  # times the logarithm of the state on a core, over that at fixed size: 6% at half the size
 
 
 @dataclass
 class Speed:
-    """The logarithm of the probe's time on one machine."""
+    """Moving averages of the logarithms of the probe's two times."""
 
-    now: float = 0.0
-    usual: float = 0.0
-    readings: int = 0
+    core: float = 0.0
+    memory: float = 0.0
+    readings: float = 0.0
+
+    def add(self, core: float, memory: float, span: int, weight: float = 1.0) -> None:
+        self.readings += weight
+        gain = weight / min(self.readings, span)
+        self.core += (core - self.core) * gain
+        self.memory += (memory - self.memory) * gain
 
 
 @dataclass
@@ -33,38 +48,72 @@ class Speeds:
     """The probed speed of each of a job's machines, and the speed for which its baseline is estimated."""
 
     machines: dict[str, Speed] = field(default_factory=dict)  # empty if the job sleeps instead of computing
-    level_s: float = 1.0  # the probe's time on the machine for which the baseline is estimated
-    slowdown: float = 1.0  # how much slower than that the job's median machine is
+    # Of the job's median machine: at the start, whenever the job has run as under `mpiexec`, and lately.
+    first: Speed = field(default_factory=Speed)
+    usual: Speed = field(default_factory=Speed)
+    recent: Speed = field(default_factory=Speed)
+    slowdown: float = 1.0  # how much slower that machine is than the one for which the baseline is estimated
+    cache_part: float = 0.0  # of a core's cache, which a worker's state fills at fixed size
+    memory_bound: bool = False
+    memory_part: float = LEAST_MEMORY_PART
 
-    def add(self, probes_s: Mapping[int, float], machines: Mapping[int, str]) -> None:
-        """Takes the probe's times on some tasks, and the machine of each of the job's tasks."""
+    def add(self, probes_s: Mapping[int, tuple[float, float]], machines: Mapping[int, str], is_alone: bool) -> None:
+        """Takes the probe's times on some tasks, and the machine of each of the job's tasks.
+
+        The job `is_alone` if it runs as under `mpiexec`: at its fixed size, on machines that have no other job.
+        """
         logs = defaultdict(list)
-        for task, probe_s in probes_s.items():
-            logs[machines[task]].append(math.log(probe_s))
+        for task, (core_s, memory_s) in probes_s.items():
+            logs[machines[task]].append((math.log(core_s), math.log(memory_s)))
+        means = []
         for name, readings in logs.items():
-            speed = self.machines.setdefault(name, Speed())
-            speed.readings += 1
-            speed.now += (fmean(readings) - speed.now) / min(speed.readings, MEMORY)
-            if speed.readings <= FIRST_READINGS:
-                speed.usual = speed.now
+            core, memory = map(fmean, zip(*readings, strict=True))
+            self.machines.setdefault(name, Speed()).add(core, memory, MEMORY)
+            means.append((core, memory))
         self.machines = {name: self.machines[name] for name in machines.values() if name in self.machines}
-        now = median(speed.now for speed in self.machines.values())
-        usual = now - median(speed.now - speed.usual for speed in self.machines.values())
-        self.level_s = min(math.exp(now), WANDER * math.exp(usual))
-        self.slowdown = math.exp(now) / self.level_s
+
+        (core, memory), weight = map(median, zip(*means, strict=True)), len(probes_s) / len(machines)
+        self.recent.add(core, memory, RECENT, weight)
+        if is_new := self.first.readings < FIRST_READINGS:
+            self.first.add(core, memory, MEMORY, weight)
+        believed = self._felt(self.first) + math.log(WANDER)
+        if is_new or is_alone:
+            self.usual.add(core, memory, MEMORY, weight)
+        else:
+            believed = min(believed, self._felt(self.usual))
+        self.slowdown = max(math.exp(self._felt(self.recent) - believed), 1.0)
+
+    def describe(self, bytes_a_worker: float, bytes_per_s: float) -> None:
+        """Takes a worker's state at fixed size, and how fast the worker goes through it."""
+        streams = bytes_per_s > STREAMING_BYTES_PER_S / (2 if self.memory_bound else 1)
+        self.cache_part = min(bytes_a_worker / CACHE_BYTES, 1.0)
+        self.memory_bound = streams and bytes_a_worker > CACHE_BYTES
+        part = MOST_MEMORY_PART * min(bytes_a_worker / UNCACHED_BYTES, 1.0) if self.memory_bound else 0.0
+        self.memory_part = max(part, LEAST_MEMORY_PART)
+
+    def doubt(self, crowding: float) -> float:
+        """The part of the job's corrected times that may still be slowness, with `crowding` times the state on a core.
+
+        Ranks that take turns on a core evict each other's data, which the probe cannot feel.
+        """
+        evictions = EVICTION_DOUBT * self.cache_part**2 * math.log(max(crowding, 1.0))
+        return evictions + SLOWDOWN_DOUBT * (1 - 1 / self.slowdown)
 
     def forget(self) -> None:
         self.machines, self.slowdown = {}, 1.0
 
     def probed_shift(self, name: str) -> float:
-        """The logarithm of a machine's slowness, beside its own usual speed or the fastest machine's."""
-        speed = self.machines[name]
-        return speed.now - min(speed.usual, *(other.now for other in self.machines.values()))
+        """The logarithm of a machine's slowness, beside the job's first speed or the fastest machine's."""
+        return self._felt(self.machines[name]) - min(map(self._felt, (self.first, *self.machines.values())))
 
     def relative(self, names: Sequence[str]) -> NDArray[np.float64]:
         """Each machine's slowness beside the job's median machine. It is 1 for one that has not been timed."""
-        middle = math.log(self.level_s * self.slowdown)
-        return np.exp([self.machines[name].now - middle if name in self.machines else 0.0 for name in names])
+        felt = {name: self._felt(speed) for name, speed in self.machines.items()}
+        middle = median(felt.values()) if felt else 0.0
+        return np.exp([felt.get(name, middle) - middle for name in names])
+
+    def _felt(self, speed: Speed) -> float:
+        return speed.core + self.memory_part * (speed.memory - speed.core)
 
 
 def middle_blocks(weights: NDArray[np.float64], first_blocks: NDArray[np.int64]) -> NDArray[np.int64]:

@@ -13,7 +13,6 @@ from msgspec import Struct, field
 from numpy.typing import NDArray
 
 from ebbtide.model.baseline import Baseline
-from ebbtide.model.contention import Contention
 from ebbtide.model.slow_machines import SlowMachines
 from ebbtide.model.speeds import Speeds
 from ebbtide.model.weights import Weights
@@ -92,9 +91,8 @@ class ModelState(Struct):
 
     weights: Weights
     baseline: Baseline = field(default_factory=Baseline, name="shadow")
-    contention: Contention = field(default_factory=Contention, name="crowding")
     slow_machines: SlowMachines = field(default_factory=SlowMachines, name="machines")
-    speeds: Speeds = field(default_factory=Speeds)
+    speeds: Speeds = field(default_factory=Speeds, name="probes")
     pauses: Pauses = field(default_factory=Pauses)
     wall_s: float = 0.0
     lost_s: float = 0.0  # the part of `wall_s` that an ideal MPI would not have spent on the same workers

@@ -49,6 +49,7 @@ class Sample(NamedTuple):
     work_s: float  # the sum of `times`
     fixed_s: float  # the slowest workers of the parallel phases, at fixed size on healthy machines
     serial_s: float  # the same of the serial phases
+    uncorrected_s: float  # `fixed_s` and `serial_s`, at the speeds at which the blocks really ran
     iterations: int = 1
 
     def joined(self, other: "Sample") -> "Sample":
@@ -65,7 +66,8 @@ class FixedSizeTimer:
 
     def __init__(self, state: ModelState, fixed_size: int) -> None:
         self.phases = Phases()
-        self.has_fixed_size_map = False  # the job's present map is that of the fixed-size run
+        # The ranks' clock gives the fixed-size time: each would have its own core, or they have the fixed-size map.
+        self.has_clock = False
         self.machine_cores = 1
         self.machines_worth_leaving: list[str] = []
         self._state = state
@@ -85,7 +87,7 @@ class FixedSizeTimer:
         self._middle_blocks = middle_blocks(weights.denoised() if weights.seen else weights.mean, self._first_blocks)
 
     def update_map(self, layout: PartitionMap) -> None:
-        self.has_fixed_size_map = self.is_fixed_size_map(layout.owners)
+        self.has_clock = self.fixed_size == len(layout.owners) or self.is_fixed_size_map(layout.owners)
         self.update_speeds(layout, self.machine_cores)
 
     def update_speeds(self, layout: PartitionMap, machine_cores: int) -> None:
@@ -110,17 +112,22 @@ class FixedSizeTimer:
         """`timings` are seconds by [phase, block]."""
         state, split = self._state, self.phases.split
         busiest_s, busiest_serial_s = split.dot(layout.busiest(timings)).tolist()
-        at_fixed_size = timings
+        at_fixed_size = as_timed = timings
         if self._factors is not None:
             timings, at_fixed_size = timings * self._factors[0], timings * self._factors[1]
         times = self.phases.parallel.dot(timings)
-        if state.speeds.machines and state.weights.seen and not self.has_fixed_size_map:
+        if state.speeds.machines and state.weights.seen and not self.has_clock:
             stand_ins = layout.ranks[self._middle_blocks]
             at_fixed_size = at_fixed_size * on_one_core_each(times, state.weights.mean, layout.ranks, stand_ins)
-        slowest = np.maximum.reduce(np.add.reduceat(at_fixed_size, self._first_blocks, axis=1), axis=1)
-        fixed_s, serial_s = split.dot(slowest).tolist()
+        fixed_s, serial_s = split.dot(self._slowest(at_fixed_size)).tolist()
+        uncorrected_s = fixed_s + serial_s if at_fixed_size is as_timed else float(self._slowest(as_timed).sum())
         work_s = float(np.add.reduce(times)) + TINY_S
-        return Sample(times, wall_s, busiest_s, busiest_serial_s, work_s, fixed_s, serial_s)
+        return Sample(times, wall_s, busiest_s, busiest_serial_s, work_s, fixed_s, serial_s, uncorrected_s)
+
+    def _slowest(self, timings: NDArray[np.float32]) -> NDArray[np.float32]:
+        """The time of each phase's slowest fixed-size worker."""
+        slowest: NDArray[np.float32] = np.maximum.reduce(np.add.reduceat(timings, self._first_blocks, axis=1), axis=1)
+        return slowest
 
     def uncorrected_work_s(self, seen: Sample, timings: NDArray[np.float32]) -> float:
         """The parallel work of the iteration just measured, as long as it really took on its machines."""

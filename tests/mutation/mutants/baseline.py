@@ -13,9 +13,9 @@ MUTANTS = [
     ),
     mutant(
         "neighbours-believed",
-        "Neighbours that slow every machine earn little slack",
-        SHARED + "neighbours_that_slow_every_machine_earn_no_more_than_machines_wander",
-        ("model/speeds.py", "min(math.exp(now), WANDER * math.exp(usual))", "math.exp(now)"),
+        "Neighbours that slow every machine earn no slack",
+        SHARED + "neighbours_that_slow_every_machine_earn_no_slack",
+        ("model/speeds.py", "believed = min(believed, self._felt(self.usual))", "pass"),
     ),
     mutant(
         "light-block-stands-in",
@@ -32,7 +32,7 @@ MUTANTS = [
     mutant(
         "preemption-believed",
         "Another process's time on the core is not work",
-        "tests/runtime/test_meter.py::test_time_in_which_another_process_had_the_core_is_lost_and_earns_no_slack",
-        ("runtime/coordinator/rounds.py", "by_task * kept.repeat(self._counts, axis=0)", "by_task"),
+        "tests/launcher/test_own_time.py::test_time_in_which_another_process_had_the_core_is_lost_and_earns_no_slack",
+        ("launcher/own_time.py", "active_s - queued_s - delayed_s", "active_s - delayed_s"),
     ),
 ]

@@ -1,9 +1,9 @@
 /* Sorts a rank's time into work, waiting, and this library's own, and keeps the critical-path clock.
  *
- * That clock is logical. It advances only by the program's work and by what an ideal MPI would spend on messages. Each
- * message carries the time at which it would arrive, and its receiver cannot go on before then. A worker's ranks take
- * turns on that worker's clock, as they do on its core. So the largest reading in a job is what the epoch would have
- * taken on the same workers, with none of Ebbtide's overhead. No result depends on it.
+ * That clock is logical. It advances only by the program's own time and by what an ideal MPI would spend on messages.
+ * Each message carries the time at which it would arrive, and its receiver cannot go on before then. Ranks that would
+ * share a core at the job's fixed size take turns on that core's clock. So the largest reading in a job is what the job
+ * would have taken under mpiexec, wherever its ranks are. No result depends on it. See journal/fixed-size-clock.md.
  */
 #include "fabric.h"
 #include <time.h>
@@ -32,7 +32,7 @@ static PER_THREAD struct {
     int64_t awake_ns[2]; /* the processor time that the program has used since its last sleep, and before that one */
 } thread;
 bool is_threaded;
-EXPORT int64_t ebbtide_library_cpu_ns; /* in waits and copies; a Python job takes it off its processor time */
+EXPORT int64_t ebbtide_library_cpu_ns; /* in waits and calls; a Python job takes it off its processor time */
 static int64_t network_free_ns; /* when the rank's last message to another machine would have left */
 static int64_t seen_unused_ns;
 
@@ -59,13 +59,12 @@ static struct lap end_lap(enum activity activity) {
         thread.read_at_ns = time_ns;
     }
     thread.wall_ns = time_ns;
+    cpu_ns = larger(cpu_ns, 0);
     thread.cpu_ns += cpu_ns;
-    return (struct lap){wall_ns, clamp(cpu_ns, 0, wall_ns)};
+    return (struct lap){wall_ns, activity == PROGRAM ? smaller(cpu_ns, wall_ns) : cpu_ns};
 }
 
-static struct box* worker_box(void) { return &segment->boxes[segment->places[settings.rank].worker_box]; }
-
-/* Work is booked when it ends. Meanwhile another rank of the worker may have moved the worker's clock on to a message's
+/* Work is booked when it ends. Meanwhile another rank of the core may have moved the core's clock on to a message's
  * arrival, over time that only seemed unused. The work fills that time first. */
 static void advance(int64_t work_ns) {
     struct counters* counters = &own->counters;
@@ -73,13 +72,32 @@ static void advance(int64_t work_ns) {
         counters->clock_ns += work_ns;
         return;
     }
-    struct box* worker = worker_box();
-    int64_t filled_ns = clamp(worker->worker_unused_ns - seen_unused_ns, 0, work_ns);
-    int64_t free_ns = worker->worker_clock_ns, start_ns;
+    struct box* core = &segment->boxes[segment->places[settings.rank].core_box];
+    int64_t filled_ns = clamp(core->core_unused_ns - seen_unused_ns, 0, work_ns);
+    int64_t free_ns = core->core_clock_ns, start_ns;
     do start_ns = larger(free_ns - filled_ns, counters->clock_ns);
-    while (!atomic_compare_exchange_weak(&worker->worker_clock_ns, &free_ns, start_ns + work_ns));
+    while (!atomic_compare_exchange_weak(&core->core_clock_ns, &free_ns, start_ns + work_ns));
     counters->clock_ns = start_ns + work_ns;
-    seen_unused_ns = start_ns == free_ns ? worker->worker_unused_ns : (worker->worker_unused_ns += start_ns - free_ns);
+    seen_unused_ns = start_ns == free_ns ? core->core_unused_ns : (core->core_unused_ns += start_ns - free_ns);
+}
+
+static void count_library(int64_t cpu_ns) {
+    own->counters.library_ns += cpu_ns;
+    ebbtide_library_cpu_ns += cpu_ns;
+}
+
+/* A thread cannot tell why it was off its core: for a sleep, a file or a child, which would take as long under mpiexec,
+ * or for another job. Its worker can, afterwards. So such time counts as far as the worker has allowed for it. */
+static void count_work(struct lap lap, int64_t overhead_ns) {
+    struct counters* counters = &own->counters;
+    count_library(overhead_ns);
+    counters->work_ns += lap.cpu_ns - overhead_ns;
+    if (lap.wall_ns - lap.cpu_ns >= SHORTEST_SLEEP_NS) {
+        int64_t away_ns = clamp(own->allowed_work_ns - counters->work_ns, 0, lap.wall_ns - lap.cpu_ns);
+        counters->work_ns += away_ns;
+        counters->clock_ns += away_ns;
+    }
+    advance(lap.cpu_ns - overhead_ns);
 }
 
 static void count_wait(struct lap lap) {
@@ -110,8 +128,7 @@ int64_t clock_enter(void) {
         return 0;
     }
     thread.credit = 0;
-    own->counters.work_ns += lap.cpu_ns;
-    advance(lap.cpu_ns);
+    count_work(lap, segment ? smaller(lap.cpu_ns, segment->call_overhead_ns) : 0);
     return lap.cpu_ns;
 }
 
@@ -119,22 +136,16 @@ int64_t clock_enter(void) {
 int64_t clock_leave(bool waited) {
     struct lap lap = end_lap(waited ? WAIT : LIBRARY);
     if (waited) count_wait(lap);
-    else ebbtide_library_cpu_ns += lap.cpu_ns;
+    else count_library(lap.cpu_ns);
     thread.turn_ns = !waited || has_news() ? 0 : test_depth ? TESTS_TURN_NS : TURN_NS;
     return thread.wall_ns;
 }
 
-void clock_attach(void) {
-    if (own->counters.epoch != segment->epoch) {
-        own->counters.clock_ns = network_free_ns = 0;
-        own->counters.epoch = segment->epoch;
-    }
-    advance(0);
-}
+void clock_attach(void) { advance(0); }
 
 struct arrival clock_send(int to, int64_t bytes) {
     advance(CALL_NS);
-    struct arrival arrival = {own->counters.clock_ns, own->counters.epoch};
+    struct arrival arrival = {own->counters.clock_ns};
     if (segment && segment->places[to].node != segment->places[settings.rank].node) {
         network_free_ns = larger(network_free_ns, arrival.clock_ns) + bytes * 8 / NETWORK_BITS_PER_NS;
         arrival.clock_ns = network_free_ns + NETWORK_NS;
@@ -144,16 +155,16 @@ struct arrival clock_send(int to, int64_t bytes) {
 
 void clock_receive(struct arrival arrival, int64_t bytes) {
     struct counters* counters = &own->counters;
-    if (arrival.epoch == counters->epoch) counters->clock_ns = larger(counters->clock_ns, arrival.clock_ns);
+    counters->clock_ns = larger(counters->clock_ns, arrival.clock_ns);
     advance(CALL_NS + bytes / COPY_BYTES_PER_NS);
 }
 
 /* For Python jobs. Brings the counters up to date, and adds time that stands for work but used no processor. */
 EXPORT void ebbtide_add_work(int64_t nanoseconds) {
     lock();
-    int64_t work_ns = end_lap(PROGRAM).cpu_ns + nanoseconds;
+    count_work(end_lap(PROGRAM), 0);
     thread.turn_ns = 0; /* the block has left MPI, so a sleep that follows is no part of its last wait */
-    own->counters.work_ns += work_ns;
-    advance(work_ns);
+    own->counters.work_ns += nanoseconds;
+    advance(nanoseconds);
     unlock();
 }

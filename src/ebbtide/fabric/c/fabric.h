@@ -85,8 +85,7 @@ void wake(struct box* box);
 /* clock.c */
 struct arrival { /* when a message would arrive under an ideal MPI */
     int64_t clock_ns;
-    uint32_t epoch;
-} __attribute__((packed));
+};
 extern bool is_threaded; /* more than one of the program's threads has called */
 int64_t now_ns(void);
 int64_t clock_enter(void);       /* returns the processor time that the program has worked since its last call */

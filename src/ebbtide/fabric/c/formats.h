@@ -11,8 +11,8 @@ enum report_kind { JOINED = 1, DETACHED, BROKEN, LEFT };
 enum link_fault { CUT, FORGED, UNREACHABLE };
 
 struct counters { /* ../events.py explains each one */
-    int64_t messages_sent, messages_taken, bytes_sent, bytes_taken, collectives, waits, awaited, epoch;
-    int64_t work_ns, wait_ns, wait_cpu_ns, clock_ns, idle_ns;
+    int64_t messages_sent, messages_taken, bytes_sent, bytes_taken, collectives, waits, awaited;
+    int64_t library_ns, work_ns, wait_ns, wait_cpu_ns, clock_ns, idle_ns;
 };
 
 struct settings {
@@ -35,9 +35,9 @@ struct report {
 };
 
 struct place {
-    int32_t box;        /* -1 if the rank is on another machine */
-    int32_t worker_box; /* the box that holds the clock of the rank's worker */
-    int32_t node;       /* the machine on which mpiexec would have put the rank's worker */
+    int32_t box;      /* -1 if the rank is on another machine */
+    int32_t core_box; /* the box that holds the clock of the core on which mpiexec would have put the rank */
+    int32_t node;     /* that core's machine */
     uint16_t family, port;
     unsigned char address[16];
 };
@@ -50,8 +50,8 @@ struct box {
     _Alignas(CACHE_LINE) _Atomic uint64_t tail;
     _Alignas(CACHE_LINE) _Atomic uint32_t asleep;
     _Atomic uint64_t bell; /* the address of the socket that wakes the rank, if it sleeps on sockets */
-    _Alignas(CACHE_LINE) _Atomic int64_t worker_clock_ns; /* clock.c explains these two */
-    _Atomic int64_t worker_unused_ns;
+    _Alignas(CACHE_LINE) _Atomic int64_t core_clock_ns; /* clock.c explains these three */
+    _Atomic int64_t core_unused_ns, allowed_work_ns;
     _Alignas(CACHE_LINE) _Atomic uint64_t waiters[MAX_RANKS / 64]; /* the boxes of ranks that could not write here */
     uint64_t is_live;                                              /* the counters are up to date */
     struct counters counters;
@@ -59,7 +59,7 @@ struct box {
 };
 
 struct segment {
-    uint32_t version, box_count, epoch, patience_ms;
+    uint32_t version, box_count, call_overhead_ns, patience_ms;
     uint64_t salt;
     _Alignas(CACHE_LINE) struct place places[MAX_RANKS];
     _Alignas(4096) struct box boxes[MAX_RANKS];
@@ -67,4 +67,5 @@ struct segment {
 };
 
 _Static_assert(sizeof(struct box) == 1024 && offsetof(struct box, is_live) == 512, "formats.py relies on this");
+_Static_assert(offsetof(struct box, allowed_work_ns) == 208, "formats.py relies on this");
 _Static_assert(offsetof(struct segment, boxes) == 68 << 10 && sizeof(struct order) == 168, "formats.py relies on this");

@@ -1,4 +1,4 @@
-"""Measures how fast a core is running."""
+"""Measures how fast a core and its memory are running."""
 
 import mmap
 from time import thread_time
@@ -9,23 +9,25 @@ PROBE_EVERY_S = 0.2
 
 
 class Probe:
-    """A fixed computation, whose time shows how fast the worker's core is running.
-
-    It takes about 0.1 ms, in equal parts of what solvers do: fetch memory, work in cache, call NumPy and compute.
-    """
+    """A fixed computation of about 0.2 ms, whose times show how fast the worker's core and its memory are running."""
 
     def __init__(self) -> None:
         self._large = np.frombuffer(mmap.mmap(-1, 1 << 19), np.float64)  # aligned alike in every process
         self._large[:] = 1.0
         self._small = self._large[:512]
-        self.time_s()  # NumPy sets each operation up on its first use
+        self.times_s()  # NumPy sets each operation up on its first use
 
-    def time_s(self) -> float:
-        large, small, began = self._large, self._small, thread_time()
-        for _ in range(5):
+    def times_s(self) -> tuple[float, float]:
+        """The time to work in cache, call NumPy and compute; and the time to fetch what the ranks have evicted."""
+        large, small = self._large, self._small
+        np.multiply(small, 1.0, out=small)  # brings back the interpreter, which they have evicted too
+        began = thread_time()
+        np.multiply(large, 1.0, out=large)
+        fetched = thread_time()
+        for _ in range(4):
             np.multiply(large, 1.0, out=large)
         for _ in range(40):
             np.multiply(small, 1.0, out=small)
         for _ in range(6):
             np.sin(small)
-        return thread_time() - began
+        return thread_time() - fetched, fetched - began

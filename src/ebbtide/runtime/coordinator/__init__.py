@@ -37,7 +37,7 @@ The other modules
     file_checks.py   whether a rank that fails or waits has missed another rank's file
     notices.py       saves before a preempted machine ends, or gives up a save that would hold the job on it
     limit.py         the job's limit on time or cost, while no controller enforces it
-    meter.py         turns the workers' timings into input for the performance model; work_units.py does a program's
+    meter.py         turns the workers' timings into input for the performance model
     claim.py         the job's priority for shared cores
     watchdog.py      detects deadlocks and stalls
     shell.py         the sockets, store and clock; no other module here does I/O

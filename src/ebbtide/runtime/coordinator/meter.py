@@ -11,9 +11,12 @@ from ebbtide.model.timing import TINY_S, Phases
 from ebbtide.protocol.control import Directive
 from ebbtide.protocol.peer import Done, Place
 from ebbtide.runtime.coordinator.rounds import EpochLayout, Round
-from ebbtide.runtime.coordinator.work_units import Timed, WorkUnits
 
 SMOOTHING = 0.1
+# A program's round lasts a second however many cores its ranks have, so a shrink would look like a lighter load. What
+# the model takes for its iteration is instead a *unit*: this many real seconds of its fixed-size run.
+UNIT_S = 1.0
+LONGEST_UNIT_S = 1000.0  # of wall time, for a program that stands still
 
 
 class Meter:
@@ -29,9 +32,8 @@ class Meter:
         self._timings = np.ones((1, spec.blocks), np.float32)
         self._overhead_s: float | None = None
         self._unexplained_s = 0.0  # the usual wall time beyond the critical path, less the wait for cores
-        self._units = WorkUnits(speed) if spec.program else None
         self._placed: EpochLayout | None = None
-        self._ideal_s: float | None = None  # the latest of the workers' critical-path clocks after the last round
+        self._clock_s: float | None = None  # the latest of the ranks' critical-path clocks after the last round
 
     @property
     def costs(self) -> NDArray[np.float32]:
@@ -60,10 +62,12 @@ class Meter:
 
         `age_s` is the time since the attempt began.
         """
-        ideal_s = self._critical_path_s(current)
-        self.model.add_setup(ideal_s * self._speed, len(current.layout.members))
         if not current.final:
-            self.model.started((age_s - ideal_s) * self._speed)
+            self._clock_s = 0.0
+        clock_s = self._read_clock_s(current) or 0.0
+        self.model.add_setup(clock_s * self._speed)
+        if not current.final:
+            self.model.started((age_s - clock_s) * self._speed)
 
     def observe(self, current: Round, wall_s: float, places: Mapping[int, Place]) -> float:
         """Feeds an iteration to the model. Returns by how much its overhead exceeded the usual overhead."""
@@ -71,27 +75,28 @@ class Meter:
         if layout is not self._placed:
             self._placed = layout
             self.model.place(layout.owners, {task: places[task].machine for task in layout.members})
-        timings, busiest_s, timed_s = layout.timings(current.dones)
-        ideal_s = self._critical_path_s(current) or timed_s
+        (timings, busiest_s), clock_s = layout.timings(current.dones), self._read_clock_s(current)
+        ideal_s = self.model.ideal_s(busiest_s, clock_s)
         dones = current.dones.values()
         core_wait_s = self._core_wait_s(wall_s - ideal_s, sum(done.core_wait_s for done in dones), current.disturbed)
         if 2 * sum(not done.machine_cores for done in dones) >= len(dones):
             self.model.slept()
         elif probes_s := {task: done.probe_s for task, done in current.dones.items() if done.probe_s}:
-            self.model.probed(probes_s, max(done.machine_cores for done in dones))
+            has_neighbours = any(done.has_neighbours for done in dones)
+            self.model.probed(probes_s, max(done.machine_cores for done in dones), has_neighbours)
+        count = _units(wall_s, max(clock_s or 0.0, float(timings.mean()))) if self._spec.program else 1.0
+        scale = speed / count
         usage = Usage(
-            sum(done.used_s for done in dones) * speed,
-            core_wait_s * speed,
-            sum(done.turns for done in dones),
-            sum(done.sent_bytes for done in dones),
+            sum(done.used_s for done in dones) * scale,
+            core_wait_s * scale,
+            round(sum(done.turns for done in dones) / count),
+            round(sum(done.sent_bytes for done in dones) / count),
             max(done.memory_bytes for done in dones),
         )
-        scaled, messages_s = timings * np.float32(speed), (ideal_s - timed_s) * speed
-        timed = Timed(wall_s * speed, scaled, current.disturbed, messages_s, usage)
-        units = self._units.add(timed) if self._units else [timed]
-        doubted_s = sum(self.model.observe(**unit._asdict()) for unit in units)
+        scaled, clock_s = timings * np.float32(scale), clock_s and clock_s * scale
+        doubted_s = self.model.observe(wall_s * scale, scaled, current.disturbed, clock_s, usage=usage, count=count)
         self._timings, self.iteration_s = timings, wall_s
-        overhead_s = wall_s - core_wait_s - busiest_s + doubted_s / speed
+        overhead_s = wall_s - core_wait_s - busiest_s + doubted_s / scale
         usual_s = overhead_s if self._overhead_s is None else self._overhead_s
         if not current.disturbed:
             self._overhead_s = usual_s + SMOOTHING * (overhead_s - usual_s)
@@ -104,11 +109,16 @@ class Meter:
             self._unexplained_s += SMOOTHING * (max(beyond_ideal_s - core_wait_s, 0.0) - self._unexplained_s)
         return core_wait_s
 
-    def _critical_path_s(self, current: Round) -> float:
-        """What the round would have taken under an ideal MPI, on the same workers. 0 if that is not known."""
-        epoch, done = current.layout.epoch, max(current.dones.values(), key=lambda done: done.ideal_s)
-        before_s, self._ideal_s = 0.0 if done.iteration == epoch.first else self._ideal_s, done.ideal_s
-        return 0.0 if before_s is None else max(done.ideal_s - before_s, 0.0)
+    def _read_clock_s(self, current: Round) -> float | None:
+        """How far the round has advanced the critical-path clock. None if there is no earlier reading."""
+        if not (reading_s := max(done.clock_s for done in current.dones.values())):
+            return None
+        before_s, self._clock_s = self._clock_s, max(reading_s, self._clock_s or 0.0)
+        return None if before_s is None else self._clock_s - before_s
 
     def moved(self, pause_s: float, blocks: int) -> None:
         self.model.moved(pause_s * self._speed, blocks)
+
+
+def _units(wall_s: float, fixed_size_s: float) -> float:
+    return max(fixed_size_s / UNIT_S, wall_s / LONGEST_UNIT_S, TINY_S)

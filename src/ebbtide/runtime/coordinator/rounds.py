@@ -20,19 +20,13 @@ class EpochLayout:
         tasks, self._starts, self._counts = np.unique(self.owners[self._by_task], return_index=True, return_counts=True)
         self.members: list[int] = tasks.tolist()
 
-    def timings(self, dones: dict[int, Done]) -> tuple[NDArray[np.float32], float, float]:
-        """Returns the blocks' seconds by phase and block, less the time for which the kernel ran other processes.
-
-        Also returns the sum, over the phases, of the busiest worker's seconds: first without that time, then with it.
-        """
+    def timings(self, dones: dict[int, Done]) -> tuple[NDArray[np.float32], float]:
+        """The blocks' seconds by phase and block, and the sum over the phases of the busiest worker's seconds."""
         joined = b"".join([dones[task].timings for task in self.members])
         by_task = np.frombuffer(joined, np.float32).reshape(len(self.owners), -1)
-        timed = np.add.reduceat(by_task, self._starts)
-        queued_s = np.array([dones[task].queued_s for task in self.members], np.float32)
-        kept = (1 - queued_s / (timed.sum(axis=1) + 1e-9))[:, None]
         by_block = np.empty_like(by_task)
-        by_block[self._by_task] = by_task * kept.repeat(self._counts, axis=0)
-        return by_block.T, float((timed * kept).max(axis=0).sum()), float(timed.max(axis=0).sum())
+        by_block[self._by_task] = by_task
+        return by_block.T, float(np.add.reduceat(by_task, self._starts).max(axis=0).sum())
 
 
 @dataclass

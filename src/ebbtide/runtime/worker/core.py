@@ -354,9 +354,9 @@ class Worker:
             timings.tobytes(),
             activity.sent,
             activity.received,
-            queued_s=usage.queued_s,
-            ideal_s=usage.ideal_s,
+            clock_s=usage.clock_s,
             probe_s=usage.probe_s,
+            has_neighbours=usage.has_neighbours,
             machine_cores=usage.machine_cores,
             used_s=usage.used_s,
             core_wait_s=usage.core_wait_s,
@@ -437,9 +437,9 @@ class Worker:
             part.copies, part.copy_s = event.copies, event.cpu_s
         else:
             self.state = State.ASKING
-            activity, ideal_s = self._readings.activity(), self._readings.usage(self.iteration).ideal_s
+            activity, clock_s = self._readings.activity(), self._readings.usage(self.iteration).clock_s
             counts = activity.sent, activity.received
-            self._tell_coordinator(peer.Done(self.iteration, self.epoch.number, True, b"", *counts, ideal_s=ideal_s))
+            self._tell_coordinator(peer.Done(self.iteration, self.epoch.number, True, b"", *counts, clock_s=clock_s))
             part.pieces += self._unsaved.take()
             part.printed = {rank: self._unsaved.checksums[rank] for rank in self._mine} if self._is_program else None
             part.pieces += [] if event.result is None else [Piece("result", 0, memoryview(event.result))]
