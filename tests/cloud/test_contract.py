@@ -11,11 +11,13 @@ from msgspec import structs
 
 from ebbtide.cloud import reaper
 from ebbtide.cloud.ec2.launch import ENLISTED_TAG
+from ebbtide.cloud.hosts.messages import host_of
 from ebbtide.cloud.provider import CloudError, NoCapacityError, ThrottledError
 from ebbtide.cloud.registry import open_provider
 from ebbtide.cloud.simulated import messages
 from tests.cloud.local_ec2 import local_ec2
 from tests.cloud.local_slurm import local_slurm
+from tests.cloud.own_hosts import Rack
 from tests.cloud.test_simulated import Bench, until
 
 ROOM = 4
@@ -97,7 +99,37 @@ class Slurm:
 with_no_queue = pytest.mark.parametrize("cloud", [Simulated, Ec2], indirect=True)
 
 
-@pytest.fixture(params=[Simulated, Ec2, Slurm])
+class OwnHosts:
+    async def start(self, bench, stack):
+        """Agents hang as they start, unless their settings name kernels, as those of `launch_healthy` do."""
+        self.bench = bench
+        is_broken = """'ebbtide.agent' in sys.orig_argv and '"kernels":null' in open(sys.orig_argv[-1]).read()"""
+        (bench.folder / "sitecustomize.py").write_text(f"import signal, sys\nif {is_broken}: signal.pause()")
+        stack.enter_context(pytest.MonkeyPatch.context()).setenv("PYTHONPATH", str(bench.folder), prepend=os.pathsep)
+        self.rack = await Rack(bench.folder, stack).start(rosters=2)
+        for number in range(ROOM):
+            await self.rack.join(f"host-{number}")
+        self.spec = self.rack.spec
+
+    async def lose_reply(self):
+        for relay in self.rack.fronts:
+            relay.loses = b"POST /orders"
+
+    async def throttle(self):
+        for number in range(2):
+            await self.rack.restart_roster(number, settle_s=1e6)
+
+    async def launch_healthy(self, provider, token):
+        return await provider.launch(token, 1, structs.replace(self.bench.bootstrap, kernels={}))
+
+    async def freeze_and_cut_off(self, frozen, cut_off):
+        for id in (frozen, cut_off):
+            await self.rack.until(host_of(id), lambda entry: entry.report.running.enlisted)
+        os.killpg(self.bench.agent(frozen), signal.SIGSTOP)
+        os.kill(self.bench.agent(cut_off), signal.SIGSTOP)  # its other processes could still be at work
+
+
+@pytest.fixture(params=[Simulated, OwnHosts, Ec2, Slurm])
 async def cloud(request, tmp_path):
     async with contextlib.AsyncExitStack() as stack:
         cloud = request.param()

@@ -48,7 +48,7 @@ def load(tmp_path):
         ("[cloud]\nquota = 0", "`cloud.quota` must be a whole number >= 1"),
         ("[cloud]\nboot_s = 30", "`cloud.boot_s` must be a list in square brackets"),
         ("[cloud]\nboot_s = [90, 30]", "`cloud.boot_s` is [shortest, longest]; swap"),
-        ('[cloud]\nkind = "aws"', '`cloud.kind` must be one of "ec2", "simulated", "slurm", not \'aws\''),
+        ('[cloud]\nkind = "aws"', '`cloud.kind` must be one of "ec2", "hosts", "simulated", "slurm", not \'aws\''),
         ('[cloud]\nkind = "ec2"', "[cloud.ec2]"),
         ("speed = nan", "`speed` must be a finite number"),
         ("replicated = yes", "not valid TOML: Invalid value (at line 1, column 14)"),

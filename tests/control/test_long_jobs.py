@@ -13,7 +13,7 @@ SPAN_S = 256  # ten days in at most 5,000 spans
 
 
 def test_a_jobs_record_fits_one_write_however_long_it_runs_and_its_cost_stays_true():
-    tasks = TaskSet("job", 1, TasksRecord(), mock.Mock(), mock.Mock(), lambda at: (int(at), int(at) + 1))
+    tasks = TaskSet("job", 1, TasksRecord(), mock.Mock(), mock.Mock(), mock.Mock(), lambda at: (int(at), int(at) + 1))
     tasks.charge_borrowed(START, 0.0)
     tasks.slots = 1.3
     for hour in range(0, HOURS + 1, 6):
@@ -31,7 +31,7 @@ def test_a_jobs_record_fits_one_write_however_long_it_runs_and_its_cost_stays_tr
 
 
 def test_a_joined_span_keeps_each_mark_exactly_and_moves_it_only_back_to_its_start():
-    tasks = TaskSet("job", 1, TasksRecord(), mock.Mock(), mock.Mock(), lambda at: (int(at), int(at) + 1))
+    tasks = TaskSet("job", 1, TasksRecord(), mock.Mock(), mock.Mock(), mock.Mock(), lambda at: (int(at), int(at) + 1))
     tasks.charge_borrowed(START, 0.0)
     tasks.slots = 1.3
     marks = {START + hour * HOUR: hour * HOUR / 2 for hour in range(0, HOURS + 1, 6)}

@@ -35,8 +35,9 @@ BEGINNING = 1_800_003_000.0
 
 
 class World:
-    def __init__(self, max_machines: int = 20, **tuning: float) -> None:
-        pool, patience = PoolSettings(SLOTS, max_machines, boot_s=BOOT_S + 1), msgspec.convert(tuning, Tuning)
+    def __init__(self, max_machines: int = 20, own_hosts: bool = False, **tuning: float) -> None:
+        pool = PoolSettings(SLOTS, max_machines, boot_s=BOOT_S + 1, own_hosts=own_hosts)
+        patience = msgspec.convert(tuning, Tuning)
         self.setup = Setup(lambda name: Identity(name, "", "", "", ""), DirectorySpec("/nowhere"), pool, patience)
         self.now = BEGINNING
         self.store: dict[str, bytes] = {}
@@ -70,6 +71,9 @@ class World:
         self.running, self._ticked_at = True, self.now
         self._frames: dict[Peer, Orders | Directive] = {}
         self._uncommitted: Batch | None = None
+
+    def slots_of(self, machine: str) -> int:
+        return SLOTS
 
     def key(self) -> str:
         return f"key-{next(self._keys)}"
@@ -154,7 +158,7 @@ class World:
         for machine, instance in self.cloud.live.items():
             if machine not in self._booted and self.now - instance.launched_at >= BOOT_S:
                 self._booted.add(machine)
-                self.agents[machine] = StandInAgent(machine, instance.token, SLOTS)
+                self.agents[machine] = StandInAgent(machine, instance.token, self.slots_of(machine))
         self.agents = {machine: agent for machine, agent in self.agents.items() if machine in self.cloud.live}
         alive = {key: m for m, agent in self.agents.items() for key in agent.tasks if key not in agent.ended}
         for key in [key for key in self.coordinators if key not in alive]:
@@ -271,7 +275,7 @@ class World:
         assert message.incarnation == self._stored(f"agents/{peer}", records.AgentRecord).incarnation
         workers = [order.job for order in message.tasks if order.role == "worker"]
         claims = [self._stored(f"seats/{job}", records.TasksRecord).claim for job in workers]
-        assert sum(1 if claim is None else LEAST_SHARE for claim in claims) <= SLOTS
+        assert sum(1 if claim is None else LEAST_SHARE for claim in claims) <= self.slots_of(peer)
         for order in message.tasks:
             assert self._stored(f"seats/{order.job}", records.TasksRecord).seats[order.task].machine == peer
             assert self._stored(f"jobs/{order.job}", records.JobRecord).term == order.term

@@ -11,13 +11,14 @@ RECORDS = "records"
 CHECKPOINTS = "checkpoints"
 JOB_DIRECTORIES = "job-directories"
 ACCESS_FILE = "client.json"
+JOIN_FILE = "join.json"
 CA_FILE = "ca.pem"
 AUTHORITY = "authority.json"
 RECORD = "deployment.json"
 # The record has this name while the directory is being made or erased. All the others may then be deleted.
 UNFINISHED = "deployment.unfinished"
 # The record goes last, so that an interrupted erasure can be repeated.
-OURS = (SERVICES, RECORDS, CHECKPOINTS, JOB_DIRECTORIES, ACCESS_FILE, CA_FILE, AUTHORITY, RECORD, UNFINISHED)
+OURS = (SERVICES, RECORDS, CHECKPOINTS, JOB_DIRECTORIES, ACCESS_FILE, JOIN_FILE, CA_FILE, AUTHORITY, RECORD, UNFINISHED)
 
 _MOST_BYTES = 64 << 10  # of the files by which a cluster is recognised
 
@@ -25,7 +26,8 @@ _MOST_BYTES = 64 << 10  # of the files by which a cluster is recognised
 class ClusterFiles:
     """Tells a cluster's files from those of the project in `home`, by whatever link they are reached.
 
-    All of a cluster's directory counts, unless the project itself lies in it. So does a copy of a client.json.
+    All of a cluster's directory counts, unless the project itself lies in it. So does a copy of a client.json
+    or a join.json.
     """
 
     def __init__(self, home: Path) -> None:

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 import click
 from msgspec import structs
 
+from ebbtide.base.cluster_files import JOIN_FILE
 from ebbtide.cli import output
 from ebbtide.cli.options import IN_FILE, Number, cluster_option, json_option, replicated_option, with_client
 from ebbtide.cli.output import Bar
@@ -77,14 +78,18 @@ def up(file: Path | None, replicated: bool, speed: float | None, place: Path | N
         fleet = client.fleet()
     cap = fleet.limits.max_machines
     machines = f"up to {output.count(cap, 'machine')} of {output.count(cloud.slots_per_machine, 'slot')}"
-    simulated = f"simulated on this host; {machines}, which boot in {shortest:.3g} to {longest:.3g} s"
+    source = f"simulated on this host; {machines}, which boot in {shortest:.3g} to {longest:.3g} s"
+    if cloud.kind == "hosts":
+        source = f"up to {output.count(cap, 'host')} of your own. On each: ebbtide join {cluster.directory / JOIN_FILE}"
+    elif cloud.table:
+        source = f"{cloud.table.title}; {machines}"
     click.echo("The cluster is up.")
     output.print_fields(
         [
             ("Directory", str(cluster.directory)),
             ("Controllers", ", ".join(service.address or "" for service in cluster.services("controller"))),
             ("Records", "etcd, three members" if config.replicated else "SQLite"),
-            ("Cloud", f"{cloud.table.title}; {machines}" if cloud.table else simulated),
+            ("Cloud", source),
         ]
     )
     if waiting := sum(job.stop_cause == "shutdown" for job in fleet.jobs):

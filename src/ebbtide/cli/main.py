@@ -47,6 +47,10 @@ COMMANDS = {
     "Manage the machines": {
         "machines": "pool:machines",
         "drain": "pool:drain",
+        "join": "join:join",
+        "hosts": "hosts:hosts",
+        "cordon": "hosts:cordon",
+        "uncordon": "hosts:uncordon",
         "pool": "pool:pool",
         "cost": "pool:cost",
     },

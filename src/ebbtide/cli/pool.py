@@ -65,15 +65,20 @@ def _remark_on_arithmetic(held: list[api.MachineView]) -> None:
 @with_client
 def drain(client: Client, machine: str, wait: bool) -> None:
     """Move every job off a machine, with no rollback, and release it."""
-    view: api.MachineView | None = client.drain(machine)
+    view = client.drain(machine)
     if not wait:
         return click.echo(f"{machine} is draining.")
-    with Bar(f"Draining {machine}") as bar:
+    await_release(client, view)
+    click.echo(f"{machine} is released.")
+
+
+def await_release(client: Client, machine: api.MachineView) -> None:
+    view: api.MachineView | None = machine
+    with Bar(f"Draining {machine.id}") as bar:
         while view:
             bar.show(f"{output.count(view.used, 'worker')} left")
             time.sleep(0.3)
-            view = next((held for held in client.machines() if held.id == machine), None)
-    click.echo(f"{machine} is released.")
+            view = next((held for held in client.machines() if held.id == machine.id), None)
 
 
 @click.command()

@@ -289,6 +289,15 @@ class Client(DataCalls):
     def drain(self, machine: str) -> api.MachineView:
         return self._post(f"/v1/machines/{quote(machine, safe='')}/drain", api.MachineView)
 
+    def hosts(self) -> list[api.HostView]:
+        return self._get("/v1/hosts", list[api.HostView])
+
+    def cordon(self, host: str, reason: str = "") -> api.HostView:
+        return self._post(f"/v1/hosts/{quote(host, safe='')}/cordon", api.HostView, api.Cordon(reason))
+
+    def uncordon(self, host: str) -> api.HostView:
+        return self._post(f"/v1/hosts/{quote(host, safe='')}/uncordon", api.HostView)
+
     def pool(self) -> api.PoolLimits:
         return self._get("/v1/pool", api.PoolLimits)
 

@@ -2,5 +2,5 @@
 
 `provider.py` is the interface. `registry.py` opens the provider that the settings in `spec.py` name; each has a folder.
 `reaper.py` ends the machines that cannot end themselves, and `understudy.py` keeps it running. `watchdog.py` ends a
-machine whose agent hangs.
+machine whose agent hangs. `agent_process.py` runs an agent on a host that outlives it.
 """

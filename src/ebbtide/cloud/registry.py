@@ -5,9 +5,9 @@ from typing import get_args
 
 from ebbtide.cloud.provider import Provider
 from ebbtide.cloud.slurm.spec import SlurmSpec
-from ebbtide.cloud.spec import Ec2Spec, ProviderSpec, SimulatedSpec
+from ebbtide.cloud.spec import Ec2Spec, HostsSpec, ProviderSpec, SimulatedSpec
 
-RegisteredSpec = SimulatedSpec | Ec2Spec | SlurmSpec  # what a settings file may hold
+RegisteredSpec = SimulatedSpec | HostsSpec | Ec2Spec | SlurmSpec  # what a settings file may hold
 KINDS: dict[str, type[ProviderSpec]] = {spec.__struct_config__.tag: spec for spec in get_args(RegisteredSpec)}
 
 

@@ -12,6 +12,7 @@ class ProviderSpec(Struct, frozen=True, tag_field="kind", forbid_unknown_fields=
     title: ClassVar[str]  # as in "EC2 machines"
     frozen_s: ClassVar[float] = 100.0  # the reaper ends a machine that the provider reports as frozen for this long
     is_remote: ClassVar[bool] = False  # its machines never share a controller's loopback address or disk
+    lists_late: ClassVar[bool] = True  # a new machine may be missing from its listings for a while
     place_key: ClassVar[str | None] = None  # the setting that says where machines are, which cannot change under them
 
     def for_cluster(self, slots_per_machine: int, directory: str) -> Self:
@@ -32,6 +33,18 @@ class SimulatedSpec(ProviderSpec, frozen=True, tag="simulated"):
     url: str  # "http://127.0.0.1:PORT", or "https://HOST:PORT"
     token: str
     ca_pem: str | None = None  # for HTTPS: the authority that issued the certificate of "cloud"
+
+
+class HostsSpec(ProviderSpec, frozen=True, tag="hosts"):
+    """How to reach the rosters of a team's own hosts."""
+
+    implementation = "ebbtide.cloud.hosts.provider:HostsProvider"
+    title = "own hosts"
+    lists_late = False
+
+    rosters: list[str]  # "http://127.0.0.1:PORT", or "https://HOST:PORT"
+    token: str
+    ca_pem: str | None = None
 
 
 class Ec2Spec(ProviderSpec, frozen=True, kw_only=True, tag="ec2"):

@@ -3,6 +3,7 @@
 config                 the cluster file
 deployment, layout     the directory that is made from that file
 services, processes    running one service from its folder
+units                  systemd units
 handle                 finding the services and their client
 cluster, shutdown      starting and stopping them all
 """

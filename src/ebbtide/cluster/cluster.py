@@ -79,6 +79,8 @@ class Cluster(Handle):
             return warning
         if service.kind == "reaper" and service.running and (warning := self._provider_warning()):
             return warning
+        if service.kind == "roster" and not local and not _listens(service):
+            return f"it does not answer at {service.address}"
         return service.disk_warning() if local else None
 
     def _provider_warning(self) -> str | None:
@@ -188,7 +190,7 @@ class Cluster(Handle):
         """From the time `answering_from`, it is enough for a store member to answer."""
         if service.kind == "controller":
             self._await(lambda: self.health(service) is not None, watched, service)
-        elif service.kind == "cloud":
+        elif service.kind in ("cloud", "roster"):
             self._await(lambda: _listens(service), watched, service)
         elif service.kind in ("etcd", "garage"):
             status = MemberStatus(False, "")

@@ -20,6 +20,7 @@ from ebbtide.transport.sockets import is_loopback
 
 LOOPBACK = "127.0.0.1"
 STORE_MEMBERS = 3
+HOST_BOOT_S = 20.0
 
 Count = Annotated[int, Meta(ge=0, le=1_000_000)]
 Seconds = Annotated[float, Meta(ge=0)]
@@ -48,6 +49,11 @@ class CloudConfig(Struct, frozen=True):
     own_cores: bool = False  # a host runs only as many simulated machines as can have a CPU of their own for each slot
     ec2: Ec2Spec | None = None
     slurm: SlurmSpec | None = None
+
+    @property
+    def longest_boot_s(self) -> float:
+        """A host of one's own has only to start an agent, so the default of `boot_s` does not suit it."""
+        return HOST_BOOT_S if self.kind == "hosts" and self.boot_s == CloudConfig().boot_s else self.boot_s[1]
 
     @property
     def table(self) -> RegisteredSpec | None:

@@ -5,6 +5,7 @@ import errno
 import os
 import secrets
 import shlex
+from operator import attrgetter
 from pathlib import Path
 from typing import Literal
 from urllib.parse import urlsplit
@@ -60,8 +61,9 @@ def plan_deployment(config: ClusterConfig) -> Deployment:
         _check_place(old, config)
         if not any(service.running for service in list_services(directory)):
             return Deployment(old.name, config, _ports_after_down(old, config))
-        if old.config.first_port != config.first_port:
-            raise ConfigError("`first_port` cannot change while the cluster runs; run `ebbtide down` first")
+        for key in ("first_port", "cloud.kind"):
+            if attrgetter(key)(old.config) != attrgetter(key)(config):
+                raise ConfigError(f"`{key}` cannot change while the cluster runs; run `ebbtide down` first")
         return Deployment(old.name, config, old.ports)
     if (s3 := config.stores.s3) and any(urlsplit(url).path.strip("/") == s3.bucket for url in s3.endpoints):
         raise ConfigError(f"`stores.s3.endpoints` ends in the bucket's name; take /{s3.bucket} off it")
@@ -90,11 +92,12 @@ def _check_same_shape(old: ClusterConfig, new: ClusterConfig) -> None:
     """Stored data, running machines and the bill all depend on these."""
     if old.directory != new.directory:
         raise ClusterError(f"this deployment was made in {old.directory}, and works only there; move it back")
+    kinds = old.cloud.kind, new.cloud.kind
     kept = {
         "replicated": (old.replicated, new.replicated),
         "speed": (old.speed, new.speed),
         "first_port": (old.first_port, new.first_port) if old.replicated else (None, None),  # etcd stores its ports
-        "cloud.kind": (old.cloud.kind, new.cloud.kind),
+        "cloud.kind": (None, None) if kinds == ("simulated", "hosts") else kinds,  # 0.5.0 ran own hosts as simulated
         "cloud.slots_per_machine": (old.cloud.slots_per_machine, new.cloud.slots_per_machine),
         "controllers.count": (len(old.controller_hosts), len(new.controller_hosts)),
         "stores.hosts": (old.store_hosts, new.store_hosts),

@@ -2,9 +2,7 @@
 
 import dataclasses
 import os
-import pwd
 import sys
-from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -16,6 +14,7 @@ from ebbtide.base.cluster_files import (
     AUTHORITY,
     CA_FILE,
     CHECKPOINTS,
+    JOIN_FILE,
     RECORD,
     RECORDS,
     SERVICE_MANIFEST,
@@ -24,14 +23,17 @@ from ebbtide.base.cluster_files import (
 )
 from ebbtide.client.access import Access
 from ebbtide.cloud import reaper
+from ebbtide.cloud.hosts import roster
+from ebbtide.cloud.hosts.messages import Invitation
 from ebbtide.cloud.registry import RegisteredSpec
 from ebbtide.cloud.simulated import settings as simulated
-from ebbtide.cloud.spec import SimulatedSpec
+from ebbtide.cloud.spec import HostsSpec, SimulatedSpec
 from ebbtide.cluster.config import ClusterConfig
 from ebbtide.cluster.deployment import STORE_PORT_OFFSET, Deployment, first_port
 from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.ports import is_free
 from ebbtide.cluster.services import SETTINGS, Kind, Manifest, list_services
+from ebbtide.cluster.units import unit_file
 from ebbtide.control import settings as control
 from ebbtide.store import disk, marks, sqlite
 from ebbtide.store.blobs import BlobsError, BlobsSpec, DirectorySpec, S3Spec
@@ -44,28 +46,6 @@ from ebbtide.transport.sockets import is_loopback, join_address, listen_address
 # Real seconds, which `speed` cannot shorten. Expecting less, a fast cluster would give up on every boot of a slow host.
 AGENT_START_S = 2.0
 
-_UNIT = """\
-[Unit]
-Description=Ebbtide {name}
-Wants=network-online.target
-After=network-online.target
-StartLimitIntervalSec=0
-
-[Service]
-User={user}
-ExecStart={command}
-Restart=always
-RestartSec=1
-KillMode=mixed
-TimeoutStopSec=30
-LimitNOFILE=1048576
-UMask=0077
-NoNewPrivileges=yes
-
-[Install]
-WantedBy=multi-user.target
-"""
-
 
 class FolderWriter:
     """Writes a deployment's directory: its credentials, and a folder of settings for each service."""
@@ -75,6 +55,7 @@ class FolderWriter:
         self._config = deployment.config
         self._root = deployment.directory
         self._checkpoints = Path(self._config.stores.checkpoints or self._root / CHECKPOINTS)
+        self._shared = self._config.shared_folder and f"{self._config.shared_folder}/{deployment.name}"
         self._changed: set[str] = set()
 
     def write(self) -> set[str]:
@@ -116,7 +97,7 @@ class FolderWriter:
         settings = reaper.Settings(
             provider, self._deployment.name, config.history, controllers=controllers, ca_pem=ca_pem
         )
-        boot_s = max(settings.boot_s, config.cloud.boot_s[1] / config.speed)
+        boot_s = max(settings.boot_s, config.cloud.longest_boot_s / config.speed)
         settings = structs.replace(settings, boot_s=boot_s, frozen_s=provider.frozen_s)
         self._service("reaper", "reaper", config.cloud.host, "ebbtide.cloud.reaper", settings)
 
@@ -151,7 +132,27 @@ class FolderWriter:
         cloud = self._config.cloud
         if cloud.table:
             return cloud.table.for_cluster(cloud.slots_per_machine, self._config.directory)
-        return self._simulated_cloud(authority)
+        return self._rosters(authority) if cloud.kind == "hosts" else self._simulated_cloud(authority)
+
+    def _rosters(self, authority: Authority) -> HostsSpec:
+        """One on each host that has a controller, and the file with which hosts join them."""
+        config, port = self._config, self._deployment.ports[0]
+        token, host_token = authority.secret_for("cloud-token"), authority.secret_for("host-token")
+        for service in list_services(self._root):
+            if service.kind in ("cloud", "cloud-host"):  # from before `cloud.kind` was changed
+                for path in (*service.folder.glob("*.service"), service.folder / SERVICE_MANIFEST):
+                    path.unlink()
+        ca_pem, addresses = authority.ca_pem if config.spread else None, []
+        for number, host in enumerate(dict.fromkeys(config.controller_hosts)):
+            identity = authority.issue("roster", [host]) if config.spread else None
+            settings = roster.Settings(listen_address(host), port, token, host_token, identity)
+            addresses.append(_url(host, port))
+            self._service(f"roster-{number}", "roster", host, roster.__name__, settings, addresses[-1])
+        folders = {} if config.replicated or config.stores.s3 else {"stores.checkpoints": str(self._checkpoints)}
+        if self._shared:
+            folders["stores.shared"] = self._shared
+        self._put(self._root / JOIN_FILE, Invitation(addresses, host_token, ca_pem, folders, config.history))
+        return HostsSpec(addresses, token, ca_pem)
 
     def _simulated_cloud(self, authority: Authority) -> SimulatedSpec:
         config, cloud, port = self._config, self._config.cloud, self._deployment.ports[0]
@@ -200,7 +201,8 @@ class FolderWriter:
             slots_per_machine=config.cloud.slots_per_machine,
             max_machines=config.cloud.quota if config.pool.max_machines is None else config.pool.max_machines,
             spare_machines=config.pool.spare_machines,
-            boot_s=max(config.cloud.boot_s[1], AGENT_START_S * config.speed),
+            boot_s=max(config.cloud.longest_boot_s, AGENT_START_S * config.speed),
+            own_hosts=isinstance(provider, HostsSpec),
         )
         for number, (host, api_port, link_port) in enumerate(places):
             name = f"controller-{number}"
@@ -218,7 +220,7 @@ class FolderWriter:
                 token=authority.secret_for("operator"),
                 records=records,
                 blobs=blobs,
-                shared=config.shared_folder and f"{config.shared_folder}/{self._deployment.name}",
+                shared=self._shared,
                 provider=provider,
                 pool=pool,
                 tuning=config.tuning,
@@ -292,15 +294,3 @@ def replace_taken_store_ports(config: ClusterConfig) -> None:
 
 def _url(host: str, port: int) -> str:
     return f"{'http' if is_loopback(host) else 'https'}://{join_address(host, port)}"
-
-
-def unit_file(name: str, command: Sequence[str]) -> str:
-    """The systemd unit of one service. It runs as the user who wrote the files, since nobody else can read them."""
-    users = {user.pw_uid: user.pw_name for user in pwd.getpwall()}
-    return _UNIT.format(name=name, user=users.get(os.getuid(), os.getuid()), command=" ".join(map(_quote, command)))
-
-
-def _quote(word: str) -> str:
-    for special, escaped in (("\\", "\\\\"), ('"', '\\"'), ("\n", "\\n"), ("%", "%%"), ("$", "$$")):
-        word = word.replace(special, escaped)
-    return f'"{word}"' if any(character in word for character in " \t\\'") else word

@@ -1,4 +1,4 @@
-"""Chooses the ports of the simulated cloud and the controllers. Nothing that is stored depends on them."""
+"""Chooses the ports of the simulated cloud or the rosters, and of the controllers. No stored data depends on them."""
 
 import random
 import socket

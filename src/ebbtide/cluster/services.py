@@ -20,7 +20,7 @@ from ebbtide.base.diskspace import full_disk_warning
 from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.processes import MARK_VARIABLE, Process, identify, marked
 
-Kind = Literal["etcd", "garage", "cloud", "cloud-host", "controller", "reaper"]
+Kind = Literal["etcd", "garage", "cloud", "cloud-host", "roster", "controller", "reaper"]
 
 SETTINGS = "settings.json"
 STOP_S = 10.0

@@ -74,6 +74,9 @@ def shut_down(cluster: Handle, erase: bool, report: Callable[[str], None]) -> Sh
     stop_all(cluster.services("controller"))
     if known != [] and not own_cloud and cluster.services("reaper"):  # without one, no service was ever written
         report("terminating machines")
+        for service in local:
+            if service.kind == "roster":  # hosts may still run machines, and only a roster can reach them
+                service.start()
         outcome.terminated, left = sweep_machines(cluster, known or _new_machines_on_record(cluster))
 
     report("stopping the other services")
@@ -210,7 +213,7 @@ def sweep_machines(cluster: Handle, known: Collection[str] = ()) -> tuple[list[s
     ended_before: set[str] = set()
 
     async def sweep() -> list[str]:
-        provider = open_provider(cluster.provider, cluster.name)
+        provider = open_provider(spec := cluster.provider, cluster.name)
         unlisted = [machine for machine in known if " " not in machine]
         launches = set(known).difference(unlisted)
         try:
@@ -234,7 +237,7 @@ def sweep_machines(cluster: Handle, known: Collection[str] = ()) -> tuple[list[s
                 now = time.monotonic()
                 if left:
                     empty_since = now
-                is_empty = now - empty_since > lag_s and (not launches or now - began > doubt_s)
+                is_empty = now - empty_since > lag_s * spec.lists_late and (not launches or now - began > doubt_s)
                 if is_empty or now - began > SWEEP_S or now - heard > SILENT_CLOUD_S:
                     return left
                 await asyncio.sleep(1.0)

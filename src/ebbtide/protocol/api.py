@@ -28,6 +28,9 @@ repeated key takes no further effect. `{job}` is a job's id, or a name: that of 
     GET  /v1/storage?largest=N                           -> StoreUse
     GET  /v1/machines                                    -> list[MachineView]
     POST /v1/machines/{machine}/drain                    -> MachineView
+    GET  /v1/hosts                                       -> list[HostView]
+    POST /v1/hosts/{host}/cordon           [Cordon]      -> HostView           drains it, and keeps jobs off it
+    POST /v1/hosts/{host}/uncordon                       -> HostView
     GET  /v1/packages                                    -> list[dict[str, str]]  each set that machines have
     GET  /v1/pool                                        -> PoolLimits
     POST /v1/pool                          PoolChange    -> PoolLimits
@@ -374,6 +377,32 @@ class MachineView(Struct, frozen=True):
     arithmetic: dict[str, str] = {}  # its fingerprint
     claimed: float = 0.0  # the cores that its workers are guaranteed, with each job's claim divided evenly
     copies_bytes: int = 0  # the memory that jobs' fast copies take on it
+
+
+HostState = Literal["free", "held", "leaving", "left", "silent", "unfit"]
+
+
+class HostView(Struct, frozen=True):
+    """One of a team's own hosts. Of a cordoned one that no roster knows, only the first three fields are known."""
+
+    name: str
+    state: HostState
+    cordon: str | None  # the reason, which may be empty, if it is cordoned
+    machine: str | None = None  # that it runs
+    obstacle: str | None = None  # why it is unfit
+    address: str | None = None
+    slots: int | None = None
+    memory_bytes: int | None = None
+    mode: str | None = None  # "namespaces", "plain" or "untraced"
+    processor: str | None = None  # a rank moves only between hosts that agree in this
+    real_time: bool = False  # whether jobs there have real-time priorities
+    release: str | None = None
+
+
+class Cordon(Struct, frozen=True, forbid_unknown_fields=True):
+    """A request to keep jobs off a host."""
+
+    reason: str = ""
 
 
 class PoolLimits(Struct, frozen=True):

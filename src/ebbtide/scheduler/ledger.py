@@ -228,6 +228,10 @@ class Ledger:
     def drain(self, now: float, machine: str, reason: str) -> None:
         self._move(now, self._serving(machine), State.DRAINING, reason)
 
+    def stop_draining(self, now: float, machine: str, reason: str) -> None:
+        if not (known := self._serving(machine)).preempted:
+            self._move(now, known, State.UP, reason)
+
     def close(self, now: float, reason: str) -> None:
         """Release everything, and launch nothing more."""
         self.closed = reason

@@ -28,7 +28,7 @@ TRANSITIONS: dict[State, frozenset[State]] = {
     State.QUEUED: frozenset({State.BOOTING, State.RELEASING}),
     State.BOOTING: frozenset({State.UP, State.RELEASING}),
     State.UP: frozenset({State.DRAINING, State.RELEASING}),
-    State.DRAINING: frozenset({State.RELEASING}),
+    State.DRAINING: frozenset({State.UP, State.RELEASING}),  # up again if its host's cordon is lifted
     State.RELEASING: frozenset({State.GONE}),
     State.GONE: frozenset({State.RELEASING}),  # still listed long after it was terminated
 }

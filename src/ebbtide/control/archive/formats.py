@@ -37,6 +37,7 @@ class Spending(Struct, frozen=True, gc=False):
     workers: int = 0  # its fixed size; 0 in the catalogue rows of release 0.3.0, which also lack the next two
     fixed_minutes: dict[int, float] = {}  # by period: for how long it would have run on machines of its own
     fixed_bill: float = 0.0  # the machine-minutes that they would have been billed, with boots and started minutes
+    machine_slots: int = 0  # the size of those machines; 0 stands for the pool's `slots_per_machine`
 
 
 def apportion(total: float, weights: Mapping[int, float]) -> dict[int, float]:
@@ -76,6 +77,7 @@ class Entry(Struct, frozen=True):
     slot_s: dict[int, float]
     fixed_minutes: float  # `Spending.fixed_bill`
     fixed_by_period: dict[int, float] = {}  # `Spending.fixed_minutes`
+    machine_slots: int = 0
 
     @property
     def id(self) -> str:
@@ -88,7 +90,8 @@ class Entry(Struct, frozen=True):
     @property
     def spending(self) -> Spending:
         fixed = self.fixed_by_period or apportion(self.fixed_minutes, self.slot_s)
-        return Spending(self.id, self.summary.name, self.slot_s, self.summary.limits.workers, fixed, self.fixed_minutes)
+        name, workers = self.summary.name, self.summary.limits.workers
+        return Spending(self.id, name, self.slot_s, workers, fixed, self.fixed_minutes, self.machine_slots)
 
     @property
     def totals(self) -> Totals:

@@ -11,6 +11,7 @@
     runtime                    the interface to the runtime that executes a job
     planning                   runs the allocator, and gives jobs what it grants
     machines, agents           the machine ledger, and each machine's orders
+    hosts, machine_sizes       a team's own hosts and their cordons; the price and memory of a slot
     failure_detector, rollcall which machines and jobs have been silent for too long
     store_reach                which machines cannot reach the checkpoint store
     accounts, save_budget      each job's share of the bill, and how often jobs may save

@@ -1,7 +1,7 @@
 """Each job's share of the bill.
 
-A job pays for the cores that it claims, or that it uses if that is more. The rest of the ledger's bill is spare, so the
-lines always add up to the bill.
+A job pays for the cores that it claims, or that it uses if that is more, each as its part of its own machine. The rest
+of the ledger's bill is spare, so the lines always add up to the bill.
 
 Each line is compared with the same thing at fixed size, where every job has machines of its own for as long as its
 baseline estimate. A job would pay for a core for each worker. The other cores of its machines would be spare, and so
@@ -89,7 +89,7 @@ class Accounts:
 
     def fixed_minutes(self, job: Job) -> float:
         """What `minutes` would be at the job's fixed size."""
-        return job.record.shadow_s / 60 * job.spec.limits.workers / self._slots
+        return job.record.shadow_s / 60 * job.spec.limits.workers / self._machine_slots(job)
 
     def all_fixed_minutes(self, jobs: Iterable[Job]) -> float:
         """What the bill for these jobs and the deleted ones would be at fixed size."""
@@ -98,7 +98,8 @@ class Accounts:
     def spending(self, now: float, job: Job) -> Spending:
         slot_s, machines = job.tasks.slot_seconds(now), self._fixed_machines(job)
         fixed = {period: seconds / 60 * machines for period, seconds in _baseline_by_period(job, slot_s).items()}
-        return Spending(job.id, job.spec.name, slot_s, job.spec.limits.workers, fixed, self._fixed_bill(job))
+        workers, bill = job.spec.limits.workers, self._fixed_bill(job)
+        return Spending(job.id, job.spec.name, slot_s, workers, fixed, bill, self._machine_slots(job))
 
     def forget(self, spent: Spending) -> None:
         """Keeps a deleted job's spending from turning into spare."""
@@ -129,7 +130,11 @@ class Accounts:
         return self._fixed_machines(job) * math.ceil(held_s / billing_s) * billing_s / 60
 
     def _fixed_machines(self, job: Job) -> int:
-        return math.ceil(job.spec.limits.workers / self._slots)
+        return math.ceil(job.spec.limits.workers / self._machine_slots(job))
+
+    def _machine_slots(self, job: Job) -> int:
+        """At fixed size, the job would have machines of the average size that it has run on."""
+        return max(round(self._slots / job.tasks.average_price), 1)
 
 
 def _baseline_by_period(job: Job, slot_s: dict[int, float]) -> dict[int, float]:
@@ -146,6 +151,7 @@ def _baseline_by_period(job: Job, slot_s: dict[int, float]) -> dict[int, float]:
 
 def _by_period(spent: Spending, slots: int, minutes_a_slot_second: float) -> Iterator[tuple[int, float, float, float]]:
     """Each period, with the job's machine-minutes, those at fixed size, and those that would then have been spare."""
+    slots = spent.machine_slots or slots
     used = spent.workers / (math.ceil(spent.workers / slots) * slots) if spent.workers else 1.0
     idle = spent.fixed_bill - sum(spent.fixed_minutes.values())  # boots and rounding, which go to the first period
     for period in sorted(spent.slot_s | spent.fixed_minutes):

@@ -268,7 +268,15 @@ class Archiver:
     def _to_archive(self, now: float, job: Job) -> JobToArchive:
         summary, spent = self._describe(now, job)
         key = f"jobs/{job.full_id}/ended-{self._outbox.leader}-{self._outbox.serial()}"
-        entry = Entry(summary, key, job.record.ended_at or now, spent.slot_s, spent.fixed_bill, spent.fixed_minutes)
+        entry = Entry(
+            summary,
+            key,
+            job.record.ended_at or now,
+            spent.slot_s,
+            spent.fixed_bill,
+            spent.fixed_minutes,
+            spent.machine_slots,
+        )
         return JobToArchive(
             StoredJob(entry, _encoded(job), job.log.snapshot(), self._owner.deployment), job.record.archive
         )

@@ -14,13 +14,15 @@ import msgspec
 from msgspec import structs
 
 from ebbtide.autoscale.registry import make_policy
+from ebbtide.cloud.hosts.messages import host_name
 from ebbtide.control.archive.formats import Entry
 from ebbtide.control.core import views
 from ebbtide.control.core.callers import NO_OWNER, OPERATOR, Caller
 from ebbtide.control.core.controller import Controller
+from ebbtide.control.core.hosts import Hosts
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.keys import SUBMIT
-from ebbtide.control.core.records import CLUSTER, KeyRecord, SpecRecord, Start
+from ebbtide.control.core.records import CLUSTER, CordonRecord, KeyRecord, SpecRecord, Start
 from ebbtide.job.environment import check_environment
 from ebbtide.job.params import same_params
 from ebbtide.job.spec import MAX_BLOCKS, MAX_WORKERS, CheckpointRef, JobSpec, Limits
@@ -28,6 +30,7 @@ from ebbtide.protocol.api import (
     DIFFERENT_JOB,
     MAX_SPEC_BYTES,
     Environment,
+    HostView,
     JobStatus,
     LimitsChange,
     MachineView,
@@ -44,6 +47,7 @@ MAX_NAME_CHARS = 100
 _LIMITS_ON_USE = ("max_time_s", "max_cost")
 _NO_CHANGE = Resume()
 _EMPTY = Environment()
+_REASON_CHARS = 200
 _DRAINED = "an operator asked for it"
 _RECORDED_CHARS = 500
 _MAX_UNCOMMITTED = 24  # writes for one job, so that they always fit one atomic step
@@ -306,6 +310,32 @@ class Commands:
             core.machines.drain(now, machine, _DRAINED)
         return views.machine(core, core.ledger.machines[machine])
 
+    def hosts(self) -> Hosts:
+        if self._core.machines.hosts is None:
+            raise ConflictError('no host can join this cluster, since its `cloud.kind` is not "hosts"')
+        return self._core.machines.hosts
+
+    def set_cordon(self, now: float, key: str, host: str, reason: str | None) -> HostView:
+        """With no `reason`, it lifts the cordon. The host need not have joined."""
+        core, hosts = self._core, self.hosts()
+        try:
+            name = host_name(host)
+        except ValueError as error:
+            raise InvalidError(str(error)) from None
+
+        def carry_out(record: KeyRecord) -> None:
+            self._check_backlog(CLUSTER)
+            if reason is not None and len(reason) > _REASON_CHARS:
+                raise InvalidError(f"the reason has {len(reason)} characters, and may have {_REASON_CHARS}")
+            with core.outbox.all_or_nothing():
+                hosts.set_cordon(name, None if reason is None else CordonRecord(reason=reason))
+                core.keys.add(key, record, CLUSTER)
+
+        self._once(now, key, f"uncordon {name}" if reason is None else f"cordon {name}: {reason}", carry_out)
+        with core.outbox.all_or_nothing():  # also for a repeat, as in `drain`
+            core.machines.cordon_changed(now, name)
+        return hosts.view(name)
+
     def change_pool(self, now: float, key: str, change: PoolChange) -> None:
         core = self._core
 
@@ -448,8 +478,8 @@ class Commands:
 
     def _misfit(self, workers: int) -> str | None:
         cap, slots = self._core.machines.limits.max_machines, self._core.setup.pool.slots_per_machine
-        # A cap of 0 only holds the pool shut for a while, so work may queue behind it.
-        if cap and workers > cap * slots:
+        # A cap of 0 only holds the pool shut for a while, so work may queue behind it. Larger hosts may yet join.
+        if cap and workers > cap * slots and not self._core.setup.pool.own_hosts:
             return f"{workers} workers cannot fit in the cap of {cap} machines with {slots} slots each"
         return None
 

@@ -34,11 +34,13 @@ from ebbtide.control.core.ages import Ages
 from ebbtide.control.core.archiver import Archiver
 from ebbtide.control.core.failure_detector import TICK_S, FailureDetector, Heartbeats
 from ebbtide.control.core.given_up import GivenUpSearch
+from ebbtide.control.core.hosts import Hosts
 from ebbtide.control.core.job import Job, JobContext
 from ebbtide.control.core.job_log import JobLog
 from ebbtide.control.core.keepers import Keepers
 from ebbtide.control.core.keys import Keys
 from ebbtide.control.core.machine_packages import MachinePackages
+from ebbtide.control.core.machine_sizes import MachineSizes
 from ebbtide.control.core.machines import Machines
 from ebbtide.control.core.outages import PULSE_S, Outages
 from ebbtide.control.core.outbox import PULSE, Adopt, Batch, Discard, Outbox, StoreRequest
@@ -91,8 +93,12 @@ class Controller:
         self.heartbeats = Heartbeats(tuning)
         self.detector = FailureDetector(tuning, self.heartbeats, now)
         self.agents = Agents(outbox, loaded.folder("agents", stored.AgentRecord), self.heartbeats)
-        self.machines = Machines(now, setup.pool, speed, stem, records, cluster, outbox, self.detector, self.agents)
+        hosts = Hosts(outbox, loaded.folder("cordons", stored.CordonRecord)) if setup.pool.own_hosts else None
+        self.machines = Machines(
+            now, setup.pool, speed, stem, records, cluster, outbox, self.detector, self.agents, hosts
+        )
         self.ledger = ledger = self.machines.ledger
+        self.sizes = MachineSizes(ledger)
         ages = Ages(outbox, cluster, now, loaded.one(CLOCK, stored.ClockRecord).at)
         self.keys = Keys(outbox, tuning, ages, loaded.folder("keys", stored.KeyRecord))
         specs = loaded.folder("specs", stored.SpecRecord)
@@ -118,6 +124,7 @@ class Controller:
         self._context = JobContext(
             outbox,
             self.agents,
+            self.sizes,
             self.detector,
             self.heartbeats,
             SaveBudget(outbox, cluster),
@@ -486,6 +493,7 @@ class Controller:
         self._roll_calls.cross_off(machine)
         if self.agents.register(report):
             self._lose_tasks(now, machine, "its agent was restarted")
+        self.sizes.reported(report)
         ran_tasks = self.agents.runs_tasks(machine)
         for status in self.agents.apply_report(report):
             job = _by_full_id(self.active, status.job)
@@ -525,6 +533,7 @@ class Controller:
         self._lose_tasks(now, machine, f"its machine is gone: {known.reason}" if known else "its machine is gone")
         self._lingering.losing(machine)
         self.agents.forget(machine)
+        self.sizes.forget(machine)
 
     def _lose_tasks(self, now: float, machine: str, why: str) -> None:
         for order in self.agents.ordered(machine):

@@ -22,6 +22,7 @@ from ebbtide.control.core.checkpoint_search import CheckpointSearch
 from ebbtide.control.core.failure_detector import FailureDetector, Heartbeats
 from ebbtide.control.core.job_log import JobLog
 from ebbtide.control.core.lifecycle import Event
+from ebbtide.control.core.machine_sizes import MachineSizes
 from ebbtide.control.core.outbox import Adopt, Outbox
 from ebbtide.control.core.readers import Readers
 from ebbtide.control.core.records import JobRecord, SpecRecord, TasksRecord, code_key
@@ -57,6 +58,7 @@ class JobContext:
 
     outbox: Outbox
     agents: Agents
+    sizes: MachineSizes
     detector: FailureDetector
     heartbeats: Heartbeats
     save_budget: SaveBudget
@@ -89,7 +91,9 @@ class Job:
         self.log, self.readers = log, Readers()
         self.context = context
         self._outbox = context.outbox
-        self.tasks = TaskSet(self.full_id, record.term, tasks, context.outbox, context.agents, context.period_of)
+        self.tasks = TaskSet(
+            self.full_id, record.term, tasks, context.outbox, context.agents, context.sizes, context.period_of
+        )
         self.sizing = Sizing(self.spec)
         self.search = CheckpointSearch(self.full_id, context.outbox)
         self.former_slots: dict[str, int] = {}  # where the last attempt's workers were, by machine
@@ -597,7 +601,7 @@ class Job:
             size=self.size,
             asked=before,
             boot_s=context.boot_s(),
-            slot_memory_bytes=context.agents.slot_memory_bytes,
+            slot_memory_bytes=context.sizes.slot_memory_bytes,
             claim=self.tasks.record.claim,
             round_trip_s=context.agents.round_trip_s * context.speed,
         )

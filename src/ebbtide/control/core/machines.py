@@ -3,10 +3,12 @@
 import math
 from collections.abc import Mapping, Sequence
 
+from ebbtide.cloud.hosts.messages import Entry, host_of
 from ebbtide.cloud.provider import CloudError, Instance
 from ebbtide.control import settings
 from ebbtide.control.core.agents import Agents
 from ebbtide.control.core.failure_detector import FailureDetector
+from ebbtide.control.core.hosts import Hosts
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import CLUSTER, ClusterRecord
 from ebbtide.protocol.api import PoolLimits
@@ -16,6 +18,7 @@ from ebbtide.scheduler.ledger_records import Actions, Sighting, State
 from ebbtide.scheduler.plan import Plan
 from ebbtide.scheduler.settings import PoolSettings
 
+_CORDONED = "its host is cordoned"
 _TEARDOWN = "the cluster is being torn down"
 _CLOUD_SILENT_S = 15.0  # with the 90 s that a machine outlives its last renewal, this keeps a leak under 2 minutes
 _IDLE_S = 75.0  # with a takeover, and that silence, this too keeps a leak under 2 minutes
@@ -37,7 +40,9 @@ class Machines:
         outbox: Outbox,
         detector: FailureDetector,
         agents: Agents,
+        hosts: Hosts | None,
     ) -> None:
+        self.hosts = hosts  # None unless the machines are a team's own hosts
         self._given = given
         self._cluster = cluster
         self._speed = speed
@@ -95,6 +100,20 @@ class Machines:
         (self.ledger.drain if machine in self.serving() else self.ledger.lost)(now * self._speed, machine, reason)
         self.needs_step = True
 
+    def hosts_listed(self, entries: Sequence[Entry]) -> None:
+        assert self.hosts
+        self.hosts.listed(entries)
+        self._update_offers()
+
+    def cordon_changed(self, now: float, host: str) -> None:
+        """Jobs that had nowhere to go may stay on a host whose cordon is lifted."""
+        assert self.hosts
+        for machine in list(self.ledger.by_state[State.DRAINING]):
+            if host_of(machine) == host and host not in self.hosts.cordons:
+                self.ledger.stop_draining(now * self._speed, machine, "its host is no longer cordoned")
+        self._drain_cordoned(now, self.hosts)
+        self._update_offers()
+
     def step(self, now: float) -> Actions:
         """What the ledger wants recorded and called, if anything has happened since its last step."""
         needs_step, self.needs_step = self.needs_step, False
@@ -130,6 +149,9 @@ class Machines:
         if now - self._stranded_since >= _CLOUD_SILENT_S:
             self._release_stranded(now)
         self._release_long_idle(now)
+        if self.hosts:
+            self.hosts.came_up(self.ledger.reachable)
+            self._drain_cordoned(now, self.hosts)  # a launch or a crash may have crossed the cordon
 
     def reopen(self) -> None:
         if self._cluster.torn_down:
@@ -146,6 +168,8 @@ class Machines:
             else:
                 self._outbox.note("launched", token=token, machines=[instance.id for instance in reply])
                 self.ledger.launched(now * self._speed, token, self._sightings(reply))
+                if self.hosts:
+                    self.hosts.claimed(instance.id for instance in reply)
 
     def listed(self, now: float, reply: Sequence[Instance] | CloudError) -> None:
         self.needs_step, ledger, at = True, self.ledger, now * self._speed
@@ -191,6 +215,18 @@ class Machines:
             for machine, ago_s in ended_ago_s.items():
                 self.ledger.ended(machine, (now - ago_s) * self._speed)
 
+    def _drain_cordoned(self, now: float, hosts: Hosts) -> None:
+        by_state = self.ledger.by_state
+        for machine in [*by_state[State.BOOTING], *by_state[State.UP]] if hosts.cordons else ():
+            if host_of(machine) in hosts.cordons:
+                self.drain(now, machine, _CORDONED)
+
+    def _update_offers(self) -> None:
+        self.needs_step = True
+        self.ledger.configure(self._settings())
+        if any(machine not in self.ledger.machines for machine in self.ledger.settings.offers or ()):
+            self.ledger.capacity.ceiling = None
+
     def _release_stranded(self, now: float) -> None:
         """With no job running and the cloud down, a waiting job would keep these machines idle until it is back."""
         for machine in self._idle()[self._spares :]:
@@ -217,12 +253,13 @@ class Machines:
             slots_per_machine=slots,
             quota=limits.max_machines,
             boot_s=self._given.boot_s,
-            min_spare_slots=limits.spare_machines * slots,
+            min_spare_slots=limits.spare_machines * (self.hosts.usual_slots() if self.hosts else slots),
             # Calls and an agent's start take real time, however fast the policy's clock runs.
             lease_s=ABANDONED_S * self._speed,
             least_boot_wait_s=8 * self._speed,
             call_timeout_s=max(10.0, 2 * self._speed),
             release_margin_s=min(max(3.0, 0.2 * self._speed), 20.0),
+            offers=self.hosts.offers() if self.hosts else None,
         )
 
     def _save(self) -> None:

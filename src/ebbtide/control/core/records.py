@@ -9,6 +9,7 @@ series/<job>          its thinned time series, until it is archived
 resizes/<job>/<page>  its resizes, until it is archived
 uploads/<name>        a code bundle that is being stored, until its job is recorded
 agents/<machine>      the incarnation that may be given orders
+cordons/<host>        a host that the operator keeps jobs off
 keys/<key>            an idempotency key, and what came of its request
 bill/<period>         the bill at the start of each period
 cluster               the operator's limits
@@ -186,7 +187,9 @@ class TasksRecord(Record):
     in_charge: int = 0  # the coordinator that now speaks for the job
     next_seat: int = 0  # the next unused task number
     claim: float | None = None  # the cores that it is guaranteed, or last was; None for a whole one for each worker
-    slot_s: dict[int, float] = {}  # slot-seconds claimed or borrowed, by the start of each period
+    slot_s: dict[int, float] = {}  # slot-seconds claimed or borrowed, times `price`, by the start of each period
+    price: float = 1.0  # of each slot that it holds: a slot of a machine of half the pool's usual size costs 2
+    surcharge_s: float = 0.0  # what prices have added to `slot_s` in all
     baseline_before: dict[int, float] = {}  # the job's `shadow_s` as each period began, for the periods in which it ran
     run_s: float = 0.0  # real seconds for which it has held any slot
     metered_at: float = 0.0
@@ -270,6 +273,12 @@ class ClusterRecord(Record):
     save_interval_s: float = 0.0  # the least that the checkpoint store has room for
     deleted_bytes: dict[int, int] = {}  # by Unix time: checkpoints whose space the store has yet to free
     gaps: list[tuple[float, float]] = []  # the start and length of each long time with no leader
+
+
+class CordonRecord(Record):
+    """The operator's order to keep jobs off a host."""
+
+    reason: str = ""
 
 
 class ClockRecord(Record):

@@ -13,6 +13,7 @@ from msgspec import Struct, structs
 
 from ebbtide.base.job_ids import plain_id
 from ebbtide.control.core.agents import Agents
+from ebbtide.control.core.machine_sizes import MachineSizes
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import TaskRecord, TasksRecord
 from ebbtide.protocol.control import Assignment, Blame, Role, TaskOrder
@@ -43,6 +44,7 @@ class TaskSet:
         record: TasksRecord,
         outbox: Outbox,
         agents: Agents,
+        sizes: MachineSizes,
         period_of: Callable[[float], tuple[int, int]],
     ) -> None:
         self.record = record
@@ -52,6 +54,7 @@ class TaskSet:
         self._job, self._full_id = plain_id(full_id), full_id
         self._outbox = outbox
         self._agents = agents
+        self._sizes = sizes
         self._period_of = period_of
         self._settled = 0
         self._last: Membership | None = None
@@ -74,6 +77,15 @@ class TaskSet:
     def share(self) -> float:
         """The part of a core that each of the job's workers is guaranteed."""
         return min(self.slots / max(self.held.total(), 1), 1.0)
+
+    @property
+    def average_price(self) -> float:
+        """Of the slots that the job has held."""
+        return 1 + self.record.surcharge_s / self._core_s if self.record.surcharge_s else self.record.price
+
+    @property
+    def _core_s(self) -> float:
+        return sum(self.record.slot_s.values()) - self.record.surcharge_s
 
     def machines(self) -> list[str]:
         return list(dict.fromkeys(task.machine for task in self.by_number.values()))
@@ -114,9 +126,10 @@ class TaskSet:
     def charge_borrowed(self, now: float, used_s: float) -> None:
         """`used_s` is all the core-seconds that the job has used. It pays for those if they exceed its claims."""
         self._meter(now)
-        if (borrowed_s := used_s - sum(self.record.slot_s.values())) > 0:
+        if (borrowed_s := used_s - self._core_s) > 0:
             period = self._period_of(now)[0]
-            self.record.slot_s[period] = self.record.slot_s.get(period, 0.0) + borrowed_s
+            self.record.slot_s[period] = self.record.slot_s.get(period, 0.0) + borrowed_s * self.record.price
+            self.record.surcharge_s += borrowed_s * (self.record.price - 1)
 
     def mark_baseline(self, now: float, baseline_s: float) -> None:
         """Keeps the first baseline estimate of each period, so that the cost at fixed size can be split by period."""
@@ -203,7 +216,7 @@ class TaskSet:
         while self.slots and at < now:
             period, end = self._period_of(at)
             until = min(now, end)
-            used[period] = used.get(period, 0.0) + self.slots * (until - at)
+            used[period] = used.get(period, 0.0) + self.slots * self.record.price * (until - at)
             at = until
         return used
 
@@ -215,6 +228,7 @@ class TaskSet:
         return max(min(now, self.record.unheard_since or now), self.record.metered_at)
 
     def _meter(self, now: float) -> None:
+        self.record.surcharge_s += self.slots * (self.record.price - 1) * (self._known_to(now) - self.record.metered_at)
         self.record.run_s = self.run_seconds(now)
         self.record.slot_s = self.slot_seconds(now)
         self.record.metered_at = self._known_to(now)
@@ -260,6 +274,7 @@ class TaskSet:
 
     def _changed(self) -> None:
         self._recount()
+        self.record.price = self._sizes.price(self.held) or self.record.price
         self._save()
 
     def _save(self) -> None:

@@ -12,7 +12,8 @@ from functools import partial
 from typing import Protocol, TypeVar
 
 from ebbtide.base.history import History
-from ebbtide.cloud.provider import CloudError, Provider
+from ebbtide.cloud.hosts.provider import HostsProvider
+from ebbtide.cloud.provider import CloudError, Instance, Provider
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.outbox import Batch, StoreRequest
 from ebbtide.control.core.store_requests import Failed
@@ -99,7 +100,10 @@ class BackgroundIO:
             settings.controllers, resources.authority.issue(f"launch-{launch.token}"), settings.speed, settings.kernels
         )
         resources.history.note("launch", token=launch.token, count=launch.count)
-        reply = await _call_cloud(resources.provider.launch(launch.token, launch.count, bootstrap))
+        provider, call = resources.provider, resources.provider.launch
+        if isinstance(provider, HostsProvider) and (hosts := self._core.machines.hosts):
+            call = partial(provider.launch, barred=hosts.cordons, last=hosts.unproven)
+        reply = await _call_cloud(call(launch.token, launch.count, bootstrap))
         await self._apply(lambda now: self._core.machines.launched(now, launch.token, reply))
 
     async def _terminate(self, ids: list[str]) -> None:
@@ -113,8 +117,15 @@ class BackgroundIO:
         reply = await _call_cloud(self._resources.provider.ended_ago_s(unheard)) if unheard else {}
         return {} if isinstance(reply, CloudError) else reply
 
+    async def _instances(self) -> list[Instance]:
+        if not isinstance(provider := self._resources.provider, HostsProvider):
+            return await provider.instances()
+        entries = await provider.hosts()
+        await self._apply(lambda _: self._core.machines.hosts_listed(entries))
+        return provider.instances_on(entries)
+
     async def _list(self) -> None:
-        reply = await _call_cloud(self._resources.provider.instances())
+        reply = await _call_cloud(self._instances())
         await self._apply(lambda now: self._core.machines.listed(now, reply))
         if not isinstance(reply, CloudError) and (missing := await self._apply(self._core.machines.missing_at_boot)):
             reasons = await _call_cloud(self._resources.provider.why_ended(missing))

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from ebbtide.base.work import each
 from ebbtide.control.core import views
 from ebbtide.control.core.commands import InvalidError
 from ebbtide.control.shell.call import Call
@@ -10,6 +11,7 @@ from ebbtide.job.packages import Packages, installed
 from ebbtide.protocol import api
 
 _CLOSED_S = 30.0  # enough for `down` to stop the controllers. If it is cut short, the cluster then takes work again
+_FIRST_LISTING_S = 4.0
 _JOB_LIST_BYTES = 1 << 20
 
 
@@ -20,6 +22,25 @@ async def machines(call: Call) -> list[api.MachineView]:
 async def drain(call: Call) -> api.MachineView:
     key, machine = call.key, call.request.match_info["machine"]
     return await call.leader.apply(lambda now: call.commands.drain(now, key, machine))
+
+
+async def hosts(call: Call) -> list[api.HostView]:
+    """A new leader first waits a little for the rosters' list."""
+    known, deadline = call.commands.hosts(), call.now + _FIRST_LISTING_S
+    while not known.is_listed and call.now < deadline:
+        await asyncio.sleep(0.05)
+    return await in_slices(each(known.view, known.names()))
+
+
+async def cordon(call: Call) -> api.HostView:
+    key, host = call.key, call.request.match_info["host"]
+    reason = (await call.body(api.Cordon)).reason if call.request.body_exists else ""
+    return await call.leader.apply(lambda now: call.commands.set_cordon(now, key, host, reason))
+
+
+async def uncordon(call: Call) -> api.HostView:
+    key, host = call.key, call.request.match_info["host"]
+    return await call.leader.apply(lambda now: call.commands.set_cordon(now, key, host, None))
 
 
 async def packages(call: Call) -> list[Packages]:

@@ -1,0 +1,92 @@
+"""What this host has, and what it cannot do."""
+
+import hashlib
+import math
+import os
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from importlib import metadata
+from pathlib import Path
+
+from ebbtide.base import real_time
+from ebbtide.base.linux import file_limit
+from ebbtide.cloud.hosts.messages import MOST_SLOTS, Outline, Traits
+from ebbtide.snapshot.host import this_host
+from ebbtide.snapshot.setup import Mode
+from ebbtide.transport import handshake
+
+CPUS = Path("/sys/devices/system/cpu")
+CGROUPS, OWN_CGROUP = Path("/sys/fs/cgroup"), Path("/proc/self/cgroup")
+LEAST_OPEN_FILES = 1024
+
+
+def measure(slots: int | None, memory_bytes: int | None, dedicated: bool) -> Traits:
+    """By default a host offers every core that this process may use, and as large a part of its memory."""
+    cores = min(
+        len(_threads_by_core()), *(max(1, math.floor(quota)) for quota in _cgroup_limits("cpu.max")), MOST_SLOTS
+    )
+    memory = min([os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"), *_cgroup_limits("memory.max")])
+    slots, host = slots or cores, this_host()
+    return Traits(
+        slots=slots,
+        memory_bytes=memory_bytes or int(memory * min(slots / cores, 1)),
+        mode=host.mode.value,
+        processor=f"{host.processor.split()[0]}-{hashlib.sha256(host.processor.encode()).hexdigest()[:6]}",
+        real_time=dedicated and real_time.is_allowed() and own_cpus(slots, dedicated) is not None,
+        release=metadata.version("ebbtide"),
+        link_version=handshake.VERSION,
+    )
+
+
+def own_cpus(slots: int, dedicated: bool) -> list[int] | None:
+    """The CPUs to which the slots are tied, with one thread of each core first.
+
+    None if there are too few, or if the slots are only a part of a shared host, whose kernel finds the idle cores.
+    """
+    cores = _threads_by_core()
+    cpus = [cpu for _, cpu in sorted(pair for threads in cores for pair in enumerate(threads))]
+    return cpus if slots <= len(cpus) and (dedicated or slots >= len(cores)) else None
+
+
+def missing_folder(folders: Mapping[str, str]) -> str:
+    """Names a folder that every machine must see, and this host does not."""
+    for key, path in folders.items():
+        if not os.access(path, os.W_OK | os.X_OK):
+            why = "this user may not write to it" if os.path.exists(path) else "mount it, and start a controller"
+            return f"it cannot use {path}, the cluster's folder in `{key}`: {why}"
+    return ""
+
+
+def shortcomings(traits: Traits, dedicated: bool, cluster: Outline | None) -> Iterator[str]:
+    """What the host cannot do, though it can run jobs."""
+    if traits.mode == Mode.UNTRACED.value:
+        yield f"Ranks on this host are never saved or moved, since {this_host().why}."
+    elif traits.mode == Mode.PLAIN.value:
+        yield f"Ranks run in plain mode, and none that began with namespaces can move here, since {this_host().why}."
+    elif cluster and cluster.mode not in ("", traits.mode):
+        yield f"Ranks that begin here have namespaces, and cannot move to most other hosts, which are {cluster.mode}."
+    if cluster and cluster.processor not in ("", traits.processor):
+        yield f"No rank can move between this host and most others, whose processor is {cluster.processor}."
+    if traits.slots > (cpus := len(os.sched_getaffinity(0))):
+        yield f"Its {traits.slots} slots share {cpus} CPUs, so jobs here are slow."
+    elif dedicated and not traits.real_time:
+        yield f"It may not use real-time priorities, which need `ulimit -r {real_time.AGENT}`."
+    if file_limit() < LEAST_OPEN_FILES:
+        yield f"It can run few ranks, since `ulimit -Hn` is {file_limit()}; raise that to {LEAST_OPEN_FILES} or more."
+
+
+def _threads_by_core() -> list[list[int]]:
+    cores: dict[str, list[int]] = {}
+    for cpu in sorted(os.sched_getaffinity(0)):
+        siblings = CPUS / f"cpu{cpu}/topology/thread_siblings_list"
+        cores.setdefault(siblings.read_text() if siblings.exists() else str(cpu), []).append(cpu)
+    return list(cores.values())
+
+
+def _cgroup_limits(file: str) -> Iterator[float]:
+    """The limits that a container or a systemd unit sets on this process: a number, or a quota and its period."""
+    own = Path(OWN_CGROUP.read_text().rpartition("::/")[2].strip())
+    for group in (own, *own.parents):
+        with suppress(OSError, ValueError):  # the file is missing, or says "max"
+            amount, _, period = (CGROUPS / group / file).read_text().partition(" ")
+            yield int(amount) / int(period or 1)
