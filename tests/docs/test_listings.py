@@ -68,7 +68,7 @@ def test_configuring_several_hosts_writes_what_the_steps_copy(tmp_path):
     (configure,), (copy, install, enable), _ = (typed(here(each)) for each in listings("docs/deploying.md", "console"))
     assert "ops-b" in shell(configure, tmp_path)
     # The other steps reach other hosts, so only the files that they name are looked for.
-    assert len(shell(f"ls -d {shlex.split(copy)[2]}", tmp_path).split()) == 3
+    assert len(shell(f"ls -d {shlex.split(copy)[2]}", tmp_path).split()) == 4
     units = shell(f"ls {shlex.split(install)[4]}", tmp_path)
     assert all(f"/{unit}.service" in units for unit in shell(f"echo {enable.split()[-1]}", tmp_path).split())
 
