@@ -21,7 +21,7 @@ from ebbtide.cloud.slurm.spec import SlurmSpec
 from ebbtide.protocol.agent_settings import PREEMPTED_FILE, Bootstrap
 from tests.cloud.local_slurm import local_slurm
 from tests.cloud.test_simulated import AUTHORITY, until
-from tests.conftest import eventually, globbed
+from tests.conftest import globbed
 
 IDLE = ("sleep 600",)  # a `setup` with which a machine runs and never boots
 
@@ -158,7 +158,7 @@ async def test_two_machines_share_a_node_with_just_their_own_and_get_notice_of_t
         assert (settings["slots"], settings["memory_bytes"], settings["dedicated"]) == (1, 3 << 30, False)
         await until((home / "disk" / PREEMPTED_FILE).exists)
         assert 180 < float((home / "disk" / PREEMPTED_FILE).read_text()) <= 300
-        assert "Slurm will end" in eventually((odd / "ours" / "logs" / f"{machine.id}.log").read_text)
+        assert f"machine {machine.id} is at" in (odd / "ours" / "logs" / f"{machine.id}.log").read_text()
 
         shown = slurm.run("scontrol", "--details", "show", "job", machine.id) + slurm.run("squeue", "--format=%all")
         stored = b"".join(file.read_bytes() for file in globbed(slurm.folder, "state/hash.*/*/*")).decode()
@@ -235,6 +235,8 @@ def test_the_notice_grows_with_the_time_limit(limit_s, chosen_s, notice_s):
     [
         ({"partition": "main\n#SBATCH --nodes=9"}, "`partition` is 'main\\n#SBATCH"),
         ({"time": "4h"}, 'as in "04:00:00"'),
+        ({"time": "4:00"}, 'as in "04:00:00"'),
+        ({"memory": "64"}, 'as in "64G"'),
         ({"memory": "1.5 GB"}, 'as in "64G"'),
         ({"options": ["--gres", "gpu:1"]}, 'as "--name=value"'),
         ({"options": ["-N2"]}, "long form"),

@@ -9,6 +9,7 @@ import pytest
 
 from ebbtide.client import Client
 from ebbtide.cluster import ports
+from ebbtide.cluster.services import list_services
 from ebbtide.fabric import library
 from tests.cloud.local_slurm import USER, local_slurm
 from tests.conftest import eventually
@@ -45,7 +46,8 @@ def client(slurm):
         with Client.connect(slurm.home / ".ebbtide") as connected:
             yield connected
     finally:
-        slurm.run("ebbtide", "down", "--now", user=True)
+        if any(service.running for service in list_services(slurm.home / ".ebbtide")):
+            slurm.run("ebbtide", "down", "--now", user=True)
 
 
 def test_a_program_waits_shrinks_grows_is_preempted_and_loses_a_node_and_gives_mpiexecs_answer(slurm, client, tmp_path):
@@ -88,8 +90,7 @@ def test_a_program_waits_shrinks_grows_is_preempted_and_loses_a_node_and_gives_m
     slurm.run("scancel", urgent)
 
     before = once(lambda status: status.saved)
-    slurm.kill(lost := min(nodes()))
-    slurm.run("scontrol", "update", f"NodeName={lost}", "State=DOWN", "Reason=dead")  # as Slurm does after 5 minutes
+    slurm.kill(min(nodes()))  # Slurm itself notices only after five minutes
     after = once(lambda status: status.rollbacks and status.state == "running" and status.workers == 4)
     assert after.iteration >= before.saved
 

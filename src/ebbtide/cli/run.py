@@ -4,6 +4,7 @@ import os
 import secrets
 import signal
 import sys
+import time
 from contextlib import nullcontext, suppress
 from functools import partial
 from http import HTTPStatus
@@ -25,6 +26,7 @@ if TYPE_CHECKING:
 
 INCOMPLETE = os.EX_IOERR  # the program succeeded, but some of its output or files did not arrive
 LOOK_EVERY_S = 0.5  # at whether the output can still be written
+EXPLAIN_WAIT_S = 20.0  # a job that is still queued by then says why, and again each time that its wait has tripled
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT)
 
 
@@ -76,7 +78,7 @@ def run(client: Client, submission_id: str | None, parsable: bool, as_json: bool
 def _see_through(client: Client, job: api.JobStatus, folder: "ShippedFolder", as_json: bool) -> int:
     """Follows the job until it stops, brings its files back, and returns the exit status."""
     say(f"submitted {job.id}")
-    signalled = None
+    signalled, submitted_at, explain_after_s = None, time.monotonic(), EXPLAIN_WAIT_S
     with following(client, job) as (patient, _):
         relay = Relay(patient, job.id, all_to_stderr=as_json)
         forwarder = Forwarder(patient, job.id)
@@ -85,6 +87,9 @@ def _see_through(client: Client, job: api.JobStatus, folder: "ShippedFolder", as
                 forwarder.start()
             while not (job.has_stopped or relay.write_error or forwarder.error):
                 job = patient.job(job.id, wait_s=LOOK_EVERY_S)
+                if job.state == "queued" and (waited_s := time.monotonic() - submitted_at) > explain_after_s:
+                    say(f"{job.id} is queued: {job.reason}")
+                    explain_after_s = 3 * waited_s
         except _Signalled as stop:
             signalled = stop.number
         if not job.has_stopped:

@@ -11,6 +11,7 @@ class ProviderSpec(Struct, frozen=True, tag_field="kind", forbid_unknown_fields=
     implementation: ClassVar[str]  # "module:Class". It is imported on use, since clouds' client libraries are heavy
     title: ClassVar[str]  # as in "EC2 machines"
     frozen_s: ClassVar[float] = 100.0  # the reaper ends a machine that the provider reports as frozen for this long
+    launches_per_s: ClassVar[float] = 2.0  # beyond a first few, needs that arise faster are merged into one launch
     is_remote: ClassVar[bool] = False  # its machines never share a controller's loopback address or disk
     lists_late: ClassVar[bool] = True  # a new machine may be missing from its listings for a while
     place_key: ClassVar[str | None] = None  # the setting that says where machines are, which cannot change under them

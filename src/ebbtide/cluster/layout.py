@@ -202,6 +202,7 @@ class FolderWriter:
             max_machines=config.cloud.quota if config.pool.max_machines is None else config.pool.max_machines,
             spare_machines=config.pool.spare_machines,
             boot_s=max(config.cloud.longest_boot_s, AGENT_START_S * config.speed),
+            launches_per_s=provider.launches_per_s,
             own_hosts=isinstance(provider, HostsSpec),
         )
         for number, (host, api_port, link_port) in enumerate(places):

@@ -67,6 +67,7 @@ class PoolSettings(Struct, frozen=True, forbid_unknown_fields=True):
     max_machines: int = 1000  # the quota; this and the next hold until the API changes them
     spare_machines: int = 0
     boot_s: float = 90.0  # the longest expected boot, in policy seconds, until boots have been measured
+    launches_per_s: float = 2.0
     own_hosts: bool = False  # machines are hosts that join, each with its own number of slots
 
 

@@ -13,6 +13,7 @@ import tempfile
 import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
+from subprocess import DEVNULL, PIPE
 
 from ebbtide.base.service import ServiceError, run_service
 from ebbtide.cloud.agent_process import POWERED_OFF, AgentProcess, Site
@@ -166,8 +167,9 @@ class EndWatch:
         command = [srun, "--job-name=sentinel", "--ntasks=1", "--mpi=none", "--quiet", "sleep", "infinity"]
         while True:
             try:
-                step = await asyncio.create_subprocess_exec(*command, stdin=asyncio.subprocess.DEVNULL, env=self._given)
-                await step.wait()  # Slurm ends the step with the job
+                step = await asyncio.create_subprocess_exec(*command, stdin=DEVNULL, stderr=PIPE, env=self._given)
+                _, said = await step.communicate()  # if this is cancelled, Slurm ends the step with the job
+                log.info("the sentinel has ended: %s", " ".join(said.decode(errors="replace").split()))
             except OSError as error:
                 log.warning("a preemption may be noticed late, since srun does not run: %s", error)
             self._ask_at = 0.0

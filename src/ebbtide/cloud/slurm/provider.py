@@ -81,7 +81,7 @@ class SlurmProvider:
             if any(one.is_held and one.request == first for one in found):
                 await self._change("scontrol", "release", str(first))
             await self._cancel(one for one in found if one.request != first)
-        return [_instance(one, set(), "just submitted") for one in found if one.request == first]
+        return [_instance(one, set(), is_released=True) for one in found if one.request == first]
 
     async def instances(self) -> list[Instance]:
         marked = await asyncio.to_thread(self._folder.marked)
@@ -172,10 +172,11 @@ class SlurmProvider:
         return f"{one.state} on {one.node}: {self._folder.last_line(one.id)} (see {self._folder.log_file(one.id)})"
 
 
-def _instance(one: Allocation, marked: set[str] | None, reason: str = "") -> Instance:
-    """A `reason` replaces Slurm's, for a request that has been released since it was listed."""
+def _instance(one: Allocation, marked: set[str] | None, is_released: bool = False) -> Instance:
+    """`is_released` says that its request has been released since it was listed."""
     if one.node and one.stage is not Stage.QUEUED:
         started_at = one.started_at if math.isfinite(one.started_at) else one.submitted_at
         return Instance(one.id, one.token, started_at, marked is None or one.id in marked)
-    token = "" if one.is_held and not reason else one.token
-    return Instance(one.id, token, one.submitted_at, queued=f"waits in Slurm's queue ({reason or one.reason})")
+    token = "" if one.is_held and not is_released else one.token
+    reason = "not yet considered" if is_released or one.reason == "None" else one.reason
+    return Instance(one.id, token, one.submitted_at, queued=f"waits in Slurm's queue ({reason})")

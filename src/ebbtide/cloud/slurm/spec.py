@@ -11,8 +11,9 @@ from ebbtide.cloud.provider import CloudError
 from ebbtide.cloud.slurm.commands import Commands
 from ebbtide.cloud.spec import ProviderSpec
 
-_TIME = re.compile(r"(\d+-)?\d+(:\d+){0,2}|UNLIMITED|INFINITE", re.ASCII | re.IGNORECASE)
-_MEMORY = re.compile(r"\d+([KMGT]B?)?", re.ASCII | re.IGNORECASE)
+# Slurm reads "4:00" as four minutes and "64" as megabytes, which is seldom what was meant. So those forms are refused.
+_TIME = re.compile(r"\d+|\d+:\d+:\d+|\d+-\d+(:\d+){0,2}|UNLIMITED|INFINITE", re.ASCII | re.IGNORECASE)
+_MEMORY = re.compile(r"0|\d+[KMGT]B?", re.ASCII | re.IGNORECASE)
 _OPTION = re.compile(r"--([\w-]+)(=.*)?", re.ASCII)
 # Each of these options of `sbatch` is set by a key of the table.
 _KEYS = {
@@ -37,13 +38,14 @@ class SlurmSpec(ProviderSpec, frozen=True, kw_only=True, tag="slurm"):
     implementation = "ebbtide.cloud.slurm.provider:SlurmProvider"
     title = "Slurm"
     place_key = "conf"
+    launches_per_s = 0.1  # each takes four calls to slurmctld
 
     partition: str | None = None
-    account: str | int | None = None
+    account: str | None = None
     qos: str | None = None
     constraint: str | None = None
-    time: str | int | None = None  # the time limit, as `sbatch` takes it
-    memory: str | int | None = None  # likewise
+    time: str | None = None  # the time limit, as `sbatch` takes it
+    memory: str | None = None  # likewise
     exclusive: bool = False  # each machine has its node to itself
     options: tuple[str, ...] = ()  # further ones for `sbatch`
     setup: tuple[str, ...] = ()  # commands for bash, which run on the node before Ebbtide does
@@ -58,11 +60,11 @@ class SlurmSpec(ProviderSpec, frozen=True, kw_only=True, tag="slurm"):
 
     def __post_init__(self) -> None:
         for key in ("partition", "account", "qos", "constraint"):
-            if (name := getattr(self, key)) is not None and not re.fullmatch(r"[!-~]+", str(name)):
+            if (name := getattr(self, key)) is not None and not re.fullmatch(r"[!-~]+", name):
                 raise ValueError(f"`{key}` is {name!a}; write Slurm's name for it, with no space, or remove the key")
-        if self.time is not None and not _TIME.fullmatch(str(self.time)):
+        if self.time is not None and not _TIME.fullmatch(self.time):
             raise ValueError(f'`time` is {self.time!a}; write "HOURS:MM:SS" or "DAYS-HOURS", as in "04:00:00"')
-        if self.memory is not None and not _MEMORY.fullmatch(str(self.memory)):
+        if self.memory is not None and not _MEMORY.fullmatch(self.memory):
             raise ValueError(f'`memory` is {self.memory!a}; write a whole number and a unit, as in "64G"')
         for key in ("folder", "programs", "conf"):
             if (path := getattr(self, key)) is not None and not (path.isprintable() and isabs(expanduser(path))):

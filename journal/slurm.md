@@ -1,0 +1,75 @@
+# Slurm as a provider
+
+A platform team that tried 0.5.0 named the lack of Slurm among the gaps that block adoption. The figures here are from Slurm 22.05.8, with its
+daemons and several slurmd on two cores of one host. What is said of Slurm's behaviour is from that version's manual pages and source.
+
+## What a machine is
+
+| option | outcome |
+| --- | --- |
+| One allocation of many nodes, with an agent on each | All nodes come together, which suits a start. But they also end together, and the ledger releases machines one by one. |
+| One `sbatch` for each machine | 300 machines are 300 calls, and a launch can be half done. |
+| **One job array for each launch** | Chosen. Slurm takes it whole or not at all, and each task starts and ends by itself. A launch of 1 or of 1,000 took 0.04 to 0.05 s, a listing 0.01 to 0.02 s, and ending them all 0.02 to 0.03 s (three runs each). |
+
+A single machine is a plain job, so a site that bans arrays still works: the ledger halves a refused launch until it is one.
+We call the commands, and not slurmrestd, which an operator would have to run, or libslurm, which must match the site's version.
+
+## A lost reply
+
+`sbatch` has no token, and exits with 1 both when it is refused and when it times out.
+
+| option | outcome |
+| --- | --- |
+| Look for the job's name before a retry | Our first plan. It misses a request that still waits in a busy slurmctld, and two leaders that both look before either submits. |
+| Let a duplicate see its twin, and exit | The duplicate is still allocated, and charged. |
+| `--dependency=singleton` | It would run an array's tasks one at a time, and the twin would start when the first ended. |
+| **Submit held, list, and release only the token's oldest request** | Chosen. It takes four calls, not one. A held twin never runs, and is listed as an orphan after a minute. |
+
+The same listing sorts errors without reading their words. If it fails, the launch is in doubt. If it lacks the job, the launch was refused, and it is safe
+to say so even if the request arrives later, since nobody will release it. A refusal is the operator's to mend only if it was of one machine while we held none.
+
+## The queue
+
+Treating a wait as a long boot would bill it, cancel it after two minutes and back off. Hiding it inside the provider as "no capacity" would leave the
+ledger with no record of a request that may start at any moment. So `queued` is a state of the ledger. Three things were not obvious:
+
+- An agent usually reports before a listing shows that its job has started. The machine is billed from that report, and the next listing moves the start back.
+- A job whose `setup` fails starts and ends between two listings, and so looks like a cancelled request. It would have been submitted again for ever. The
+  provider now gives a reason only for jobs that had a node, and those count as failed boots: at most 12 submissions in ten minutes for 4 machines.
+- Booting machines are all kept while any job waits, since any may come first. With that rule, a cancelled job of 100 machines would have left them queued for
+  the sake of a job of one. Requests beyond the waiting cores go after 10 s, newest first.
+
+Policies are told the longest of the last eight waits as part of a boot. Otherwise they would give back cores that take hours to regain. Its effect on a bill is not measured.
+
+## Notices
+
+| option | outcome |
+| --- | --- |
+| `sbatch --signal` | It comes up to 60 s early, does not say how long is left, and comes at a preemption only if the site has set `preempt_send_user_signal`. |
+| Catch SIGTERM in the batch script | Our first guess, and wrong. At the start of a grace time only a job's *steps* get it. The script gets it when the time is over. |
+| Run the agent as a step | The signal is meant for the step's processes, and the ranks would be among them. |
+| Poll `squeue` from each node | 1,000 nodes that ask every 10 s are 100 calls a second. |
+| **An idle step as a sentinel, and the job's end time** | Chosen. When the sentinel dies, the node asks once. A time limit and a grace time both show as the end time. It also asks every 5 minutes, and just before a notice. |
+
+A notice may last half an hour, to cover a replacement's wait. The allocator took every notice for two minutes, and would have given workers up after 90 s.
+Agents now report the time that is left, and a second, shorter notice replaces the first.
+
+## Load on slurmctld
+
+The ledger and the reaper ask three times in 3 s between them. The provider answers from its last listing, and asks again after 2 s following a change of its own,
+then at doubling gaps up to 30 s. A quiet cluster makes 4 calls a minute, not 60, and so does one whose slurmctld is down. `squeue --user` makes slurmctld send one user's
+jobs, where `--name` would fetch the whole site's. `scancel` with any filter fetches them all too, so it gets plain ids, from a fresh listing. Launches beyond a burst of
+five are merged into one every 10 s.
+
+## Credentials and marks
+
+`scontrol write batch_script` shows a script to its owner and to operators, and Slurm stores a job's environment. So the launch's credential is a file in a shared folder, which
+only the user can read. A machine's mark that it has booted is a file there too, where a comment on the job would cost a call and could clash with a site's use of comments.
+If the folder cannot be read, the reaper spares every running machine.
+
+## What trying it showed
+
+- Slurm joins a relative `--output` to the working directory before it expands `%`. With `%j` in the folder's name, no machine started. The path is now escaped whole.
+- Slurm reads `time = "4:00"` as four minutes, and `memory = 64` as megabytes. Both forms are now refused.
+- With a mistyped partition, `ebbtide run` waited in silence. It now says why a job is queued, and `up` tries `sbatch --test-only`.
+- A pending task of an array that is cancelled leaves no record, even for `squeue --states=all`.
