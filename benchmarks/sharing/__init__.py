@@ -1,0 +1,1 @@
+"""Jobs that share the cores of one machine, against `mpiexec`."""

@@ -1,0 +1,78 @@
+"""Runs a mix on one real machine, with its agent, coordinators, workers and checkpoints.
+
+The benchmark takes the controller's place, since no policy would hold sizes and claims still.
+"""
+
+import os
+import tempfile
+import time
+from collections import defaultdict
+from pathlib import Path
+
+from msgspec import Struct, structs
+
+from ebbtide.client.submission import JobConfig, prepare
+from ebbtide.directory.shared_folder import SharedFolder
+from ebbtide.job.printed import STDOUT
+from ebbtide.model.load import Load
+from tests.cores.rig import SharedMachine
+
+PATIENCE_S = 3600
+
+
+class Finished(Struct):
+    """One job's run, timed from the order to start its workers until its result is stored."""
+
+    seconds: float
+    load: Load
+    printed: list[bytes]
+    result: object
+
+
+class _Machine(SharedMachine):
+    def __init__(self, folder: Path) -> None:
+        super().__init__(folder)
+        self.printed = defaultdict[tuple[str, int], dict[int, bytes]](dict)  # by job, rank and offset
+
+    def _on_report(self, frame: bytes) -> None:
+        super()._on_report(frame)
+        for chunk in self.report.logs:
+            for one in (one for one in chunk.printouts if one.stream == STDOUT):
+                self.printed[chunk.job, one.rank][one.offset] = one.data
+
+    def finished(self) -> set[str]:
+        assert not (failed := [job.report for job in self.jobs.values() if job.report.failed or job.report.broken]), (
+            failed
+        )
+        return {name for name, job in self.jobs.items() if job.saved and job.saved.final}
+
+
+async def run_mix(configs: list[JobConfig], claims: list[float | None], is_dedicated: bool) -> list[Finished]:
+    """Uses all of this process's CPUs. A claim of None asks for whole cores."""
+    cpus, submissions = sorted(os.sched_getaffinity(0)), list(map(prepare, configs))
+    with tempfile.TemporaryDirectory(prefix="ebbtide-benchmark-") as folder:
+        machine, seconds, finished = _Machine(Path(folder)), dict[str, float](), []
+        os.mkdir(shared := f"{folder}/shared")
+        await machine.boot(len(cpus), cpus=cpus, dedicated=is_dedicated)
+        try:
+            await machine.until(lambda: machine.report)
+            began = time.monotonic()
+            for number, (one, claim) in enumerate(zip(submissions, claims, strict=True)):
+                spec = structs.replace(one.spec, name=f"j{number}")
+                options = {"shared": SharedFolder(shared), "environment": one.environment.variables}
+                machine.launch(spec, one.code, spec.limits.workers, claim, **options)
+            while len(seconds) < len(configs):
+                for name in await machine.until(lambda: machine.finished() - seconds.keys(), PATIENCE_S):
+                    seconds[name] = time.monotonic() - began
+                    machine.cancel(name)
+            await machine.until(lambda: not machine.report.tasks and not machine.report.logs)
+            for name, job in machine.jobs.items():
+                spec = machine.launch_specs[name].spec
+                printed = [b"".join(machine.printed[name, rank].values()) for rank in range(spec.blocks)]
+                result = None if spec.program else await machine.result(name)
+                finished.append(Finished(seconds[name], job.load, printed, result))
+            return finished
+        finally:
+            machine.agent.terminate()
+            machine.agent.wait()
+            machine.close()
