@@ -15,6 +15,8 @@ from ebbtide.client.submission import JobConfig, prepare
 from ebbtide.directory.shared_folder import SharedFolder
 from ebbtide.job.printed import STDOUT
 from ebbtide.model.load import Load
+from ebbtide.protocol.control import JobReport
+from ebbtide.transport.link import Link
 from tests.cores.rig import SharedMachine
 
 PATIENCE_S = 3600
@@ -32,6 +34,7 @@ class Finished(Struct):
 class _Machine(SharedMachine):
     def __init__(self, folder: Path) -> None:
         super().__init__(folder)
+        self.began = 0.0
         self.printed = defaultdict[tuple[str, int], dict[int, bytes]](dict)  # by job, rank and offset
 
     def _on_report(self, frame: bytes) -> None:
@@ -39,6 +42,12 @@ class _Machine(SharedMachine):
         for chunk in self.report.logs:
             for one in (one for one in chunk.printouts if one.stream == STDOUT):
                 self.printed[chunk.job, one.rank][one.offset] = one.data
+
+    def _direct(self, link: Link, report: JobReport) -> None:
+        job = self.jobs[report.job]
+        if report.load and report.load.wall_s > job.load.wall_s:
+            job.lag_s = time.monotonic() - self.began - report.load.wall_s
+        super()._direct(link, report)
 
     def finished(self) -> set[str]:
         assert not (failed := [job.report for job in self.jobs.values() if job.report.failed or job.report.broken]), (
@@ -56,14 +65,14 @@ async def run_mix(configs: list[JobConfig], claims: list[float | None], is_dedic
         await machine.boot(len(cpus), cpus=cpus, dedicated=is_dedicated)
         try:
             await machine.until(lambda: machine.report)
-            began = time.monotonic()
+            machine.began = time.monotonic()
             for number, (one, claim) in enumerate(zip(submissions, claims, strict=True)):
                 spec = structs.replace(one.spec, name=f"j{number}")
                 options = {"shared": SharedFolder(shared), "environment": one.environment.variables}
                 machine.launch(spec, one.code, spec.limits.workers, claim, **options)
             while len(seconds) < len(configs):
                 for name in await machine.until(lambda: machine.finished() - seconds.keys(), PATIENCE_S):
-                    seconds[name] = time.monotonic() - began
+                    seconds[name] = time.monotonic() - machine.began
                     machine.cancel(name)
             await machine.until(lambda: not machine.report.tasks and not machine.report.logs)
             for name, job in machine.jobs.items():

@@ -152,6 +152,20 @@ def with_descendants(pid: int) -> Iterator[int]:
         yield from with_descendants(int(child))
 
 
+def threads(pid: int) -> list[int]:
+    """Empty if the process has ended."""
+    with suppress(FileNotFoundError, ProcessLookupError):
+        return list(map(int, os.listdir(f"/proc/{pid}/task")))
+    return []
+
+
+def thread_name(thread: int) -> bytes:
+    """Empty if it has ended."""
+    with suppress(OSError):
+        return Path(f"/proc/{thread}/comm").read_bytes()[:-1]
+    return b""
+
+
 def status_fields(pid: int) -> list[bytes]:
     """The fields of /proc/PID/stat that follow the name, which may hold spaces and brackets."""
     return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2].split()

@@ -15,6 +15,7 @@ from ebbtide.base import linux
 from ebbtide.fabric.events import Counters
 from ebbtide.fabric.formats import RING_BYTES
 from ebbtide.job.process.position import Position
+from ebbtide.launcher.cores.floating import Reading
 from ebbtide.launcher.cores.probe import PROBE_EVERY_S, Probe
 from ebbtide.launcher.cores.table import CoreTable
 from ebbtide.launcher.cores.worker_core import WorkerCore
@@ -76,6 +77,13 @@ class Meter:
             account.cpu_s += used_s
             self._cpu_s += used_s
         return self._cpu_s
+
+    def readings(self) -> dict[int, Reading]:
+        self.cpu_s()
+        return {
+            rank: Reading(self._accounts[rank].cpu_s, sum(map(linux.queued_s, resident.pids())))
+            for rank, resident in self._residents.items()
+        }
 
     def usage(self, iteration: int, core: WorkerCore) -> Usage:
         use, now = core.account(iteration), perf_counter()

@@ -13,6 +13,7 @@ from ebbtide.job.process.position import Position
 from ebbtide.launcher import interface
 from ebbtide.launcher.background import Background
 from ebbtide.launcher.commands import python_template
+from ebbtide.launcher.cores.floating import K, Reading
 from ebbtide.launcher.cores.worker_core import WorkerCore
 from ebbtide.launcher.hold import Hold
 from ebbtide.launcher.metering import Meter
@@ -135,20 +136,19 @@ class ProcessRanks:
 
     # What the worker's core needs of its tenants.
 
-    def are_computing(self) -> bool:
-        return any(resident.is_computing for resident in self._residents.values())
-
     def cpu_s(self) -> float:
         return self._meter.cpu_s()
 
-    def pin(self, cpu: int) -> None:
-        for resident in self._residents.values():
-            if resident.process:
-                resident.process.pin([cpu])
+    def readings(self) -> dict[int, Reading]:
+        return self._meter.readings()
 
-    def follow_core(self) -> None:
+    def follow_placing(self) -> None:
         for resident in self._residents.values():
-            resident.then(resident.follow_core)
+            resident.follow_placing()
+
+    def follow_pause(self) -> None:
+        for resident in self._residents.values():
+            resident.then(resident.follow_pause)
 
     def wake(self, rank: int, held_s: float) -> None:
         if hooks := self._residents[rank].hooks:
@@ -203,7 +203,7 @@ class ProcessRanks:
 
     def _capture(self, order: interface.Capture) -> None:
         self._placements.leave()
-        self._core.follow(is_running=False, is_member=bool(self._residents))  # a paused rank could not drain
+        self._core.follow(is_running=False, is_member=bool(self._residents), is_held=True)
         self._hold = Hold(order, list(self._residents.values()), self._household)
 
     def _attach(self, order: interface.Attach) -> None:
@@ -253,12 +253,14 @@ class ProcessRanks:
 
     def _follow_ranks(self) -> None:
         is_running = self._hold is None and any(resident.is_active for resident in self._residents.values())
-        self._core.follow(is_running, is_member=bool(self._residents))
+        self._core.follow(is_running, is_member=bool(self._residents), is_held=self._hold is not None)
 
     def _set_waiting(self) -> None:
         is_own = self._core.is_whole and self._settings.cores.cpus is not None
         spin_s = REPLAY_SPIN_S if self._core.only_sleeps else OWN_SPIN_S if is_own else SHARED_SPIN_S
         waiting = Waiting(spin_s, crowded=len(self._residents) > 1 or not is_own)
+        if not (self._core.only_sleeps or self._core.is_whole):
+            waiting = Waiting(K["many_spin" if len(self._residents) > 1 else "spin"] * 1e-6, bool(K["crowded"]))
         for resident in self._residents.values():
             resident.ports.fabric.set_waiting(waiting)
 

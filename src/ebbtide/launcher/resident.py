@@ -12,7 +12,7 @@ from time import perf_counter
 import msgspec
 from msgspec import Struct
 
-from ebbtide.base import linux
+from ebbtide.base import linux, real_time
 from ebbtide.directory.noting import CONSTRUCTING
 from ebbtide.directory.rank_files import RankFiles
 from ebbtide.directory.shipped import SHIPPED_AT
@@ -40,6 +40,7 @@ from ebbtide.snapshot.template import Template
 
 # A script whose MPI program has died may run on for this long, to end with a status of its own.
 SCRIPT_GRACE_S = 1.5
+KEEPER = b"ebbtide-keeper"  # the message library's thread, for which other ranks may be waiting
 NO_IMAGE = Image(b"", memoryview(b""), [])  # that of a rank which has ended
 
 
@@ -95,6 +96,7 @@ class Resident:
         self.holds_locks = False  # on files, as of its last capture
         self._is_dismissed = self._is_attached = False
         self._active_s = 0.0
+        self._cpus = frozenset[int]()
         self._active_since: float | None = None
         self._files: RankFiles | None = None
         self._mpi_pid: int | None = None
@@ -227,8 +229,18 @@ class Resident:
                 hooks.order(messages.Exit())
             await self._has_ended.wait()
 
-    async def follow_core(self) -> None:
-        """Stands still for as long as the worker waits for a core."""
+    def follow_placing(self) -> None:
+        cpus, priority = self._household.core.placing
+        if self.process and cpus != self._cpus:
+            self._cpus = cpus
+            self.process.pin(cpus)
+        if self.process and self._household.settings.cores.is_real_time:
+            for thread in self.process.threads():
+                is_keeper = priority and linux.thread_name(thread) == KEEPER
+                real_time.set_priority(thread, real_time.HELD_RANK if is_keeper else priority)
+
+    async def follow_pause(self) -> None:
+        """Stands still for as long as the worker's core is paused."""
         self.active_s()
         if self._household.core.is_paused and self.process:
             with suppress(SnapshotError):  # the kernel then shares the core out
@@ -278,7 +290,7 @@ class Resident:
         self.ports.read()
 
     async def _set_up(self, parcel: memoryview | None) -> tuple[Setup, str]:
-        settings, cpu = self._household.settings, self._household.core.cpu
+        settings = self._household.settings
         self._files = files = await asyncio.to_thread(
             settings.retry, partial(settings.directory.add_rank, self.rank, parcel)
         )
@@ -295,7 +307,8 @@ class Resident:
             watcher=_Except(str(settings.shared_arrays), files),
             borrowed=frozenset(files.shipped.lent),
             stand_in=StandIn(names, str(files.cwd), str(settings.code)) if names else None,
-            cores=None if cpu is None else frozenset([cpu]),
+            cores=self._household.core.placing.cpus,
+            is_real_time=settings.cores.is_real_time,
             count_received=self._count_received,
             on_process_end=self._on_process_end,
             before_process_end=self._before_process_end,
@@ -305,8 +318,7 @@ class Resident:
 
     def _adopt(self, process: Rank) -> None:
         self.process = process
-        if (cpu := self._household.core.cpu) is not None:
-            process.pin([cpu])
+        self.follow_placing()
         self._household.background.run(self._see_out(process))
 
     def _tell_directory(self, iteration: int) -> None:

@@ -15,6 +15,7 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
+from ebbtide.base import linux, real_time
 from ebbtide.snapshot import file_calls, fitness
 from ebbtide.snapshot.buffer import Buffer
 from ebbtide.snapshot.capture import Capture
@@ -57,6 +58,8 @@ class Rank:
         rank = await cls._begun(Tracer(tree, lambda: launch(tree, command, template), _teller(setup)))
         if template:
             rank.pin(setup.cores or os.sched_getaffinity(0))
+        for thread in rank.threads() if setup.is_real_time else ():  # it has inherited its worker's priority
+            real_time.set_priority(thread, real_time.ORDINARY)
         rank.thaw()
         return rank
 
@@ -102,11 +105,13 @@ class Rank:
         cores = set(cores)
         if isinstance(self._keeper, Tracer):
             self._keeper.order(lambda: os.sched_setaffinity(0, cores))
-        for pid in self.pids():
-            with suppress(FileNotFoundError, ProcessLookupError):
-                for tid in os.listdir(f"/proc/{pid}/task"):
-                    with suppress(ProcessLookupError):
-                        os.sched_setaffinity(int(tid), cores)
+        for thread in self.threads():
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(thread, cores)
+
+    def threads(self) -> list[int]:
+        """This host's ids for the threads of all its processes."""
+        return [thread for pid in self.pids() for thread in linux.threads(pid)]
 
     def signal(self, number: int) -> None:
         """Sends a signal to every process."""

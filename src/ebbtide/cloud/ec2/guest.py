@@ -63,6 +63,7 @@ async def serve(guest: GuestSettings) -> None:
             directory=guest.directory,
             bootstrap=guest.bootstrap,
             cpus=sorted(os.sched_getaffinity(0)),
+            dedicated=True,
             launched_at=document.pending_time.timestamp(),
         )
         path = folder / "agent.json"

@@ -75,7 +75,8 @@ class Host:
         if self._runner is None:
             directory = Path(self._settings.directory)
             history = Path(self._settings.history) if self._settings.history else None
-            self._runner = MachineRunner(directory, self._settings.address or own[0], history, self._cpu_sets)
+            address, is_dedicated = self._settings.address or own[0], self._settings.own_cores
+            self._runner = MachineRunner(directory, address, history, self._cpu_sets, is_dedicated)
         async with Outbox(link) as outbox:
             outbox.put(self._sign_up)
             self._runner.report_to(outbox.put)

@@ -16,7 +16,9 @@ from ebbtide.protocol.agent_settings import Settings as AgentSettings
 class SimulatedMachine(AgentProcess):
     """An agent whose cable can be cut, and whose processes can be slowed, paused or killed."""
 
-    def __init__(self, boot: m.Boot, site: Site, address: str, history: Path | None, cpus: list[int] | None) -> None:
+    def __init__(
+        self, boot: m.Boot, site: Site, address: str, history: Path | None, cpus: list[int] | None, dedicated: bool
+    ) -> None:
         settings = AgentSettings(
             machine=boot.id,
             host=address,
@@ -24,6 +26,7 @@ class SimulatedMachine(AgentProcess):
             directory=site.disk_of(boot.id),
             bootstrap=boot.bootstrap,
             cpus=cpus,
+            dedicated=dedicated,
             launched_at=boot.launched_at,
             network=f"{cable.__name__}:{cable.Cable.__name__}",
         )

@@ -22,8 +22,10 @@ def _drop(message: m.FromHost) -> None:
 class MachineRunner:
     """Starts agents, ends them and injects faults as the cloud says. The cloud cannot make it run anything else."""
 
-    def __init__(self, directory: Path, address: str, history: Path | None, cpu_sets: list[list[int]]) -> None:
-        self._cpu_sets = cpu_sets
+    def __init__(
+        self, directory: Path, address: str, history: Path | None, cpu_sets: list[list[int]], is_dedicated: bool = False
+    ) -> None:
+        self._cpu_sets, self._is_dedicated = cpu_sets, is_dedicated
         self._send: Callable[[m.FromHost], None] = _drop
         self._site, self._address, self._history = Site(directory), address, history and history.resolve()
         self._machines: dict[str, SimulatedMachine] = {}
@@ -65,7 +67,9 @@ class MachineRunner:
             if boot.id not in self._machines and boot.id not in self._ended:
                 taken = [machine.cpus for machine in self._machines.values()]
                 cpus = next((cpus for cpus in self._cpu_sets if cpus not in taken), None)
-                self._machines[boot.id] = SimulatedMachine(boot, self._site, self._address, self._history, cpus)
+                self._machines[boot.id] = SimulatedMachine(
+                    boot, self._site, self._address, self._history, cpus, self._is_dedicated
+                )
                 self._spawn(self._run(boot.id))
         asyncio.get_running_loop().call_soon(self.report)
 

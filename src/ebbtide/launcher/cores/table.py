@@ -12,9 +12,11 @@ a core until they next look.
 import contextlib
 import mmap
 import os
+import random
 import socket
 import time
 from collections.abc import Iterator
+from itertools import cycle, islice
 
 import numpy as np
 from msgspec import Struct
@@ -29,8 +31,8 @@ MARGIN_S = 0.01  # a core is taken from its holder only for a deadline that is t
 REVIEW_GAP_S = 0.005  # however many workers wait, the table is reviewed no more often
 NOBODY = 0  # places are numbered from 1
 WHOLE = -1e12  # the deadline of a worker that keeps a whole core
-_INELIGIBLE_S = 1e9  # added to the deadline of a worker whose job has used up its claim
-_COLUMNS = 13
+INELIGIBLE_S = 1e9  # added to the deadline of a worker whose job has used up its claim
+_COLUMNS = 17
 _WAITER_COLUMNS = [0, 1, 2, 6, 7, 9]  # those that order the waiters
 
 
@@ -40,14 +42,18 @@ class Cores(Struct, frozen=True):
     path: str
     count: int
     cpus: list[int] | None  # one or more for each core, if they are this machine's alone
+    floating_cpus: list[int] = []  # one for each core: the first of `cpus`, or else some of the host's
+    is_real_time: bool = False
 
     @classmethod
-    def create(cls, count: int, cpus: list[int] | None) -> "Cores":
+    def create(cls, count: int, cpus: list[int] | None, is_real_time: bool = False) -> "Cores":
         """The table lasts as long as this process."""
         file = linux.memfd_create("ebbtide-cores")
         os.ftruncate(file, LOCK_BYTES + 8 * _COLUMNS * (count * WORKERS_PER_CORE + 1))
         SharedLock(memoryview(mmap.mmap(file, 0))).initialise()
-        return cls(f"/proc/{os.getpid()}/fd/{file}", count, cpus if cpus and len(cpus) >= count else None)
+        own, allowed = cpus if cpus and len(cpus) >= count else None, list(os.sched_getaffinity(0))
+        floating = list(islice(cycle(own or random.sample(allowed, len(allowed))), count))
+        return cls(f"/proc/{os.getpid()}/fd/{file}", count, own, floating, is_real_time)
 
 
 class CoreTable:
@@ -59,6 +65,7 @@ class CoreTable:
 
     def __init__(self, cores: Cores, history: History) -> None:
         self.cpus, self._history = cores.cpus, history
+        self.floating_cpus, self.is_real_time = cores.floating_cpus, cores.is_real_time
         with open(cores.path, "r+b", buffering=0) as file:
             memory = memoryview(mmap.mmap(file.fileno(), 0))
         self._lock, words = SharedLock(memory), np.frombuffer(memory[LOCK_BYTES:], np.float64).reshape(_COLUMNS, -1)
@@ -69,6 +76,7 @@ class CoreTable:
         self.charged_until, self.share, self.charged_at = columns[2:5]
         self.turn_ends_at = columns[5]  # from then on its core may be taken
         self.progress = columns[6]  # orders the workers of one job: the iteration, and then the time computed in it
+        self.slack_s, self.busy, self.floats_until, self.short_until = columns[13:]  # see `floating.py`
         # These change only under the lock.
         self.waiting, self.pid, self.job, self.socket_name = columns[7:11]
         self.holder = columns[11][: cores.count]  # by core
@@ -93,20 +101,27 @@ class CoreTable:
         if pid and pid in (pids := self.pid.tolist()):
             with self.changing():
                 self.release(place := pids.index(pid))
-                self.pid[place] = 0.0
+                self.pid[place] = self.floats_until[place] = self.short_until[place] = 0.0
 
     def core_of(self, place: int) -> int | None:
         holders = self.holder.tolist()
         return holders.index(place) if place in holders else None
 
+    def shared_cpus(self) -> frozenset[int]:
+        """The CPUs of the cores that no worker keeps whole."""
+        holders = zip(self.floating_cpus, self.holder, strict=True)
+        return frozenset(cpu for cpu, place in holders if self.due_at[int(place)] != WHOLE)
+
+    def is_eligible(self, place: int, now: float) -> bool:
+        return self.eligible_at[place] <= now and self.charged_until[place] <= now
+
     def _queue_key(self, place: int, now: float) -> float:
         """The worker's place in the order for cores. The lowest goes first."""
-        ineligible = self.eligible_at[place] > now or self.charged_until[place] > now
-        return self.due_at[place] + _INELIGIBLE_S * ineligible
+        return self.due_at[place] + INELIGIBLE_S * (not self.is_eligible(place, now))
 
     def outranks(self, place: int, holder: int, now: float) -> bool:
         """Whether a waiter should get the holder's core. Within one job only eligibility counts."""
-        margin_s = _INELIGIBLE_S / 2 if self.job[place] == self.job[holder] else MARGIN_S
+        margin_s = INELIGIBLE_S / 2 if self.job[place] == self.job[holder] else MARGIN_S
         return self._queue_key(place, now) < self._queue_key(holder, now) - margin_s
 
     def lags(self, place: int, holder: int, by_s: float) -> bool:
@@ -170,7 +185,7 @@ class CoreTable:
         if len(places) <= 1:
             return int(places[0]) if len(places) else NOBODY
         ineligible = np.maximum(eligible_at[places], charged_until[places]) > now
-        best = (due_at[places] + _INELIGIBLE_S * ineligible).argmin()
+        best = (due_at[places] + INELIGIBLE_S * ineligible).argmin()
         siblings = places[(job[places] == job[places[best]]) & (ineligible == ineligible[best])]
         return int(siblings[progress[siblings].argmin()])
 
@@ -203,11 +218,8 @@ class CoreTable:
     def _grant(self, core: int, place: int) -> None:
         # Each change of holder reads the clock afresh. A process that is short of CPU can take a second to hand out
         # the cores, during which the earlier holders still had them.
-        now, pid = time.perf_counter(), int(self.pid[place])
-        with contextlib.suppress(ProcessLookupError):  # the agent will remove it
-            if self.cpus:
-                os.sched_setaffinity(pid, [self.cpus[core]])  # for its wake-up only; `Turns` undoes it
-            if pid != os.getpid():
-                self._to_wake.append(place)
+        now = time.perf_counter()
+        if self.pid[place] != os.getpid():
+            self._to_wake.append(place)
         self.charged_at[place], self.turn_ends_at[place] = now, now + TURN_S
         self.holder[core], self.waiting[place] = place, 0.0

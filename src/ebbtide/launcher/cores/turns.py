@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 import zlib
 from collections.abc import Callable
 from time import perf_counter
@@ -26,12 +25,13 @@ class Turns:
         self.whole = True  # it keeps its core through its waits
         self.queued_since = 0.0  # when it began to wait for a core, or 0
         self._table, self._burst_s, self._loop = table, BURST_S / speed, asyncio.get_running_loop()
-        self._place = table.join(zlib.crc32(job.encode()))
+        self.place = table.join(zlib.crc32(job.encode()))
         self._core: int | None = None
         self._review: asyncio.TimerHandle | None = None
         self._busy_since = 0.0  # when the present span began, or 0
         self._spans: list[tuple[float, float]] = []
-        self._held_s = self._waited_s = 0.0
+        self.used_s = 0.0  # of cores, in the last round
+        self._waited_s = 0.0
         self._turns, self._slice_s = 0, SHORTEST_SLICE_S
         self._loop.add_reader(table.socket.fileno(), self._on_wake_up)
         self.prioritise(None, 1.0)
@@ -47,11 +47,12 @@ class Turns:
         The coordinator charges an iteration only when it ends. Until then a worker may use twice what it used in the
         last one, or `BURST_S` of its share if that is less. Beyond that it is eligible only for its share.
         """
-        table, place, now = self._table, self._place, perf_counter()
+        table, place, now = self._table, self.place, perf_counter()
         self.whole = priority is None
         table.due_at[place] = now + priority.due_s if priority else WHOLE
         table.eligible_at[place] = now + priority.eligible_s if priority else 0.0
-        saved_s = min(2 * self._held_s / share, self._burst_s)
+        table.slack_s[place] = priority.due_s if priority else WHOLE
+        saved_s = min(2 * self.used_s / share, self._burst_s)
         table.share[place] = share
         if not self.queued_since:  # for a waiter it is the time of its grant, which another process writes
             table.charged_at[place] = now
@@ -61,7 +62,7 @@ class Turns:
         """Returns whether the worker may compute. If not, it has joined the queue, and given up any core it had."""
         if self._goes_on(now):
             return True
-        table, place = self._table, self._place
+        table, place = self._table, self.place
         if not self.queued_since:
             self._end_span(now)
             self.queued_since = now
@@ -86,7 +87,7 @@ class Turns:
         """Whether the worker holds a core, and may go on using it."""
         if self._core is None:
             return False
-        table, place = self._table, self._place
+        table, place = self._table, self.place
         if not self.whole:
             table.turn_ends_at[place] = now + TURN_S
             table.charge(place, now)
@@ -105,12 +106,12 @@ class Turns:
         if self._busy_since:
             self._turns += 1
             if not self.whole:
-                self._table.charge(self._place, now)
+                self._table.charge(self.place, now)
         keeps = self._core is not None and self.whole and member and not self._table.crowded[0]
         self._end_span(now)
         if not keeps and (self._core is not None or self.queued_since):
             with self._table.changing():
-                self._table.release(self._place)
+                self._table.release(self.place)
             self._core = None
             self._leave_queue()
 
@@ -119,10 +120,10 @@ class Turns:
         now, busy = perf_counter(), self._busy_since
         self._end_span(now)
         self._busy_since = busy and now
-        self._held_s = sum(end - start for start, end in self._spans)
-        counts = self._held_s, self._waited_s, max(self._turns, 1), self._spans
-        self._slice_s = max(self._held_s / counts[2] / SLICES, SHORTEST_SLICE_S)
-        self._table.progress[self._place] = (iteration + 1) * ITERATION_S
+        self.used_s = sum(end - start for start, end in self._spans)
+        counts = self.used_s, self._waited_s, max(self._turns, 1), self._spans
+        self._slice_s = max(self.used_s / counts[2] / SLICES, SHORTEST_SLICE_S)
+        self._table.progress[self.place] = (iteration + 1) * ITERATION_S
         self._waited_s, self._turns, self._spans = 0.0, 0, []
         return counts
 
@@ -134,8 +135,6 @@ class Turns:
     def _leave_queue(self) -> None:
         if self._review:
             self._review.cancel()
-        if self.queued_since and self._table.cpus:
-            os.sched_setaffinity(0, self._table.cpus)  # threads and children must not inherit a single CPU
         self._waited_s += self.queued_since and perf_counter() - self.queued_since
         self.queued_since, self._review = 0.0, None
 
@@ -143,7 +142,7 @@ class Turns:
         def review() -> None:
             self._review_after(min(2 * gap_s, LONGEST_REVIEW_GAP_S))
             self._table.review()
-            if not self._table.waiting[self._place]:
+            if not self._table.waiting[self.place]:
                 self._wake()
 
         self._review = self._loop.call_later(gap_s, review)

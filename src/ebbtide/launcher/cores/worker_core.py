@@ -1,23 +1,23 @@
-"""Keeps a worker's ranks on one core, and gives that core up when another worker has a better right to it.
+"""Decides where a worker's ranks run. A worker is in one of three states:
 
-The kernel schedules the ranks of a worker among themselves. The worker only decides which core they are on, and whether
-they run at all. It cannot see a rank begin or end a wait, so while cores are in demand it looks every few milliseconds.
-A rank that wakes between two looks runs on its last core until the next one, and that time counts as used too.
-See journal/turn-of-a-sleep.md.
+whole      it keeps a core, to which its ranks are pinned
+floating   its job shares cores, or no whole core is free; `floating.py` says how the kernel is steered
+sleeping   its job is a replay, whose sleeps pass only while the worker has a core's turn (journal/turn-of-a-sleep.md)
 """
 
 import asyncio
+import os
+from contextlib import suppress
 from time import perf_counter
 from typing import NamedTuple, Protocol
 
 from ebbtide.autoscale.priority import Priority
-from ebbtide.base import linux
+from ebbtide.base import linux, real_time
+from ebbtide.launcher.cores.floating import LOOK_EVERY_S, Floating, Placing, Reading
 from ebbtide.launcher.cores.sleeps import Sleeps
 from ebbtide.launcher.cores.table import TURN_S, CoreTable
 from ebbtide.launcher.cores.turns import Turns
 
-LOOKS_A_ROUND = 100
-LEAST_LOOK_GAP_S, MOST_LOOK_GAP_S = 0.002, TURN_S / 2
 TIMER_S = 0.001  # the event loop runs a shorter timer at once
 CROWDED_SHARE = 0.75  # ranks that get less of their processor than this may be sharing it with strangers
 
@@ -25,15 +25,16 @@ CROWDED_SHARE = 0.75  # ranks that get less of their processor than this may be 
 class Tenants(Protocol):
     """A worker's ranks, as its core sees them."""
 
-    def are_computing(self) -> bool:
-        """Whether any rank would use a core at this moment."""
-
     def cpu_s(self) -> float:
         """The processor time that ranks have used in this worker so far."""
 
-    def pin(self, cpu: int) -> None: ...
+    def readings(self) -> dict[int, Reading]:
+        """By rank."""
 
-    def follow_core(self) -> None:
+    def follow_placing(self) -> None:
+        """`WorkerCore.placing` is to be applied."""
+
+    def follow_pause(self) -> None:
         """`WorkerCore.is_paused` has changed."""
 
     def wake(self, rank: int, held_s: float) -> None:
@@ -52,41 +53,45 @@ class CoreUse(NamedTuple):
 
 
 class WorkerCore:
-    """Takes turns on the machine's cores on behalf of one worker's ranks."""
+    """Gets the machine's cores for one worker's ranks."""
 
     def __init__(self, table: CoreTable, job: str, speed: float, tenants: Tenants) -> None:
         self._table, self._tenants, self._loop = table, tenants, asyncio.get_running_loop()
         self._turns = Turns(table, job, speed, self._review)
-        self._sleeps = Sleeps()
+        self._floating, self._sleeps = Floating(table, self._turns.place), Sleeps()
         self.only_sleeps = False  # the job's costs are sleeps, so its arithmetic needs no turn
-        self.cpu: int | None = None
-        self.is_paused = False  # the ranks must stand still, since the worker waits for a core
+        self.placing = Placing(frozenset(os.sched_getaffinity(0)))
+        self.is_paused = False  # the ranks must stand still, since their job is beyond its claim
         self._paused_s = self._paused_at = 0.0  # the pauses that have ended, and when the last one began
-        self._is_running = self._is_member = False
+        self._queued_s = 0.0  # what floating ranks have lost in the kernel's queues
+        self._is_running = self._is_member = self._is_held = self._floats = False
         self._sleeping_since: float | None = None
         self._timer: asyncio.TimerHandle | None = None
-        self._look_gap_s = LEAST_LOOK_GAP_S
-        self._borrowed_s = self._slept_s = self._cpu_s = 0.0
+        self._borrowed_s = self._slept_s = self._cpu_s = self._hindered_at_round_s = 0.0
         self._borrows_from_s: float | None = 0.0  # the ranks' processor time when the worker's last turn ended
-        self._accounted_at = perf_counter()
+        self._own_cpus = frozenset[int]()
+        self._place_worker()
 
     @property
     def is_whole(self) -> bool:
         return self._turns.whole
 
     def unpaused_s(self) -> float:
-        """Reads a clock that stops while the ranks are paused. It shows 0 until their first pause."""
-        return self._paused_at and (self._paused_at if self.is_paused else perf_counter()) - self._paused_s
+        """Reads a clock that stops while the ranks wait for a core. It shows 0 until their first wait."""
+        return self._hindered_s() and perf_counter() - self._hindered_s()
 
     def prioritise(self, priority: Priority | None, share: float) -> None:
         self._turns.prioritise(priority, share)
         self._review()
 
-    def follow(self, is_running: bool, is_member: bool) -> None:
-        """Says whether any rank has been let run, and whether the worker has ranks at all."""
-        if (is_running, is_member) != (self._is_running, self._is_member):
-            self._is_running, self._is_member = is_running, is_member
+    def follow(self, is_running: bool, is_member: bool, is_held: bool) -> None:
+        """Says whether any rank has been let run, whether the worker has any, and whether they are in a hold."""
+        if (is_running, is_member, is_held) != (self._is_running, self._is_member, self._is_held):
+            was_held = self._is_held
+            self._is_running, self._is_member, self._is_held = is_running, is_member, is_held
             self._review()
+            if self._floats and is_held != was_held:
+                self._look()
 
     def spend(self, rank: int, seconds: float) -> None:
         """The rank sleeps until the worker has held a core for this long on its behalf."""
@@ -98,26 +103,35 @@ class WorkerCore:
     def account(self, iteration: int) -> CoreUse:
         self._review()  # a core that has been taken must not count for the next round
         held_s, waited_s, turns, spans = self._turns.account(iteration)
-        now, cpu_s, borrowed_s = perf_counter(), self._tenants.cpu_s(), self._borrowed_s
+        cpu_s, borrowed_s, hindered_s = self._tenants.cpu_s(), self._borrowed_s, self._hindered_s()
         if self._borrows_from_s is not None:
             borrowed_s += cpu_s - self._borrows_from_s
             self._borrows_from_s = cpu_s
-        # Simulated machines may share their host's processors. The kernel wakes the worker itself on an idle one.
-        if not self._table.cpus and cpu_s - self._cpu_s < CROWDED_SHARE * held_s:
+        if self._floats:
+            self._turns.used_s += borrowed_s
+        elif not self._table.cpus and cpu_s - self._cpu_s < CROWDED_SHARE * held_s:
+            # Simulated machines may share their host's processors. The kernel wakes the worker itself on an idle one.
             self._pin(linux.current_cpu())
-        self._look_gap_s = min(max((now - self._accounted_at) / LOOKS_A_ROUND, LEAST_LOOK_GAP_S), MOST_LOOK_GAP_S)
-        self._accounted_at, self._cpu_s, self._borrowed_s = now, cpu_s, 0.0
+        self._place_worker()
+        waited_s += hindered_s - self._hindered_at_round_s
+        self._cpu_s, self._borrowed_s, self._hindered_at_round_s = cpu_s, 0.0, hindered_s
         slept_s, self._slept_s = self._slept_s, 0.0
         return CoreUse(held_s, slept_s, borrowed_s, waited_s, turns, spans)
 
-    @property
-    def _is_undisputed(self) -> bool:
-        return self._turns.whole and self._turns.core is not None and not self._table.crowded[0]
+    def _hindered_s(self) -> float:
+        return self._queued_s + self._paused_s + (perf_counter() - self._paused_at if self.is_paused else 0.0)
 
     def _wants_core(self) -> bool:
+        """A worker that can float never queues behind whole cores, and gives its own up to a sleeper that does."""
         if self.only_sleeps:
             return bool(self._sleeps)
-        return self._is_running and (self._is_undisputed or self._tenants.are_computing())
+        if not (self._is_running and self.is_whole):
+            return False
+        return (
+            bool(self._table.shared_cpus())
+            if self._turns.core is None and not self._turns.queued_since
+            else not self._table.crowded[0]
+        )
 
     def _review(self) -> None:
         turns, now = self._turns, perf_counter()
@@ -126,20 +140,38 @@ class WorkerCore:
         holds = wants and turns.take(now)
         if not wants:
             turns.rest(now, self._is_member)
-        if holds and self._table.cpus and turns.core is not None:
-            self._pin(self._table.cpus[turns.core])
-        elif holds and self.cpu is None:
-            self._pin(linux.current_cpu())
         self._sleeping_since = perf_counter() if holds and self._sleeps else None  # a grant is later than `now`
         self._count_borrowing(now, holds)
-        if self.is_paused != (must_wait := wants and not holds and not self.only_sleeps):
-            self.is_paused = must_wait
-            if must_wait:
-                self._paused_at = now
-            else:
-                self._paused_s += now - self._paused_at
-            self._tenants.follow_core()
-        self._set_timer(holds)
+        floated, self._floats = self._floats, self._is_member and turns.core is None and not self.only_sleeps
+        if self._floats:
+            if not floated:
+                self._floating.begin(now, self._tenants.readings())
+                self._look()
+            return
+        if self._table.cpus and turns.core is not None:
+            self._pin(self._table.cpus[turns.core])
+        elif floated or (holds and len(self.placing.cpus) > 1):
+            self._pin(linux.current_cpu())
+        self._pause(False)
+        gap_s = None  # a worker that waits for a core is woken by `Turns`
+        if holds and self._sleeps:
+            gap_s = self._sleeps.next_s if turns.whole else min(self._sleeps.next_s, TURN_S / 2)
+        self._set_timer(gap_s and max(gap_s, TIMER_S))
+
+    def _look(self) -> None:
+        now = perf_counter()
+        self._queued_s += self._floating.observe(now, self._tenants.readings())
+        placing = self._floating.placing(now)
+        self._place_worker()
+        self._place(placing._replace(priority=real_time.HELD_RANK) if self._is_held else placing)
+        self._pause(not self._is_held and self._floating.must_pause(now))  # a paused rank could not drain
+        self._set_timer(1.5 * LOOK_EVERY_S - (now + LOOK_EVERY_S / 2) % LOOK_EVERY_S)  # all workers look together
+
+    def _set_timer(self, gap_s: float | None) -> None:
+        if self._timer:
+            self._timer.cancel()
+        if gap_s is not None:
+            self._timer = self._loop.call_later(gap_s, self._look if self._floats else self._review)
 
     def _pass_time(self, now: float) -> None:
         if self._sleeping_since is not None:
@@ -156,17 +188,32 @@ class WorkerCore:
             # The turn ended at `now`, and the ranks may have run ever since.
             self._borrows_from_s = self._tenants.cpu_s() - (perf_counter() - now)
 
-    def _set_timer(self, holds: bool) -> None:
-        """A worker that waits for a core needs none, since `Turns` wakes it."""
-        if self._timer:
-            self._timer.cancel()
-        if holds and self._sleeps:
-            gap_s = self._sleeps.next_s if self._turns.whole else min(self._sleeps.next_s, MOST_LOOK_GAP_S)
-            self._timer = self._loop.call_later(max(gap_s, TIMER_S) if gap_s else 0.0, self._review)
-        elif self._is_running and not (self.only_sleeps or self._is_undisputed or self.is_paused):
-            self._timer = self._loop.call_later(self._look_gap_s, self._review)
+    def _pause(self, is_paused: bool) -> None:
+        if is_paused != self.is_paused:
+            self.is_paused, now = is_paused, perf_counter()
+            if is_paused:
+                self._paused_at = now
+            else:
+                self._paused_s += now - self._paused_at
+            self._tenants.follow_pause()
 
     def _pin(self, cpu: int) -> None:
-        if cpu != self.cpu:
-            self.cpu = cpu
-            self._tenants.pin(cpu)
+        self._place(Placing(frozenset([cpu])))
+
+    def _place(self, placing: Placing) -> None:
+        if placing != self.placing:
+            self.placing = placing
+            self._tenants.follow_placing()
+
+    def _place_worker(self) -> None:
+        """In real time the worker's own threads would go before other workers' ranks, so they keep off whole cores."""
+        table, core = self._table, self._turns.core
+        if not table.is_real_time:
+            return
+        cpus = table.shared_cpus().union([] if core is None else [table.floating_cpus[core]])
+        if cpus and cpus != self._own_cpus:
+            self._own_cpus = cpus
+            for thread in linux.threads(os.getpid()):
+                real_time.set_priority(thread, real_time.WORKER)
+                with suppress(ProcessLookupError):
+                    os.sched_setaffinity(thread, cpus)
