@@ -47,6 +47,13 @@ async def test_jobs_share_cores_and_never_deadlock_even_if_whole_cores_do_not_fi
     machine.audit_cores()
 
 
+async def test_sleeping_jobs_never_deadlock_if_their_whole_cores_do_not_fit(machine):
+    for name in ("a", "b"):
+        machine.submit(name, 3, None, {"iterations": 20, "helper": "spend"})
+    assert [await machine.result(name) for name in machine.jobs] == [right(20)] * 2
+    machine.audit_cores()
+
+
 async def test_a_job_switches_between_whole_and_shared_cores_as_it_runs(machine):
     switching = machine.submit("switching", 1, None, {"helper": "spend"}, lag_s=RELAXED)
     neighbour = machine.submit("neighbour", 4, 1.0, {"helper": "spend", "block_s": 0.01})

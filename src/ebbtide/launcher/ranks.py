@@ -13,7 +13,7 @@ from ebbtide.job.process.position import Position
 from ebbtide.launcher import interface
 from ebbtide.launcher.background import Background
 from ebbtide.launcher.commands import python_template
-from ebbtide.launcher.cores.floating import K, Reading
+from ebbtide.launcher.cores.floating import Reading
 from ebbtide.launcher.cores.worker_core import WorkerCore
 from ebbtide.launcher.hold import Hold
 from ebbtide.launcher.metering import Meter
@@ -257,10 +257,9 @@ class ProcessRanks:
 
     def _set_waiting(self) -> None:
         is_own = self._core.is_whole and self._settings.cores.cpus is not None
-        spin_s = REPLAY_SPIN_S if self._core.only_sleeps else OWN_SPIN_S if is_own else SHARED_SPIN_S
+        shared_s = SHARED_SPIN_S / (1 if self._core.is_whole else len(self._residents) or 1)  # they spin at once
+        spin_s = REPLAY_SPIN_S if self._core.only_sleeps else OWN_SPIN_S if is_own else shared_s
         waiting = Waiting(spin_s, crowded=len(self._residents) > 1 or not is_own)
-        if not (self._core.only_sleeps or self._core.is_whole):
-            waiting = Waiting(K["many_spin" if len(self._residents) > 1 else "spin"] * 1e-6, bool(K["crowded"]))
         for resident in self._residents.values():
             resident.ports.fabric.set_waiting(waiting)
 

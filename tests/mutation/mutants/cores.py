@@ -11,15 +11,15 @@ REPLAY = LIVE + "a_suspended_replay_sleeps_its_whole_cost_on_a_core_and_is_no_st
 MUTANTS = [
     mutant(
         "runs-without-a-core",
-        "Ranks stand still while their worker waits for a core",
+        "Ranks beyond their claim stand still while another job goes short",
         "tests/launcher/test_machine.py::test_a_neighbour_that_never_ends_its_step_must_still_give_way",
-        (WORKER_CORE, "wants and not holds and not self.only_sleeps", "False"),
+        (WORKER_CORE, "not self._is_held and self._floating.must_pause(now)", "False"),
     ),
     mutant(
         "always-eligible",
         "A job that has used up its claim goes after those that have not",
         UNIT + "a_free_core_goes_to_the_eligible_waiter_with_the_nearest_deadline",
-        (TABLE, "_INELIGIBLE_S = 1e9", "_INELIGIBLE_S = 0"),
+        (TABLE, "INELIGIBLE_S = 1e9", "INELIGIBLE_S = 0"),
     ),
     mutant(
         "uncharged-iteration",
@@ -42,7 +42,7 @@ MUTANTS = [
     mutant(
         "whole-cores-deadlock",
         "Whole cores are lent while they leave none for a waiter",
-        LIVE + "jobs_share_cores_and_never_deadlock_even_if_whole_cores_do_not_fit",
+        LIVE + "sleeping_jobs_never_deadlock_if_their_whole_cores_do_not_fit",
         (TABLE, "crowded = bool(best) and", "crowded = False and"),
     ),
     mutant(

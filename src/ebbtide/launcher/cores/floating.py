@@ -5,9 +5,7 @@ the kernel shares the CPUs out fairly, and a worker that is beyond its claim pau
 its claim goes short. See journal/cores-through-the-kernel.md.
 """
 
-import json
 import math
-import os
 from typing import NamedTuple
 
 import numpy as np
@@ -15,27 +13,13 @@ import numpy as np
 from ebbtide.base import real_time
 from ebbtide.launcher.cores.table import INELIGIBLE_S, NOBODY, CoreTable
 
-K = dict(
-    look=0.1,
-    horizon=1.0,
-    memory=0.4,
-    short=0.25,
-    short_s=0.5,
-    spin=200,
-    many_spin=20,
-    crowded=1,
-    beyond="last",
-    pin=0,
-    how="rr",
-)
-K |= json.loads(os.environ.get("RIVAL", "{}"))
-LOOK_EVERY_S = K["look"]
+LOOK_EVERY_S = 0.1
 STALE_S = 1.0  # a worker that has not looked for this long no longer counts
-BUSY_WORTH_S = K["horizon"]  # a rank that always computes goes before an idle one whose job has this much less slack
-MEMORY_S = K["memory"]  # of the average that says how busy a rank is
-SHORT_SHARE = K["short"]  # a worker goes short if it waits for this much of the time in which it could compute,
+BUSY_WORTH_S = 1.0  # a rank that always computes goes before an idle one whose job has this much less slack
+MEMORY_S = 0.4  # of the average that says how busy a rank is
+SHORT_SHARE = 0.25  # a worker goes short if it waits for this much of the time in which it could compute,
 LEAST_WAIT_S = 0.005  # and for this long between two looks
-SHORT_FOR_S = K["short_s"]  # others make way for it for this long
+SHORT_FOR_S = 0.5  # others make way for it for this long
 
 
 class Reading(NamedTuple):
@@ -85,15 +69,13 @@ class Floating:
         table, place = self._table, self._place
         if not (cpus := table.shared_cpus()):  # whole cores have filled the machine, and the job is about to leave
             return Placing(frozenset(table.floating_cpus))
-        if not table.is_real_time or (K["beyond"] == "fair" and not self._are_eligible(now)[place]):
+        if not table.is_real_time:
             return Placing(cpus)
         keys = np.asarray(table.slack_s) - BUSY_WORTH_S * np.asarray(table.busy)
-        keys += INELIGIBLE_S * ~self._are_eligible(now) * (K["beyond"] != "same")
+        keys += INELIGIBLE_S * ~self._are_eligible(now)
         rivals = keys[np.asarray(table.floats_until) > now]
         levels = real_time.HIGHEST_RANK - real_time.LOWEST_RANK
         ahead = int((rivals < keys[place]).sum())
-        if K["how"] == "guests" and ahead >= len(cpus):
-            return Placing(cpus)
         return Placing(cpus, real_time.HIGHEST_RANK - ahead * levels // max(len(rivals), levels))
 
     def must_pause(self, now: float) -> bool:
