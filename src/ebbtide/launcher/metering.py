@@ -66,12 +66,14 @@ class Meter:
         self._read_memory_at = 0.0
 
     def cpu_s(self) -> float:
-        """All that ranks have used on this worker. What a process uses after the last reading of its life is missed."""
+        """All that ranks have used on this worker. What a killed process has used since its last reading is missed."""
         for rank, resident in self._residents.items():
             account, clocks = self._accounts[rank], {}
             for pid in resident.pids():
                 with suppress(OSError):
                     clocks[pid] = linux.process_cpu_s(pid)
+            while resident.final_clocks:
+                clocks.setdefault(*resident.final_clocks.pop())
             used_s = sum(clock_s - account.clocks.get(pid, 0.0) for pid, clock_s in clocks.items())
             account.clocks = clocks
             account.cpu_s += used_s

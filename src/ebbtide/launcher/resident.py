@@ -96,6 +96,7 @@ class Resident:
         self.holds_locks = False  # on files, as of its last capture
         self._is_dismissed = self._is_attached = False
         self._active_s = 0.0
+        self.final_clocks: list[tuple[int, float]] = []  # of processes that have exited, until the meter counts them
         self._cpus = frozenset[int]()
         self._active_since: float | None = None
         self._files: RankFiles | None = None
@@ -364,6 +365,8 @@ class Resident:
     def _before_process_end(self, pid: int) -> None:
         """Called on the tracer's thread."""
         self._ran_alone = self._ran_alone or self._runs_alone(pid)
+        with suppress(OSError):
+            self.final_clocks.append((pid, linux.process_cpu_s(pid)))
 
     def _runs_alone(self, pid: int) -> interface.Failed | None:
         """A tool that the rank's MPI program starts is meant to be alone, since the rank's place is taken."""
