@@ -57,7 +57,7 @@ Agents now report the time that is left, and a second, shorter notice replaces t
 ## Load on slurmctld
 
 The ledger and the reaper ask three times in 3 s between them. The provider answers from its last listing, and asks again after 2 s following a change of its own,
-then at doubling gaps up to 30 s. A quiet cluster makes 4 calls a minute, not 60, and so does one whose slurmctld is down. `squeue --user` makes slurmctld send one user's
+then at doubling gaps up to 30 s. A quiet cluster runs `squeue` 4 times a minute, not 60, and so does one whose slurmctld is down. `squeue --user` makes slurmctld send one user's
 jobs, where `--name` would fetch the whole site's. `scancel` with any filter fetches them all too, so it gets plain ids, from a fresh listing. Launches beyond a burst of
 five are merged into one every 10 s.
 
@@ -72,4 +72,8 @@ If the folder cannot be read, the reaper spares every running machine.
 - Slurm joins a relative `--output` to the working directory before it expands `%`. With `%j` in the folder's name, no machine started. The path is now escaped whole.
 - Slurm reads `time = "4:00"` as four minutes, and `memory = 64` as megabytes. Both forms are now refused.
 - With a mistyped partition, `ebbtide run` waited in silence. It now says why a job is queued, and `up` tries `sbatch --test-only`.
+- With the controller killed, three idle machines powered off after 90 s, and two queued ones took their nodes just before the reaper's 100 s. It now withdraws them after 60 s.
+- A suspended job that is cancelled gets only SIGKILL, and left its files on the node. The next machine there removes them.
+- Under a time limit of 2 minutes, a program of 3 minutes went through three pairs of allocations, with no rollback. Another, which stops early on SIGTERM, had three machines
+  cancelled and one suspended, and slurmctld paused for 50 s. It rolled back four times. Both gave `mpiexec`'s answer (one run each).
 - A pending task of an array that is cancelled leaves no record, even for `squeue --states=all`.

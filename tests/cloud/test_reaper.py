@@ -198,5 +198,5 @@ def test_a_wait_in_a_queue_is_no_part_of_a_boot():
     assert 105 <= withdrawn_at(lambda age: leading(), starts_at=3600) - 3600 <= 112
 
 
-def test_a_queued_machine_is_withdrawn_within_two_minutes_of_the_leaders_death():
-    assert 95 <= withdrawn_at(lambda age: leading() if age < 600 else None, starts_at=3600) - 600 <= 110
+def test_a_queued_machine_is_withdrawn_with_no_leader_before_idle_machines_make_room_for_it():
+    assert 55 <= withdrawn_at(lambda age: leading() if age < 600 else None, starts_at=3600) - 600 <= 65

@@ -5,7 +5,9 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import socket
+import tempfile
 import time
 from pathlib import Path
 
@@ -17,6 +19,7 @@ from ebbtide.cloud.slurm import guest, provider
 from ebbtide.cloud.slurm.commands import OF_A_LAUNCHER
 from ebbtide.cloud.slurm.folder import SharedFolder
 from ebbtide.cloud.slurm.provider import SlurmProvider
+from ebbtide.cloud.slurm.scratch import scratch_site
 from ebbtide.cloud.slurm.spec import SlurmSpec
 from ebbtide.protocol.agent_settings import PREEMPTED_FILE, Bootstrap
 from tests.cloud.local_slurm import local_slurm
@@ -213,6 +216,15 @@ def test_old_files_are_removed_unless_their_machines_are_listed(tmp_path):
     folder.write_launch("new", b"")
     folder.tidy({"live"}, {"live"})
     assert {file.name for file in tmp_path.glob("*/*")} == {"live.json", "live", "live.log", "ended.log", "new.json"}
+
+
+def test_a_machine_removes_what_a_killed_one_left_on_its_node_and_spares_a_live_ones(tmp_path, monkeypatch):
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    with scratch_site() as live:
+        shutil.copytree(live.directory, f"{live.directory}-killed")
+        with scratch_site() as new:
+            assert set(tmp_path.iterdir()) == {live.directory, new.directory}
+    assert os.listdir(tmp_path) == []
 
 
 def test_a_machine_has_only_the_cpus_and_memory_of_its_allocation():

@@ -30,6 +30,8 @@ LONGEST_CALL_S = 160.0
 FORGET_AFTER_S = 600.0  # a machine may drop out of listings for a while, and come back
 LONGEST_GAP_S = 30.0  # between two reports that a machine is frozen; in a longer gap it may have run
 UNLED_S = 100.0  # with no leader for this long, a machine that came up would power off. So no boot is waited for
+# With no leader, idle machines power off after `ABANDONED_S`. Queued ones go sooner, or they would take those places.
+UNLED_QUEUE_S = 60.0
 
 Seconds = Annotated[float, Meta(gt=0)]
 
@@ -75,11 +77,12 @@ class BootTimer:
         A machine has no age while it is queued. It is overdue once there is no leader to use it.
         """
         overdue, wait_s = [], self._boot_s + self._lag_s
-        if is_unled := self.leaders.unled_s(asked_at) >= UNLED_S:
+        if (unled_s := self.leaders.unled_s(asked_at)) >= UNLED_S:
             wait_s = min(self._boot_s, ABANDONED_S) + self._lag_s
         for instance in listing:
             if instance.queued:
-                overdue += [instance.id] * (is_unled and not instance.enlisted)
+                if unled_s >= UNLED_QUEUE_S and not self.leaders.came_up(instance.id):
+                    overdue.append(instance.id)
                 continue
             known = self._known.get(instance.id)
             if known is None:

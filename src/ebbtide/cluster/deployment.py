@@ -160,6 +160,8 @@ def stored_elsewhere(deployment: Deployment) -> list[str]:
         places.append(f"the bucket {stores.s3.bucket}")
     elif stores.checkpoints and not any(Path(stores.checkpoints).is_relative_to(directory / name) for name in OURS):
         places.append(stores.checkpoints)
+    if slurm := deployment.config.cloud.slurm:
+        places.append(str(Path(slurm.folder, deployment.name).expanduser()))
     return places
 
 

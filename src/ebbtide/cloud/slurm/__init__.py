@@ -7,6 +7,7 @@
     batch.py        the batch script, and what it tells the node
     provider.py     the `Provider` calls
     guest.py        what runs in an allocation
+    scratch.py      that allocation's folder on its node
 
 See journal/slurm.md.
 """

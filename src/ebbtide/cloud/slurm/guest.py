@@ -9,19 +9,19 @@ import logging
 import math
 import os
 import socket
-import tempfile
 import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from subprocess import DEVNULL, PIPE
 
 from ebbtide.base.service import ServiceError, run_service
-from ebbtide.cloud.agent_process import POWERED_OFF, AgentProcess, Site
+from ebbtide.cloud.agent_process import POWERED_OFF, AgentProcess
 from ebbtide.cloud.provider import CloudError
 from ebbtide.cloud.slurm.allocations import Allocation, list_allocations
 from ebbtide.cloud.slurm.batch import GuestSettings
 from ebbtide.cloud.slurm.commands import OF_A_LAUNCHER, Commands
 from ebbtide.cloud.slurm.folder import SharedFolder
+from ebbtide.cloud.slurm.scratch import scratch_site
 from ebbtide.protocol.agent_settings import USUAL_NOTICE_S, Settings
 from ebbtide.transport.sockets import split_address
 
@@ -45,10 +45,7 @@ async def serve(guest: GuestSettings) -> None:
     watch = EndWatch(guest, machine, given)
     host, _ = await asyncio.gather(_own_address(guest.bootstrap.controllers), watch.ask())
     cpus = own_cpus(given, os.sched_getaffinity(0))
-    with (
-        tempfile.TemporaryDirectory(prefix=f"ebbtide-{machine}-", ignore_cleanup_errors=True) as scratch,
-        contextlib.closing(Site(Path(scratch))) as site,
-    ):
+    with scratch_site() as site:
         settings = Settings(
             machine=machine,
             host=host,
