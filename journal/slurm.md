@@ -49,7 +49,7 @@ Policies are told the longest of the last eight waits as part of a boot. Otherwi
 | Catch SIGTERM in the batch script | Our first guess, and wrong. At the start of a grace time only a job's *steps* get it. The script gets it when the time is over. |
 | Run the agent as a step | The signal is meant for the step's processes, and the ranks would be among them. |
 | Poll `squeue` from each node | 1,000 nodes that ask every 10 s are 100 calls a second. |
-| **An idle step as a sentinel, and the job's end time** | Chosen. When the sentinel dies, the node asks once. A time limit and a grace time both show as the end time. It also asks every 5 minutes, and just before a notice. |
+| **An idle step as a sentinel, and the job's end time** | Chosen. The node asks when the sentinel starts, and when it dies. A time limit and a grace time both show as the end time. It also asks every 5 minutes, and just before a notice. |
 
 A notice may last half an hour, to cover a replacement's wait. The allocator took every notice for two minutes, and would have given workers up after 90 s.
 Agents now report the time that is left, and a second, shorter notice replaces the first.
@@ -76,4 +76,5 @@ If the folder cannot be read, the reaper spares every running machine.
 - A suspended job that is cancelled gets only SIGKILL, and left its files on the node. The next machine there removes them.
 - Under a time limit of 2 minutes, a program of 3 minutes went through three pairs of allocations, with no rollback. Another, which stops early on SIGTERM, had three machines
   cancelled and one suspended, and slurmctld paused for 50 s. It rolled back four times. Both gave `mpiexec`'s answer (one run each).
+- With `task/affinity`, two machines on one node kept every process on the one CPU that each was given. LAMMPS on Open MPI lost one of them, and wrote `mpiexec`'s files.
 - A pending task of an array that is cancelled leaves no record, even for `squeue --states=all`.

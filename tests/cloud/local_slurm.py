@@ -21,10 +21,12 @@ import pytest
 from ebbtide.cloud.slurm.spec import SlurmSpec
 from ebbtide.cluster.ports import choose_ports
 from ebbtide.cluster.processes import identify
+from ebbtide.fabric import library
 from tests.conftest import eventually, found_under
 
 USER = pwd.getpwnam("nobody")
-PATH = f"{Path(sys.executable).parent}:/usr/sbin:/usr/bin:/sbin:/bin"
+PATH = f"{Path(sys.executable).parent}:{os.environ['PATH']}:/usr/sbin"
+SOURCE = Path(__file__).parents[2] / "src"
 GRACE_S = 200
 
 _CONF = """\
@@ -74,7 +76,9 @@ class LocalSlurm:
         self.home.mkdir()
         os.chown(self.home, USER.pw_uid, USER.pw_gid)
         self.environment = {"PATH": PATH, "SLURM_CONF": str(self.conf), "HOME": str(self.home), "LANG": "C.UTF-8"}
-        self.environment["TMPDIR"] = tempfile.gettempdir()
+        (folder / "tmp").mkdir()
+        (folder / "tmp").chmod(0o1777)
+        self.environment["TMPDIR"] = str(folder / "tmp")
         script = "\n".join(["hostname localhost", *_opening_mounts(folder / "view"), 'exec "$@"'])
         self._inside = ["unshare", "--mount", "--uts", "sh", "-ec", script, "sh"]
         ids = f"--reuid={USER.pw_uid}", f"--regid={USER.pw_gid}"
@@ -158,7 +162,7 @@ def _namespace(pid):
 def _opening_mounts(view):
     """Commands that cover each closed folder above this Python and this project with one that holds only those."""
     covered = set()
-    for needed in sorted({Path(path).resolve() for path in (sys.base_prefix, sys.prefix, Path(__file__).parents[2])}):
+    for needed in sorted({Path(path).resolve() for path in (sys.base_prefix, sys.prefix, SOURCE)}):
         if closed := next((one for one in reversed(needed.parents) if not one.stat().st_mode & 0o001), None):
             (point := Path(f"{view}{needed}")).mkdir(parents=True, exist_ok=True)
             covered.add(closed)
@@ -171,7 +175,8 @@ def _opening_mounts(view):
 def local_slurm(nodes=2, cpus=2, most_in_array=1001, timeout_s=10):
     if os.geteuid() or not all(shutil.which(name, path=PATH) for name in ("munged", "slurmctld", "slurmd", "sbatch")):
         pytest.skip("needs root, and Debian's slurmctld, slurmd, slurm-client and munge")
-    with tempfile.TemporaryDirectory(prefix="slurm-") as folder:
+    library.library_folder()  # `USER` may not build it
+    with tempfile.TemporaryDirectory(prefix="slurm-", dir="/tmp") as folder:
         os.chmod(folder, 0o755)
         slurm = LocalSlurm(Path(folder), nodes, cpus, most_in_array, timeout_s)
         try:

@@ -10,7 +10,6 @@ import pytest
 from ebbtide.client import Client
 from ebbtide.cluster import ports
 from ebbtide.cluster.services import list_services
-from ebbtide.fabric import library
 from tests.cloud.local_slurm import USER, local_slurm
 from tests.conftest import eventually
 
@@ -37,7 +36,6 @@ def slurm():
 
 @pytest.fixture
 def client(slurm):
-    library.library_folder()  # the user may not build it
     (slurm.home / "cluster.toml").write_text(CLUSTER_FILE)
     # The command line, with this test's range of ports.
     script = f"import ebbtide.cluster.ports as p, ebbtide.cli.main as m; p.FREE_PORTS = {ports.FREE_PORTS}; m.main()"

@@ -32,6 +32,7 @@ RETRY_S = 30.0
 REACH_S = 30.0  # for any controller to accept a connection
 DIAL_S = 3.0
 POLL_S = 0.5
+SENTINEL = ("/bin/sh", "-c", "echo running; exec sleep infinity")
 
 log = logging.getLogger(__name__)
 
@@ -161,10 +162,14 @@ class EndWatch:
         loop comes down to asking every `RETRY_S`.
         """
         srun = os.path.join(self._guest.programs or "", "srun")
-        command = [srun, "--job-name=sentinel", "--ntasks=1", "--mpi=none", "--quiet", "sleep", "infinity"]
+        command = [srun, "--job-name=sentinel", "--ntasks=1", "--mpi=none", "--quiet", *SENTINEL]
         while True:
             try:
-                step = await asyncio.create_subprocess_exec(*command, stdin=DEVNULL, stderr=PIPE, env=self._given)
+                step = await asyncio.create_subprocess_exec(
+                    *command, stdin=DEVNULL, stdout=PIPE, stderr=PIPE, env=self._given
+                )
+                if step.stdout and await step.stdout.readline():
+                    self._ask_at = 0.0  # a signal that came before the step ran has been missed
                 _, said = await step.communicate()  # if this is cancelled, Slurm ends the step with the job
                 log.info("the sentinel has ended: %s", " ".join(said.decode(errors="replace").split()))
             except OSError as error:
