@@ -3,7 +3,7 @@
 import ctypes
 import gc
 import mmap
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 
 # Huge pages are the quickest to find. But a virtual machine may have lent its free ones to its host, and they then take
@@ -24,6 +24,22 @@ def fresh_bytes(size: int) -> memoryview:
         memory.madvise(_MADV_HUGEPAGE)
     ctypes.memset(ctypes.addressof(ctypes.c_char.from_buffer(memory)), 0, size)
     return memoryview(memory)
+
+
+def in_groups(parts: Iterable[bytes | bytearray | memoryview], size: int) -> Iterator[list[memoryview]]:
+    """The parts end to end, in groups of `size` bytes. The last may be shorter."""
+    group: list[memoryview] = []
+    room = size
+    for part in parts:
+        rest = view.cast("B") if (view := memoryview(part)).nbytes else memoryview(b"")
+        while len(rest):
+            group.append(rest[:room])
+            rest, room = rest[room:], room - len(group[-1])
+            if not room:
+                yield group
+                group, room = [], size
+    if group:
+        yield group
 
 
 @contextmanager

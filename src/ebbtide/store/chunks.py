@@ -28,6 +28,7 @@ import xxhash
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from ebbtide.base.memory import in_groups
 from ebbtide.store.blobs import UPLOADS_AT_ONCE, BlobsError, Buffer, MissingBlobError, Objects
 from ebbtide.store.redundancy import DamagedError
 
@@ -103,7 +104,7 @@ def put_chunked(objects: Objects, key: str, parts: Sequence[Buffer]) -> Span:
                 storing.popleft().result()
             storing.append(threads.submit(objects.put, f"{key}.{name}", data))
 
-        chunks = list(_cut(parts, CHUNK_BYTES))
+        chunks = list(in_groups(parts, CHUNK_BYTES))
         for first in range(0, len(chunks), STRIPE_CHUNKS):
             parity = np.zeros(sum(map(len, chunks[first])), np.uint8)
             for number, chunk in enumerate(chunks[first : first + STRIPE_CHUNKS], first):
@@ -112,29 +113,13 @@ def put_chunked(objects: Objects, key: str, parts: Sequence[Buffer]) -> Span:
                 for view in chunk:
                     parity[at : at + len(view)] ^= np.frombuffer(view, np.uint8)
                     at += len(view)
-                for page in _cut(chunk, PAGE_BYTES):
+                for page in in_groups(chunk, PAGE_BYTES):
                     checksums += page_checksums(page[0] if len(page) == 1 else memoryview(b"".join(page)))
                 size += at
             store(f"p{first // STRIPE_CHUNKS}", [parity.data])
         for stored in storing:
             stored.result()
     return Span(key, size, 0, size, bytes(checksums))
-
-
-def _cut(parts: Iterable[Buffer], size: int) -> Iterator[list[memoryview]]:
-    """The parts end to end, in groups of `size` bytes. The last may be shorter."""
-    group: list[memoryview] = []
-    room = size
-    for part in parts:
-        rest = np.frombuffer(part, np.uint8).data
-        while len(rest):
-            group.append(rest[:room])
-            rest, room = rest[room:], room - len(group[-1])
-            if not room:
-                yield group
-                group, room = [], size
-    if group:
-        yield group
 
 
 def as_reference(span: Span) -> bytes:

@@ -1,7 +1,7 @@
 """The two ways in which a link between hosts is encrypted: TLS, and then large records.
 
 Python's `ssl` moves 16 KiB a call through two buffers, which costs much processor time. So once TLS and the handshake
-have proved both ends, a link between workers carries on with large records (journal/data-plane.md).
+have proved both ends, a worker's link or stream carries on with large records (journal/data-plane.md).
 
 The records are built as those of TLS 1.3 are. Each is its length and then AES-256-GCM of the data, with the count of
 earlier records as the nonce. So a record that is changed, dropped, repeated or moved fails to decrypt. Each direction
@@ -19,8 +19,10 @@ from ebbtide.transport.framing import LENGTH, Framer, FramingError
 
 RECORD_BYTES = 1 << 20  # the most data in one
 KEY_LIFE_BYTES = 1 << 35
+TAG_BYTES = 16
+RECORD_SPACE = LENGTH.size + RECORD_BYTES + TAG_BYTES
 
-_TAG_BYTES = 16
+_TAMPERED = "a record was changed, lost or repeated on its way"
 _TLS_RECORD_BYTES = 16384
 
 
@@ -84,9 +86,16 @@ class Encrypter(_Direction):
         view, pieces = memoryview(data), []
         for start in range(0, len(data), RECORD_BYTES):
             plain = view[start : start + RECORD_BYTES]
-            nonce = self._next_nonce(size := len(plain) + _TAG_BYTES)
+            nonce = self._next_nonce(size := len(plain) + TAG_BYTES)
             pieces += [LENGTH.pack(size), self._cipher.encrypt(nonce, plain, None)]
         return b"".join(pieces)
+
+    def wrap_into(self, plain: memoryview, space: memoryview) -> memoryview:
+        """Makes one record in `space`, which has `RECORD_SPACE` bytes. Fresh memory would cost more than the cipher."""
+        nonce = self._next_nonce(size := len(plain) + TAG_BYTES)
+        LENGTH.pack_into(space, 0, size)
+        self._cipher.encrypt_into(nonce, plain, None, space[LENGTH.size : LENGTH.size + size])
+        return space[: LENGTH.size + size]
 
 
 class Decrypter(_Direction):
@@ -94,15 +103,23 @@ class Decrypter(_Direction):
 
     def __init__(self, key: bytes) -> None:
         super().__init__(key)
-        self._framer = Framer(RECORD_BYTES + _TAG_BYTES)
+        self._framer = Framer(RECORD_BYTES + TAG_BYTES)
 
     def unwrap(self, data: bytes) -> Iterator[bytes]:
         """The data of each record that these bytes complete."""
         return map(self._decrypt, self._framer.split(data))
+
+    def unwrap_into(self, record: memoryview, plain: memoryview) -> None:
+        """`record` is without its length."""
+        nonce = self._next_nonce(len(record))
+        try:
+            self._cipher.decrypt_into(nonce, record, None, plain)
+        except InvalidTag:
+            raise ConnectionError(_TAMPERED) from None
 
     def _decrypt(self, record: bytes | memoryview) -> bytes:
         nonce = self._next_nonce(len(record))
         try:
             return self._cipher.decrypt(nonce, record, None)
         except InvalidTag:
-            raise FramingError("a record was changed, lost or repeated on its way") from None
+            raise FramingError(_TAMPERED) from None

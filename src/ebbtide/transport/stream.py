@@ -1,21 +1,20 @@
 """One blocking connection of the bulk channel, which carries payloads: a header and a body, behind their sizes.
 
-A thread that wants the GIL back from a busy solver waits a whole switch interval for it. So an unencrypted payload
-takes one system call at each end, however large it is. Under TLS, Python moves 16 KiB in each call, so the switch
-interval is shortened while a payload moves.
+Within a host, a payload takes one system call at each end, however large it is. Between hosts, TLS covers only the
+handshake, and payloads travel in the large records of `encryption.py`.
 """
 
 import contextlib
 import ctypes
+import mmap
 import os
 import socket
 import ssl
 import struct
-import sys
-import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Sequence
 
-from ebbtide.base.memory import fresh_bytes
+from ebbtide.base.memory import fresh_bytes, in_groups
+from ebbtide.transport.encryption import RECORD_BYTES, RECORD_SPACE, TAG_BYTES, Decrypter, Encrypter
 from ebbtide.transport.framing import LENGTH
 from ebbtide.transport.handshake import MAX_GREETING_BYTES, Answering, Dialling, RefusedError, only
 from ebbtide.transport.identity import Identity, client_context, server_context, tls_name
@@ -24,8 +23,8 @@ from ebbtide.transport.sockets import plain_route
 MAX_HEADER_BYTES = 1 << 26
 MAX_BODY_BYTES = 1 << 36
 ALIGNMENT = 64
-TLS_SWITCH_INTERVAL_S = 1e-5
 
+_RECORD_BYTES = 256 << 10  # so that a record stays in the core's cache between the cipher and the socket
 _SIZES = struct.Struct("<IQ")  # of a payload's header and body
 _MAX_PARTS_A_CALL = os.sysconf("SC_IOV_MAX")
 
@@ -38,39 +37,48 @@ def framed(header: bytes, parts: Sequence[bytes | bytearray | memoryview]) -> li
     return [memoryview(_SIZES.pack(len(header), size) + header), *views]
 
 
-class _ShortSwitchInterval:
-    """Shortens the interpreter's switch interval while any thread is inside."""
+class _Records:
+    """Encrypts what one stream sends, and decrypts what it receives."""
 
-    def __init__(self) -> None:
-        self._lock = threading.Lock()
-        self._threads = 0
+    def __init__(self, connection: socket.socket, keys: tuple[bytes, bytes]) -> None:
+        self._socket, self._encrypter, self._decrypter = connection, Encrypter(keys[0]), Decrypter(keys[1])
+        self._space, self._plain = (memoryview(mmap.mmap(-1, RECORD_SPACE, mmap.MAP_PRIVATE)) for _ in range(2))
+        self._unread = memoryview(b"")
 
-    @contextlib.contextmanager
-    def __call__(self) -> Iterator[None]:
-        with self._lock:
-            self._threads += 1
-            if self._threads == 1:
-                self._usual_s = sys.getswitchinterval()
-                sys.setswitchinterval(TLS_SWITCH_INTERVAL_S)
-        try:
-            yield
-        finally:
-            with self._lock:
-                self._threads -= 1
-                if self._threads == 0:
-                    sys.setswitchinterval(self._usual_s)
+    def write(self, views: list[memoryview]) -> None:
+        for group in in_groups(views, _RECORD_BYTES):
+            plain = group[0] if len(group) == 1 else memoryview(b"".join(group))
+            self._socket.sendall(self._encrypter.wrap_into(plain, self._space))
 
+    def read_into(self, view: memoryview) -> None:
+        while view:
+            if self._unread:
+                count = min(len(view), len(self._unread))
+                view[:count], self._unread = self._unread[:count], self._unread[count:]
+            else:
+                count = self._read_record(view)
+            view = view[count:]
 
-_short_switch_interval = _ShortSwitchInterval()
+    def _read_record(self, view: memoryview) -> int:
+        """Decrypts straight into the view if the record fits. Returns how much of the view that has filled."""
+        _fill(self._socket, self._space[: LENGTH.size])
+        size: int = LENGTH.unpack_from(self._space)[0] - TAG_BYTES
+        if not 0 < size <= RECORD_BYTES:
+            raise ConnectionError(f"a record claims to hold {size} bytes")
+        _fill(self._socket, record := self._space[: size + TAG_BYTES])
+        if size > len(view):
+            self._unread = self._plain[:size]
+        self._decrypter.unwrap_into(record, self._unread or view[:size])
+        return 0 if self._unread else size
 
 
 class Stream:
-    """The dialling end calls `introduce` and then `write`. The listening end calls `admit` and then `read_payload`."""
+    """The dialling end first calls `introduce`, and the listening end `admit`. One thread uses it at a time."""
 
     def __init__(self, connection: socket.socket, crosses_machines: bool = False) -> None:
         self._socket = connection
         self.crosses_machines = crosses_machines  # a listener learns this from the dialler's hello
-        self._moving: Callable[[], contextlib.AbstractContextManager[None]] = contextlib.nullcontext
+        self._records: _Records | None = None
 
     def introduce(self, identity: Identity, target: str, stall_s: float) -> None:
         """The dialler's side of the handshake. From now on, a call that makes no progress for `stall_s` fails."""
@@ -81,6 +89,9 @@ class Stream:
         handshake = Dialling(identity, target, route, "bulk", not self.crosses_machines)
         self.greet(handshake.hello)
         self.greet(handshake.seal(self._read_greeting()))
+        if route is None:
+            self._read_greeting()  # the listener has read all that was sent inside TLS
+            self._leave_tls(handshake.record_keys(), stall_s)
 
     def admit(self, identity: Identity, target: str, stall_s: float) -> None:
         """The listener's side of the handshake. Raises OSError unless the dialler holds the same identity."""
@@ -92,11 +103,11 @@ class Stream:
         self.crosses_machines = not handshake.hello.machine_local
         self.greet(handshake.welcome)
         handshake.accept(self._read_greeting())
+        if route is None:
+            self.greet(b"")
+            self._leave_tls(handshake.record_keys(), stall_s)
 
     def limit_stalls(self, seconds: float | None) -> None:
-        if isinstance(self._socket, ssl.SSLSocket):
-            self._socket.settimeout(seconds)
-            return
         # Python's own timeouts make a socket non-blocking, and it would then come back for the GIL at each bufferful.
         self._socket.settimeout(None)
         self._stall_s = seconds
@@ -110,8 +121,12 @@ class Stream:
         self._socket = context.wrap_socket(
             self._socket, server_side=server_name is None, server_hostname=server_name, do_handshake_on_connect=False
         )
-        self._moving = _short_switch_interval
         self._socket.do_handshake()
+
+    def _leave_tls(self, keys: tuple[bytes, bytes], stall_s: float) -> None:
+        self._socket = socket.socket(fileno=self._socket.detach())
+        self._records = _Records(self._socket, keys)
+        self.limit_stalls(stall_s)
 
     def greet(self, frame: bytes) -> None:
         self._socket.sendall(LENGTH.pack(len(frame)) + frame)
@@ -123,18 +138,17 @@ class Stream:
         return self._read(size)
 
     def write(self, views: list[memoryview]) -> None:
+        if self._records:
+            self._records.write(views)
+            return
         done = 0
-        with self._moving():
-            while done < len(views):
-                if isinstance(self._socket, ssl.SSLSocket):
-                    sent = self._socket.send(views[done])
-                else:
-                    sent = self._socket.sendmsg(views[done : done + _MAX_PARTS_A_CALL])
-                while done < len(views) and sent >= len(views[done]):
-                    sent -= len(views[done])
-                    done += 1
-                if sent:
-                    views[done] = views[done][sent:]
+        while done < len(views):
+            sent = self._socket.sendmsg(views[done : done + _MAX_PARTS_A_CALL])
+            while done < len(views) and sent >= len(views[done]):
+                sent -= len(views[done])
+                done += 1
+            if sent:
+                views[done] = views[done][sent:]
 
     def read_payload(self) -> tuple[bytes, memoryview]:
         header_size, body_size = _SIZES.unpack(self._read(_SIZES.size))
@@ -143,8 +157,7 @@ class Stream:
         space = fresh_bytes(header_size + body_size + ALIGNMENT)
         start = -(ctypes.addressof(ctypes.c_char.from_buffer(space)) + header_size) % ALIGNMENT
         payload = space[start : start + header_size + body_size]
-        with self._moving():
-            self.read_into(payload)
+        self.read_into(payload)
         return bytes(payload[:header_size]), payload[header_size:]
 
     def interrupt(self) -> None:
@@ -161,12 +174,19 @@ class Stream:
         return bytes(data)
 
     def read_into(self, view: memoryview) -> None:
-        flags = 0 if isinstance(self._socket, ssl.SSLSocket) else socket.MSG_WAITALL
-        while view:
-            count = self._socket.recv_into(view, min(len(view), 1 << 30), flags)
-            if not count:
-                raise ConnectionError("closed by the other end")
-            view = view[count:]
+        if self._records:
+            self._records.read_into(view)
+        else:
+            _fill(self._socket, view)
+
+
+def _fill(connection: socket.socket, view: memoryview) -> None:
+    flags = 0 if isinstance(connection, ssl.SSLSocket) else socket.MSG_WAITALL
+    while view:
+        count = connection.recv_into(view, min(len(view), 1 << 30), flags)
+        if not count:
+            raise ConnectionError("closed by the other end")
+        view = view[count:]
 
 
 def _check_sizes(header: int, body: int, error: type[Exception]) -> None:
