@@ -9,6 +9,7 @@ programs          public MPI programs under faults; `programs.timing` times them
 small_job         what a job that computes nothing costs
 policies          the policies' bills and lateness, simulated
 recovery          how long recovery takes after each kind of fault
+copies            what fast copies cost, and what a dead machine costs, on any cluster
 controller_scale  the controller under hundreds of jobs and a thousand machines
 stores            the stores' speed, and moving a large array into and out of a job
 snapshots         what tracing costs a rank, and each part of saving and restoring it

@@ -25,13 +25,14 @@ class Situation(Struct, frozen=True):
     slot_memory_bytes: int = 0  # a machine's memory for each core; 0 if unknown
     claim: float | None = None  # the cores that it has been granted; None if each worker has a whole one
     round_trip_s: float = 0.0  # measured: between two machines
+    ending_s: float = 0.0  # what storing a large job's final states is expected to take
 
     def clamp(self, size: int) -> int:
         return min(max(size, self.limits.min_workers), self.limits.max_workers)
 
     def slack_s(self, load: Load) -> float:
         """How much more time the job could lose and still be on time, were it to end now. A cautious bound."""
-        return cautious_slack_s(load, self.limits.stretch, self.elapsed_s)
+        return cautious_slack_s(load, self.limits.stretch, self.elapsed_s + self.ending_s)
 
     def memory_floor(self, load: Load) -> int:
         """The fewest workers whose memory holds the ranks. The fixed size is trusted to, if they fit in it at all."""

@@ -213,6 +213,7 @@ class JobStatus(JobSummary, frozen=True, kw_only=True):
     slowed_save_s: float | None = None  # the least policy time between its saves, if the store's room has lengthened it
     is_store_full: bool = False  # that is the `save_trouble`
     copied: int | None = None  # the iteration of its fast copy, to which a crash would take it back
+    copy_s: float | None = None  # how long that copy took to make, in the background
 
 
 class LogLine(Struct, frozen=True, omit_defaults=True):

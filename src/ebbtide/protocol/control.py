@@ -145,6 +145,7 @@ class CopyRef(Struct, frozen=True):
 
     ref: CheckpointRef
     holders: tuple[str, ...]
+    took_s: float = 0.0  # from its boundary until it was whole
 
 
 class CopyPlan(Struct, frozen=True):

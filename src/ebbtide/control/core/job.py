@@ -604,6 +604,7 @@ class Job:
             slot_memory_bytes=context.sizes.slot_memory_bytes,
             claim=self.tasks.record.claim,
             round_trip_s=context.agents.round_trip_s * context.speed,
+            ending_s=self.sizing.ending_s * context.speed,
         )
         if situation.claim is not None:
             self.tasks.charge_borrowed(now, load.used_s / context.speed)

@@ -165,7 +165,7 @@ class BlockRuntime:
         job.update_saving(now, report.save_trouble, report.offer is not None, report.is_storing)
         job.update_stale_files(now, report.stale_files)
         job.update_unsavable(now, report.unsavable)
-        job.sizing.is_immovable = report.is_immovable
+        job.sizing.is_immovable, job.sizing.ending_s = report.is_immovable, report.ending_s
         job.update_progress(now, report.iteration, report.running_s)
         for change in report.changes[-RESIZES_A_PAGE:]:
             job.record_resize(now, change)

@@ -25,6 +25,7 @@ class Sizing:
         self.wait: Wait | None = None  # why the allocator's last pass did not meet the job's demand
         self.declined: str | None = None  # why the runtime declined the last assignment
         self.is_immovable = False  # as in `JobReport`
+        self.ending_s = 0.0  # likewise
         self.retry_at = 0.0  # after declined assignments, the job is given no other until then
         self._declines = 0
 

@@ -38,6 +38,7 @@ def status(core: Controller, now: float, job: Job) -> api.JobStatus:
         save_trouble=job.save_trouble.text if job.save_trouble else None,
         is_store_full=job.is_store_full,
         copied=job.work.copy.ref.iteration if job.work.copy else None,
+        copy_s=job.work.copy.took_s if job.work.copy else None,
         request=request and scale_status(job, request),
         shadow_s=job.record.shadow_s,
         fixed_machine_minutes=core.accounts.fixed_minutes(job),

@@ -127,7 +127,8 @@ class Copies:
         if any(len(rank.holders) < HOLDERS for rank in kept):
             self._failures += 1
             return False
-        self.schedule.offered = CopyRef(ref, tuple(sorted({machine for rank in kept for machine in rank.holders})))
+        holders = tuple(sorted({machine for rank in kept for machine in rank.holders}))
+        self.schedule.offered = CopyRef(ref, holders, took_s)
         self._offer_began_at, self._failures = self.began_at, 0
         self._cpu_s.append(cpu_s)
         self._took_s.append(took_s)

@@ -106,7 +106,7 @@ class Reporter:
             lacks_upload=attempt.lacks_upload,
             wants_copies=checkpointer.copies.is_wanted,
             copy=checkpointer.copies.offer,
-            ending_s=0.0 if attempt.is_program else checkpointer.store_s,
+            ending_s=checkpointer.store_s if checkpointer.copies.is_wanted and not attempt.is_program else 0.0,
         )
         if changed and broken:
             return [Note("broken", {"cause": broken.cause}), SendReport(report)]

@@ -1,0 +1,1 @@
+"""What fast copies cost, and what they save when a machine dies."""

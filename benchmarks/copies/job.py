@@ -1,0 +1,33 @@
+"""The job of `python -m benchmarks.copies`."""
+
+import time
+
+import numpy as np
+
+import ebbtide
+
+
+class Stir(ebbtide.Job):
+    """Each step changes a share of the state, and then computes for `step_s` of processor time."""
+
+    def __init__(self, blocks, mib, iterations, step_s, changing):
+        self.blocks, self.words, self.iterations, self.step_s = blocks, mib << 17, iterations, step_s
+        self.changing_words = int(changing * self.words)
+
+    def setup(self, block):
+        words = np.random.default_rng(block.index).integers(1 << 62, size=self.words)
+        return {"words": words, "first_sum": int(words.sum())}
+
+    def step(self, block, state):
+        state["words"][: self.changing_words] += block.allreduce(block.iteration)
+        until = time.thread_time() + self.step_s
+        while time.thread_time() < until:
+            sum(range(2000))
+        if block.index == 0:
+            print(block.iteration, time.time(), flush=True)
+        return block.iteration == self.iterations - 1
+
+    def result(self, block, state):
+        """How many blocks have just what an undisturbed run would have added."""
+        added = self.changing_words * self.blocks * sum(range(self.iterations))
+        return block.allreduce(int((int(state["words"].sum()) - state["first_sum"] - added) % 2**64 == 0))
