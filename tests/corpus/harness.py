@@ -132,6 +132,10 @@ class _RefusedError(Exception):
     pass
 
 
+def _has_run_to_its_end(status):
+    return status.state == "completed" or status.exit_status == os.EX_IOERR
+
+
 class Disturber:
     """Takes one job through a checkpoint, a killed worker, a shrink, a suspension and a growth, with work between."""
 
@@ -140,7 +144,7 @@ class Disturber:
         self._gates, self._workers = trial.top / "gates", min(3, len(trial.seats))
 
     def run(self):
-        """Returns the job once it has completed, and why it could not be disturbed, if it could not."""
+        """Returns the job once it has run to its end, and why it could not be disturbed, if it could not."""
         self._gates.mkdir()
         with socket.socket(type=socket.SOCK_DGRAM) as self._news:
             self._news.bind(("127.0.0.1", 0))
@@ -155,7 +159,7 @@ class Disturber:
                 refusal = str(error)
             for phase in range(company.PHASES + 1):
                 (self._gates / str(phase)).touch()
-            self._await("its end", lambda status: status.state == "completed", may_be_refused=False)
+            self._await("its end", _has_run_to_its_end, may_be_refused=False)
         return self._job, refusal
 
     def _disturb(self):
@@ -229,13 +233,13 @@ def difference(name, plain, disturbed):
     return None
 
 
-def _verdict(name, plain, disturbed, elsewhere, remarks, refusal):
+def _verdict(name, plain, disturbed, elsewhere, error, refusal):
     paths = {one: one.replace("elsewhere ", f"{elsewhere}/") for one in disturbed if one.startswith("elsewhere ")}
-    stale = [one for one, path in paths.items() if path in remarks or "' and more could not follow" in remarks]
+    stale = [one for one, path in paths.items() if path in error]
     if found := difference(name, plain | dict.fromkeys(stale), disturbed | dict.fromkeys(stale)):
         return Verdict("differs", found)
     if stale:
-        return Verdict("needs a shared folder", remarks)
+        return Verdict("needs a shared folder", error)
     return Verdict("unmoved", refusal) if refusal else Verdict("right")
 
 
@@ -253,9 +257,9 @@ def _judge_together(client, names, meanwhile):
             word = "needs a shared folder" if _NEEDS_SHARING.search(str(error)) else "stopped"
             return Verdict(word, str(error)), trial.blamed_in(str(error))
         left = zip(names, plain, trial.fetch(client, job), trial.elsewhere, strict=True)
-        remarks = "".join(line.text for line in client.logs(job) if line.seat is None)
+        error = client.job(job).error or ""
         client.delete(job)
-    return {member[0]: _verdict(*member, remarks, refusal) for member in left}, None
+    return {member[0]: _verdict(*member, error, refusal) for member in left}, None
 
 
 def judge(client, names, meanwhile=lambda: None):

@@ -93,3 +93,8 @@ class WritesElsewhere(Paced):
 
     def result(self, block, state):
         return Path(f"{self.pace}.log").read_text()
+
+
+class OnlyAppendsElsewhere(WritesElsewhere):
+    def result(self, block, state):
+        return "whole"

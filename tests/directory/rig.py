@@ -229,7 +229,8 @@ class Job:
         self.mark()()
 
     def clash(self):
-        return find_clash(worker.uses() for worker in set(self.owners.values()))
+        clash = find_clash(worker.uses() for worker in set(self.owners.values()))
+        return clash and clash.cause
 
     def fetch(self):
         reader = CheckpointStore(self.store.blobs, "job").chunks  # which has cached nothing

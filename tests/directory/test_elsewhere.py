@@ -8,6 +8,7 @@ import pytest
 
 from ebbtide.base.folders import remove_tree
 from ebbtide.directory.errors import CannotKeepFiles, Fenced
+from ebbtide.directory.sharing import find_spoiled
 from ebbtide.snapshot.file_events import END, Write
 from tests.directory.random_runs import run_elsewhere
 from tests.directory.rig import APPEND, Job, contents
@@ -111,6 +112,24 @@ def test_a_change_is_known_though_its_journal_is_lost_with_its_machine(tmp_path,
     remove_tree(tmp_path / "code.elsewhere")
     job.restart()
     assert job.workers[1].stale_files() == [str(home / "log")]
+
+
+@pytest.mark.parametrize("then", ["appends", "appends, and writes it anew", "leaves it"])
+def test_a_job_that_has_appended_to_a_stale_file_cannot_complete(tmp_path, home, then):
+    job, log = Job(tmp_path, "private", has_shared=False), home / "log"
+    job.save()
+    job.ranks[1].append(log, b"twice")
+    remove_tree(tmp_path / "code.elsewhere")
+    job.restart()
+    if "appends" in then:
+        job.ranks[1].append(log, b"twice")
+    job.save()
+    job.restart()
+    job.move(1)
+    if "anew" in then:
+        job.ranks[1].write(log, b"whole")
+    job.mark(final=True)()
+    assert (str(log) in (find_spoiled(tree.uses for tree in job.kept[-1].trees) or "")) == (then == "appends")
 
 
 @pytest.mark.parametrize("is_paused", [False, True])

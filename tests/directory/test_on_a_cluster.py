@@ -143,6 +143,21 @@ def test_a_users_own_change_is_kept_and_the_job_stops_before_it_reads_that_file(
     assert log.read_text().startswith("mine\n")
 
 
+def test_a_job_whose_log_elsewhere_has_lost_lines_fails_at_its_end_and_keeps_its_result(client, pace):
+    job, log = submit(client, "OnlyAppendsElsewhere", pace), pace.with_suffix(".log")
+    once(client, job, lambda status: status.saved)
+    client.suspend(job)
+    eventually(lambda: client.job(job).state == "suspended", PATIENCE_S)
+    log.write_text("")
+    client.resume(job)
+    eventually(log.read_text, PATIENCE_S)
+    pace.unlink()
+    status = client.wait(job, PATIENCE_S)
+    assert (status.state, status.exit_status) == ("failed", os.EX_IOERR)
+    assert f"doubled or missing in '{log}'" in status.error
+    assert client.result(job) == "whole"
+
+
 def test_a_program_waits_while_its_machines_do_not_see_the_shared_folder(start_cluster, tmp_path):
     (tmp_path / "mount").touch()
     (project := tmp_path / "project").mkdir()

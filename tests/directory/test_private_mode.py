@@ -63,7 +63,7 @@ def test_needing_the_file_of_another_rank_is_seen_through_moves_and_restores(job
     job.move(1)
     assert "'data', which rank" in job.clash()
     job.save()
-    assert find_clash(tree.uses for tree in job.kept[-1].trees) == job.clash()
+    assert find_clash(tree.uses for tree in job.kept[-1].trees).cause == job.clash()
 
 
 def test_a_file_may_be_changed_after_others_have_read_it_unless_they_still_have_it_open(job):
@@ -156,6 +156,38 @@ def test_only_one_rank_gets_a_folder_that_serves_as_a_lock(job):
     with pytest.raises(FileExistsError):
         job.ranks[0].mkdir("lock")
     assert "'lock', which rank 2 removed" in job.clash()
+
+
+@pytest.mark.parametrize("when", ["in the same step", "in a later step", "after a rollback"])
+def test_a_rank_finds_the_folder_of_another_before_it_makes_its_own(job, when):
+    job.step()
+    assert not job.ranks[1].exists("out")
+    if when != "in the same step":
+        job.step()
+    job.ranks[0].mkdir("out")
+    job.ranks[1].files.count_received = lambda: 1
+    if when == "after a rollback":
+        job.save()
+        job.restart()
+    if when != "in the same step":
+        job.step()
+    assert job.ranks[1].exists("out") and job.clash() is None
+
+
+def test_a_rank_does_not_find_a_folder_of_a_step_that_it_has_yet_to_begin(job):
+    job.step()
+    job.ranks[0].files.step(job.iteration + 1)
+    job.ranks[0].mkdir("out")
+    assert not job.ranks[1].exists("out") and job.clash() is None
+
+
+def test_a_rank_that_has_ceased_to_ask_about_a_name_clashes_if_it_misses_the_folder(job):
+    for _ in range(20):
+        job.step()
+        job.ranks[1].exists("out")
+    job.ranks[0].mkdir("out")
+    job.ranks[1].exists("out") or job.ranks[1].mkdir("out")
+    assert job.clash() == "rank 1 needs 'out', which rank 0 made"
 
 
 def test_two_ranks_that_are_both_told_that_they_came_first_clash(job):

@@ -19,7 +19,11 @@ def test_common_logs_child_programs_and_globs_of_a_ranks_own_files_work(try_out,
 
 
 @pytest.mark.parametrize(
-    "way", ["fstat", "lseek", "ftell in C", "ftell in a static program", "a glob that matches", "a link as a lock"]
+    "way",
+    [
+        *("fstat", "lseek", "fstatat", "lseek by number", "ftell in C", "ftell in a static program"),
+        *("a glob that matches", "a link as a lock"),
+    ],
 )
 def test_a_job_that_would_learn_of_another_ranks_file_stops(try_out, way):
     assert try_out(NEEDS[way]) == "stops by name"

@@ -47,6 +47,7 @@ SOURCES = {
 }
 BUILDS = "cc log.c -o c", "cc -static log.c -o static", "c++ log.cc -o c++", "gfortran log.f90 -o fortran"
 LOG = "log = open('log', 'ab', 0); log.write(b'row'); "
+IN_C = LOG + "libc, status = ctypes.CDLL(None), (ctypes.c_long * 18)(); "
 OWN = "; save(f'out-{rank}')"
 CHILD = "import glob, importlib.metadata as m, pathlib; m.version('numpy'); open('log', 'a').write('row'); "
 
@@ -57,6 +58,9 @@ APART = {
     "Path.glob": "save(f'out-{rank}.txt'); seen = [path.name for path in pathlib.Path().glob(f'*-{rank}.*')]",
     "a child Python": f'''seen = sh(f"""{{sys.executable}} -c "{CHILD}print(glob.glob('a*'))" >> log; echo $?""")''',
     "one link": "try: os.symlink('/etc', 'lock')\nexcept FileExistsError: seen = os.readlink('lock')",
+    "a folder that it then makes": "seen = os.path.exists('out') or os.mkdir('out')",
+    "a folder that a shell makes": "seen = sh('[ -d a/b ] || { mkdir -p a/b; echo made; }')",
+    "a renamed folder": "seen = os.path.isdir('out') or (os.mkdir('draft'), os.rename('draft', 'out'))",
     "logging": "logging.FileHandler('log').emit(logging.makeLogRecord({}))",
     "logs of C and C++": "seen = sh('BUILT/c plain; BUILT/c++ plain')",
     "output of Fortran": "seen = sh('BUILT/fortran plain >> log 2>&1; echo $?')",
@@ -67,6 +71,9 @@ NEEDS = {
     "fstat": LOG + "seen = os.fstat(log.fileno()).st_size",
     "lseek": LOG + "seen = os.lseek(log.fileno(), 0, os.SEEK_END)",
     "tell": LOG + "seen = log.tell()",
+    "fstatat": IN_C + "libc.fstatat(log.fileno(), b'', status, 0x1000); seen = status[6]",
+    "fstat by number": IN_C + "libc.syscall(5, log.fileno(), status); seen = status[6]",
+    "lseek by number": IN_C + "seen = libc.syscall(8, log.fileno(), 0, os.SEEK_END)",
     "statx": LOG + "seen = sh('stat -c%s -', stdin=log)",
     "ftell in C": "seen = sh('BUILT/c tell')",
     "fstat in C": "seen = sh('BUILT/c stat')",
@@ -97,7 +104,6 @@ seen = file.Get_size(); file.Write(b'row'); file.Close()""",
 # These are a known issue.
 UNSEEN = {
     "a folder's links": "seen = os.stat('.').st_nlink; os.mkdir(f'out-{rank}')",
-    "a folder that it then makes": "seen = os.path.exists('out') or os.mkdir('out')",
     "a folder's time": "seen = os.stat('.').st_mtime == 1; os.utime('.', (1, 1))",
 }
 

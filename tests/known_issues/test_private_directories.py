@@ -15,13 +15,6 @@ def job(tmp_path):
     return job
 
 
-@pytest.mark.xfail(reason="`if not exists: mkdir` must work with no shared file system", strict=True)
-def test_a_rank_finds_the_folder_of_another_before_it_makes_its_own(job):
-    if not job.ranks[1].exists("out"):
-        job.ranks[1].mkdir("out")
-        assert job.clash()
-
-
 @pytest.mark.xfail(reason="`stat` does not show whether more than the kind of file is wanted", strict=True)
 def test_a_folder_has_the_same_time_for_every_rank(job):
     os.utime(job.ranks[0].cwd, (1, 1))  # as if its `mkdir` had come at another time than the others' start

@@ -8,19 +8,23 @@ import pytest
 from ebbtide import JobError
 from tests.launcher.rig import program_spec, run
 
-APPENDS_TO_ONE_NAME = """
+OVERWRITES_IN_TURN = """
 from mpi4py import MPI
-with open("/dev/shm/parts", "a") as file:
-    file.write("x")
-MPI.COMM_WORLD.barrier()
-print(open("/dev/shm/parts").read())
+for turn in range(2):
+    if turn == MPI.COMM_WORLD.rank:
+        with open("/dev/shm/last", "w") as file:
+            file.write(str(turn))
+    MPI.COMM_WORLD.barrier()
+print(open("/dev/shm/last").read())
 """
 
 
-@pytest.mark.xfail(reason="each rank is a node of its own", raises=AssertionError, strict=True)
-def test_ranks_share_a_fixed_name_in_a_nodes_folder(tmp_path):
-    outcome, _ = run(program_spec([sys.executable, "-c", APPENDS_TO_ONE_NAME], 2), tmp_path)
-    assert outcome.printed[0, 1] == b"xx\n"
+@pytest.mark.xfail(
+    reason="these are the calls of a program that keeps a scratch file on each node", raises=AssertionError, strict=True
+)
+def test_a_rank_sees_another_overwrite_its_file_in_a_nodes_folder(tmp_path):
+    outcome, _ = run(program_spec([sys.executable, "-c", OVERWRITES_IN_TURN], 2), tmp_path)
+    assert outcome.printed[0, 1] == b"1\n"
 
 
 @pytest.mark.xfail(reason="SIGTERM counts as a kill from outside", raises=JobError, strict=True)

@@ -45,7 +45,7 @@ class SavedData:
 
     def final(self, use: Callable[[Published], T]) -> T:
         """Reads from the checkpoint that holds the result."""
-        if self._newest.state != "completed":
+        if self._newest.state != "completed" and not (self._newest.ref and self._newest.ref.final):
             hint = "; its saved states and output can be read" if self._newest.ref else ""
             raise RefusedError(409, f"job {self._job} has no result: it is {self._newest.state}{hint}")
         return self._read(use)
@@ -61,7 +61,7 @@ class SavedData:
         return self._with_result(lambda published: published.result().size)
 
     def _with_result(self, use: Callable[[Published], T]) -> T:
-        if self._newest.ref and self._newest.ref.ending:
+        if self._newest.ref and self._newest.ref.ending and self._read(lambda saved: saved.manifest.program_digest):
             where = "`ebbtide logs` has its output, and `ebbtide result --files FOLDER` its files"
             raise RefusedError(409, f"job {self._job} is a program, and returns no value; {where}")
         return self.final(use)

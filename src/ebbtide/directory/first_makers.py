@@ -1,36 +1,51 @@
 """In private mode, settles whose `mkdir` or `symlink` of a name came first, so that it fails for the other ranks.
 
 Programs use that to choose one rank for a task, and the call does not show whether they do. So the worker asks the
-coordinator. It also asks before a rank writes into a folder that it lacks. Safety does not rest on the answers, since
-they are checked with the rest of the ranks' notes.
+coordinator. It also asks before a rank looks for a name that it lacks, or writes into such a folder. Safety does not
+rest on the answers, since they are checked with the rest of the ranks' notes.
 """
 
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future
+from typing import NamedTuple
 
 from ebbtide.directory.errors import DirectoryError
+from ebbtide.directory.noting import CONSTRUCTING
 from ebbtide.directory.sharing import decode_uses
+from ebbtide.job.spec import MAX_RANKS
 
 NOBODY = -1
 _ASK_EVERY_S, _MOST_ASKS = 2.0, 30
 
 
+class Maker(NamedTuple):
+    """A rank, and the iteration in which it makes a name. The coordinator keeps the two as one number."""
+
+    rank: int
+    iteration: int
+
+    @property
+    def number(self) -> int:
+        return (self.iteration - CONSTRUCTING) * MAX_RANKS + self.rank
+
+
 class FirstMakers:
-    """A worker's side. `ask` sends a rank and a folder's name to the coordinator, from any thread."""
+    """A worker's side. `ask` sends a maker's number and a folder's name to the coordinator, from any thread."""
 
     def __init__(self) -> None:
         self.ask: Callable[[int, bytes], object] = lambda rank, name: self.answer(name, rank)
         self._awaited: dict[bytes, Future[int]] = {}
 
-    def of(self, name: bytes, maker: int = NOBODY) -> int:
+    def of(self, name: bytes, maker: Maker | None = None) -> Maker | None:
         """Blocks. The first rank to make the folder, which `maker` is about to do."""
         answer = self._awaited.setdefault(name, Future())
         for _ in range(_MOST_ASKS):
-            self.ask(maker, name)
+            self.ask(maker.number if maker else NOBODY, name)
             try:
-                return answer.result(_ASK_EVERY_S)
+                number = answer.result(_ASK_EVERY_S)
             except TimeoutError:
                 continue
+            return None if number == NOBODY else Maker(number % MAX_RANKS, number // MAX_RANKS + CONSTRUCTING)
         raise DirectoryError("the coordinator has not said whether another rank has made a folder")
 
     def answer(self, name: bytes, first: int) -> None:

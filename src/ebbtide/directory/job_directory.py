@@ -74,6 +74,7 @@ class _Parcel(Struct, frozen=True):
     uses: bytes
     iteration: int
     elsewhere: Carried
+    outside: bytes
 
 
 @dataclass(frozen=True)
@@ -113,6 +114,7 @@ class JobDirectory:
         self._unstored: set[str] = set()  # the trees that the last boundary has yet to read
         self._left: set[str] = set()  # the trees of ranks that have moved away
         self._inherited: list[Entry] = []  # the checkpoint's files elsewhere, which go with rank 0
+        self._outside: dict[int, Uses] = {}  # as in `RankFiles`, for the ranks that are yet to be added
 
     def begin(self, trees: Sequence[SavedTree] = (), shares_files: bool = False) -> None:
         """Blocks. Every worker that starts the attempt calls it, with all the checkpoint's trees. Later ones do not."""
@@ -125,6 +127,8 @@ class JobDirectory:
             known = {state.path for state in self._inherited}
             since = noticed(self._blobs, site.job, began_from, site.attempt)
             elsewhere.expect([*self._inherited, *(state for state in since if state.path not in known)])
+            noted = (uses for tree in trees if tree.rank == ELSEWHERE for uses in decode_uses(tree.uses))
+            self._outside = {uses.rank: uses for uses in noted}
             self._trees = {tree.rank: tree for tree in trees if tree.rank != ELSEWHERE}
             self._iteration = iteration_before(began_from[1]) if trees else CONSTRUCTING
             if is_shared:
@@ -185,8 +189,9 @@ class JobDirectory:
                         parts.append(partial(self._store, files.journal, own))
                     else:
                         parts.append(partial(_only_listed, own, self._parts[rank].entries))
-            if self._elsewhere and (states := self._elsewhere.states()):
-                parts.append(partial(_only_listed, structs.replace(empty, rank=ELSEWHERE), states))
+            states, outside = self._elsewhere.states() if self._elsewhere else [], encode_uses(self._notes_outside())
+            if states or outside:
+                parts.append(partial(_only_listed, structs.replace(empty, rank=ELSEWHERE, uses=outside), states))
             self._unstored = {files.job_folder for files in self._ranks.values()}
         return Boundary(iteration + final, attempt, parts, partial(self._on_stored, self._interval))
 
@@ -196,7 +201,7 @@ class JobDirectory:
             noters = [files.noter for files in self._ranks.values() if files.noter]
             for noter in noters:
                 noter.note_set_up()
-            return encode_uses(noter.uses for noter in noters)
+            return encode_uses([*(noter.uses for noter in noters), *self._notes_outside()])
 
     def blames_machine(self, error: DiskFull) -> bool:
         """Whether others have filled this machine's own disk, so that the job would do better on another."""
@@ -234,8 +239,9 @@ class JobDirectory:
                 entries = self._parts[rank].entries
             with self._lock:
                 uses, iteration = (encode_uses([files.noter.uses]), files.noter.iteration) if files.noter else (b"", 0)
-                carried = files.elsewhere.carried(rank)
-            head = msgspec.msgpack.encode(_Parcel(self._interval, base, entries, offsets, uses, iteration, carried))
+                carried, outside = files.elsewhere.carried(rank), encode_uses([files.outside])
+            parcel = _Parcel(self._interval, base, entries, offsets, uses, iteration, carried, outside)
+            head = msgspec.msgpack.encode(parcel)
             out.write(head + len(head).to_bytes(_LENGTH_BYTES))
             out.flush()
             return memoryview(mmap.mmap(out.fileno(), 0, prot=mmap.PROT_READ))
@@ -263,6 +269,10 @@ class JobDirectory:
         if self._elsewhere:
             self._elsewhere.close()
         remove_tree(self._site.scratch / "ranks")
+
+    def _notes_outside(self) -> list[Uses]:
+        notes = (files.outside for files in self._ranks.values())
+        return [uses for uses in notes if uses.node.names or uses.of("spoiled")]
 
     def _open_elsewhere(self, began_from: Point) -> Elsewhere:
         site = self._site
@@ -331,6 +341,7 @@ class JobDirectory:
         with self._lock:
             self._turn(parcel.interval)
             elsewhere.receive(rank, parcel.elsewhere)
+            (self._outside[rank],) = decode_uses(parcel.outside)
             if uses and not parcel.base:
                 self._parts[rank] = Parts(parcel.entries, uses)
         return self._watch(rank, journal, uses, parcel.iteration)
@@ -347,6 +358,7 @@ class JobDirectory:
                 is_private,
                 journal,
                 noter,
+                self._outside.pop(rank, Uses(rank, self._start)),
                 self._elsewhere,
                 self._shipped,
                 room,

@@ -8,6 +8,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from ebbtide.directory.journal import TOP, names_below, pieces_between, read_piece
+from ebbtide.directory.node_names import POLLING_LOOKS
 from ebbtide.directory.saving import checksum_of
 from ebbtide.directory.sharing import Use, Uses
 from ebbtide.rank.intentions import IMPORT_FLAG, PATTERN_MARK
@@ -16,7 +17,7 @@ from ebbtide.snapshot.file_events import Create, FileEvent, List, Lock, Open, Re
 from ebbtide.snapshot.setup import is_within
 
 CONSTRUCTING = -2  # in place of an iteration. `setup` is -1, and begins once every rank has built the job.
-_POLLING_LOOKS = 8
+_MOST_QUESTIONS = 8  # about one missing name, since a job may look for a file such as STOP in every step
 _LARGEST_SET_UP_BYTES = 256 << 20  # since the rank waits while the file is hashed
 
 
@@ -40,11 +41,13 @@ class Noter:
         self.iteration = iteration
         self._count_received: Callable[[], int] | None = None
         self._received = self._received_before_step = 0
+        self._received_unasked: int | None = None  # before the job's own code began in this iteration
         self._recent: dict[str, _Recent] = {}
         self._looks = Counter[str]()  # in this iteration
         self._entered: set[str] = set()  # in this iteration, with all the folders above them
         self._maybe_open: set[str] = set()  # to be read, which the rank may do in any later iteration
         self._patterns: dict[str, str] = {}  # by folder: all that its next listing is for
+        self._asked: dict[str, list[tuple[int, int]]] = {}  # by name: at which iterations and counts of messages
         self._is_setting_up = False  # its process is in the iteration in which it began
         self._inherited = (
             uses.set_up.keys() - uses.of("altered") if iteration >= 0 else set()
@@ -55,6 +58,7 @@ class Noter:
         self._is_setting_up = iteration < 0 or (self._is_setting_up and iteration == self.iteration)
         self.iteration, self._count_received = max(iteration, self.iteration), count_received
         self._received = self._received_before_step = count_received() if count_received else 0
+        self._received_unasked = None if iteration == CONSTRUCTING else self._received
         self._recent.clear()
         self._looks.clear()
         self._patterns.clear()
@@ -98,7 +102,28 @@ class Noter:
         self.uses.set_up[self._relative(path)] = contents
 
     def has_looked_for(self, path: str) -> bool:
-        return self._relative(path) in self.uses.of("read")
+        """In this iteration."""
+        span = self.uses.of("read").get(self._relative(path))
+        return bool(span and span[1] >= self.iteration)
+
+    def should_ask_about(self, path: str, received: int) -> bool:
+        """Whether the rank may have heard, since it last asked, that another has made a folder of this missing name."""
+        if (now := (self.iteration, received)) in (asked := self._asked.setdefault(path, [])):
+            return False
+        if len(asked) == _MOST_QUESTIONS:
+            self.note("missed", path)
+            return False
+        asked.append(now)
+        return True
+
+    def may_follow(self, iteration: int, received: int) -> bool:
+        """Whether the rank is to see what another has done in that iteration.
+
+        Blocks that all clear one folder as they start would clash if it did, and with no message nothing orders them.
+        """
+        if iteration == self.iteration < 0 and self._count_received:
+            return received != self._received_unasked
+        return iteration <= self.iteration
 
     def before(self, event: FileEvent) -> None:
         if (received := self._count_received() if self._count_received else self._received + 1) != self._received:
@@ -111,6 +136,8 @@ class Noter:
             case Read(path) if os.path.basename(path).startswith(PATTERN_MARK):
                 self._patterns[os.path.dirname(path)] = os.path.basename(path).removeprefix(PATTERN_MARK)
             case Read(path, opened, watched):
+                if opened and self._received_unasked is None:  # MPI has started, and the job's file is being loaded
+                    self._received_unasked = received
                 self._look(path, opened)
                 if watched:
                     self.note("watched", path)
@@ -192,7 +219,7 @@ class Noter:
 
     def _count_look(self, path: str) -> None:
         self._looks[path] += 1
-        self.uses.is_polling |= self._looks[path] >= _POLLING_LOOKS
+        self.uses.is_polling |= self._looks[path] >= POLLING_LOOKS
 
     def _create(self, path: str, folder: bool, link_to: str | None, by_open: bool) -> None:
         self._enter_parents(path)

@@ -11,12 +11,13 @@ from functools import partial
 
 from ebbtide.directory.elsewhere import Elsewhere
 from ebbtide.directory.errors import Fenced, naming_trouble
-from ebbtide.directory.first_makers import NOBODY, FirstMakers
+from ebbtide.directory.first_makers import FirstMakers, Maker
 from ebbtide.directory.journal import Journal, names_below
 from ebbtide.directory.noting import Noter
 from ebbtide.directory.room import Room, check_result
-from ebbtide.directory.sharing import Use
+from ebbtide.directory.sharing import Use, Uses
 from ebbtide.directory.shipped import Shipped
+from ebbtide.rank.intentions import PATTERN_MARK
 from ebbtide.snapshot.crossing import is_open
 from ebbtide.snapshot.file_events import (
     END,
@@ -24,6 +25,7 @@ from ebbtide.snapshot.file_events import (
     FileEvent,
     List,
     Lock,
+    OnNode,
     Open,
     Read,
     Remove,
@@ -49,11 +51,13 @@ class RankFiles:
     is_private: bool
     journal: Journal
     noter: Noter | None
+    outside: Uses  # its notes on names outside the job's directory
     elsewhere: Elsewhere
     shipped: Shipped
     room: Room
     first_makers: FirstMakers
     lock: threading.Lock  # the worker's, since the tracer has threads of its own
+    count_received: Callable[[], int] = lambda: 0  # the messages that the rank has had
 
     @property
     def job_folder(self) -> str:
@@ -80,7 +84,12 @@ class RankFiles:
         """
         if self.noter:
             with self.lock:
+                self.count_received = count_received or self.count_received
                 self.noter.step(iteration, count_received)
+
+    def before_on_node(self, event: OnNode) -> None:
+        with self.lock:
+            self.outside.node.before(event)
 
     def before(self, event: FileEvent) -> Callable[[int], None] | None:
         path = event.new if isinstance(event, Rename) else event.path
@@ -110,15 +119,19 @@ class RankFiles:
             case Open(path, flags, False) if flags & os.O_CREAT and not os.path.lexists(
                 folder := os.path.dirname(path)
             ):
-                if self.first_makers.of(self.journal.relative(folder)) not in (NOBODY, self.rank):
+                if (first := self.first_makers.of(self.journal.relative(folder))) and first.rank != self.rank:
                     with self.lock, naming_trouble(path):
                         self._make_folder(folder, noter, "assumed")
+            case Read(path) if not (os.path.lexists(path) or os.path.basename(path).startswith(PATTERN_MARK)):
+                self._settle_lookup(path, noter)
+            case Rename(old, new) if os.path.isdir(old) and not (os.path.islink(old) or os.path.lexists(new)):
+                self._is_first(self.journal.relative(new), noter)
             case Create(path, True) if not os.path.lexists(path) and os.path.isdir(os.path.dirname(path)):
-                first = self.first_makers.of(self.journal.relative(path), self.rank)
+                is_first = self._is_first(self.journal.relative(path), noter)
                 with self.lock, naming_trouble(path):
                     if noter.has_looked_for(path):  # it was told that there is none, and must not now be told otherwise
                         return
-                    if first == self.rank:
+                    if is_first:
                         noter.note("made first", path)
                     else:
                         self._make_folder(path, noter, "made")
@@ -128,13 +141,27 @@ class RankFiles:
                 if os.path.isdir(os.path.dirname(path)):
                     self._settle_link(path, target, noter)
 
+    def _is_first(self, name: bytes, noter: Noter) -> bool:
+        first = self.first_makers.of(name, Maker(self.rank, noter.iteration))
+        return bool(first and first.rank == self.rank)
+
+    def _settle_lookup(self, path: str, noter: Noter) -> None:
+        received, name = self.count_received(), self.journal.relative(path)
+        with self.lock:
+            if name in noter.uses.of("removed") or not noter.should_ask_about(path, received):
+                return
+        first = self.first_makers.of(name)
+        if first and first.rank != self.rank and noter.may_follow(first.iteration, received):
+            with self.lock, naming_trouble(path):
+                self._make_folder(path, noter, "assumed")
+
     def _settle_link(self, path: str, target: str, noter: Noter) -> None:
         """Each target has its own first maker, so links with different targets clash."""
         contents = b"\0" + os.fsencode(target)
-        first = self.first_makers.of(self.journal.relative(path) + contents, self.rank)
+        is_first = self._is_first(self.journal.relative(path) + contents, noter)
         with self.lock, naming_trouble(path):
             noter.note_link(path, contents)
-            if first == self.rank:
+            if is_first:
                 noter.note("made first", path)
             else:
                 self.journal.keep_name(path)
@@ -209,6 +236,9 @@ class RankFiles:
                 needed += [name for name in stale if os.path.dirname(name) == path]
             case Create(link_to=str(source)):
                 needed.append(os.fsencode(source))
+            case Write(start=start, end=end, unlinked=False) if start < end and path in stale:
+                self.outside.of("spoiled")[path] = 0, 0
+                return
             case Create(by_open=True) | Write():  # its `Open` has been checked
                 return
             case Remove():
@@ -232,6 +262,7 @@ class RankFiles:
                 name = name.rpartition(b"/")[0]
         if is_renewed:
             del stale[path]
+            self.outside.of("spoiled").pop(path, None)
 
     def _make_folder(self, folder: str, noter: Noter | None, use: Use) -> None:
         if not os.path.lexists(folder):

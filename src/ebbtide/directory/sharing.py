@@ -16,12 +16,13 @@ import re
 import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 from msgspec import Struct
 
 from ebbtide.directory.journal import TOP
+from ebbtide.directory.node_names import NodeNotes, find_need
 
 Use = Literal[
     "wrote",  # made or changed a file or link
@@ -41,6 +42,8 @@ Use = Literal[
     "imported",  # Python listed the folder, in search of a module
     "assumed",  # wrote into a folder that was missing, and was given one, since another rank may have made it
     "detached",  # changed a large shipped file while the machine's one copy of it was open
+    "missed",  # found nothing of that name, and did not ask whether another rank had made such a folder
+    "spoiled",  # outside the job's directory: appended to a stale file, which so has too much or too little
 ]
 # For each use, the changes by another rank that would have affected it.
 _AFFECTED_BY: dict[Use, tuple[Use, ...]] = {
@@ -48,6 +51,7 @@ _AFFECTED_BY: dict[Use, tuple[Use, ...]] = {
     "entered": ("wrote", "removed"),
     "wrote": ("made", "removed"),
     "made": ("wrote", "removed"),
+    "missed": ("made",),
     "made first": ("made first",),
     "locked": ("locked",),
     "locked to read": ("locked",),
@@ -60,19 +64,25 @@ _FOR_EVER = 1 << 62  # in place of an iteration
 
 
 class Uses(Struct, array_like=True):
-    """One rank's notes."""
+    """One rank's notes on its tree, or else on names outside the job's directory."""
 
     rank: int
     start: str  # the working directory, from which a clash names its file
     spans: dict[Use, dict[bytes, tuple[int, int]]] = {}  # for each use and path, the first and last iteration
     is_polling: bool = False  # in its present iteration it has looked for one name again and again
     set_up: dict[bytes, bytes] = {}  # the checksums that each file had when the rank had set it up
+    node: NodeNotes = msgspec.field(default_factory=NodeNotes)
 
     def of(self, use: Use) -> dict[bytes, tuple[int, int]]:
         return self.spans.setdefault(use, {})
 
     def shown(self, path: bytes) -> str:
         return repr(os.path.relpath(f"/{os.fsdecode(path)}", f"/{self.start}"))
+
+
+class Clash(NamedTuple):
+    cause: str
+    is_curable: bool  # by a shared directory
 
 
 def encode_uses(ranks: Iterable[Uses]) -> bytes:
@@ -83,14 +93,34 @@ def decode_uses(data: bytes) -> list[Uses]:
     return msgspec.msgpack.decode(zlib.decompress(data), type=list[Uses]) if data else []
 
 
-def find_clash(encoded: Iterable[bytes], in_mid_step: bool = False) -> str | None:
+def find_spoiled(encoded: Iterable[bytes]) -> str | None:
+    """Why a job that has run to its end cannot count as completed, if that is so."""
+    paths = sorted({path for data in encoded for uses in decode_uses(data) for path in uses.of("spoiled")})
+    if not paths:
+        return None
+    return (
+        "the job's work can be fetched, but what it wrote outside its directory could not follow a move or a rollback. "
+        f"Lines may be doubled or missing in {', '.join(repr(os.fsdecode(path)) for path in paths)}"
+    )
+
+
+def find_clash(encoded: Iterable[bytes], in_mid_step: bool = False, is_over: bool = True) -> Clash | None:
     """Names a file that one rank needs of another, if there is any.
 
     Ranks that are `in_mid_step` may yet take notes back, so they are judged only if one seems to wait for a file.
     """
     ranks = sorted((uses for data in encoded for uses in decode_uses(data)), key=lambda uses: uses.rank)
-    if in_mid_step and not any(uses.is_polling or uses.of("watched") for uses in ranks):
-        return None
+    is_judged = not in_mid_step or any(uses.is_polling or uses.of("watched") for uses in ranks)
+    if is_judged and (cause := _clash_in_trees(ranks)):
+        return Clash(cause, is_curable=True)
+    is_judged = not in_mid_step or any(uses.node.is_polling for uses in ranks)
+    notes = {uses.rank: uses.node for uses in ranks if uses.node.names}
+    if is_judged and (cause := find_need(notes, is_over and not in_mid_step)):
+        return Clash(cause, is_curable=False)
+    return None
+
+
+def _clash_in_trees(ranks: list[Uses]) -> str | None:
     # The two earliest, as (iteration, rank). Ranks that have only set the file up are listed under its checksums.
     changers = defaultdict[tuple[Use, bytes], dict[bytes | None, list[tuple[int, int]]]](dict)
     for uses in ranks:
@@ -128,7 +158,8 @@ def _needs(uses: Uses, children: _Children) -> Iterator[tuple[bytes, int, tuple[
     """Each path that the rank has depended on, until which iteration, and the changes that would have mattered."""
     for use, changes in _AFFECTED_BY.items():
         for path, (_, last) in uses.of(use).items():
-            then_made = use == "read" and path in uses.of("made") and uses.of("made")[path][0] <= last
+            made = uses.of("made").get(path) or uses.of("assumed").get(path)
+            then_made = use == "read" and made and made[0] <= last
             yield path, last, _AFFECTED_BY["made"] if then_made else changes
             if use == "read" and path in uses.of("wrote"):
                 yield path, last, ("discarded",)
@@ -136,7 +167,7 @@ def _needs(uses: Uses, children: _Children) -> Iterator[tuple[bytes, int, tuple[
     listings += [(_matches(pattern, children), span) for pattern, span in uses.of("matched").items()]
     for paths, (first_listed, last) in listings:
         for path in paths:
-            own = uses.of("wrote").get(path) or uses.of("made").get(path)
+            own = uses.of("wrote").get(path) or uses.of("made").get(path) or uses.of("assumed").get(path)
             yield path, last, ("removed",) if own and own[0] < first_listed else _CHANGES
     for watched in uses.of("watched"):
         for path in watched, *children.get(watched, {}).values():

@@ -76,7 +76,7 @@ class JobSpec(Struct, frozen=True):
 
 
 class Ending(Struct, frozen=True):
-    """How a program has ended."""
+    """How a program has ended. A Python job has one only if it has run to its end, and left a wrong file behind."""
 
     status: int  # as `mpiexec` would exit
     cause: str = ""  # names the rank, unless every rank has exited with 0

@@ -30,7 +30,7 @@ from ebbtide.protocol.peer import SETUP
 from ebbtide.rank import messages
 from ebbtide.snapshot.buffer import Buffer
 from ebbtide.snapshot.errors import RankGone, SnapshotError, Unsavable
-from ebbtide.snapshot.file_events import FileEvent, FileWatcher, Rename
+from ebbtide.snapshot.file_events import FileEvent, FileWatcher, OnNode, Rename
 from ebbtide.snapshot.image import Image, MappedFile
 from ebbtide.snapshot.new_program import set_variables
 from ebbtide.snapshot.rank import Rank
@@ -78,6 +78,9 @@ class _Except:
     @property
     def watches_reads(self) -> bool:
         return self.watcher.watches_reads
+
+    def before_on_node(self, event: OnNode) -> None:
+        self.watcher.before_on_node(event)
 
     def before(self, event: FileEvent) -> Callable[[int], None] | None:
         path = event.new if isinstance(event, Rename) else event.path
@@ -295,6 +298,7 @@ class Resident:
         self._files = files = await asyncio.to_thread(
             settings.retry, partial(settings.directory.add_rank, self.rank, parcel)
         )
+        files.count_received = self._count_received
         names = settings.spec.program.directory if settings.spec.program else []
         setup = Setup(
             job=settings.job,

@@ -11,6 +11,7 @@ from ebbtide.snapshot import (
     crossing,
     file_calls,
     map_origins,
+    node_calls,
     plain,
     plain_ids,
     printing,
@@ -88,6 +89,7 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
     if map_origins.on_call(tree, task, name, registers):
         return None
     paths = named_paths(tree.view, task, name, arguments)
+    node_calls.tell(tree, name, arguments, paths)
     if len(paths) == 2 and not paths[0].host.startswith("/proc/"):
         first, second = (tree.view.mount_of(path.host) for path in paths)
         if first != second:  # the same on every host, whatever its mode and its file systems

@@ -1,12 +1,12 @@
 """What a rank is about to do to a file, for whoever keeps the job's directory.
 
 Each path is this host's own absolute name for the file, with symbolic links resolved as far as the call resolves them.
-Nothing is told of the rank's home, which travels in its image, nor of /proc, /sys, devices, pipes and sockets.
+Only `OnNode` tells of the rank's home, which travels in its image. Nothing does of /proc, /sys, devices or sockets.
 An event comes before its call runs, and the call may then fail.
 """
 
 from collections.abc import Callable
-from typing import Protocol
+from typing import Literal, Protocol
 
 from msgspec import Struct
 
@@ -93,12 +93,25 @@ class Lock(Struct, frozen=True):
 
 
 FileEvent = Open | Create | Remove | Rename | Write | SetAttributes | Read | List | Lock
+# "makes" fails if the name is taken. "updates" and "appends" make a missing file, and only the first can read it.
+NodeAct = Literal["writes anew", "makes", "updates", "appends", "looks", "lists", "removes"]
+
+
+class OnNode(Struct, frozen=True):
+    """A name in /dev/shm, or in a program's own TMPDIR, is about to be used. This comes beside any `FileEvent`."""
+
+    path: str
+    name: str  # the same in every rank, such as "$TMPDIR/table"
+    act: NodeAct
 
 
 class FileWatcher(Protocol):
     @property
     def watches_reads(self) -> bool:
         """Whether `Read` and `List` are told, at the cost of a stop each. It is asked once, at a start or restore."""
+
+    def before_on_node(self, event: OnNode) -> None:
+        """Runs as `before` does."""
 
     def before(self, event: FileEvent) -> Callable[[int], None] | None:
         """Runs in the rank's tracer thread, while the call waits. In one process, no two of these run at once.

@@ -15,7 +15,7 @@ from ebbtide.base import linux
 from ebbtide.snapshot import limits, procfs, stub, x86_64
 from ebbtide.snapshot.clocks import Offsets
 from ebbtide.snapshot.errors import CannotGoOn, RankGone
-from ebbtide.snapshot.file_events import FileEvent, Rename
+from ebbtide.snapshot.file_events import FileEvent, OnNode, Rename
 from ebbtide.snapshot.image import PAGE_BYTES
 from ebbtide.snapshot.procfs import Inode
 from ebbtide.snapshot.ptrace import Mark, Stops, Task
@@ -189,6 +189,10 @@ class Tree:
         """Tells the watcher what is about to happen, in the task's present call if there is one."""
         if self.setup.watcher and (after := self._consult(self.setup.watcher.before, event)) and task:
             task.at_return.append(lambda registers: self._consult(after, registers.result))
+
+    def tell_on_node(self, event: OnNode) -> None:
+        if self.setup.watcher:
+            self._consult(self.setup.watcher.before_on_node, event)
 
     def act(self, event: FileEvent, call: Callable[[], object] = lambda: None) -> None:
         """Makes a call in the rank's place, and tells the watcher of it."""

@@ -77,6 +77,29 @@ REPLACE(__fxstat64) { return heard_fstat(b, c); }
 REPLACE(lseek) { return heard_lseek(a, b, c); }
 REPLACE(lseek64) { return heard_lseek(a, b, c); }
 
+#ifdef __x86_64__ /* no other processor has a tracer */
+/* The same questions, by libc's other doors. An allocator may call `syscall` as it starts, when `dlsym` cannot run. */
+static long heard_call(long number, long a, long b, long c, long d, long e, long f) {
+    register long fourth __asm__("r10") = d, fifth __asm__("r8") = e, sixth __asm__("r9") = f;
+    long result = number;
+    __asm__ volatile("syscall" : "+a"(result) : "D"(a), "S"(b), "d"(c), "r"(fourth), "r"(fifth), "r"(sixth)
+                     : "rcx", "r11", "memory");
+    if (result < 0 && result > -4096) return errno = -result, -1;
+    if (number == SYS_fstat || (number == SYS_newfstatat && !(b && *(char*)b))) ask_aloud(a, LENGTH);
+    if (number == SYS_lseek) ask_aloud(a, of_seek(c));
+    return result;
+}
+
+#define WITH_ALL_ARGUMENTS(name, ...)                                                             \
+    EXPORT long our_##name(long a, long b, long c, long d, long e, long f, long g) __asm__(#name); \
+    long our_##name(long a, long b, long c, long d, long e, long f, long g) { return heard_call(__VA_ARGS__); }
+WITH_ALL_ARGUMENTS(syscall, a, b, c, d, e, f, g)
+WITH_ALL_ARGUMENTS(fstatat, SYS_newfstatat, a, b, c, d, 0, 0)
+WITH_ALL_ARGUMENTS(fstatat64, SYS_newfstatat, a, b, c, d, 0, 0)
+WITH_ALL_ARGUMENTS(__fxstatat, SYS_newfstatat, b, c, d, e, 0, 0)
+WITH_ALL_ARGUMENTS(__fxstatat64, SYS_newfstatat, b, c, d, e, 0, 0)
+#endif
+
 #define OF_A_STREAM(name, question)                            \
     REPLACE(name) {                                            \
         static libc_call* _Atomic next;                        \

@@ -164,7 +164,7 @@ class Coordinator:
         digest = manifest.digest if ref.final or not attempt.is_program else None
         facts = {"iteration": ref.iteration, "key": ref.key, "final": ref.final, "digest": digest}
         self._out.append(Note("offer", facts | {"stateless": manifest.is_stateless}))
-        ending = attempt.program.ending if attempt.is_program and ref.final else None
+        ending = self._failures.ending_of(manifest) if ref.final else None
         ref = structs.replace(ref, running_s=self._reporter.running_s(now), ending=ending)
         self._out += attempt.checkpointer.committed(now, ref, manifest)
         self._review(now)

@@ -5,9 +5,10 @@ attempt does not need yet is neither: that task is only never used again.
 """
 
 import math
+import os
 
 from ebbtide.base.trouble import Kind, Trouble
-from ebbtide.directory.sharing import find_clash
+from ebbtide.directory.sharing import Clash, find_clash, find_spoiled
 from ebbtide.job.api import when
 from ebbtide.job.spec import ORIGIN_TERM, Ending
 from ebbtide.protocol import peer
@@ -18,6 +19,7 @@ from ebbtide.runtime.coordinator.file_checks import FileChecks
 from ebbtide.runtime.coordinator.program import DEADLOCK_S, DEADLOCK_STATUS
 from ebbtide.runtime.coordinator.watchdog import Deadlock, Stall, Watchdog
 from ebbtide.store.checkpoint import Draft, Manifest
+from ebbtide.store.trees import ELSEWHERE
 
 CAUSE_S = 2.0  # a rank that aborts also breaks its links, so a broken link waits this long for the better cause
 
@@ -93,8 +95,14 @@ class Failures:
 
     def finds_clash(self, draft: Draft) -> bool:
         """Nothing is saved or published of a run in which a rank has missed another's file."""
-        self._on_clash(clash := find_clash(tree.uses for tree in draft.trees))
+        self._on_clash(clash := find_clash((tree.uses for tree in draft.trees), is_over=draft.final))
         return bool(clash)
+
+    def ending_of(self, final: Manifest) -> Ending | None:
+        """A job that has left a wrong file behind keeps all its work, but does not count as completed."""
+        ending = self._attempt.program.ending if self._attempt.is_program else None
+        cause = find_spoiled(tree.uses for tree in final.trees if tree.rank == ELSEWHERE)
+        return Ending(os.EX_IOERR, cause) if cause and not (ending and ending.status) else ending
 
     def on_file_uses(self, sender: int, answer: peer.FileUses) -> None:
         self._on_clash(self._file_checks.add(sender, answer))
@@ -105,10 +113,13 @@ class Failures:
         must_check = blames_job and attempt.phase in ("running", "finishing")
         self.checks_files = must_check and self._file_checks.delays_failure(now, self._reconfig.layout.members)
 
-    def _on_clash(self, clash: str | None) -> None:
-        if clash:
-            attempt = self._attempt
-            attempt.failed, attempt.broken = None, Broken(clash, output=attempt.checkpointer.output_links, clash=True)
+    def _on_clash(self, clash: Clash | None) -> None:
+        attempt = self._attempt
+        if clash and clash.is_curable:
+            output = attempt.checkpointer.output_links
+            attempt.failed, attempt.broken = None, Broken(clash.cause, output=output, clash=True)
+        elif clash:
+            attempt.failed, attempt.broken = clash.cause, None
 
     # Deadlocks and stalls.
 

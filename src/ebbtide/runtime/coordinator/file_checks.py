@@ -6,7 +6,7 @@ would be seen. So the coordinator asks before it reports a failure of the job's,
 
 import math
 
-from ebbtide.directory.sharing import find_clash
+from ebbtide.directory.sharing import Clash, find_clash
 from ebbtide.protocol.peer import AskFileUses, FileUses, KeepOutput
 from ebbtide.runtime.actions import CoordinatorAction, Send
 
@@ -40,7 +40,7 @@ class FileChecks:
             self._awaited.clear()
         return bool(self._awaited)
 
-    def add(self, task: int, answer: FileUses | None) -> str | None:
+    def add(self, task: int, answer: FileUses | None) -> Clash | None:
         """With no answer, the task is lost. Returns the clash, if this was the last answer and there is one."""
         self._silent_since.pop(task, None)
         if task not in self._awaited or (answer and answer.number != self._number):
