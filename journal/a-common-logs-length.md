@@ -9,7 +9,7 @@ Python's `open` does both. A plain common log must work with no shared file syst
 | Give each part the true length, by a sparse prefix. | The heading would work with no shared file system. | The length is true only if every append is counted in one place before the rank's next message. That is a round trip for each line, even of a rank's own log, where a line takes 80-120 µs now. Offsets that the job keeps would fit none of the fetched parts. |
 | Stop at `fstat` and `lseek` on such descriptors. | It sees static programs. | The opener's `open`, `lseek(END)` and `fstat` are the very calls of a program that wants the answer. To excuse the first of each is a guess. |
 | Leave private mode when several ranks append to one name. | It is exact, and gives one whole log. | Nearly every job would pay a rollback. With no shared file system the answer stays wrong. |
-| **Wrap the functions in a library that all a rank's processes preload.** | libc's own calls never pass through a wrapper, so what does pass is the program's. | 90 lines of C. A static program has no wrappers, and a raw system call or `fstatat` with an empty name goes round them. |
+| **Wrap the functions in a library that all a rank's processes preload.** | libc's own calls never pass through a wrapper, so what does pass is the program's. | 90 lines of C. A static program has no wrappers, and a system call in assembly goes round them. |
 
 The first three were rejected by reasoning, and not built. A wrapper repeats the question as a lookup of the file's name, which the tracer already counts as a need. The job
 then goes on in shared mode, or stops by name. Gaps are on the safe side: an append by a process that lacks the library counts as a need, and so does the question of any
@@ -40,7 +40,7 @@ has read another's bytes. Keeping such a job on one machine, in shared mode, wou
 `python -m tests.directory.ways_to_learn` compares 38 pieces of code with `mpiexec`. Eight forms of the length, a symbolic link as a lock, `truncate` of a missing
 file and `mv -n` gave other answers in silence. From the code, a wait on a named pipe or on `inotify` would never have ended. All now count as needs. Making any link a need
 would have stopped jobs whose ranks all link one input, so links have first makers, as folders do, one for each target. `O_EXCL`, `access`, `openat`, child programs,
-Fortran's `inquire` and `position='append'` and MPI-IO are seen too. `io_uring` is absent for every rank. [Three questions about folders](bugs/private-mode-misses-two-dependencies.md) are not seen.
+Fortran's `inquire` and `position='append'` and MPI-IO are seen too. `io_uring` is absent for every rank. [Two questions about folders](bugs/private-mode-misses-two-dependencies.md) are not seen.
 
 Five public programs were run with no shared file system (`python -m benchmarks.programs --private`). LAMMPS and Quantum ESPRESSO were right through all six disturbances. The others stop
 and name a file: the parallel HDF5 program `frames.h5`, CloverLeaf `clover.in.tmp`, and MrBayes `tree.nex.mcmc`.

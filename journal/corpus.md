@@ -31,7 +31,7 @@ The runs were made in parts, on five cores, while the code changed. A job that f
 | --- | --- | --- |
 | Root | 708 | All right |
 | An ordinary user with no namespaces | 708 | All right, kept pools included. None was refused. |
-| No shared file system | 187: those with files or pools, and the whole solvers | 147 right. The other 40 named a file that ranks share, or one elsewhere that a rollback could not undo. Those that read it stopped; two that only append ended with doubled lines. |
+| No shared file system | 187: those with files or pools, and the whole solvers | 147 right. The other 40 named a file that ranks share, or one elsewhere that a rollback could not undo. Those that read it stopped; two that only append ended with doubled lines, and [now fail by name](writes-elsewhere.md). |
 | An ordinary user with namespaces | one or more of each kind | All right |
 | A host with a month less uptime, after the suspension | one or more of each kind | All right |
 | `ebbtide.run`, undisturbed | 539 | All right |

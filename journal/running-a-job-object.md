@@ -35,7 +35,7 @@ So the caller also marks the variables when the job's class is defined. Its cons
 
 Recording is paid at each construction. With 200 MB and 100,000 dicts in the globals that a job used, it took 1.4 to 2.1 s on a busy host (four runs).
 
-## Why the last case is not refused
+## Rules that refuse too much
 
 | a rule | why not |
 | --- | --- |
@@ -67,7 +67,24 @@ That trades one silent fault for worse ones, in scripts whose main block sets no
 
 **Compare the libraries' globals.** A prototype saw mpmath's precision. It missed `np.seterr` and `decimal`'s context, which live in C, and it objected to `tempfile.mktemp`.
 
-So the known issue stays. So does the table in `job/copying/settings.py`: it is a list of examples, but without it a seed or a rounding mode would be dropped in silence too.
+So the table in `job/copying/settings.py` stays: it is a list of examples, but without it a seed or a rounding mode would be dropped in silence too.
+
+## Telling a setting by its use
+
+We had thought that only a guess tells a package's settings from its caches. That is true of their values, but not of their use: a package fills its own caches, and only reads its settings.
+So the fresh process lists every value that attributes and string keys reach in the packages that it has loaded, and the caller compares its own. In a rank, the key of each value that differs
+is replaced by a subclass of `str` that notes comparisons, which every lookup then makes. A hook that looks a value up and leaves it unchanged has missed a setting. No value is touched, and a run with no difference pays nothing in its steps.
+
+Carrying the values instead would be a guess again: a flag such as `_initialized` would arrive without the thing that it stands for.
+
+We tried nine scripts, on mpmath, SymPy, pandas, SciPy, Numba, h5py, joblib with tqdm, and PyYAML with pydantic and Jinja. In 18 runs the main block only used the package, as for a reference solution,
+and none was refused. In nine it changed a setting, and six were refused by name. The rule missed h5py's, which lies in C, and those of joblib and PyYAML, which add a key.
+A key that is absent cannot be watched, and to watch its whole dict would refuse each registry that a later import has added to.
+
+**Compiled code** shows no lookups, so there the memory is carried. A library that the user loads by its path has `.data` and `.bss` as one more variable, with pointers into libraries counted as offsets.
+If it points to allocated memory it cannot be pickled, and so a change is refused. Extension modules and the system's libraries are left out. By reasoning, any call changes their caches of pointers, so nearly every script would be refused.
+
+The hope was that one rule would let `job/copying` shrink. It has grown by about 330 lines instead, and the known issue is narrower, not gone.
 
 ## The ranks
 

@@ -18,5 +18,9 @@ been unable to restore `a`. An interval's renames are now undone together or not
 **With no shared folder** the journal dies with its machine, though the file may be on NFS. So a worker names each path in the store before it first
 changes it. An outage of the store just then costs a rollback.
 
+**Appending to a stale file** used to go on with a warning, and two jobs of the corpus completed with doubled lines. To cut the file back would lose whatever somebody else had added, which is unknown once the
+journal is lost. To stop at the first append would strand a day's work over a log, with nothing that a user could mend before resuming. So the rank notes the append, the job runs to its end and stores everything, and it then
+fails with status 74 and the file's name. The price is that a log which several jobs share can fail them so, though no line is wrong.
+
 **Caches.** `PYTHONPYCACHEPREFIX` would make Python ignore the bytecode of installed packages, and compile NumPy in every rank. Ranks write no bytecode
 instead. `MPLCONFIGDIR` would hide the user's `matplotlibrc`, and `XDG_CACHE_HOME` is enough for its cache.

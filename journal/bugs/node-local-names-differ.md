@@ -1,11 +1,15 @@
 # A fixed name in `TMPDIR` or `/dev/shm` means another file in each rank
 
-Status: open
+Status: partly fixed
 
 **Found by** a model that compared programs with `mpiexec`. Three ranks appended to one name in `/dev/shm`, and rank 0 read back only its own part.
 
 **Cause.** Each rank is a node of its own. A program that relies on all ranks being on one host differs as it would on a cluster.
 
-**Why it stays.** The calls are the same as those of a program that keeps a scratch file on each node, which must work.
+**Fix.** A rank that depends on a name which another has made [stops the job](../node-local-names.md).
 
-**Test.** `tests/known_issues/test_programs.py`.
+**Left.** A name that the rank has itself made anew counts as its own. Those are the calls of a program that keeps a scratch file or a cache on each node, which must work.
+A Python block's `TMPDIR` has been its own since 0.5.0, and jobs append to one name there, so it is not watched. In shared mode a Python job's lookups and opens to read
+do not stop at the tracer, since that would take `stat` from 2 to about 50 µs. So it can find a name missing in `/dev/shm` unnoticed.
+
+**Test.** `tests/directory/test_node_names.py`. What is left is in `tests/known_issues/test_programs.py`.

@@ -11,12 +11,12 @@ the error, so the calls do not show whether the job uses the answer.
 **Fix.** The coordinator settles which `mkdir` came first. A lock counts as a need, and so does [a question about the length](../a-common-logs-length.md).
 [The options](../files-like-mpiexec.md) are in the journal.
 
-**Left.** A folder's times and count of links are those of the rank's own copy, and `stat` does not show whether they are wanted. And a rank that looks for a folder, and then makes
-it, does not find the one that another has made. To call that a need would stop `if not exists: mkdir`. To ask the coordinator at each lookup would stop constructors that
-all clear one output folder, which 0.5.0 allowed.
+A rank that looked for a folder before it made it did not find another's. Now [a lookup asks too](../node-local-names.md#a-folder-that-a-rank-looks-for). And `fstatat` and `syscall`, which went round the
+wrappers, are wrapped.
 
-A question about the length is heard by wrappers of libc's functions. A raw system call, or `fstatat` with an empty name, goes round them, and silently gets
-the length of the rank's own part. This part has no test of its own.
+**Left.** A folder's times, mode and count of links are those of the rank's own copy. `stat` does not show whether they are wanted, and to call it a need would stop every `isdir` and `makedirs` of a common output folder.
+
+A dynamic program that makes the call in assembly still gets the length of its own part. To hear it, the filter would have to stop `fstat` and `lseek` by the caller's address. This part has no test of its own.
 
 **Test.** `TakesTheLead`, `LocksToLead` and `HeadsAnEmptyLog` in `tests/data/test_like_mpiexec.py`, and `tests/directory/test_ways_to_learn.py`. What is left is in
 `tests/known_issues/test_private_directories.py`.

@@ -14,8 +14,16 @@ A job on a cluster is not affected, since it has no main block.
 
 **Fix.** Variables that share an object now travel together, and the settings of Python, NumPy and the C library count as variables. So all three examples are carried.
 
-**What remains.** What a main block changes inside any other library or in compiled code is dropped, and so is the position of a file or generator that it has advanced.
-So is its change to a global that differs in every process, if the job's code could not reach that global when its class was defined.
+The static memory of the user's `ctypes` libraries is now a variable as well, and a setting in any package's Python code is [refused when a hook uses it](../running-a-job-object.md#telling-a-setting-by-its-use).
+
+**What remains.** These changes of a main block are dropped:
+
+- one within an extension module, a system library, a library that `cffi` or a container holds, or memory that compiled code has allocated;
+- in a package, a new key or attribute, a slot, and a value that the hooks change too, such as a seed;
+- one in Python's own library or NumPy, beyond the table of settings;
+- the position of a file or generator;
+- one to a global that differs in every process, if the job's code could not reach that global when its class was defined.
+
 [Forking the caller, and replaying the script, were worse](../running-a-job-object.md).
 
-**Test.** `tests/rank/test_run.py`. `tests/known_issues/test_run.py` has a library's setting; the rest of what remains has no test of its own.
+**Test.** `tests/rank/test_run.py`. `tests/known_issues/test_run.py` has an extension module's setting; the rest of what remains has no test of its own.

@@ -50,7 +50,7 @@ from ebbtide.job.copying.carrying import unpack
 class Carrier(ebbtide.Job):
     def __new__(cls):
         with open("packed", "rb") as packed:
-            job = unpack(packed.read())
+            job, _ = unpack(packed.read())
         step = job.step
         job.step = lambda block, state: time.sleep({pause_s} * os.path.exists({brake!r})) or step(block, state)
         return job

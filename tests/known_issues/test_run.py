@@ -1,13 +1,11 @@
 """The known issue of `ebbtide.run`."""
 
-import json
-
 import pytest
 
 from tests.rank.test_run import run_script
 
 
-@pytest.mark.xfail(reason="a library's settings cannot be told from its caches", raises=AssertionError, strict=True)
-def test_run_carries_a_setting_that_the_main_block_makes_in_any_library(tmp_path):
-    done = run_script(tmp_path, "import mpmath; mpmath.mp.dps = 30; show(Job(lambda job, block: mpmath.mp.dps))")
-    assert json.loads(done.stdout) == [30, 30]
+@pytest.mark.xfail(reason="the setting lies in memory that compiled code has allocated", strict=True)
+def test_run_carries_or_refuses_a_setting_within_an_extension_module(tmp_path):
+    main = "import h5py; h5py.get_config().track_order = True; show(Job(lambda *_: h5py.get_config().track_order))"
+    assert run_script(tmp_path, main).stdout != "[false, false]\n"

@@ -204,6 +204,96 @@ def test_a_change_that_cannot_be_carried_is_refused_by_name(tmp_path, change, na
     assert f"ebbtide.run cannot carry {name} to" in done.stderr
 
 
+# A main block, and the setting that its blocks would miss.
+IN_PACKAGES = {
+    "an attribute": (
+        "import mpmath; mpmath.mp.dps = 30; show(Job(lambda job, block: mpmath.mp.dps))",
+        "mpmath.mp._dps",
+    ),
+    "an import within a hook": (
+        """
+        def see(job, block):
+            from mpmath import mp
+            return mp.pretty
+        __import__("mpmath").mp.pretty = True
+        show(Job(see))
+        """,
+        "mpmath.mp.pretty",
+    ),
+    "what the constructor has set too": (
+        """
+        import mpmath
+        class Precise(Job):
+            def __init__(self): mpmath.mp.dps, self.see = 20, lambda job, block: mpmath.mp.dps
+        job, mpmath.mp.dps = Precise(), 40
+        show(job)
+        """,
+        "mpmath.mp._dps",
+    ),
+    "a class's attribute": (
+        "import tqdm; tqdm.tqdm.monitor_interval = 0; show(Job(lambda job, block: tqdm.tqdm.monitor_interval))",
+        "tqdm.tqdm.monitor_interval",
+    ),
+    "a patched function": (
+        "import mpmath; mpmath.fabs = abs; show(Job(lambda job, block: str(mpmath.fabs(-1))))",
+        "mpmath.fabs",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", IN_PACKAGES)
+def test_a_setting_in_an_installed_package_is_refused_by_name(tmp_path, case):
+    main, name = IN_PACKAGES[case]
+    assert f"JobError: ebbtide.run cannot carry {name} to" in run_script(tmp_path, main).stderr
+
+
+def test_neither_a_packages_caches_nor_a_setting_that_the_blocks_do_not_use_is_refused(tmp_path):
+    main = """
+        import mpmath
+        def see(job, block): return float(mpmath.quad(mpmath.sin, [0, mpmath.pi]))
+        mpmath.mp.pretty = see(None, None) == 2
+        show(Job(see))
+    """
+    assert seen(tmp_path, main) == [2, 2]
+
+
+SOLVER = """
+#include <stdlib.h>
+static int rate = 1, seed, *table;
+void set_rate(int new) { rate = new; }
+void set_seed(int new) { seed = new; }
+void set_table(void) { table = calloc(1, sizeof(int)); }
+int draw(void) { return rate * ++seed + (table != 0); }
+"""
+# A main block, and what each block then sees, or None if it is refused.
+IN_COMPILED_CODE = {
+    "round the constructor": ("C.set_rate(3); job = Job(lambda job, block: C.draw()); C.set_seed(6); show(job)", 21),
+    "through an attribute": (
+        """
+        class Loads(Job):
+            def __init__(self): self.draw, self.see = ctypes.CDLL("./solver.so").draw, lambda job, block: job.draw()
+        (job := Loads()).draw()
+        show(job)
+        """,
+        2,
+    ),
+    "allocated memory": ("C.set_table(); show(Job(lambda job, block: C.draw()))", None),
+}
+
+
+@pytest.mark.parametrize("case", IN_COMPILED_CODE)
+def test_what_a_main_block_has_set_in_its_own_compiled_code_is_carried_or_refused(tmp_path, case):
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", "solver.so"], input=SOLVER, text=True, cwd=tmp_path, check=True
+    )
+    main, expected = IN_COMPILED_CODE[case]
+    top = 'C = ctypes.CDLL("./solver.so")\nif __name__ == "__main__":'
+    if expected:
+        assert seen(tmp_path, main, guard=top) == [expected] * 2
+    else:
+        assert "cannot carry the static memory of C to" in run_script(tmp_path, main, guard=top).stderr
+
+
 def test_a_script_needs_no_main_block_and_its_ranks_exit_as_scripts_do(tmp_path):
     main = """
         def see(job, block):

@@ -61,6 +61,7 @@ class Rank:
         self._channel.on_spent = self._hook.count_as_work
         self._inputs, self._imports = RelayedInputs(), ImportWatch()
         self._state: Any = None
+        self._find_refusal: Callable[[], JobError | None] = lambda: None  # only `ebbtide.run` has any
         self._variables: Variables | None = None
         self._located: list[Any] = []  # keeps the bytes that `StateLocated` points at
         self._doing: str | None = None  # as in "block 3 failed in iteration 7"; None at a boundary
@@ -83,6 +84,8 @@ class Rank:
             except BaseException as error:
                 self._fail_with(error)
             self._end_if_forked(None)
+            if refusal := self._find_refusal():
+                self._fail(str(refusal))
             self._inputs.rest()
             if isinstance(reply, Finished) and (libraries := self._imports.take_new()):
                 reply = replace(reply, new_libraries=libraries)
@@ -121,7 +124,8 @@ class Rank:
 
                 mpi_lifetime.start_mpi()
                 with sharing.constructing(order.shared_folder):
-                    return self._start(unpack(payload)), ()
+                    job, self._find_refusal = unpack(payload)
+                    return self._start(job), ()
             case messages.Setup():
                 self._build("setup", lambda: self._job.constant(self._block))
                 self._block._begin(-1)

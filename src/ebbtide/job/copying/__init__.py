@@ -6,6 +6,8 @@ changed since. A change that cannot be carried is refused by name. See journal/r
 
 survey      finds and names the variables that a job's code can reach
 settings    presents the settings of Python, NumPy and C, such as their generators' seeds, as variables
+statics     does the same for the static memory of the user's compiled libraries
+libraries   refuses a run whose blocks miss a setting in an installed package
 pickling    pickles those variables, and the classes and functions that a rank cannot import
 recording   watches each job's construction in the caller
 carrying    `pack`, in the caller, and `unpack`, in a rank

@@ -4,7 +4,7 @@ import importlib
 import os
 import pickle
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial, reduce
@@ -13,7 +13,7 @@ from typing import Any
 
 from ebbtide.job import construction
 from ebbtide.job.api import Job, JobError
-from ebbtide.job.copying import pickling, recording
+from ebbtide.job.copying import libraries, pickling, recording
 from ebbtide.job.copying.recording import Capture, Change, Variable
 from ebbtide.job.copying.settings import Settings
 from ebbtide.job.copying.survey import (
@@ -35,6 +35,7 @@ from ebbtide.job.process import fresh
 
 _ABSENT = LookupError, AttributeError, ValueError, TypeError
 _OF_ITS_PROCESS = "you have changed it, but each block has its own, as with a rank's number or an unseeded generator"
+_OF_A_PACKAGE = "you have changed it within an installed package, and the blocks use it"
 _is_importing = False
 
 
@@ -78,6 +79,8 @@ class _Copy:
     constructed: dict[Name, bytes]  # their digests in the caller, when its constructor returned
     after: Capture
     removed: list[Name]
+    in_packages: list[libraries.Difference]
+    is_the_newest: bool  # no other job's constructor has run since this one's
 
 
 class _Variables:
@@ -150,13 +153,16 @@ def _variables(*captures: Capture) -> Iterator[Variable]:
         yield from (one for one, _ in capture.aliases)
 
 
-def _import_afresh(importing: _Import, names: set[Name]) -> tuple[dict[Name, bytes], set[Name]]:
-    """Returns `_Copy.imported` and `_Copy.unsettled`."""
+def _import_afresh(
+    importing: _Import, names: set[Name], installed: list[str]
+) -> tuple[dict[Name, bytes], set[Name], libraries.Values]:
+    """Returns `_Copy.imported`, `_Copy.unsettled`, and the values in installed packages."""
     importing.repeat()
     variables = _Variables([])
     digests = {name: digest for name in names if (digest := variables.digest(name))}
     now = {name: Mark.of(name, variables.find(name), digest) for name, digest in digests.items()}
-    return digests, {name for name in now if recording.marks.get(name, now[name]) != now[name]}
+    unsettled = {name for name in now if recording.marks.get(name, now[name]) != now[name]}
+    return digests, unsettled, libraries.fresh_values(installed)
 
 
 def _import_of(modules: set[str]) -> _Import:
@@ -173,10 +179,11 @@ def pack(job: Job) -> bytes:
     record = recording.record_of(job)
     after = record.capture_now(job)
     importing, variables = _import_of(record.modules), list(_variables(record.before, after))
-    imported, unsettled = dict[Name, bytes](), set[Name]()
-    if importing.script or any(is_own(sys.modules[name]) for name in importing.modules):
-        imported, unsettled = fresh.call(
-            partial(_import_afresh, importing, {one.name for one in variables}), Path.cwd()
+    imported, unsettled, in_packages = dict[Name, bytes](), set[Name](), libraries.Values()
+    installed = libraries.installed(record.named_modules)
+    if importing.script or installed or any(is_own(sys.modules[name]) for name in importing.modules):
+        imported, unsettled, in_packages = fresh.call(
+            partial(_import_afresh, importing, {one.name for one in variables}, installed), Path.cwd()
         )
 
     as_imported = {one.name for one in variables if imported.get(one.name) == one.digest}
@@ -187,20 +194,27 @@ def pack(job: Job) -> bytes:
     here, reached = _Variables(list(record.definitions), job), {one.name for one in _variables(after)}
     removed = [name for name in record.marks.keys() - reached if not here.digest(name)]
     constructed = {name: mark.digest for name, mark in record.marks.items()}
-    return pickle.dumps(
-        _Copy(importing, definitions, imported, unsettled, record.before, record.arguments, constructed, after, removed)
-    )
+    changes = record.before, record.arguments, constructed, after, removed, libraries.differences(in_packages)
+    return pickle.dumps(_Copy(importing, definitions, imported, unsettled, *changes, record.is_the_newest))
 
 
-def unpack(packed: bytearray) -> Job:
-    """Raises JobError."""
+def unpack(packed: bytearray) -> tuple[Job, Callable[[], JobError | None]]:
+    """Raises JobError. Also returns a call that tells, after each hook, whether the run must be refused."""
     copy: _Copy = pickle.loads(packed)
     with construction.unrecorded():
         copy.importing.repeat()
+        watch = libraries.Watch(copy.in_packages)
         try:
-            return _construct(copy)
+            job = _construct(copy)
         except BaseException as error:
             raise JobError.caused_by(error, "the job could not be constructed again") from error
+
+    def find_refusal(keeps_changed: bool = False) -> JobError | None:
+        return _refusal((name,), _OF_A_PACKAGE) if (name := watch.missed(keeps_changed)) else None
+
+    if refusal := find_refusal(copy.is_the_newest):
+        raise refusal
+    return job, find_refusal
 
 
 def _construct(copy: _Copy) -> Job:

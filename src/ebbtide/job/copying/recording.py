@@ -66,6 +66,7 @@ class Record:
     def __init__(self, job: Job, arguments: Mapping[int | str, Any] | None) -> None:
         self.definitions: dict[Any, int] = {type(job): 0}
         self.modules: set[str] = set()
+        self.named_modules: set[str] = set()
         self.arguments = None if arguments is None else list(arguments)
         survey = Survey(type(job), job, self.definitions, arguments or {})
         self.before, self.marks = self._capture(job, survey, marks), survey.marks
@@ -79,7 +80,13 @@ class Record:
                 _changed_by_constructors.add(name)
 
     def capture_now(self, job: Job) -> Capture:
-        return self._capture(job, Survey(type(job), job, self.definitions), marks | self.marks)
+        survey = Survey(type(job), job, self.definitions)
+        self.named_modules = survey.named_modules()
+        return self._capture(job, survey, marks | self.marks)
+
+    @property
+    def is_the_newest(self) -> bool:
+        return next(reversed(_records.values()), self) is self
 
     def _capture(self, job: Job, survey: Survey, earlier: Mapping[Name, Mark]) -> Capture:
         self.modules.update(survey.modules)

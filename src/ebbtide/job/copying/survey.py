@@ -17,6 +17,7 @@ import numpy as np
 from ebbtide.job import construction
 from ebbtide.job.api import Job
 from ebbtide.job.copying.settings import Settings
+from ebbtide.job.copying.statics import STATICS, declarations, library_of, read_statics, write_statics
 from ebbtide.job.fingerprints import Walk, has_own_code, is_own, walk
 
 # A root, and then keys. The root is a module's name, one of these, or the number of a class that no module holds.
@@ -32,10 +33,13 @@ class Mark(NamedTuple):
 
     @classmethod
     def of(cls, name: Name, value: object, digest: bytes) -> "Mark":
-        return cls(0 if name[0] == SETTINGS else id(value), digest)  # each reading of a setting is a new object
+        is_new_at_each_reading = name[0] == SETTINGS or name[-1] == STATICS
+        return cls(0 if is_new_at_each_reading else id(value), digest)
 
 
 def shown(name: Name) -> str:
+    if name[-1] == STATICS:
+        return f"the static memory of {shown(name[:-1])}"
     if name[0] == ARGUMENTS:
         return f"the constructor's argument {name[1] + 1 if isinstance(name[1], int) else name[1]}"
     return ".".join(map(str, name[isinstance(name[0], int) or name[0] in ("__main__", SETTINGS) :]))
@@ -84,18 +88,29 @@ def is_definition(one: Any) -> bool:
 def trace(value: object, job: Job | None) -> Walk:
     """Walks one variable, without entering definitions or singletons."""
     names = {id(one): name for name, one in singletons(job).items()}
-    return walk(value, lambda one: f"{one.__module__}.{one.__qualname__}" if is_definition(one) else names.get(id(one)))
+    library = library_of(value)  # whose static memory is a variable too
+
+    def name_of(one: Any) -> str | None:
+        if is_definition(one):
+            return f"{one.__module__}.{one.__qualname__}"
+        return declarations(library) if library and one is library is value else names.get(id(one))
+
+    return walk(value, name_of)
 
 
 def read(holder: Any, key: Any) -> Any:
     """Raises LookupError, AttributeError or ValueError if the holder has no such variable."""
+    if library := library_of(holder):
+        return read_statics(library)
     if issubclass(type(holder), type | ModuleType):
         return construction.unwrapped(vars(holder)[key])
     return object.__getattribute__(holder, key) if isinstance(holder, Job | FunctionType | CellType) else holder[key]
 
 
 def write(holder: Any, key: Any, value: Any) -> None:
-    if isinstance(holder, Job):
+    if library := library_of(holder):
+        write_statics(library, value)
+    elif isinstance(holder, Job):
         object.__setattr__(holder, key, value)  # which a frozen dataclass allows
     elif isinstance(holder, dict | Settings):
         holder[key] = value
@@ -137,6 +152,7 @@ class Survey:
         self._objects: dict[Name, list[Any]] = {}
         self._job, self._definitions, self._unbound = job, definitions, kind if job is None else None
         self._used: set[str] = set()
+        self._libraries: dict[int, Name] = {}  # by handle, the first variable that holds each
         self._found: dict[Name, Any] = {(SETTINGS, name): Settings()[name] for name in Settings.NAMES}
         self._found |= {(JOB, name): value for name, value in _attributes(job).items()}
         self._found |= {(ARGUMENTS, key): value for key, value in arguments.items()}
@@ -149,6 +165,8 @@ class Survey:
     def _add(self, name: Name, value: Any) -> None:
         digest, _, self._objects[name], _ = trace(value, self._job)
         self.values[name], self.marks[name] = value, Mark.of(name, value, digest)
+        if (library := library_of(value)) and self._libraries.setdefault(library._handle, name) == name:
+            self._found[*name, STATICS] = read_statics(library)
         for one in self._objects[name]:
             self._meet(one)
 
@@ -185,6 +203,13 @@ class Survey:
                     self._meet(sys.modules.get(f"{home}.{name}"))
                     if is_own(self.modules[home]) and not name.startswith("__"):
                         self._found[home, name] = members[name]
+
+    def named_modules(self) -> set[str]:
+        """All that the code may use, also by an import within a hook."""
+        named = self._used & sys.modules.keys() | self.modules.keys()
+        for one in (one for objects in self._objects.values() for one in objects):
+            named.add(str((one if issubclass(type(one), type | FunctionType) else type(one)).__module__))
+        return named | {f"{home}.{name}" for home in named for name in self._used} & sys.modules.keys()
 
     def groups(self, names: list[Name]) -> list[list[Name]]:
         """Sorts variables so that any two which share a mutable object are in one group."""
