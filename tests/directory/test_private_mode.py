@@ -224,6 +224,14 @@ def test_a_file_that_all_ranks_set_up_alike_is_one_file_which_one_of_them_may_ch
     assert (job.ranks[0].read("deck"), job.clash()) == (b"ab", None)
 
 
+def test_a_compiler_that_has_looked_often_for_its_output_is_not_judged_halfway(job):
+    for rank, calls in job.ranks.items():
+        calls.files.step(-1, lambda: 0)
+        assert not any(calls.exists("one.so") for _ in range(10))
+        calls.write("one.so", b"whole"[: 5 - rank], os.O_RDWR | os.O_CREAT | os.O_TRUNC)
+    assert find_clash((worker.uses() for worker in job.workers), in_mid_step=True) is None
+
+
 NOT_ALIKE = {
     "other contents": lambda calls, hear: calls.write("input", b"%d" % calls.files.rank),
     "appended": lambda calls, hear: calls.append("input", b"a"),

@@ -176,7 +176,6 @@ class Noter:
             self._maybe_open.update([path] if reads else [])
             return
         self._enter_parents(path)
-        self._note_if_pipe(path)
         recent, creates = self._recent_of(path), flags & (os.O_CREAT | os.O_EXCL) == os.O_CREAT
         if creates and flags & os.O_TRUNC:
             if not recent.needs_other:
@@ -185,8 +184,11 @@ class Noter:
             if reads:
                 self.note("read", path)
                 self._maybe_open.add(path)
+            if self._looks.pop(path, 0) >= POLLING_LOOKS:  # it was not waiting, but about to write, as a linker is
+                self.uses.is_polling = max(self._looks.values(), default=0) >= POLLING_LOOKS
         elif reads or not (creates and flags & os.O_APPEND):
             self._look(path, opened=True)
+        self._note_if_pipe(path)
 
     def _look(self, path: str, opened: bool = False) -> None:
         self._enter_parents(path)
@@ -215,7 +217,7 @@ class Noter:
         with suppress(OSError):
             if stat.S_ISFIFO(os.stat(path).st_mode):
                 self.note("read", path)
-                self.uses.is_polling = True
+                self.uses.is_polling, self._looks[path] = True, POLLING_LOOKS
 
     def _count_look(self, path: str) -> None:
         self._looks[path] += 1
