@@ -83,6 +83,40 @@ def test_a_new_job_never_relies_on_a_damaged_copy(blobs, libraries, damaged):
     assert scrub.mended and not scrub.losses and is_all_there(blobs, ref)
 
 
+def bytes_read_by(jobs, blobs, file):
+    reads = []
+
+    class Counting:
+        def __getattr__(self, name):
+            return getattr(blobs, name)
+
+        def get(self, key, *where):
+            reads.append(len(data := blobs.get(key, *where)))
+            return data
+
+    for job in jobs:
+        store_for_all_jobs(Counting(), f"job-{job}", [file])
+    return sum(reads)
+
+
+def test_jobs_share_a_check_of_their_libraries_until_it_is_old(blobs, tmp_path, monkeypatch):
+    file = library(tmp_path / "libmpi.so", bytes(1 << 20))
+    assert bytes_read_by(range(20), blobs, file) // file.size == 2  # the file and its parity
+    monkeypatch.setattr("ebbtide.store.mapped_files.CHECK_HOLDS_S", 0.0)
+    assert bytes_read_by([20], blobs, file) // file.size == 2
+
+
+@pytest.mark.parametrize("lost", [["0"], ["p0"], ["0", "p0"]], ids="+".join)
+def test_a_new_job_never_relies_on_a_copy_that_is_lost_since_it_was_checked(blobs, libraries, lost):
+    for job in "ab":
+        save(blobs, job, libraries)
+    [pack] = (key.removesuffix("0") for key in streams(blobs))
+    blobs.delete([pack + name for name in lost])
+    (scrub := Scrub(blobs)).checkpoint(save(blobs, "c", libraries))
+    scrub.finish()
+    assert not scrub.mended and not scrub.losses
+
+
 def test_a_job_that_finds_the_store_full_takes_back_nothing_that_another_has_joined(blobs, libraries):
     joined = []
 
@@ -155,6 +189,9 @@ class View:
 
     def keys(self, prefix):
         return self._call(lambda: [key for key in self._objects if key.startswith(prefix)])
+
+    def sizes(self, prefix):
+        return self._call(lambda: {key: len(data) for key, data in self._objects.items() if key.startswith(prefix)})
 
     def delete(self, keys):
         for key in keys:

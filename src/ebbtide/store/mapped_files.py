@@ -3,6 +3,7 @@
     mapped/<set>/<nonce>.0, .p0, ...     a pack: a stream with one set of files, which is named by their hashes
     mapped/<set>/<nonce>.index           its span, written last
     mapped/<set>/<nonce>.open            new users may join. It is written once, before the stream
+    mapped/<set>/<nonce>.checked         when a job last read it whole, and found or made it intact
     mapped/users/<set>/<nonce>/<job>     a job that uses the pack
     jobs/<job>/mapped/<set>/<nonce>      the same, for the job's deletion to find
 
@@ -11,20 +12,25 @@ A deletion first closes the pack, and then checks that it has no user. However t
 """
 
 import hashlib
+import re
 import secrets
-from collections.abc import Iterable, Sequence
+import time
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from itertools import accumulate
 
 from ebbtide.snapshot.image import MappedFile
 from ebbtide.store.blobs import COPY_SUFFIX, Blobs
-from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, Span
+from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, Span, with_parity
 from ebbtide.store.marks import holds
 from ebbtide.store.redundancy import DamagedError, put_twice, read_document, undoing_writes, write_document
 from ebbtide.store.scrub import Scrub
 
 PACKS = "mapped/"
-_INDEX, _OPEN = ".index", ".open"
+# A running job trusts its files for as long as it runs. So one that joins a pack this soon after a check is as safe.
+CHECK_HOLDS_S = 3600.0
+_INDEX, _OPEN, _CHECKED = ".index", ".open", ".checked"
+_CHUNK_OR_PARITY = re.compile(r"\.p?\d+")
 
 
 class ChangedFileError(Exception):
@@ -45,8 +51,9 @@ def store_for_all_jobs(blobs: Blobs, job: str, files: Iterable[MappedFile]) -> d
     small = [file for file in ordered if file.size < CHUNK_BYTES]
     for group in filter(None, [small, *([file] for file in ordered if file.size >= CHUNK_BYTES)]):
         name = hashlib.sha256("".join(file.sha256 for file in group).encode()).hexdigest()
-        packs = (key.removesuffix(_INDEX) for key in sorted(blobs.keys(f"{PACKS}{name}/")) if key.endswith(_INDEX))
-        joined = next(filter(None, (_join(blobs, job, pack) for pack in packs)), None)
+        sizes = blobs.sizes(f"{PACKS}{name}/")
+        packs = (key.removesuffix(_INDEX) for key in sorted(sizes) if key.endswith(_INDEX))
+        joined = next(filter(None, (_join(blobs, job, pack, sizes) for pack in packs)), None)
         spans |= _spans(joined or _create(blobs, job, f"{PACKS}{name}/{secrets.token_hex(8)}", group), group)
     return spans
 
@@ -82,19 +89,29 @@ def _enter(blobs: Blobs, job: str, pack: str) -> None:
     put_twice(blobs, _users(pack) + job, [job.encode()])
 
 
-def _join(blobs: Blobs, job: str, pack: str) -> Span | None:
-    """The pack is read and mended, so that the job is as safe as if it had just written the files itself."""
+def _join(blobs: Blobs, job: str, pack: str, sizes: Mapping[str, int]) -> Span | None:
+    """The pack is read and mended, unless another job has lately done that and `sizes` still lists all its bytes."""
     _enter(blobs, job, pack)
     if not holds(blobs, pack + _OPEN):
         return None
     with suppress(DamagedError):
-        span, scrub = read_document(blobs, pack + _INDEX, Span), Scrub(blobs)
+        span, scrub, now = read_document(blobs, pack + _INDEX, Span), Scrub(blobs), time.time()
+        listed = sum(size for key, size in sizes.items() if _CHUNK_OR_PARITY.fullmatch(key.removeprefix(pack)))
+        if listed == with_parity(span.stream_bytes) and abs(now - _checked_at(blobs, pack)) < CHECK_HOLDS_S:
+            return span
         scrub.streams([span])
         scrub.finish()
         if not scrub.losses:
+            write_document(blobs, pack + _CHECKED, now)
             return span
         blobs.delete([pack + _OPEN])
     return None
+
+
+def _checked_at(blobs: Blobs, pack: str) -> float:
+    with suppress(DamagedError):
+        return read_document(blobs, pack + _CHECKED, float)
+    return 0.0
 
 
 def _create(blobs: Blobs, job: str, pack: str, files: Sequence[MappedFile]) -> Span:
