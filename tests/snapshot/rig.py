@@ -91,13 +91,16 @@ class Run:
         await self.rank.freeze()
         try:
             await self.rank.capture()
-            image = await self.rank.copy(Buffer())
+            image = await self.copy()
         except Unsavable:
             self.rank.thaw()
             raise
         self.read()
         files = copy_folder(self.setup.job_folder, Path(tempfile.mkdtemp(dir=self.folder), "saved"))
         return image, files, self.output
+
+    async def copy(self):
+        return await self.rank.copy(Buffer())
 
     async def restore(self, image, files, output, stored=None):
         await self.kill()

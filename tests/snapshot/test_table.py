@@ -24,8 +24,8 @@ async def disturb(run):
         await act()
 
 
-async def verdict(states, name, turns):
-    async with turns, Run(states, name) as run:
+async def verdict(states, name, turns, kind):
+    async with turns, kind(states, name) as run:
         try:
             async with asyncio.timeout(120):
                 await run.until_printed()
@@ -40,9 +40,9 @@ async def verdict(states, name, turns):
             return traceback.format_exc()
 
 
-async def verdicts(states, names):
+async def verdicts(states, names, kind=Run):
     turns = asyncio.Semaphore(3)
-    return this_host(), await asyncio.gather(*(verdict(states, name, turns) for name in names))
+    return this_host(), await asyncio.gather(*(verdict(states, name, turns, kind) for name in names))
 
 
 def test_each_kind_of_state_is_restored_or_refused_by_name(host, states):

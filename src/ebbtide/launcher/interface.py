@@ -149,6 +149,7 @@ class Expect:
 
     rank: int
     description: memoryview
+    handoff: int = 0  # a higher one replaces all earlier ones, apart from moves that have been announced
 
 
 @dataclass(frozen=True)

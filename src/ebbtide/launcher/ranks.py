@@ -86,8 +86,8 @@ class ProcessRanks:
             case interface.Describe(rank, lacks):
                 if rank in residents:
                     run(self._departures.describe(residents[rank], lacks))
-            case interface.Expect(rank, description):
-                run(self._arrivals.expect(rank, Shipment.decode(description)))
+            case interface.Expect(rank, description, handoff):
+                run(self._arrivals.expect(rank, Shipment.decode(description), handoff))
             case interface.Pack(ranks):
                 assert self._hold
                 for rank in ranks:
@@ -193,6 +193,7 @@ class ProcessRanks:
         records = {copy.rank: Record.decode(copy.saved.record) if copy.saved else Record() for copy in order.copies}
         founders = self._found(records, order.trees, order.shares_files)
         self._start([resident for resident, copy in zip(founders, order.copies, strict=True) if not copy.saved])
+        self._arrivals.expect_saved([copy.rank for copy in order.copies if copy.saved and copy.saved.image.head])
         for resident, copy in zip(founders, order.copies, strict=True):
             if copy.saved:
                 resident.then(partial(self._arrivals.restore, resident, Shipment(copy.saved.image, {}), copy.copy_file))
@@ -203,6 +204,7 @@ class ProcessRanks:
 
     def _capture(self, order: interface.Capture) -> None:
         self._placements.leave()
+        self._arrivals.forget_replaced()
         self._core.follow(is_running=False, is_member=bool(self._residents), is_held=True)
         self._hold = Hold(order, list(self._residents.values()), self._household)
 

@@ -32,6 +32,7 @@ from ebbtide.snapshot.buffer import Buffer
 from ebbtide.snapshot.errors import RankGone, SnapshotError, Unsavable
 from ebbtide.snapshot.file_events import FileEvent, FileWatcher, OnNode, Rename
 from ebbtide.snapshot.image import Image, MappedFile
+from ebbtide.snapshot.mould import Mould
 from ebbtide.snapshot.new_program import set_variables
 from ebbtide.snapshot.rank import Rank
 from ebbtide.snapshot.setup import HOME, Ending, Setup, is_within
@@ -194,12 +195,14 @@ class Resident:
             self.hooks.on_started = partial(self._tell_directory, SETUP)
             self.hooks.load(setup.inside(os.path.join(setup.job_folder, SHIPPED_AT)))
 
-    async def restore(self, image: Image, parcel: memoryview | None, stored: Callable[[MappedFile], str]) -> None:
+    async def restore(
+        self, image: Image, parcel: memoryview | None, stored: Callable[[MappedFile], str], mould: Mould | None
+    ) -> None:
         """The rank stays frozen until it has a placement. Raises `Unfit`."""
         setup, _ = await self._set_up(parcel)
         if self.status is None:
             self.is_held = True
-            self._adopt(process := await Rank.restore(setup, image, stored))
+            self._adopt(process := await Rank.restore(setup, image, stored, mould))
             in_mpi = (pid for pid in process.pids() if process.inner_id(pid) == self._record.mpi_process)
             self._mpi_pid = next(in_mpi, process.pid) if self.ports.fabric.is_joined else None
         else:

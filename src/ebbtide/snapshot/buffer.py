@@ -1,17 +1,61 @@
-"""Memory for an image's pages. Finding fresh pages takes the kernel longer than the copy, so it is done ahead."""
+"""Memory for an image's pages. Finding fresh pages takes the kernel longer than the copy, so it is done ahead.
+
+A page keeps its slot from one copy to the next, so one that the rank has not written is neither copied nor hashed.
+"""
 
 import threading
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
 
 from ebbtide.base.memory import fresh_bytes
+from ebbtide.snapshot import runs
+from ebbtide.snapshot.image import HASH, PAGE_BYTES, Image, KnownHashes, Numbers
+from ebbtide.snapshot.pages import OwnPages, Plan
+from ebbtide.snapshot.runs import NOWHERE
+from ebbtide.snapshot.write_watch import WriteWatch
 
 _SPARE_BYTES = 1 << 20
 
 
+class Memory(Struct):
+    """The pages that are to be saved of one frozen process."""
+
+    own: OwnPages
+    ranges: list[tuple[int, int]]  # in which they were sought
+    watch: WriteWatch | None
+    period: object  # the watch's, when they were found
+
+
+class _Held(Struct, frozen=True):
+    """What a buffer has of one process."""
+
+    numbers: Numbers
+    slots: Numbers
+
+
+class _Contents(Struct, frozen=True):
+    image: Image  # without a head
+    processes: dict[object, _Held]  # by the period in which each was copied
+
+    def unchanged_slots(self, memory: Memory) -> Numbers:
+        """For each page, the slot that has its present contents, or `NOWHERE`."""
+        if (held := self.processes.get(memory.period)) is None:
+            return np.full(len(memory.own.numbers), NOWHERE)
+        return np.where(memory.own.are_unwritten, runs.look_up(memory.own.numbers, held.numbers, held.slots), NOWHERE)
+
+
+_NOTHING = _Contents(Image(b"", memoryview(b""), []), {})
+
+
 class Buffer:
-    """Holds the pages of one image at a time. The next copy into it overwrites them."""
+    """Holds the pages of one image at a time. The next copy into it overwrites them, and nothing else may."""
 
     def __init__(self) -> None:
         self._memory = fresh_bytes(0)
+        self._contents = _NOTHING
         self._growing = threading.Lock()
 
     def __len__(self) -> int:
@@ -21,6 +65,38 @@ class Buffer:
         """The first `size` bytes. If the buffer must grow, it takes some room to spare, and touches every page."""
         with self._growing:  # a pause can begin while another thread still gets the memory
             if size > len(self._memory):
-                self._memory = fresh_bytes(0)  # first, so that both sizes are never held at once
+                self._memory, self._contents = fresh_bytes(0), _NOTHING  # first, so that both are never held at once
                 self._memory = fresh_bytes(size + size // 16 + _SPARE_BYTES)
             return self._memory[:size]
+
+    def fill(self, plan: Plan, memories: Sequence[Memory]) -> tuple[Image, list[Numbers]]:
+        """Returns an image without a head or files, and the slots of each process's pages."""
+        first, counts = plan.size // PAGE_BYTES, [len(memory.own.numbers) for memory in memories]
+        pages = self.reserve((total := first + sum(counts)) * PAGE_BYTES)
+        before = self._contents if self._contents.image.pages.obj is pages.obj else _NOTHING
+        self._contents = _NOTHING  # in case the copy fails half way
+
+        slots = np.concatenate([before.unchanged_slots(memory) for memory in memories])
+        stays, is_free, known = (first <= slots) & (slots < total), np.arange(total) >= first, KnownHashes(total)
+        is_free[kept := slots[stays]] = False
+        slots[~stays] = np.flatnonzero(is_free)
+        if before.image.known:
+            known.halves[kept] = before.image.known.halves.take(kept, axis=0)
+
+        plan.copy(pages)
+        tables, held = np.split(slots, ends := np.cumsum(counts)[:-1]), {}
+        for memory, table, changed in zip(memories, tables, np.split(~stays, ends), strict=True):
+            memory.own.only(changed).read(table[changed], pages)
+            if memory.watch:
+                memory.watch.after_copy(memory.own.pid, memory.ranges)
+                held[memory.watch.period] = _Held(memory.own.numbers, table)
+        self._contents = _Contents(image := Image(b"", pages, [], known), held)
+        return image, tables
+
+    def hashes(self, memory: Memory) -> NDArray[np.void]:
+        """Of the process's pages as they are now. It reads only those that have changed since they were copied here."""
+        contents = self._contents
+        changed = (slots := contents.unchanged_slots(memory)) == NOWHERE
+        found = np.zeros(len(slots), HASH)
+        found[~changed], found[changed] = contents.image.hashes(slots[~changed]), memory.own.only(changed).hashes()
+        return found

@@ -80,6 +80,8 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
     arguments, treatment = registers.arguments, table.treatment(name)
     if treatment in (Treatment.REFUSED, Treatment.REFUSED_IN_PROCESS, Treatment.BY_OPTION):
         _note_effect(tree, task, name, as_int(arguments[0]), as_int(arguments[1]))
+    if name == "userfaultfd":  # a mapping can have only one
+        tree.end_watch(task.pid)
     redirects = tree.prints_freely and seccomp.holds(printing.REDIRECTIONS.get(name, ()), arguments)
     if redirects and seccomp.stop_from_now_on(task, registers, printing.WRITES):
         return None

@@ -1,6 +1,8 @@
 """Reads a frozen rank into an image, or says by name why it cannot."""
 
+import bisect
 import functools
+import itertools
 import os
 import resource
 import signal
@@ -9,7 +11,9 @@ import time
 from contextlib import ExitStack, suppress
 
 import msgspec
+import numpy as np
 
+from ebbtide.base.memory import fresh_bytes
 from ebbtide.snapshot import (
     clocks,
     cpu_time,
@@ -21,17 +25,20 @@ from ebbtide.snapshot import (
     plain,
     plain_ids,
     procfs,
+    runs,
+    sample,
     stub,
     table,
     vdso,
 )
-from ebbtide.snapshot.buffer import Buffer
+from ebbtide.snapshot.buffer import Buffer, Memory
 from ebbtide.snapshot.errors import Unsavable
 from ebbtide.snapshot.head import (
     EndedChild,
     Head,
     Mapping,
     Named,
+    Nameless,
     PosixTimer,
     Process,
     RegularFile,
@@ -39,13 +46,14 @@ from ebbtide.snapshot.head import (
     Thread,
     encode,
 )
-from ebbtide.snapshot.image import Image
+from ebbtide.snapshot.image import PAGE_BYTES, Image, Numbers
 from ebbtide.snapshot.ptrace import Task, syscall
 from ebbtide.snapshot.save_descriptors import DescriptorReader
 from ebbtide.snapshot.sources import Sources
-from ebbtide.snapshot.stub import DATA_AT
+from ebbtide.snapshot.stub import ANSWER, DATA_AT, Call
 from ebbtide.snapshot.table import Prctl, Refusal
 from ebbtide.snapshot.tree import Tree
+from ebbtide.snapshot.write_watch import WriteWatch
 
 # Fields of /proc/PID/stat, as proc(5) numbers them. The heap's start stands in for its end, which only `brk` tells.
 _LAYOUT_FIELDS, _HEAP_END = (26, 27, 45, 46, 47, 47, 28, 48, 49, 50, 51), 5
@@ -53,7 +61,20 @@ _EXIT_STATUS_FIELD = 52
 _SIGEV_NONE = 1
 _MOST_READINGS = 50
 _LARGEST_SEARCH_BYTES = 4 << 30
+WORTH_WATCHING_BYTES = 2 << 20
 _AT_THE_STUB = "one lies at the addresses that a restore needs"
+_THREADS_QUESTIONS: list[Call] = [
+    ("sigaltstack", 0, ANSWER),
+    ("prctl", Prctl.GET_TID_ADDRESS, ANSWER),
+    ("prctl", Prctl.GET_PDEATHSIG, ANSWER),
+    ("prctl", Prctl.GET_TIMERSLACK),
+]
+_PROCESSES_QUESTIONS: list[Call] = [
+    ("prctl", Prctl.GET_CHILD_SUBREAPER, ANSWER),
+    ("prctl", Prctl.GET_THP_DISABLE),
+    ("brk", 0),
+    ("getrusage", resource.RUSAGE_CHILDREN, ANSWER),
+]
 
 
 class Capture:
@@ -75,23 +96,26 @@ class Capture:
             aliases={os.fsencode(alias): os.fsencode(inside) for alias, inside in list(tree.view.aliases.items())},
         )
         self._home_paths: dict[int, str] = {}
+        self._memories: list[Memory] = []  # of each process
+        self._left_out: Numbers | None = None
         self._sources = Sources(tree, self.head, self._plan, self._home_paths)
         self._descriptors = DescriptorReader(tree, self.head, self._sources)
 
-    def foresee(self, buffer: Buffer) -> Image:
+    def foresee(self, buffer: Buffer | None) -> Image:
         """What a running rank would need of a host, as an image with no pages. Any thread may call this."""
         size = 0
         for pid in self._tree.pids():
             with suppress(OSError, KeyError):  # it has just ended
                 status = procfs.fields(f"/proc/{pid}/status")
                 size += sum(procfs.size(status[field]) for field in ("RssAnon", "VmSwap"))
-                for area in procfs.areas(pid):
+                for _, (area, *_) in itertools.groupby(procfs.areas(pid), _kind):
                     with suppress(OSError, Unsavable):  # that is for the capture to say, if it is still so
                         self._sources.of_mapped_name(area)
-        with suppress(OSError, Unsavable):
-            home.save(self._tree.view.home, self._plan)
-        with suppress(OSError):
-            buffer.reserve(size + self._plan.size)
+        if buffer is not None:
+            with suppress(OSError, Unsavable):
+                home.save(self._tree.view.home, self._plan)
+            with suppress(OSError):
+                buffer.reserve(size + self._plan.size)
         return Image(encode(self.head), memoryview(b""), self._sources.files)
 
     def read(self) -> None:
@@ -120,11 +144,46 @@ class Capture:
             process.descriptors = descriptors
             self._memory(pid, process)
         self._sources.forget_other_removals()
-        head.size, tree.may_have_rare_flags = self._plan.size, head.has_rare_flags
+        tree.may_have_rare_flags = head.has_rare_flags
+
+    def take_sample(self) -> Image:
+        """Of a running rank's first process; see `sample`. Any thread may call this."""
+        pid, mappings = self._tree.main, []
+        for area in procfs.areas(pid):
+            with suppress(OSError, Unsavable):
+                source = self._sources.of_mapped_name(area)
+                if (source or area.name in ("", "[heap]")) and not stub.overlaps(area.start, area.end):
+                    mappings.append(Mapping(area.start, area.end, area.permissions, area.flags, source, area.offset))
+        mappings = list(filter(sample.is_ordinary, mappings))
+        own = pages.OwnPages.find(
+            pid, [(mapping.start, mapping.end) for mapping in mappings], self._tree.watches.get(pid)
+        )
+        if own.are_unwritten.any():  # the others have been written lately, and probably will be again
+            own = own.only(own.are_unwritten)
+        own = own.only(sample.choose(mappings, own.numbers))
+        own.read(slots := np.arange(len(own.numbers)), contents := fresh_bytes(len(slots) * PAGE_BYTES))
+        layout = sample.Layout(mappings, self.head.stored, runs.join(own.numbers, slots).tobytes())
+        return Image(msgspec.msgpack.encode(layout), contents, self._sources.files)
+
+    def leave_out(self, outline: sample.Outline, earlier: Buffer) -> None:
+        """The copy will lack the pages that a sample has too. `earlier` may know their hashes from a checkpoint."""
+        memory = next(memory for memory in self._memories if memory.own.pid == self._tree.main)
+        is_equal = outline.covers(memory.own.numbers)
+        covered = msgspec.structs.replace(memory, own=memory.own.only(is_equal))
+        is_equal[is_equal] = outline.agrees(covered.own.numbers, earlier.hashes(covered))
+        self._left_out, memory.own = memory.own.numbers[is_equal], memory.own.only(~is_equal)
+        self.head.sample, memory.watch = outline.name, None
 
     def copy(self, buffer: Buffer) -> Image:
-        self._plan.copy(contents := buffer.reserve(self.head.size))
-        return Image(encode(self.head), contents, self._sources.files)
+        image, tables = buffer.fill(self._plan, self._memories)
+        for process, memory, slots in zip(self.head.processes, self._memories, tables, strict=True):
+            numbers = memory.own.numbers
+            if self._left_out is not None and process.id == self.head.main:
+                numbers = np.sort(np.concatenate([numbers, self._left_out]))
+                slots = runs.look_up(numbers, memory.own.numbers, slots)
+            process.runs = runs.join(numbers, slots).tobytes()
+        self.head.size = len(image.pages)
+        return msgspec.structs.replace(image, head=encode(self.head), files=self._sources.files)
 
     def holds_locks(self) -> bool:
         view, files = self._tree.view, self.head.open_files
@@ -229,23 +288,21 @@ class Capture:
             stub.plant(leader)
         except FileExistsError:
             raise Unsavable(_AT_THE_STUB, Refusal.MAPPING) from None
-
-        def number(task: Task, option: Prctl, size: int) -> int:
-            return int.from_bytes(stub.ask(task, size, "prctl", option, DATA_AT), "little")
-
+        if leader.pid not in self._tree.watches and procfs.size(status["RssAnon"]) >= WORTH_WATCHING_BYTES:
+            self._tree.watches[leader.pid] = WriteWatch(leader)
         for task, thread in zip(tasks, process.threads, strict=True):
-            thread.signal_stack = stub.ask(task, 24, "sigaltstack", 0, DATA_AT)
-            thread.tid_address = number(task, Prctl.GET_TID_ADDRESS, 8)
-            thread.death_signal = number(task, Prctl.GET_PDEATHSIG, 4)
-            thread.timer_slack_ns = task.call("prctl", Prctl.GET_TIMERSLACK)
+            stack, tid_address, death_signal, slack = stub.ask_all(task, _THREADS_QUESTIONS)
+            thread.signal_stack, thread.tid_address = stack.written[:24], tid_address.number
+            thread.death_signal, thread.timer_slack_ns = death_signal.number, slack.result
         # SIGCHLD's flags matter even without a handler.
         changed = int(status["SigCgt"], 16) | int(status["SigIgn"], 16) | 1 << signal.SIGCHLD - 1
-        for which in (which for which in range(1, 65) if changed >> which - 1 & 1):
-            process.signal_actions[which] = stub.ask(leader, 32, "rt_sigaction", which, 0, DATA_AT, 8)
-        process.adopts_orphans = number(leader, Prctl.GET_CHILD_SUBREAPER, 4)
-        process.no_huge_pages = leader.call("prctl", Prctl.GET_THP_DISABLE)
-        process.layout[_HEAP_END] = leader.call("brk", 0)
-        used = struct.unpack("4q", stub.ask(leader, 32, "getrusage", resource.RUSAGE_CHILDREN, DATA_AT))
+        signals = [which for which in range(1, 65) if changed >> which - 1 & 1]
+        questions = [*_PROCESSES_QUESTIONS, *(("rt_sigaction", which, 0, ANSWER, 8) for which in signals)]
+        adopts_orphans, no_huge_pages, heap_end, usage, *actions = stub.ask_all(leader, questions)
+        process.signal_actions = {which: action.written[:32] for which, action in zip(signals, actions, strict=True)}
+        process.adopts_orphans, process.no_huge_pages = adopts_orphans.number, no_huge_pages.result
+        process.layout[_HEAP_END] = heap_end.result
+        used = struct.unpack_from("4q", usage.written)
         process.children_cpu_ns += sum(used[::2]) * 10**9 + sum(used[1::2]) * 1000
         self._timers_and_signals(process, tasks)
 
@@ -258,7 +315,8 @@ class Capture:
 
         before = pending()
         for _ in range(_MOST_READINGS):
-            process.interval_timers = [stub.ask(leader, 32, "getitimer", which, DATA_AT) for which in range(3)]
+            timers = stub.ask_all(leader, [("getitimer", which, ANSWER) for which in range(3)])
+            process.interval_timers = [timer.written[:32] for timer in timers]
             process.timers = {timer.id: self._timer(leader, timer) for timer in procfs.timers(leader.tid)}
             if before == (before := pending()):
                 break
@@ -281,16 +339,22 @@ class Capture:
 
     def _memory(self, pid: int, process: Process) -> None:
         areas = self._areas(pid)
-        if [(area.start, area.end) for area in areas if stub.overlaps(area.start, area.end)] != stub.AREAS:
+        first = bisect.bisect_right(areas, stub.AREAS[0][0], key=lambda area: area.end)
+        at_the_stub = slice(first, bisect.bisect_left(areas, stub.AREAS[-1][1], key=lambda area: area.start))
+        if [(area.start, area.end) for area in areas[at_the_stub]] != stub.AREAS:
             raise Unsavable(_AT_THE_STUB, Refusal.MAPPING)
-        with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as file:
-            pagemap = pages.Pagemap(file.fileno())
-            for area in areas:
-                if area.name == vdso.NAME:
-                    process.vdso_at = area.start
-                if not area.name.startswith((*vdso.PARTS, "[vsyscall")) and not stub.overlaps(area.start, area.end):
-                    process.mappings.append(self._mapping(pid, area, pagemap, process.runs))
-        process.runs_at = self._plan.add_memory(pid, process.runs, pagemap.shared_bytes).offset
+        del areas[at_the_stub]
+        private = []
+        for (name, _, flags, sharing), group in itertools.groupby(areas, _kind):
+            alike = list(group)
+            if name == vdso.NAME:
+                process.vdso_at = alike[0].start
+            if not name.startswith((*vdso.PARTS, "[vsyscall")):
+                process.mappings += self._mappings(pid, alike)
+                if sharing == "p" and "dp" not in flags:
+                    private += [(area.start, area.end) for area in alike if area.has_own_pages]
+        ranges, watch = pages.merged(private), self._tree.watches.get(pid)
+        self._memories.append(Memory(pages.OwnPages.find(pid, ranges, watch), ranges, watch, watch and watch.period))
 
     def _areas(self, pid: int) -> list[procfs.Area]:
         """Only smaps has flags, and tells which large reservations need not be searched for pages."""
@@ -306,21 +370,26 @@ class Capture:
         self.head.has_rare_flags |= not table.RARE_FLAGS.isdisjoint(" ".join(flags).split())
         return areas
 
-    def _mapping(self, pid: int, area: procfs.Area, pagemap: pages.Pagemap, all_runs: list[pages.Run]) -> Mapping:
-        source = self._sources.of_area(pid, area)
+    def _mappings(self, pid: int, alike: list[procfs.Area]) -> list[Mapping]:
+        """For neighbours of one `_kind`, such as the five of a library."""
+        source = self._sources.of_area(pid, area := alike[0])
+        for other in alike[1:] if isinstance(source, Nameless) else ():  # each may show another part of the file
+            self._sources.of_area(pid, other)
         if unknown := _unknown_flags(area.flags):
             raise Unsavable(f"{area.name or 'memory'} has the flags {unknown}", Refusal.MAPPING)
         # Some file systems show another number in a map than `stat` gives. A file that is replaced shows as deleted.
         renumbered = isinstance(source, Stored) and self.head.stored[source.index].version.inode != area.inode[1]
-        if renumbered and os.readlink(procfs.link(pid, area)) != area.name:
+        if renumbered and any(os.readlink(procfs.link(pid, each)) != each.name for each in alike):
             raise Unsavable(f"{area.name} has just been replaced", Refusal.BUSY)
-        runs = []
-        if area.has_own_pages and area.permissions[3] == "p" and "dp" not in area.flags:
-            runs = pagemap.own_runs(area.start, area.end)
-        all_runs += runs
-        saved_bytes = sum(size for _, size in runs) if runs else 0
-        file = map_origins.open_file_of(self._tree, pid, area, self._descriptors.marked) if source else None
-        return Mapping(area.start, area.end, area.permissions, area.flags, source, area.offset, saved_bytes, file)
+        found = [Mapping(each.start, each.end, each.permissions, each.flags, source, each.offset) for each in alike]
+        if source and area.inode[1] in self._tree.tasks[pid].process.map_origins:
+            for mapping, each in zip(found, alike, strict=True):
+                mapping.open_file = map_origins.open_file_of(self._tree, pid, each, self._descriptors.marked)
+        return found
+
+
+def _kind(area: procfs.Area) -> tuple[str, procfs.Inode, str, str]:
+    return area.name, area.inode, area.flags, area.permissions[3]
 
 
 @functools.cache

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from ebbtide.base import linux
 from ebbtide.snapshot import calls, clocks, limits, procfs, stub, x86_64
-from ebbtide.snapshot.ptrace import ALL_SIGNALS, Task
+from ebbtide.snapshot.ptrace import ALL_SIGNALS, Stops, Task
 from ebbtide.snapshot.seccomp import SET_MODE_FILTER, SPEC_ALLOW
 from ebbtide.snapshot.setup import HOME, JOB_FOLDER
 from ebbtide.snapshot.stub import Call
@@ -23,10 +23,11 @@ from ebbtide.snapshot.view import EMPTY_PROGRAM, SHARED_MEMORY
 _MS_READ_ONLY, _MS_HARDENED, _MS_REMOUNT, _MS_BIND, _MS_MOVE = 1, 14, 0x20, 0x1000, 0x2000
 _MS_RECURSIVE, _MS_UNBINDABLE, _MS_SLAVE = 0x4000, 0x20000, 0x80000
 _LAST_DESCRIPTOR = 0xFFFFFFFF
+_HANDED_AT_ONCE = 16  # descriptors; the kernel limits how many a user may have in flight
 _CAPABILITIES_LAYOUT = 0x20080522
 
 
-def spawn_empty(tree: Tree, channel: socket.socket) -> Task:
+def spawn_empty(stops: Stops, channel: socket.socket) -> Task:
     """Starts and stops a process that has nothing but the channel, as its descriptor 0."""
     program = linux.memfd_create(EMPTY_PROGRAM)
     try:
@@ -35,8 +36,8 @@ def spawn_empty(tree: Tree, channel: socket.socket) -> Task:
         pid = os.posix_spawn(f"/proc/self/fd/{program}", [EMPTY_PROGRAM], {}, file_actions=actions, setpgroup=0)
     finally:
         os.close(program)
-    tree.stops.living.add(pid)
-    (task := Task(pid, tree.stops)).seize()
+    stops.living.add(pid)
+    (task := Task(pid, stops)).seize()
     return task
 
 
@@ -51,7 +52,7 @@ def build(tree: Tree, first: Task, channel: socket.socket, descriptors: Mapping[
     if tree.restored:
         limits.lift(first.tid)
     stub.plant(first)
-    _hand_over(first, channel, descriptors)
+    hand_over(first, channel, descriptors)
     if not tree.plain:
         _enter_namespaces(tree, first)
     init, code = tree.init, calls.filter_for(tree)
@@ -105,8 +106,10 @@ def settle(tree: Tree) -> None:
 
 
 def _freeing_calls(init: Task) -> Iterator[Call]:
-    """A fork of a template would keep all the template's memory. It needs only what the kernel uses for `rseq`."""
-    kept = init.rseq()[0]
+    """A fork of a template or a mould would keep all its memory. It needs only what the kernel uses for `rseq`."""
+    if not (kept := init.rseq()[0]):
+        yield from stub.unmapping_calls([])
+        return
     for area in procfs.areas(init.tid):
         if area.name in ("", "[heap]") and not (area.start <= kept < area.end or stub.overlaps(area.start, area.end)):
             yield "munmap", area.start, area.end - area.start
@@ -130,15 +133,19 @@ def drop_capabilities() -> list[Call]:
     return [("capset", struct.pack("Ii", _CAPABILITIES_LAYOUT, 0), bytes(24))] if os.geteuid() else []
 
 
-def _hand_over(task: Task, channel: socket.socket, descriptors: Mapping[int, int]) -> None:
+def hand_over(task: Task, channel: socket.socket, descriptors: Mapping[int, int]) -> None:
     theirs = min(set(range(1, len(descriptors) + 2)) - set(descriptors))
     stub.run(task, [close_from(1), ("dup2", 0, theirs), ("close", 0)])
     control_at, byte_at = stub.DATA_AT + 16, stub.DATA_AT + 64
     task.write(stub.DATA_AT, struct.pack("2Q", byte_at, 1))
     header = struct.pack("7Q", 0, 0, stub.DATA_AT, 1, control_at, socket.CMSG_SPACE(4), 0)
-    for number, descriptor in descriptors.items():
-        channel.sendmsg([b"\0"], [(socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", [descriptor]))])
-        stub.run(task, [("recvmsg", theirs, header, socket.MSG_DONTWAIT), ("dup2", 0, number), ("close", 0)])
+    handed = list(descriptors.items())
+    for first in range(0, len(handed), _HANDED_AT_ONCE):
+        taking: list[Call] = []
+        for number, descriptor in handed[first : first + _HANDED_AT_ONCE]:
+            channel.sendmsg([b"\0"], [(socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", [descriptor]))])
+            taking += [("recvmsg", theirs, header, socket.MSG_DONTWAIT), ("dup2", 0, number), ("close", 0)]
+        stub.run(task, taking)
     task.call("close", theirs)
 
 

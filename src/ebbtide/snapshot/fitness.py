@@ -5,7 +5,7 @@ import resource
 
 from ebbtide.snapshot import known_files, limits
 from ebbtide.snapshot.errors import Unfit
-from ebbtide.snapshot.head import Head, Stored, decode
+from ebbtide.snapshot.head import Head, KnownFile, Stored, decode
 from ebbtide.snapshot.host import this_host
 from ebbtide.snapshot.image import MappedFile
 from ebbtide.snapshot.setup import Mode
@@ -18,7 +18,7 @@ def check_fit(head: bytes) -> None:
 
 def lacking_files(head: bytes) -> list[MappedFile]:
     """The mapped files that are missing or different on this host. Hashing them blocks the first time."""
-    return list(lacking(decode(head)).values())
+    return list(lacking(decode(head).stored).values())
 
 
 def check_decoded(head: Head) -> None:
@@ -41,9 +41,9 @@ def check_decoded(head: Head) -> None:
             raise Unfit(f"the rank is reading {os.fsdecode(file.path)}, which is missing or different on this host")
 
 
-def lacking(head: Head) -> dict[Stored, MappedFile]:
+def lacking(stored: list[KnownFile]) -> dict[Stored, MappedFile]:
     return {
         Stored(index): MappedFile(file.path.decode(errors="replace"), file.sha256, file.version.size)
-        for index, file in enumerate(head.stored)
+        for index, file in enumerate(stored)
         if not known_files.is_here(file)
     }

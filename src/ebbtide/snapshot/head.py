@@ -1,12 +1,14 @@
 """The head of an image: a stored format. Paths are as the rank sees them, in bytes, since they need not be text."""
 
-import bisect
 from collections.abc import Iterable
 
 import msgspec
+import numpy as np
 from msgspec import Struct
 
+from ebbtide.snapshot import runs
 from ebbtide.snapshot.errors import Unfit
+from ebbtide.snapshot.image import PAGE_BYTES
 from ebbtide.snapshot.setup import Mode
 
 VERSION = 2
@@ -168,7 +170,6 @@ class Mapping(Struct, array_like=True):
     flags: str  # as in smaps
     source: Source | None  # None for private memory
     offset: int
-    saved_bytes: int  # how much of it is in `Process.runs`
     open_file: int | None = None  # in `Head.open_files`: the one that it was made through, if that has a descriptor
 
 
@@ -235,8 +236,7 @@ class Process(Struct, kw_only=True):
     layout: list[int]  # the addresses of `prctl_mm_map`
     vdso_at: int = 0
     mappings: list[Mapping] = []
-    runs: list[tuple[int, int]] = []  # the address and size of each run of saved pages, in order
-    runs_at: int = 0  # they follow each other in the image's pages, from this offset
+    runs: bytes = b""  # of its saved pages; see `runs`
     threads: list[Thread]  # the main one first
     pending_signals: list[bytes] = []
     signal_actions: dict[int, bytes] = {}
@@ -272,6 +272,11 @@ class Head(Struct, kw_only=True):
     inodes: dict[bytes, tuple[int, int]] = {}  # by which the rank knows its open files
     hard_links: list[bytes] = []  # see `Tree.linked`
     aliases: dict[bytes, bytes]  # see `View.aliases`
+    sample: bytes = b""  # in a move, the name of the sample that has the pages for which the first process has no slot
+
+    @property
+    def main_process(self) -> Process:
+        return next(process for process in self.processes if process.id == self.main)
 
 
 class _Versioned(Struct):
@@ -297,33 +302,16 @@ def locate(head: bytes, ranges: Iterable[tuple[int, int]]) -> list[tuple[int | N
     Returns offsets and sizes, which give the ranges' bytes when joined in order. An offset of None stands for zeros.
     Raises `LookupError` for bytes that are not in the image, such as those of a mapped file.
     """
-    decoded = decode(head)
-    process = next(process for process in decoded.processes if process.id == decoded.main)
-    pieces = _pieces(process)
+    process = decode(head).main_process
+    saved = runs.split(process.runs)
+    anonymous = [(mapping.start, mapping.end) for mapping in process.mappings if mapping.source is None]
     found: list[tuple[int | None, int]] = []
-    for address, size in ranges:
-        end = address + size
-        while address < end:
-            start, stop, offset = pieces[bisect.bisect_right(pieces, address, key=lambda piece: piece[0]) - 1]
-            if not start <= address < stop:
-                raise LookupError(f"the memory at {address:#x} is shared, is a file's, or is not mapped")
-            found.append((None if offset is None else offset + address - start, min(end, stop) - address))
-            address = stop
+    for address, size in (each for each in ranges if each[1]):
+        numbers = np.arange(address // PAGE_BYTES, -(-(address + size) // PAGE_BYTES))
+        slots = runs.look_up(numbers, *saved)
+        if len(untouched := numbers[slots == runs.NOWHERE]) and not runs.are_within(untouched, anonymous).all():
+            raise LookupError(f"the memory at {address:#x} is shared, is a file's, or is not mapped")
+        for start, offset, length in (runs.join(numbers, slots) * PAGE_BYTES).tolist():
+            low, high = max(start, address), min(start + length, address + size)
+            found.append((None if offset < 0 else offset + low - start, high - low))
     return found
-
-
-def _pieces(process: Process) -> list[tuple[int, int, int | None]]:
-    """The start, end and offset of each stretch of memory whose bytes the image knows."""
-    pieces: list[tuple[int, int, int | None]] = []
-    runs, offset = iter(process.runs), process.runs_at
-    for mapping in process.mappings:
-        at, last = mapping.start, offset + mapping.saved_bytes
-        while offset < last:
-            start, size = next(runs)
-            if mapping.source is None and at < start:
-                pieces.append((at, start, None))
-            pieces.append((start, start + size, offset))
-            at, offset = start + size, offset + size
-        if mapping.source is None and at < mapping.end:
-            pieces.append((at, mapping.end, None))
-    return pieces

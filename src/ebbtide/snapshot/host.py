@@ -48,17 +48,17 @@ def _save_and_restore_an_empty_rank(mode: Mode) -> None:
         for descriptor in (pipe := os.pipe()):
             stack.callback(os.close, descriptor)
         setup = Setup(number=0, mode=mode, home=f"{folder}/home", job_folder=f"{folder}/job", given={0: pipe[0]})
-        first, second, buffer = Tree(setup), Tree(setup), Buffer()
+        first, second, images = Tree(setup), Tree(setup), []
         capture = Capture(first)
 
         def save() -> None:
             launch(first, Command(["/proc/self/exe"], {}, "/"), None)
             capture.read()
-            capture.copy(buffer)
+            images.append(capture.copy(Buffer()))
 
         for tree, begin in (
             (first, save),
-            (second, lambda: restore(second, capture.head, buffer.reserve(capture.head.size), {})),
+            (second, lambda: restore(second, capture.head, images[0], {})),
         ):
             tracer = Tracer(tree, begin, lambda pid, status: None)
             tracer.begun.result()

@@ -28,7 +28,7 @@ def launch(tree: Tree, command: Command, template: Template | None) -> None:
             if template:
                 template.fork(command, theirs)
             else:
-                first = enclosure.spawn_empty(tree, theirs)
+                first = enclosure.spawn_empty(tree.stops, theirs)
         if template:
             first = _seize_fork(tree, template, ours)
         before = first.registers()

@@ -32,9 +32,13 @@ def check(limits: Limits, inherited: Sequence[int]) -> None:
             raise Unfit(f"the rank has set RLIMIT_{name} to {wanted}, and this host allows only {most}")
 
 
+def kernel_version() -> tuple[int, ...]:
+    return tuple(map(int, re.findall(r"\d+", os.uname().release)))
+
+
 def pid_max() -> int:
     """The end of a new namespace's process ids. Before Linux 6.14 it is the host's."""
-    if [int(part) for part in re.findall(r"\d+", os.uname().release)] >= [6, 14]:
+    if kernel_version() >= (6, 14):
         return LARGEST_PID_MAX
     return int(Path("/proc/sys/kernel/pid_max").read_text())
 

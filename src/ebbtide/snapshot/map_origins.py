@@ -109,9 +109,7 @@ def _note_locks(tree: Tree, task: Task, descriptor: int, mark: Mark) -> None:
 
 def open_file_of(tree: Tree, pid: int, area: Area, marked: dict[Mark, int]) -> int | None:
     """Which of the open files that have descriptors a mapping was made through. They are given by their marks."""
-    if not (origins := tree.tasks[pid].process.map_origins.get(area.inode[1])):
-        return None
-    mark = _mark_at(origins, area.start)
+    mark = _mark_at(tree.tasks[pid].process.map_origins[area.inode[1]], area.start)
     if mark in tree.locked and mark not in marked:
         path = tree.view.inside(tree.view.from_kernel(area.name))
         raise Unsavable(f"that of {path} holds the lock of a closed descriptor", Refusal.MAPPING)

@@ -1,45 +1,91 @@
-"""Lays out an image's pages, and copies them out of processes and into them."""
+"""Finds a process's pages, and copies them out of it and into it. See `runs` for numbers and slots."""
 
-import array
 import bisect
 import errno
-import itertools
 import os
-import struct
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 
 import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
 
+from ebbtide.snapshot import runs
 from ebbtide.snapshot.head import Span
-from ebbtide.snapshot.image import PAGE_BYTES
+from ebbtide.snapshot.image import HASH, PAGE_BYTES, Numbers, hash_pages
 from ebbtide.snapshot.ptrace import syscall
+from ebbtide.snapshot.runs import Mask
+from ebbtide.snapshot.write_watch import WriteWatch
 
-Run = tuple[int, int]  # an address and a size
+_MOST_RUNS, _MOST_PAGES = 1024, 1 << 18  # in one call
+_HASHED_AT_ONCE = 256  # so many pages stay in the processor's cache
+# Bits in the top byte of a page's entry in /proc/PID/pagemap.
+_EXCLUSIVE, _OF_A_FILE, _SWAPPED = 1, 0x20, 0x40  # the one above these says that it is in memory
 
-_MOST_RUNS, _MOST_BYTES = 1024, 1 << 30  # in one call
-# The top byte of a page's entry in /proc/PID/pagemap: whether it is in memory or swapped, and is not a file's.
-_IS_OWN = bytes(bool(top & 0xC0 and not top & 0x20) for top in range(256))
-_IS_SHARED = bytes(not top & 1 for top in range(256))  # with another process, since a fork
-_PAGES_AHEAD = 512
+
+class OwnPages(Struct, frozen=True):
+    """Pages of private mappings of which a process has a copy of its own."""
+
+    pid: int
+    numbers: Numbers
+    are_exclusive: Mask  # not shared with another process since a fork
+    are_unwritten: Mask  # see `write_watch`
+
+    @classmethod
+    def find(cls, pid: int, ranges: Iterable[tuple[int, int]], watch: WriteWatch | None = None) -> "OwnPages":
+        """Between these start and end addresses, which are in order."""
+        numbers, flags = [np.zeros(0, np.int64)], [np.zeros(0, np.uint8)]
+        with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pagemap:
+            for start, end in merged(ranges):
+                for first in range(start // PAGE_BYTES, last := end // PAGE_BYTES, _MOST_PAGES):
+                    entries = os.pread(pagemap.fileno(), 8 * min(last - first, _MOST_PAGES), 8 * first)
+                    tops = np.frombuffer(entries, np.uint8)[7::8]
+                    found = np.flatnonzero(tops >= _SWAPPED)
+                    numbers.append(found + first)
+                    flags.append(tops[found])
+        found, tops = np.concatenate(numbers), np.concatenate(flags)
+        are_unwritten = runs.are_within(found, watch.unwritten(pid) if watch else [])
+        return cls(pid, found, tops & _EXCLUSIVE != 0, are_unwritten).only(tops & _OF_A_FILE == 0)
+
+    def only(self, chosen: Mask | slice) -> "OwnPages":
+        return OwnPages(self.pid, self.numbers[chosen], self.are_exclusive[chosen], self.are_unwritten[chosen])
+
+    def read(self, slots: Numbers, pages: memoryview) -> None:
+        """The quicker way to read makes the kernel give the process its own copy of each page that it has shared."""
+        is_shared = np.count_nonzero(self.are_exclusive) < len(slots) * 3 // 4
+        (_read_protected if is_shared else _read_memory)(self.pid, self.numbers, slots, pages)
+
+    def hashes(self) -> NDArray[np.void]:
+        """Without memory for a copy of them all."""
+        scratch, found = memoryview(bytearray(_HASHED_AT_ONCE * PAGE_BYTES)), np.zeros(len(self.numbers), HASH)
+        for first in range(0, len(found), _HASHED_AT_ONCE):
+            part = self.only(chosen := slice(first, first + _HASHED_AT_ONCE))
+            part.read(slots := np.arange(len(part.numbers)), scratch)
+            found[chosen] = hash_pages(scratch, slots)
+        return found
+
+
+def merged(ranges: Iterable[tuple[int, int]]) -> list[tuple[int, int]]:
+    """Joins those that touch."""
+    found: list[tuple[int, int]] = []
+    for start, end in ranges:
+        found.append((found.pop()[0] if found and found[-1][1] == start else start, end))
+    return found
 
 
 class Plan:
-    """What will go where. Nothing is copied until the whole rank is known to be savable."""
+    """Where files' contents will go, at the start of an image's pages. They are copied once the rank proves savable."""
 
     def __init__(self) -> None:
         self.size = 0
         self._parts: list[tuple[Span, Callable[[memoryview], None]]] = []
 
-    def add_memory(self, pid: int, runs: Sequence[Run], shared_bytes: int = 0) -> Span:
-        """The quicker way to read makes the kernel give the process its own copy of each page that it has shared."""
-        size = sum(size for _, size in runs)
-        read = _read_protected if shared_bytes > size // 4 else _read_memory
-        return self._add(size, lambda view: read(pid, runs, view))
+    def add_memory(self, pid: int, start: int, end: int) -> Span:
+        return self._add(end - start, lambda view: _read_range(pid, start, view))
 
-    def add_present_memory(self, pid: int, runs: Sequence[Run]) -> Span:
+    def add_present_memory(self, pid: int, start: int, end: int) -> Span:
         """Unlike the rest, this is read at once."""
-        _read_memory(pid, runs, contents := memoryview(bytearray(sum(size for _, size in runs))))
+        _read_range(pid, start, contents := memoryview(bytearray(max(end - start, 0))))
         return self._add(len(contents), lambda view: view.__setitem__(slice(None), contents))
 
     def add_file(self, path: str, size: int) -> Span:
@@ -61,35 +107,6 @@ def within(pages: memoryview, span: Span) -> memoryview:
     return pages[span.offset : span.offset + span.size]
 
 
-class Pagemap:
-    """Reads /proc/PID/pagemap some way ahead, since most mappings are small and lie side by side."""
-
-    def __init__(self, descriptor: int) -> None:
-        self._descriptor, self._first, self._own, self._shared = descriptor, 0, b"", b""
-        self.shared_bytes = 0  # within the runs found so far
-
-    def own_runs(self, start: int, end: int) -> list[Run]:
-        """The pages of a private mapping that the process has a copy of its own of. Ask in rising order."""
-        runs = []
-        for at in range(start, end, _MOST_BYTES):
-            page, count = at // PAGE_BYTES, min(end - at, _MOST_BYTES) // PAGE_BYTES
-            if page + count > self._first + len(self._own):
-                entries = os.pread(self._descriptor, 8 * max(count, _PAGES_AHEAD), 8 * page)
-                tops = entries[7::8]
-                self._first, self._own, self._shared = page, tops.translate(_IS_OWN), tops.translate(_IS_SHARED)
-            index, last = page - self._first, page - self._first + count
-            while (found := self._own.find(1, index, last)) >= 0:
-                if (index := self._own.find(0, found, last)) < 0:
-                    index = last
-                self.shared_bytes += self._shared.count(1, found, index) * PAGE_BYTES
-                runs.append(((self._first + found) * PAGE_BYTES, (index - found) * PAGE_BYTES))
-        return runs
-
-
-def whole_runs(start: int, end: int) -> list[Run]:
-    return [(at, min(end - at, _MOST_BYTES)) for at in range(start, end, _MOST_BYTES)]
-
-
 def backed_bytes(pid: int, start: int, end: int) -> int:
     """How much of a mapping lies within its file, in whole pages."""
 
@@ -105,50 +122,52 @@ def backed_bytes(pid: int, start: int, end: int) -> int:
         return PAGE_BYTES * bisect.bisect_left(range(start, end, PAGE_BYTES), True, key=is_beyond)
 
 
-def write_memory(pid: int, runs: Sequence[Run], pages: memoryview) -> None:
-    for batch, view in _batches(runs, pages):
-        if _transfer("process_vm_writev", pid, batch, view) != len(view):
-            raise MemoryError("the rank's pages could not all be written")
+def write_memory(pid: int, numbers: Numbers, slots: Numbers, pages: memoryview) -> None:
+    if not _transfer("process_vm_writev", pid, numbers, slots, pages):
+        raise MemoryError("the rank's pages could not all be written")
 
 
-def _read_memory(pid: int, runs: Sequence[Run], pages: memoryview) -> None:
-    for batch, view in _batches(runs, pages):
-        done = 0
-        with suppress(OSError):
-            done = _transfer("process_vm_readv", pid, batch, view)
-        if done < len(view):
-            _read_protected(pid, batch, view, done)
+def _read_range(pid: int, start: int, view: memoryview) -> None:
+    slots = np.arange(len(view) // PAGE_BYTES)
+    _read_memory(pid, slots + start // PAGE_BYTES, slots, view)
 
 
-def _read_protected(pid: int, runs: Sequence[Run], view: memoryview, done: int = 0) -> None:
+def _read_memory(pid: int, numbers: Numbers, slots: Numbers, pages: memoryview) -> None:
+    with suppress(OSError):
+        if _transfer("process_vm_readv", pid, numbers, slots, pages):
+            return
+    _read_protected(pid, numbers, slots, pages)
+
+
+def _read_protected(pid: int, numbers: Numbers, slots: Numbers, pages: memoryview) -> None:
     """The slower way also reads what the process itself may not. Only a map beyond its file's end cannot be read."""
     with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
-        end = 0
-        for address, size in runs:
-            if (end := end + size) > done:
+        for batch in _batches(numbers, slots):
+            for address, offset, size in batch.tolist():
                 count = 0
                 try:
-                    count = os.preadv(memory.fileno(), [view[end - size : end]], address)
+                    count = os.preadv(memory.fileno(), [pages[offset : offset + size]], address)
                 except OSError as error:
                     if error.errno != errno.EIO:
                         raise
-                view[end - size + count : end] = bytes(size - count)
+                pages[offset + count : offset + size] = bytes(size - count)
 
 
-def _batches(runs: Sequence[Run], pages: memoryview) -> Iterator[tuple[Sequence[Run], memoryview]]:
-    first = total = 0
-    for index, (_, size) in enumerate(runs):
-        if index - first == _MOST_RUNS or total + size > _MOST_BYTES:
-            yield runs[first:index], pages[:total]
-            first, total, pages = index, 0, pages[total:]
-        total += size
-    if total:
-        yield runs[first:], pages[:total]
+def _batches(numbers: Numbers, slots: Numbers) -> Iterator[Numbers]:
+    """Runs in bytes, as many at a time as one call takes."""
+    for first in range(0, len(numbers), _MOST_PAGES):
+        found = runs.join(numbers[first : first + _MOST_PAGES], slots[first : first + _MOST_PAGES]) * PAGE_BYTES
+        yield from (found[at : at + _MOST_RUNS] for at in range(0, len(found), _MOST_RUNS))
 
 
-def _transfer(name: str, pid: int, runs: Sequence[Run], view: memoryview) -> int:
-    here = struct.pack("2Q", np.frombuffer(view, np.uint8).ctypes.data, len(view))
-    return syscall(name, pid, here, 1, array.array("Q", itertools.chain(*runs)).tobytes(), len(runs))
+def _transfer(name: str, pid: int, numbers: Numbers, slots: Numbers, pages: memoryview) -> bool:
+    """Whether every page has been copied."""
+    assert ((slots >= 0) & (slots < len(pages) // PAGE_BYTES)).all(), "the kernel would use the worker's other memory"
+    for batch in _batches(numbers, slots):
+        here, there = batch[:, 1:] + [np.frombuffer(pages, np.uint8).ctypes.data, 0], batch[:, ::2]
+        if syscall(name, pid, here.tobytes(), len(batch), there.tobytes(), len(batch)) != batch[:, 2].sum():
+            return False
+    return True
 
 
 def _read_file(path: str, view: memoryview) -> None:

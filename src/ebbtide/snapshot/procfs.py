@@ -95,6 +95,12 @@ def areas(pid: int) -> list[Area]:
     return found
 
 
+def areas_named(pid: int, beginnings: tuple[str, ...]) -> list[Area]:
+    """Those whose names, which the kernel gives in brackets, begin in one of these ways."""
+    lines = (line for line in read(f"/proc/{pid}/maps").split("\n") if line.endswith("]"))
+    return [area for area in map(_area, lines) if area.name.startswith(beginnings)]
+
+
 def link(pid: int, area: Area) -> str:
     """A link to a mapping's file."""
     return f"/proc/{pid}/map_files/{area.start:x}-{area.end:x}"

@@ -26,7 +26,7 @@ from ebbtide.snapshot.x86_64 import CALL_NUMBERS, Registers
 _syscall = ctypes.CDLL(None, use_errno=True).syscall
 _syscall.restype, _syscall.argtypes = ctypes.c_long, [ctypes.c_long] + [ctypes.c_void_p] * 6
 
-_CONT, _SINGLESTEP, _GETREGS, _SETREGS, _SYSCALL = 7, 9, 12, 13, 24
+_CONT, _SINGLESTEP, _GETREGS, _SETREGS, _DETACH, _SYSCALL = 7, 9, 12, 13, 17, 24
 _SETOPTIONS, _GETEVENTMSG, _GETSIGINFO, _SETSIGINFO, _GETREGSET, _SETREGSET = range(0x4200, 0x4206)
 _SEIZE, _INTERRUPT, _LISTEN, _PEEKSIGINFO, _GETSIGMASK, _SETSIGMASK = range(0x4206, 0x420C)
 _GET_RSEQ_CONFIGURATION = 0x420F
@@ -213,6 +213,11 @@ class Task:
         self.wait()
         self._ptrace(_SETOPTIONS, 0, _DIE_WITH_TRACER | _FOLLOW_ALL)
 
+    def detach(self) -> None:
+        """Lets it run on untraced."""
+        self._ptrace(_DETACH)
+        self.stops.living.discard(self.tid)
+
     def interrupt(self) -> None:
         """Asks for a stop at the place where signals are delivered. Any other stop cancels the request."""
         self._ptrace(_INTERRUPT)
@@ -254,6 +259,17 @@ class Task:
 
     def run_to_breakpoint(self) -> None:
         self._run_until(_CONT, lambda event, number: not event and number == signal.SIGTRAP)
+
+    def run_through(self, name: str) -> None:
+        """Runs a list of the stub's until this call, which the filter stops, has returned."""
+
+        def is_reached(event: int, number: int) -> bool:
+            if not event and number == signal.SIGTRAP:
+                raise call_error("a list of calls", -self.registers().result)
+            return event == Event.SECCOMP and self.registers().number == CALL_NUMBERS[name]
+
+        self._run_until(_CONT, is_reached)
+        self.run_to_syscall()
 
     def run_to_birth(self) -> None:
         self._run_until(_CONT, lambda event, _: event in BIRTHS)

@@ -20,11 +20,13 @@ from ebbtide.snapshot import file_calls, fitness
 from ebbtide.snapshot.buffer import Buffer
 from ebbtide.snapshot.capture import Capture
 from ebbtide.snapshot.errors import RankGone, Unfit, Unsavable
-from ebbtide.snapshot.head import decode
+from ebbtide.snapshot.head import KnownFile, Stored, decode
 from ebbtide.snapshot.host import this_host
 from ebbtide.snapshot.image import Image, MappedFile
 from ebbtide.snapshot.launch import launch
+from ebbtide.snapshot.mould import Mould
 from ebbtide.snapshot.restore import restore
+from ebbtide.snapshot.sample import Outline, Sample
 from ebbtide.snapshot.setup import Command, Mode, Setup
 from ebbtide.snapshot.table import Refusal
 from ebbtide.snapshot.template import Template
@@ -37,7 +39,6 @@ _WAKE_EVERY_S = 0.05
 
 
 class Captured(Struct, frozen=True):
-    size: int  # of the image's pages, in bytes
     holds_locks: bool  # on files that others can reach; they are free during a move, so no other rank may run then
 
 
@@ -64,7 +65,9 @@ class Rank:
         return rank
 
     @classmethod
-    async def restore(cls, setup: Setup, image: Image, stored: Callable[[MappedFile], str]) -> "Rank":
+    async def restore(
+        cls, setup: Setup, image: Image, stored: Callable[[MappedFile], str], mould: Mould | None = None
+    ) -> "Rank":
         """Leaves the rank frozen. `stored` gives the path of a copy of each of `lacking_files(image.head)`."""
         head = decode(image.head)
         tree = Tree(msgspec.structs.replace(setup, mode=head.mode))
@@ -72,9 +75,7 @@ class Rank:
         def begin() -> None:
             try:
                 fitness.check_decoded(head)
-                restore(
-                    tree, head, image.pages, {source: stored(file) for source, file in fitness.lacking(head).items()}
-                )
+                restore(tree, head, image, _stand_ins(head.stored, stored), mould)
             except ProcessLookupError:
                 raise
             except (OSError, MemoryError) as error:
@@ -119,12 +120,18 @@ class Rank:
             with suppress(ProcessLookupError):
                 os.kill(pid, number)
 
-    async def prepare(self, buffer: Buffer) -> Image:
+    async def prepare(self, buffer: Buffer | None) -> Image:
         """Before a pause, and while the rank runs: sizes the buffer, and hashes the files that the rank maps.
 
         Returns an image with no pages, of which a new host can be asked `check_fit` and `lacking_files`.
         """
         return await asyncio.to_thread(Capture(self._tracer().tree).foresee, buffer)
+
+    async def sample(self) -> Image | None:
+        """For a `Sample`, while the rank runs. None if it cannot be read, as when it is ending."""
+        with suppress(OSError):
+            return await asyncio.to_thread(Capture(self._tracer().tree).take_sample)
+        return None
 
     async def freeze(self) -> None:
         """Stops every thread. After `Unsavable` the rank runs on. It does nothing to a rank that is frozen or gone."""
@@ -144,7 +151,13 @@ class Rank:
             return capture
 
         self._capture = await self._while_frozen(read)
-        return Captured(self._capture.head.size, self._capture.holds_locks())
+        return Captured(self._capture.holds_locks())
+
+    async def leave_out(self, outline: Outline, earlier: Buffer) -> None:
+        """Between `capture` and `copy`. The image can then be restored only with a mould of the outline's sample."""
+        capture = self._capture
+        assert capture, "the rank has not been captured since it was last thawed"
+        await self._while_frozen(lambda: capture.leave_out(outline, earlier))
 
     async def copy(self, buffer: Buffer) -> Image:
         """Completes the capture. The image's pages lie in the buffer."""
@@ -189,6 +202,15 @@ class Rank:
             return found
 
         return await asyncio.wrap_future(tracer.order(checked))
+
+
+def make_mould(sample: Sample, stored: Callable[[MappedFile], str]) -> Mould:
+    """It blocks. `stored` is as for `Rank.restore`."""
+    return Mould(sample, _stand_ins(sample.layout.stored, stored))
+
+
+def _stand_ins(files: list[KnownFile], stored: Callable[[MappedFile], str]) -> dict[Stored, str]:
+    return {source: stored(file) for source, file in fitness.lacking(files).items()}
 
 
 def _teller(setup: Setup) -> Callable[[int, int], None]:

@@ -29,10 +29,11 @@ from ebbtide.snapshot import (
 from ebbtide.snapshot.errors import Unfit
 from ebbtide.snapshot.file_events import Open
 from ebbtide.snapshot.head import EndedChild, GivenFile, Head, Named, Process, RegularFile, SignalFd, Stored, Thread
-from ebbtide.snapshot.image import PAGE_BYTES
+from ebbtide.snapshot.image import PAGE_BYTES, Image
+from ebbtide.snapshot.mould import Mould
 from ebbtide.snapshot.ptrace import ALL_SIGNALS, Task, syscall
 from ebbtide.snapshot.restore_descriptors import OpenFiles, take_locks
-from ebbtide.snapshot.restore_memory import open_flags, restore_memory
+from ebbtide.snapshot.restore_memory import Inheritance, open_flags, restore_memory
 from ebbtide.snapshot.stub import Call
 from ebbtide.snapshot.table import Clone, Prctl
 from ebbtide.snapshot.tree import Tree
@@ -43,9 +44,11 @@ _SS_ONSTACK = 1
 _ROBUST_LIST_BYTES = 24
 
 
-def restore(tree: Tree, head: Head, contents: memoryview, stand_ins: Mapping[Stored, str]) -> None:
+def restore(tree: Tree, head: Head, image: Image, stand_ins: Mapping[Stored, str], mould: Mould | None = None) -> None:
     """Leaves the rank frozen, so that all ranks can take their locks before any runs."""
-    if len(contents) != head.size:
+    if head.sample and not (mould and mould.sample.outline.name == head.sample):
+        raise Unfit("the image leaves out pages that this worker does not have")
+    if len(contents := image.pages) != head.size:
         raise Unfit(f"the image is damaged: it has {len(contents)} bytes of pages, and should have {head.size}")
     for source, path in stand_ins.items():
         if not known_files.is_here(msgspec.structs.replace(file := head.stored[source.index], path=os.fsencode(path))):
@@ -57,7 +60,8 @@ def restore(tree: Tree, head: Head, contents: memoryview, stand_ins: Mapping[Sto
     with ExitStack() as stack:
         files = OpenFiles(tree, head, contents, stand_ins, stack)
         ours, theirs = map(stack.enter_context, socket.socketpair())
-        init = enclosure.build(tree, enclosure.spawn_empty(tree, theirs), ours, files.to_hand)
+        moulded = mould.fork(tree.stops, theirs) if mould else None
+        init = enclosure.build(tree, moulded or enclosure.spawn_empty(tree.stops, theirs), ours, files.to_hand)
         stub.run(init, [*enclosure.default_handlers(), *files.opening_calls()])
 
     if tree.plain:
@@ -75,7 +79,9 @@ def restore(tree: Tree, head: Head, contents: memoryview, stand_ins: Mapping[Sto
     enclosure.set_last_id(tree)
     enclosure.settle(tree)
     for process in head.processes:
-        restore_memory(tree, leaders[process.id], head, process, files.numbers, contents)
+        starts = mould.provides(process.mappings, head.stored, stand_ins) if mould and moulded else set()
+        inheritance = Inheritance(mould.sample, starts) if mould else None
+        restore_memory(tree, leaders[process.id], head, process, files.numbers, image, inheritance)
     for index, file in enumerate(head.stored):
         if Stored(index) not in stand_ins and not known_files.is_here(file):
             raise Unfit(f"{os.fsdecode(file.path)} was replaced during the restore")
@@ -162,7 +168,8 @@ def _process_calls(tree: Tree, leader: Task, process: Process) -> list[Call]:
 
 
 def _finish(tree: Tree, leader: Task, process: Process) -> None:
-    tasks = [leader]
+    tasks, actions = [leader], process.signal_actions.items()
+    stub.run(leader, [("rt_sigaction", number, action, 0, 8) for number, action in actions if number != signal.SIGTRAP])
     for thread in process.threads[1:]:
         tasks.append(tree.add(_spawn(tree, leader, thread.id, Clone.PTHREAD | Clone.SYSVSEM), thread.id))
     for task, thread in zip(tasks, process.threads, strict=True):
@@ -203,8 +210,8 @@ def _thread_calls(thread: Thread) -> list[Call]:
 def _signals(tree: Tree, tasks: list[Task], process: Process) -> None:
     leader = tasks[0]
     ids = [task.tid if tree.plain else thread.id for task, thread in zip(tasks, process.threads, strict=True)]
-    for number, action in process.signal_actions.items():
-        stub.call(leader, "rt_sigaction", number, action, 0, 8)
+    if action := process.signal_actions.get(signal.SIGTRAP):
+        stub.call(leader, "rt_sigaction", signal.SIGTRAP, action, 0, 8)
     for task, tid, thread in zip(tasks, ids, process.threads, strict=True):
         for info in thread.pending_signals:
             stub.call(task, "rt_tgsigqueueinfo", ids[0], tid, info[0], plain_ids.with_sender(info, tree.sender_id))

@@ -1,15 +1,22 @@
 """Gives an empty process the mappings and pages of a saved one."""
 
+import functools
 import itertools
 import mmap
 import os
-from collections.abc import Hashable, Iterator
+from collections.abc import Callable, Hashable, Sequence
 from collections.abc import Mapping as Table
+from typing import NamedTuple
 
-from ebbtide.snapshot import pages, procfs, stub, table, vdso, x86_64
+import numpy as np
+
+from ebbtide.snapshot import pages, runs, stub, table, vdso, x86_64
 from ebbtide.snapshot.errors import Unfit
 from ebbtide.snapshot.head import Head, Mapping, Named, Process, Stored
+from ebbtide.snapshot.image import PAGE_BYTES, Image, Numbers
 from ebbtide.snapshot.ptrace import Task
+from ebbtide.snapshot.runs import NOWHERE
+from ebbtide.snapshot.sample import Sample
 from ebbtide.snapshot.stub import Call
 from ebbtide.snapshot.tree import Tree
 
@@ -19,47 +26,134 @@ _MOVE_TO = 3  # MREMAP_MAYMOVE | MREMAP_FIXED
 _WORTH_HUGE_PAGES_BYTES = 16 << 20  # more than an interpreter's own heap; see `base/memory.py`
 
 
+class Pages(NamedTuple):
+    """Some that are to be written to a process."""
+
+    numbers: Numbers
+    slots: Numbers
+    contents: memoryview
+
+
+class Inheritance(NamedTuple):
+    """What a process has from a mould."""
+
+    sample: Sample
+    starts: set[int]  # of its saved mappings that are there already, with the sample's pages in them
+
+
 def restore_memory(
-    tree: Tree, task: Task, head: Head, process: Process, numbers: Table[Hashable, int], contents: memoryview
+    tree: Tree,
+    task: Task,
+    head: Head,
+    process: Process,
+    numbers: Table[Hashable, int],
+    image: Image,
+    inheritance: Inheritance | None,
 ) -> None:
     """`numbers` has the task's descriptor for each source that is not opened by name. Descriptor 0 is free."""
-    _clear_and_place_vdso(tree, task, head, process)
-    calls: list[Call] = [("prctl", table.Prctl.SET_THP_DISABLE, 1)] * bool(process.no_huge_pages)
-    groups = itertools.groupby(process.mappings, lambda each: (each.source, open_flags(each), each.open_file))
-    for (source, flags, open_file), mappings in groups:
-        if source is None or source in numbers or open_file is not None:
-            number = numbers.get(open_file) or numbers.get((source, flags)) or numbers.get(source, -1)
-            calls += [call for mapping in mappings for call in _mapping_calls(mapping, number)]
-        elif isinstance(source, Named | Stored):
-            path = source.path if isinstance(source, Named) else head.stored[source.index].path
-            calls.append(("open", tree.path_for_stub(path), flags))
-            calls += [*(call for mapping in mappings for call in _mapping_calls(mapping, 0)), ("close", 0)]
-        else:
+
+    def find(mapping: Mapping) -> int | bytes:
+        source = mapping.source
+        if (
+            number := numbers.get(mapping.open_file)
+            or numbers.get((source, open_flags(mapping)))
+            or numbers.get(source)
+        ):
+            return number
+        if not isinstance(source, Named | Stored):
             raise Unfit(f"the rank maps a descriptor that its worker has not given it: {source}")
-    stub.run(task, calls)
-    pages.write_memory(task.tid, process.runs, contents[process.runs_at :])
-    stub.run(task, [call for mapping in process.mappings for call in _protecting_calls(mapping)])
+        return tree.path_for_stub(source.path if isinstance(source, Named) else head.stored[source.index].path)
+
+    saved, kept = Pages(*runs.split(process.runs), image.pages), []
+    if inheritance:
+        sizes = zip(process.mappings, _bytes_within(process.mappings, [saved]), strict=True)
+        kept = [
+            (one.start, one.end) for one, size in sizes if one.start in inheritance.starts and not _is_huge(one, size)
+        ]
+    _clear_and_place_vdso(tree, task, head, process, kept)
+    if process.no_huge_pages:
+        task.call("prctl", table.Prctl.SET_THP_DISABLE, 1)
+    lacking = _reconcile(task, saved, image, inheritance.sample, kept) if inheritance else [saved]
+    fill(task, process.mappings, {start for start, _ in kept}, lacking, find)
 
 
 def open_flags(mapping: Mapping) -> int:
     return os.O_RDWR if mapping.permissions[3] == "s" and "mw" in mapping.flags else os.O_RDONLY
 
 
-def _clear_and_place_vdso(tree: Tree, task: Task, head: Head, process: Process) -> None:
-    areas = [area for area in procfs.areas(task.tid) if not stub.overlaps(area.start, area.end)]
-    parts = [area for area in areas if area.name.startswith(vdso.PARTS)]
-    calls: list[Call] = [
-        ("munmap", area.start, area.end - area.start) for area in areas if not area.name.startswith("[v")
+def clear(task: Task, kept: list[tuple[int, int]], vdso_at: int) -> None:
+    """Unmaps all but the stub and these ranges, and moves the vdso."""
+    parts = vdso.parts(task.tid)
+    calls = stub.unmapping_calls([*kept, *((part.start, part.end) for part in parts)])
+    now = next(part.start for part in parts if part.name == vdso.NAME)
+    between = x86_64.SPARE_VDSO_AT - (1 << 20)  # the two places may overlap
+    for (start, end), part in itertools.product([(now, between), (between, vdso_at)], parts):
+        size = part.end - part.start
+        calls.append(("mremap", start + part.start - now, size, size, _MOVE_TO, end + part.start - now))
+    stub.run(task, calls)
+
+
+def fill(
+    task: Task,
+    mappings: list[Mapping],
+    present: set[int],
+    lacking: Sequence[Pages],
+    find: Callable[[Mapping], int | bytes],
+) -> None:
+    """Makes the mappings whose starts are not `present`, and writes pages. `find` gives a descriptor or a path."""
+    before, after, opened = list[Call](), list[Call](), None
+    for mapping, written_bytes in zip(mappings, _bytes_within(mappings, lacking), strict=True):
+        span, protection = (mapping.start, mapping.end - mapping.start), _protection(mapping.permissions)
+        if is_unlocked := written_bytes and protection != stub.READ_WRITE:
+            after.append(("mprotect", *span, protection))
+        if mapping.start not in present:
+            file = find(mapping) if mapping.source else -1
+            if isinstance(file, bytes) and opened != (opening := ("open", file, open_flags(mapping))):
+                before += [("close", 0), opening] if opened else [opening]
+                opened = opening
+            descriptor = 0 if isinstance(file, bytes) else file
+            before.append(_mapping_call(mapping, stub.READ_WRITE if is_unlocked else protection, descriptor))
+        elif is_unlocked:
+            before.append(("mprotect", *span, stub.READ_WRITE))
+        before += [("madvise", *span, advice) for advice in _advice(mapping.flags, _is_huge(mapping, written_bytes))]
+        if "lo" in mapping.flags:  # locking at once would fail at a guard page, or beyond a file's end
+            after.append(("mlock2", *span, _MLOCK_ONFAULT))
+    stub.run(task, [*before, ("close", 0)] if opened else before)
+    for each in lacking:
+        pages.write_memory(task.tid, *each)
+    stub.run(task, after)
+
+
+def _bytes_within(mappings: list[Mapping], lacking: Sequence[Pages]) -> list[int]:
+    ranges = [(mapping.start, mapping.end) for mapping in mappings]
+    counts = np.sum([runs.count_within(each.numbers, ranges) for each in lacking], axis=0)
+    return list((counts * PAGE_BYTES).tolist())
+
+
+def _reconcile(task: Task, saved: Pages, image: Image, sample: Sample, kept: list[tuple[int, int]]) -> list[Pages]:
+    """Discards the inherited pages that the saved process lacked. Returns those that must still be written."""
+    numbers, slots, _ = saved
+    is_left_out, is_inherited = slots == NOWHERE, runs.are_within(numbers, kept) & sample.outline.covers(numbers)
+    if is_left_out.any():  # the image has only the pages that differ
+        is_inherited &= is_left_out
+    else:
+        is_inherited[is_inherited] = sample.outline.agrees(numbers[is_inherited], image.hashes(slots[is_inherited]))
+    is_unwanted = runs.are_within(sample.numbers, kept) & (runs.look_up(sample.numbers, numbers, numbers) == NOWHERE)
+    unwanted = (runs.join(sample.numbers[is_unwanted], sample.numbers[is_unwanted]) * PAGE_BYTES).tolist()
+    stub.run(task, [("madvise", start, size, mmap.MADV_DONTNEED) for start, _, size in unwanted])
+    own, borrowed = ~is_inherited & ~is_left_out, numbers[~is_inherited & is_left_out]
+    return [
+        Pages(numbers[own], slots[own], image.pages),
+        Pages(borrowed, runs.look_up(borrowed, sample.numbers, sample.slots), sample.pages),
     ]
+
+
+def _clear_and_place_vdso(tree: Tree, task: Task, head: Head, process: Process, kept: list[tuple[int, int]]) -> None:
     goal = process.vdso_at
     if head.vdso != vdso.code():  # each earlier change of kernel has left a bridge at one of these places
         taken = {process.vdso_at, *(mapping.start for mapping in process.mappings)}
         goal = next(at for at in itertools.count(x86_64.SPARE_VDSO_AT, 1 << 20) if at not in taken)
-    now, between = vdso.address(task.tid), x86_64.SPARE_VDSO_AT - (1 << 20)  # the two places may overlap
-    for (start, end), part in itertools.product([(now, between), (between, goal)], parts):
-        size = part.end - part.start
-        calls.append(("mremap", start + part.start - now, size, size, _MOVE_TO, end + part.start - now))
-    stub.run(task, calls)
+    clear(task, kept, goal)
     if goal != process.vdso_at:
         task.call("mmap", process.vdso_at, len(head.vdso), stub.READ_WRITE, stub.NEW_MEMORY, -1, 0)
         task.write(process.vdso_at, vdso.bridge(head.vdso, goal))
@@ -68,29 +162,30 @@ def _clear_and_place_vdso(tree: Tree, task: Task, head: Head, process: Process) 
         vdso.divert_clocks(task)
 
 
-def _protection(mapping: Mapping) -> int:
-    read, write, execute, _ = list(mapping.permissions)
+@functools.cache
+def _protection(permissions: str) -> int:
+    read, write, execute, _ = list(permissions)
     return mmap.PROT_READ * (read == "r") | mmap.PROT_WRITE * (write == "w") | mmap.PROT_EXEC * (execute == "x")
 
 
-def _mapping_calls(mapping: Mapping, descriptor: int) -> Iterator[Call]:
-    start, size, flags = mapping.start, mapping.end - mapping.start, mapping.flags.split()
+def _mapping_call(mapping: Mapping, protection: int, descriptor: int) -> Call:
+    start, size, flags = mapping.start, mapping.end - mapping.start, mapping.flags
     how = mmap.MAP_SHARED if mapping.permissions[3] == "s" else _MAP_DROPPABLE if "dp" in flags else mmap.MAP_PRIVATE
     how |= stub.MAP_FIXED_NOREPLACE | stub.MAP_NORESERVE * ("nr" in flags) | _MAP_GROWSDOWN * ("gd" in flags)
-    protection = stub.READ_WRITE if mapping.saved_bytes else _protection(mapping)
     if mapping.source:
-        yield "mmap", start, size, protection, how, descriptor, mapping.offset
-    else:
-        yield "mmap", start, size, protection, how | mmap.MAP_ANONYMOUS, -1, 0
-        if mapping.saved_bytes > max(_WORTH_HUGE_PAGES_BYTES, 0.9 * size) and "nh" not in flags:
-            flags.append("hg")  # most of a restore is otherwise the kernel finding small pages
-    for flag in table.ADVISED_FLAGS.keys() & flags:
-        if flag not in ("hg", "nh") or os.path.isdir("/sys/kernel/mm/transparent_hugepage"):
-            yield "madvise", start, size, table.ADVISED_FLAGS[flag]
+        return "mmap", start, size, protection, how, descriptor, mapping.offset
+    return "mmap", start, size, protection, how | mmap.MAP_ANONYMOUS, -1, 0
 
 
-def _protecting_calls(mapping: Mapping) -> Iterator[Call]:
-    if mapping.saved_bytes and _protection(mapping) != stub.READ_WRITE:
-        yield "mprotect", mapping.start, mapping.end - mapping.start, _protection(mapping)
-    if "lo" in mapping.flags:  # locking at once would fail at a guard page, or beyond a file's end
-        yield "mlock2", mapping.start, mapping.end - mapping.start, _MLOCK_ONFAULT
+def _is_huge(mapping: Mapping, saved_bytes: int) -> bool:
+    """Whether it is to get huge pages. Most of a restore is otherwise the kernel finding small ones."""
+    is_large = saved_bytes > _WORTH_HUGE_PAGES_BYTES and saved_bytes > 0.9 * (mapping.end - mapping.start)
+    return is_large and mapping.source is None and "nh" not in mapping.flags
+
+
+@functools.cache
+def _advice(flags: str, is_huge: bool) -> list[int]:
+    wanted = table.ADVISED_FLAGS.keys() & {*flags.split(), *["hg"] * is_huge}
+    if not os.path.isdir("/sys/kernel/mm/transparent_hugepage"):
+        wanted -= {"hg", "nh"}
+    return [table.ADVISED_FLAGS[flag] for flag in wanted]

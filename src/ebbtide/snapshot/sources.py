@@ -107,11 +107,10 @@ class Sources:
         """From the mapping's start to the file's end, since `mremap` can make the mapping longer."""
         if area.offset >= self._saved_from.get(area.inode, area.offset + 1):
             return
-        with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pagemap:
-            hides = area.permissions[3] == "p" and pages.Pagemap(pagemap.fileno()).own_runs(area.start, area.end)
+        hides = area.permissions[3] == "p" and len(pages.OwnPages.find(pid, [(area.start, area.end)]).numbers)
         size = 0 if hides else pages.backed_bytes(pid, area.start, area.end)
         if size > file.parts.get(area.offset, Span(0, 0)).size:
-            file.parts[area.offset] = self._plan.add_memory(pid, pages.whole_runs(area.start, area.start + size))
+            file.parts[area.offset] = self._plan.add_memory(pid, area.start, area.start + size)
         if not area.name.startswith("/dev/zero"):  # which is shared memory, made no longer than its mapping
             self._saved_from[area.inode] = area.offset
             if (rest := self._read_unseen(self._tree.tasks[pid], area, size)).size:
@@ -134,7 +133,7 @@ class Sources:
             try:
                 while (size := pages.backed_bytes(task.pid, at, at + length)) == length:
                     at, length = task.call("mremap", at, length, 2 * length, _MAYMOVE), 2 * length
-                return self._plan.add_present_memory(task.pid, pages.whole_runs(at + skipped, at + size))
+                return self._plan.add_present_memory(task.pid, at + skipped, at + size)
             finally:
                 task.call("munmap", at, length)
 

@@ -1,11 +1,13 @@
 """Drives the stub: a page of code in a traced process, which runs lists of system calls for the tracer."""
 
+import itertools
 import mmap
 import os
 import signal
 import struct
 from collections.abc import Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
 from ebbtide.snapshot import vdso, x86_64
 from ebbtide.snapshot.image import PAGE_BYTES
@@ -21,7 +23,9 @@ MAP_NORESERVE, MAP_FIXED_NOREPLACE = 0x4000, 0x100000
 READ_WRITE = mmap.PROT_READ | mmap.PROT_WRITE
 READ_EXECUTE = mmap.PROT_READ | mmap.PROT_EXEC
 NEW_MEMORY = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | MAP_FIXED_NOREPLACE
-_CALL_BYTES = 64
+ANSWER = DATA_AT  # as an argument in `ask_all`, it stands for the address of that call's own room
+_ALWAYS_STOPPED = "flock"  # by every rank's filter
+_CALL_BYTES, _ANSWER_BYTES = 64, 144
 _MOST_CALLS = 2000
 
 
@@ -41,23 +45,33 @@ def overlaps(start: int, end: int) -> bool:
     return start < x86_64.STUB_AT + x86_64.STUB_BYTES and end > x86_64.STUB_AT
 
 
+def unmapping_calls(kept: Sequence[tuple[int, int]]) -> list[Call]:
+    """They unmap all but the stub and these ranges."""
+    edges = [0, *itertools.chain(*sorted([*kept, *AREAS])), x86_64.ADDRESS_SPACE_END]
+    return [("munmap", start, end - start) for start, end in zip(edges[::2], edges[1::2], strict=True) if start < end]
+
+
 def run(task: Task, calls: Sequence[Call]) -> None:
     """Runs calls at full speed, up to the first that fails. It unblocks SIGTRAP, and resets its handler."""
     for first in range(0, len(calls), _MOST_CALLS):
-        batch = calls[first : first + _MOST_CALLS]
-        data_at, data, words = ROOM_AT + _CALL_BYTES * len(batch) + 8, bytearray(), []
-        for name, *arguments in batch:
-            words += [x86_64.CALL_NUMBERS[name], *_place(arguments, data_at, data), *[0] * (7 - len(arguments))]
-        task.write(ROOM_AT, struct.pack(f"{len(words) + 1}q", *words, -1) + data)
-        registers = task.registers()
-        registers.ip, registers.batch_at, registers.number = x86_64.STUB_BATCH_AT, ROOM_AT, -1
-        task.set_registers(registers)
+        begin(task, batch := calls[first : first + _MOST_CALLS])
         task.run_to_breakpoint()
         registers = task.registers()
         if (done := (registers.batch_at - ROOM_AT) // _CALL_BYTES) < len(batch):
             name, *arguments = batch[done]
             paths = [os.fsdecode(each) for each in arguments if isinstance(each, bytes) and each.startswith(b"/")]
             raise call_error(" ".join([name, *paths]), -registers.result)
+
+
+def begin(task: Task, calls: Sequence[Call]) -> None:
+    """The task makes these calls once it is let run."""
+    data_at, data, words = ROOM_AT + _CALL_BYTES * len(calls) + 8, bytearray(), []
+    for name, *arguments in calls:
+        words += [x86_64.CALL_NUMBERS[name], *_place(arguments, data_at, data), *[0] * (7 - len(arguments))]
+    task.write(ROOM_AT, struct.pack(f"{len(words) + 1}q", *words, -1) + data)
+    registers = task.registers()
+    registers.ip, registers.batch_at, registers.number = x86_64.STUB_BATCH_AT, ROOM_AT, -1
+    task.set_registers(registers)
 
 
 def call(task: Task, name: str, *arguments: int | bytes) -> int:
@@ -72,6 +86,30 @@ def ask(task: Task, size: int, name: str, *arguments: int | bytes) -> bytes:
     """Runs a call that writes its answer to DATA_AT."""
     call(task, name, *arguments)
     return task.read(DATA_AT, size)
+
+
+class Answer(NamedTuple):
+    result: int
+    written: bytes  # at `ANSWER`, padded with zeros
+
+    @property
+    def number(self) -> int:
+        return int.from_bytes(self.written, "little")
+
+
+def ask_all(task: Task, questions: Sequence[Call]) -> list[Answer]:
+    """Runs calls that cannot fail, with one stop for them all. Unlike `run`, it leaves the task's signals alone."""
+    places = range(DATA_AT, DATA_AT + _ANSWER_BYTES * len(questions), _ANSWER_BYTES)
+    calls: list[Call] = [
+        (name, *(at if each == ANSWER else each for each in arguments))
+        for (name, *arguments), at in zip(questions, places, strict=True)
+    ]
+    task.write(DATA_AT, bytes(_ANSWER_BYTES * len(calls)))
+    begin(task, [*calls, (_ALWAYS_STOPPED, -1)])
+    task.run_through(_ALWAYS_STOPPED)
+    results = task.read_words(ROOM_AT, 8 * len(calls))[7::8]
+    written = struct.unpack(f"{_ANSWER_BYTES}s" * len(calls), task.read(DATA_AT, _ANSWER_BYTES * len(calls)))
+    return list(map(Answer, results, written))
 
 
 def spawn(task: Task, flags: int = 0, wanted_id: int = 0) -> Task:

@@ -124,8 +124,8 @@ class DescriptorKind(enum.Enum):
 DEVICES = "/dev/null", "/dev/zero", "/dev/urandom", "/dev/random"  # they have no state
 
 # Flags of a mapping, as /proc/PID/smaps spells them: those that come of how it was mapped or locked, and those that
-# `madvise` sets, with the advice.
-MAPPED_FLAGS = {"rd", "wr", "ex", "sh", "mr", "mw", "me", "ms", "gd", "dw", "ac", "nr", "sd", "lo", "lf", "dp"}
+# `madvise` sets, with the advice. "uw" is the tracer's own, since a process that calls `userfaultfd` is refused.
+MAPPED_FLAGS = {"rd", "wr", "ex", "sh", "mr", "mw", "me", "ms", "gd", "dw", "ac", "nr", "sd", "lo", "lf", "dp", "uw"}
 ADVISED_FLAGS = {"rr": 1, "sr": 2, "dc": 10, "mg": 12, "hg": 14, "nh": 15, "dd": 16, "wf": 18}
 # Reading smaps is slow, so it is done only if one of these flags may be set. The others are hints, or follow from the
 # permissions. Only the calls and advice below set these, and `mmap` with MAP_DROPPABLE, GROWSDOWN, LOCKED or HUGETLB.

@@ -182,6 +182,7 @@ class Tracer:
 
     def _on_end(self, tid: int, status: int) -> None:
         tree, code = self.tree, os.waitstatus_to_exitcode(status)
+        tree.end_watch(tid)
         if (task := tree.tasks.pop(tid, None)) and task.pid == tid and self.begun.done():
             task.process.on_end()
             for thread in tree.threads(tid):
@@ -266,6 +267,7 @@ class Tracer:
         if (former := task.event_message()) != task.tid:  # another thread called exec, and took the main one's id
             self._forget(former)
         task.process.on_exec()
+        tree.end_watch(task.pid)
         task.vforked, task.held, task.at_return, task.unfinished = False, False, [], None
         if tree.setup.after_exec:
             tree.setup.after_exec(task.pid)

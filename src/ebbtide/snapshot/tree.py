@@ -22,6 +22,7 @@ from ebbtide.snapshot.ptrace import Mark, Stops, Task
 from ebbtide.snapshot.setup import Mode, Setup
 from ebbtide.snapshot.table import DEVICES, Refusal
 from ebbtide.snapshot.view import View
+from ebbtide.snapshot.write_watch import WriteWatch
 from ebbtide.snapshot.x86_64 import Registers
 
 _A = TypeVar("_A")
@@ -80,6 +81,7 @@ class Tree:
         self.locked: set[Mark] = set()
         self.prints_freely = False  # see `printing`
         self.may_have_rare_flags = False  # on a mapping; see the table
+        self.watches: dict[int, WriteWatch] = {}  # by the host's id for the process
 
         # What a restore could not keep, so that the tracer makes up for it.
         self.restored = False
@@ -161,6 +163,10 @@ class Tree:
         if self.translates_ids:
             self.inner_ids[task.tid] = inner_id
         return task
+
+    def end_watch(self, pid: int) -> None:
+        if watch := self.watches.pop(pid, None):
+            watch.close()
 
     def threads(self, pid: int) -> list[Task]:
         """The main one first."""

@@ -14,12 +14,15 @@ PARTS = "[vdso", "[vvar"  # how the names of its code and data begin
 _DYNAMIC_SYMBOLS, _EXECUTABLE, _FUNCTION = 11, 4, 2
 
 
-def address(pid: int) -> int:
-    maps = procfs.read_bytes(f"/proc/{pid}/maps")
-    before, found, _ = maps.rpartition(b" [vdso]\n")
-    if not found:  # a process that is ending has no mappings
+def parts(pid: int) -> list[procfs.Area]:
+    found = procfs.areas_named(pid, PARTS)
+    if NAME not in (part.name for part in found):  # a process that is ending has no mappings
         raise ProcessLookupError(pid)
-    return int(before.rpartition(b"\n")[2].partition(b"-")[0], 16)
+    return found
+
+
+def address(pid: int) -> int:
+    return next(part.start for part in parts(pid) if part.name == NAME)
 
 
 @functools.cache

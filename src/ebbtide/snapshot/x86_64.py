@@ -164,6 +164,7 @@ STUB = bytes.fromhex(
     "31c0"  # xor eax, eax
     "31d2 c3"  # 9: xor edx, edx; ret
 )
+ADDRESS_SPACE_END = 0x7FFF_FFFF_F000  # unless a program asks for more
 SPARE_VDSO_AT = 0x2100_0000_0000  # where the vdso goes if the image came from another kernel
 
 _WAIT_FOR_INPUT = bytes.fromhex(

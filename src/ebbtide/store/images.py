@@ -26,7 +26,7 @@ from numpy.typing import NDArray
 
 from ebbtide.base.memory import fresh_bytes
 from ebbtide.job import values
-from ebbtide.snapshot.image import PAGE_BYTES, Image
+from ebbtide.snapshot.image import HASH, PAGE_BYTES, Image, KnownHashes, Numbers
 from ebbtide.store.blobs import Blobs, Buffer, StoreFullError
 from ebbtide.store.checkpoint import CheckpointReader, CheckpointStore, Extent, Piece
 from ebbtide.store.chunks import CHUNK_BYTES, Span, in_background, put_chunked
@@ -170,8 +170,9 @@ def _hashes(rank: SavedRank) -> bytes:
     assert len(pages) % PAGE_BYTES == 0
     for start, _, length in _state_ranges(rank):
         skipped[start // PAGE_BYTES : (start + length) // PAGE_BYTES] = True
-    places = zip(range(0, len(pages), PAGE_BYTES), skipped.tolist(), strict=True)
-    return b"".join([_ZEROS if skip else xxhash.xxh3_128_digest(pages[at : at + PAGE_BYTES]) for at, skip in places])
+    hashes = np.full(len(skipped), _ZEROS, PAGE_ROW["hash"])
+    hashes[~skipped] = rank.image.hashes(np.flatnonzero(~skipped))
+    return hashes.tobytes()
 
 
 def _first_equal(rows: _Rows) -> NDArray[np.intp]:
@@ -180,8 +181,11 @@ def _first_equal(rows: _Rows) -> NDArray[np.intp]:
     Sorting is by half of the hash, which is far quicker. A row whose other half then differs is equal only to itself.
     """
     low, high = np.ascontiguousarray(rows["hash"]).view(np.uint64).reshape(-1, 2).T
-    _, firsts, groups = np.unique(low, return_index=True, return_inverse=True)
-    return np.where(high[firsts[groups]] == high, firsts[groups], np.arange(len(rows)))
+    order = np.argsort(low)
+    starts = np.flatnonzero(np.r_[True, np.diff(low[order]) != 0])
+    firsts = np.empty_like(order)
+    firsts[order] = np.repeat(np.minimum.reduceat(order, starts), np.diff(starts, append=len(order)))
+    return np.where(high[firsts] == high, firsts, np.arange(len(rows)))
 
 
 def _store_pages(
@@ -198,15 +202,15 @@ def _store_pages(
     rows = np.concatenate([*earlier, own])
     # A page's source is the one row that says where all the pages with its contents are stored.
     sources = _first_equal(rows)[len(rows) - len(own) :]
-    wanted, first_users = np.unique(sources, return_index=True)
+    np.minimum.at(first_users := np.full(len(rows), len(own)), sources, np.arange(len(own)))
+    first_users = first_users[wanted := np.flatnonzero(first_users < len(own))]
     kept = _worth_keeping(streams, rows["stream"][wanted])
     new = np.sort(first_users[~np.isin(rows["stream"][wanted], [NOT_STORED, *kept])])
     rows["stream"][sources[new]], rows["page"][sources[new]] = len(streams), np.arange(len(new))
     tables, parts, start = [], [], 0
     for rank in ranks:
         end = start + len(rank.image.pages) // PAGE_BYTES
-        runs = runs_of(new[(start <= new) & (new < end)] - start)
-        parts += [rank.image.pages[first * PAGE_BYTES : last * PAGE_BYTES] for first, last in runs]
+        parts += _gathered(rank.image.pages, new[(start <= new) & (new < end)] - start)
         tables.append(rows.take(sources[start:end]))
         start = end
     return tables, [*streams, put_chunked(blobs, key, parts)]
@@ -236,6 +240,13 @@ def runs_of(numbers: NDArray[np.integer]) -> Iterable[tuple[int, int]]:
         return []
     gaps = np.flatnonzero(np.diff(numbers) > 1)
     return zip(numbers[np.r_[0, gaps + 1]].tolist(), (numbers[np.r_[gaps, -1]] + 1).tolist(), strict=True)
+
+
+def _gathered(pages: memoryview, slots: Numbers) -> list[memoryview]:
+    """These pages, end to end. Copying them is quicker than storing many short runs, if it takes little memory."""
+    if len(slots) * PAGE_BYTES <= CHUNK_BYTES // 2:
+        return [np.frombuffer(pages, np.uint8).reshape(-1, PAGE_BYTES).take(slots, axis=0).ravel().data]
+    return [pages[first * PAGE_BYTES : end * PAGE_BYTES] for first, end in runs_of(slots)]
 
 
 def _index_of(rank: SavedRank, rows: _Rows, streams: Sequence[Span], files: Mapping[str, Span]) -> ImageIndex:
@@ -271,7 +282,9 @@ class StoredImage:
             pages[targets] = stored[rows["page"][targets] - part.offset // PAGE_BYTES]
         if index.from_state:
             self._put_back_state(flat)
-        return Image(index.head, flat, [file for file, _ in index.files])
+        (known := KnownHashes(len(rows))).halves.view(HASH)[:, 0] = rows["hash"]
+        known.halves[rows["stream"] == NOT_STORED] = 0  # those that the state covers are not zeros
+        return Image(index.head, flat, [file for file, _ in index.files], known)
 
     def _put_back_state(self, pages: memoryview) -> None:
         read = self._reader.ranges_of(self._extents["state"])

@@ -69,7 +69,7 @@ class Moves:
                 self._follow_handoff(head.handoff_id)
                 if head.handoff_id == self._handoff_id:
                     self._givers[head.block] = sender
-                    self._out.append(OrderRanks(ranks.Expect(head.block, body)))
+                    self._out.append(OrderRanks(ranks.Expect(head.block, body, head.handoff_id)))
             case peer.Lacking() if message.handoff_id == self._handoff_id:
                 self._out.append(OrderRanks(ranks.Describe(message.block, message.what)))
             case peer.Payload(peer.Move() as move, body):
