@@ -1,6 +1,6 @@
 # A job's first checkpoint is slow on a busy Garage
 
-Status: open
+Status: fixed
 
 **Found by** [the second check under load](../second-check-under-load.md). With Garage on cores that were over 90% busy, small jobs' first checkpoints
 mostly took 10 to 50 s, and one took 104 s. Later ones took a median of 2 to 9 s. Meanwhile a job has saved nothing, and one that has done its last
@@ -10,7 +10,10 @@ iteration cannot end. Two jobs got notices of preemption of 10 and 16 s in that 
 Four small ranks then write about 48 MiB. With no fault, five such jobs at once cost the three nodes 20 to 25 s of CPU. They took 18 s on five busy cores, and 6.7 s
 on eight quieter ones, where a single job took 4.4 to 5.7 s. So a lack of CPU stretched the times, but the cost is real. With a folder as the store, on busy cores, first checkpoints took 1 to 7 s.
 
-**Options.** Trusting the pack was [rejected](../storing-images.md), since a rotten one would spoil later jobs' checkpoints unseen. Jobs that start together could share one
-check, or the check could run beside the upload of pages. Neither was tried.
+**Fix.** Trusting the pack was [rejected](../storing-images.md), since a rotten one would spoil later jobs' checkpoints unseen. Jobs now share one check. The job that reads
+a pack notes the time beside it. For the next hour, others only confirm that the store lists all its bytes, and read it if not. That leaves an hour in which damage
+that keeps an object's size goes unseen, which is less than any running job accepts for its own data. Twenty jobs read the pack once, and not nineteen times.
 
-**Test.** `tests/known_issues/test_first_checkpoints.py` counts the bytes that are read.
+Jobs that start in the same few seconds still each write or check it. Having them wait for one another would make each depend on a worker that may have been killed.
+
+**Test.** `tests/store/test_mapped_files.py::test_jobs_share_a_check_of_their_libraries_until_it_is_old`, and the one after it.

@@ -16,6 +16,7 @@ parser.add_argument("--steps", type=int, default=400)
 parser.add_argument("--hosts", nargs="+", choices=HOSTS, default=list(HOSTS))
 parser.add_argument("--without", nargs="+", choices=EVERYTHING, default=[], help="families of acts, or places")
 parser.add_argument("--whole", action="store_true", help="as MPI jobs, with workers and the journal of files")
+parser.add_argument("--shortcuts", action="store_true", help="skip unchanged pages, and use a mould, as workers do")
 parser.add_argument("--jobs", type=int, default=4)
 arguments = parser.parse_args()
 cases, totals = list(itertools.product(range(arguments.first_seed, arguments.end_seed), arguments.hosts)), Counter()
@@ -23,7 +24,7 @@ cases, totals = list(itertools.product(range(arguments.first_seed, arguments.end
 
 def report(case):
     try:
-        differences, summary = judge(*case, arguments.steps, arguments.without, arguments.whole)
+        differences, summary = judge(*case, arguments.steps, arguments.without, arguments.whole, arguments.shortcuts)
     except AssertionError as error:
         differences, summary = [str(error)[-1500:]], Summary()
     counts = {name: getattr(summary, name) for name in ("checkpoints", "moves", "rollbacks")}

@@ -20,6 +20,7 @@ from tests.launcher.test_hosts import AS_A_USER
 from tests.snapshot.hosts import HOSTS
 from tests.snapshot.rig import Run, copy_folder
 from tests.snapshot.test_python import SYSTEM_PYTHON
+from tests.snapshot.test_shortcuts import QuickRun
 
 EVERYTHING = [*dict.fromkeys(program.ACTS.values()), "job", "tmp", "elsewhere"]
 RANKS = 2
@@ -30,16 +31,16 @@ class Verdict(NamedTuple):
     summary: Summary
 
 
-def judge(seed: int, host_name: str, steps: int, without=(), whole=False) -> Verdict:
+def judge(seed: int, host_name: str, steps: int, without=(), whole=False, shortcuts=False) -> Verdict:
     """A `whole` job has MPI, workers and the files' journal. Otherwise one rank is traced alone, which is quicker."""
     host, arguments = HOSTS[host_name], [str(seed), str(steps), *(one for one in EVERYTHING if one not in without)]
     if whole:
         host = host._replace(as_root=True, wrapper=() if host.as_root else AS_A_USER)
         return host.run(_compare_jobs, Path(program.__file__), [*arguments, "mpi"], seed)
-    return host.run(_compare_ranks, Path(program.__file__).read_text(), arguments, seed)
+    return host.run(_compare_ranks, Path(program.__file__).read_text(), arguments, seed, shortcuts)
 
 
-async def _compare_ranks(source, arguments, seed):
+async def _compare_ranks(source, arguments, seed, shortcuts):
     with tempfile.TemporaryDirectory() as scratch:
         top, summary = Path(scratch), Summary()
         for name in "job", "tmp", "expected", "found":
@@ -48,7 +49,7 @@ async def _compare_ranks(source, arguments, seed):
         command = [SYSTEM_PYTHON, "-I", f"{top}/program.py", *arguments]
         environment = {"PATH": "/usr/bin:/bin", "TMPDIR": f"{top}/tmp", "DRAWN_OUT": f"{top}/expected"}
         expected = subprocess.check_output(command, cwd=top / "job", env=environment)
-        async with Run(*command, env={"DRAWN_OUT": f"{top}/found"}, ranks=2) as run:
+        async with (QuickRun if shortcuts else Run)(*command, env={"DRAWN_OUT": f"{top}/found"}, ranks=2) as run:
             try:
                 await run.until_printed()
                 await asyncio.wait_for(_disturb(run, top / "found", random.Random(seed), summary), 240)

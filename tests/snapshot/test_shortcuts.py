@@ -75,7 +75,6 @@ for turn in range(1000):
         at = chance.choice(list(blank))
         model[at] = change(at, chance.randrange(8, 256))
 """
-ZEROS = bytes(PAGE_BYTES)
 
 
 def memory_of(image):
@@ -90,8 +89,8 @@ def memory_of(image):
 class QuickRun(Run):
     """Takes every shortcut. Each copy is compared with a whole one, and each mould is of the rank as it first was."""
 
-    def __init__(self, *argv):
-        super().__init__(*argv)
+    def __init__(self, *argv, **settings):
+        super().__init__(*argv, **settings)
         self.mould, self.buffer = None, Buffer()
 
     async def __aexit__(self, *_):

@@ -85,7 +85,7 @@ class Mould:
         stub.plant(task)
         stub.run(task, [("dup2", 0, 1), ("close", 0)])  # files are opened as descriptor 0
         restore_memory.clear(task, [], _VDSO_AT)
-        paths = {Stored(index): path for index, (path, _) in enumerate(self._files)}
+        paths: dict[object, bytes] = {Stored(index): path for index, (path, _) in enumerate(self._files)}
         pages = restore_memory.Pages(sample.numbers, sample.slots, sample.pages)
         restore_memory.fill(task, self._mappings, set(), [pages], lambda mapping: paths[mapping.source])
         for file, (path, _) in zip(sample.layout.stored, self._files, strict=True):
