@@ -38,8 +38,9 @@ def test_an_outage_is_named():
     assert "40.0 s to rollbacks" in told(ran(100), outage_s=40.0, ended=True)
 
 
-def test_a_short_job_that_took_long_to_start_ends_late():
-    assert "2.0 s to starting" in told(ran(3), starting_s=2.0, ended=True)
+def test_a_job_that_took_long_to_start_ends_late_unless_it_is_too_short_to_judge():
+    assert "60.0 s to starting" in told(ran(3), starting_s=60.0, ended=True)
+    assert told(ran(3), starting_s=2.0, ended=True) is None
 
 
 def test_a_job_that_is_held_too_small_is_warned_and_then_late():

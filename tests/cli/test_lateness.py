@@ -1,6 +1,9 @@
 """A job that is late says so wherever its owner may look."""
 
+import pytest
+
 from ebbtide.cli.output import duration
+from ebbtide.client import ClientError
 from tests.conftest import eventually, run_command
 
 SLOW = """
@@ -58,3 +61,33 @@ def test_list_status_wait_and_cost_agree_about_a_late_job_that_was_suspended_and
     figures = [f"{status.machine_minutes:.2f}", f"{status.fixed_machine_minutes:.2f}"]
     line = next(line.split() for line in said("cost").splitlines() if job in line)
     assert line[2:4] == figures and f"a saving of {line[4]}" in said("status", job)
+
+
+def test_an_owners_reference_time_takes_the_place_of_the_estimate(start_cluster, tmp_path):
+    cluster = start_cluster(speed=100, cloud={"boot_s": [1, 3]})
+    (tmp_path / "slow.py").write_text(SLOW)
+    (tmp_path / "job.toml").write_text('target = "slow.py:Slow"\nreference_s = 100\nreference_iterations = 10\n')
+
+    def said(verb, *words):
+        done = run_command(verb, "-C", cluster.directory, *words, cwd=tmp_path, status=None)
+        return done.stdout + done.stderr
+
+    assert "is not a duration" in said("run", "-n", "1", "--reference-time", "-5", "true")
+    assert "`reference_s` must be a number > 0" in said("run", "-n", "1", "--reference-time", "0", "true")
+    with cluster.client() as client:
+        for options, words in [
+            ({"reference_s": 1e300}, "reference_s must be from"),
+            ({"reference_s": float("nan")}, "reference_s"),
+            ({"reference_s": 5, "reference_iterations": 3}, "does not apply to an MPI program"),
+        ]:
+            with pytest.raises(ClientError, match=words):
+                client.run(["true"], 1, directory=tmp_path, **options)
+        assert "needs reference_s" in said("submit", "slow.py:Slow", "--reference-iterations", "3")
+        assert not client.jobs()
+
+        said("submit", "job.toml", "--name", "paced")
+        said("submit", "slow.py:Slow", "--name", "whole", "--reference-time", "0.5")
+        paced, whole = client.wait("paced"), client.wait("whole")
+    assert (paced.shadow_s, paced.late) == (61 * 10 * 100, None)
+    assert whole.shadow_s == 50 and whole.late.startswith("late")
+    assert "for the whole job" in said("status", "whole")

@@ -135,6 +135,19 @@ def test_a_job_at_fixed_size_saves_nothing_in_its_line_or_in_the_bill(world: Wor
     assert world.core.fleet_sample(world.now).fixed_machine_minutes == 22
 
 
+def test_small_jobs_at_fixed_size_save_nothing_by_being_packed_on_one_machine(world: World) -> None:
+    jobs = [world.submit(workers=SLOTS // 4) for _ in range(4)]
+    world.until(lambda: all(world.status(job).iteration for job in jobs))
+    assert all(world.status(job).is_too_short for job in jobs)
+    assert [line.is_too_short for line in world.report().lines] == [True] * 4 + [False]
+    for job in jobs:
+        world.coordinator(job).ends_at = 625
+    world.run(800)
+    assert world.report().fixed_machine_minutes == pytest.approx(world.report().machine_minutes, rel=0.01)
+    assert world.core.fleet_sample(world.now).fixed_machine_minutes == pytest.approx(11, rel=0.01)
+    assert not any(line.is_too_short for line in world.report().lines)
+
+
 def test_the_saving_is_shown_in_the_period_that_made_it_and_outlasts_the_job() -> None:
     """The stand-in iterates as fast on one worker as on four, so pinning it at one saves three quarters."""
     world = World(cost_period_s=100)

@@ -15,6 +15,8 @@ from ebbtide.cli.options import (
     json_option,
     max_cost_option,
     max_time_option,
+    reference_iterations_option,
+    reference_time_option,
     with_client,
 )
 from ebbtide.cli.output import Bar
@@ -79,6 +81,8 @@ def unpin(client: Client, job: str) -> None:
 @click.option("--min-workers", type=WORKERS, help="The smallest size that it may take.")
 @click.option("--max-workers", type=WORKERS, help="The largest size that it may take.")
 @click.option("--stretch", type=Number(min=1), help="How much longer than at fixed size it may take, such as 1.10.")
+@reference_time_option
+@reference_iterations_option
 @max_time_option
 @max_cost_option
 @json_option
@@ -94,6 +98,8 @@ def limits(client: Client, job: str, as_json: bool, **given: Any) -> None:
         f"{found.id} may have {now.min_workers} to {now.max_workers} workers, "
         f"and take {now.stretch:.2f} times as long as with {now.workers}."
     )
+    if reference := output.reference(now):
+        click.echo(f"Its reference time is {reference}.")
     if now.max_time_s is not None:
         held, most = output.duration(found.run_s), output.duration(now.max_time_s)
         click.echo(f"It has held workers for {held}, and is suspended at {most}.")

@@ -189,6 +189,18 @@ max_time_option = click.option(
     type=Duration(),
     help="Suspend it once it has run for this long in all, such as 90 (seconds), 30m or 12h. 0 sets no limit.",
 )
+reference_time_option = click.option(
+    "--reference-time",
+    "reference_s",
+    type=Duration(),
+    help="How long it takes under mpiexec at its fixed size, such as 45m. [default: Ebbtide's estimate]",
+)
+reference_iterations_option = click.option(
+    "--reference-iterations",
+    type=click.IntRange(1, 10**12),
+    metavar="COUNT",
+    help="How many of a Python job's iterations take the reference time. [default: the whole job]",
+)
 max_cost_option = click.option(
     "--max-cost", type=Number(min=0), help="Suspend it once it has used this many machine-minutes. 0 sets no limit."
 )

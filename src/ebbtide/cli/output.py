@@ -9,6 +9,8 @@ from typing import Self
 import click
 import msgspec
 
+from ebbtide.job.spec import Limits
+
 NONE = "-"
 INTERRUPTED = 130  # the exit status after Ctrl-C
 LOG_EVERY_S = 15.0  # between two lines of progress, when there is no terminal to draw a bar on
@@ -76,6 +78,12 @@ def number(value: float | None, digits: int = 2) -> str:
 def saving(minutes: float, fixed_minutes: float) -> str | None:
     """The share of the cost at fixed size that was not spent. None if that cost rounds to nothing."""
     return f"{round(100 * (1 - minutes / fixed_minutes))}%" if fixed_minutes >= 0.005 else None
+
+
+def reference(limits: Limits) -> str | None:
+    """The fixed-size time that the job's owner has given."""
+    covered = count(limits.reference_iterations, "iteration") if limits.reference_iterations else "the whole job"
+    return f"{duration(limits.reference_s)} for {covered}" if limits.reference_s else None
 
 
 def duration(seconds: float | None) -> str:

@@ -176,7 +176,12 @@ def cost(client: Client, since: float | None, until: float | None, by: str | Non
 
 
 def _compared(lines: list[api.CostLine]) -> list[str | None]:
-    """What these lines cost, what they would have at fixed size, and the saving. Spare time alone has no saving."""
+    """What these lines cost, what they would have at fixed size, and the saving.
+
+    Spare time alone has no saving, and nor have jobs that are mostly too short for a verdict.
+    """
     minutes, fixed = sum(line.machine_minutes for line in lines), sum(line.fixed_machine_minutes for line in lines)
-    saving = output.saving(minutes, fixed) if any(line.job for line in lines) else None
+    judged = sum(line.machine_minutes for line in lines if line.job and not line.is_too_short)
+    too_short = sum(line.machine_minutes for line in lines if line.is_too_short)
+    saving = output.saving(minutes, fixed) if judged > too_short else None
     return [f"{minutes:.2f}", f"{fixed:.2f}", saving]

@@ -123,7 +123,10 @@ def _print_status(job: api.JobStatus) -> None:
     pinned = "" if job.pinned is None else f", pinned at {job.pinned}"
     slowed = f"every {job.slowed_save_s:.0f} s, as the checkpoint store's room allows" if job.slowed_save_s else None
     baseline = f"its fixed-size time is estimated at {output.duration(job.shadow_s)}"
-    saving = output.saving(job.machine_minutes, job.fixed_machine_minutes)
+    if limits.reference_iterations or (limits.reference_s and job.state == "completed"):
+        baseline = f"its fixed-size time is {output.duration(job.shadow_s)}, by its reference"
+    baseline += "; it is too short to judge its lateness or saving" if job.is_too_short else ""
+    saving = None if job.is_too_short else output.saving(job.machine_minutes, job.fixed_machine_minutes)
     compared = f" ({job.fixed_machine_minutes:.2f} at fixed size, a saving of {saving})" if saving else ""
     output.print_fields(
         [
@@ -155,6 +158,7 @@ def _print_status(job: api.JobStatus) -> None:
             ("Started", output.moment(job.started_at)),
             ("Ended", output.moment(job.finished_at)),
             ("Time", f"{output.duration(job.time_s)} ({baseline})" if job.time_s else None),
+            ("Reference", output.reference(limits)),
             ("Lateness", job.late),
             ("Time limit", None if limits.max_time_s is None else output.duration(limits.max_time_s)),
             ("Cost limit", None if limits.max_cost is None else f"{limits.max_cost:g} machine-minutes"),

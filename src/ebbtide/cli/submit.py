@@ -22,6 +22,8 @@ from ebbtide.cli.options import (
     max_time_option,
     params_option,
     policy_options_option,
+    reference_iterations_option,
+    reference_time_option,
     with_client,
 )
 from ebbtide.cli.outages import following
@@ -45,6 +47,7 @@ _JOB_OPTIONS = [
     click.option(
         "--stretch", type=Number(min=1), help="How much longer than at fixed size it may take. [default: 1.10]"
     ),
+    reference_time_option,
     click.option("--policy", help="What decides its size. [default: adaptive]"),
     policy_options_option,
     click.option("--name", help="A name for the job. [default: that of the class or program]"),
@@ -80,6 +83,7 @@ def running_user_code() -> Iterator[None]:
 @params_option
 @click.option("-n", "--workers", type=WORKERS, help="The size that you would run it at without Ebbtide. [default: 8]")
 @job_options
+@reference_iterations_option
 @include_option
 @click.option("--from", "from_job", metavar="JOB", help="Start from this job's saved state, and keep its parameters.")
 @click.option(

@@ -77,6 +77,8 @@ class Client(DataCalls):
         min_workers: int | None = None,
         max_workers: int | None = None,
         stretch: float | None = None,
+        reference_s: float | None = None,
+        reference_iterations: int | None = None,
         policy: str | None = None,
         policy_options: Mapping[str, float] | None = None,
         stall_s: float | None = None,
@@ -100,6 +102,8 @@ class Client(DataCalls):
             min_workers=min_workers,
             max_workers=max_workers,
             stretch=stretch,
+            reference_s=reference_s,
+            reference_iterations=reference_iterations,
             policy=policy,
             policy_options=dict(policy_options or {}),
             stall_s=stall_s,
@@ -263,11 +267,15 @@ class Client(DataCalls):
         min_workers: int | None = None,
         max_workers: int | None = None,
         stretch: float | None = None,
+        reference_s: float | None = None,
+        reference_iterations: int | None = None,
         max_time_s: float | None = None,
         max_cost: float | None = None,
     ) -> api.JobStatus:
-        """None leaves a limit as it is, and 0 removes the limit on time or cost."""
-        change = api.LimitsChange(min_workers, max_workers, stretch, max_time_s, max_cost)
+        """None leaves a limit as it is, and 0 removes the limit on time or cost, or the reference time."""
+        change = api.LimitsChange(
+            min_workers, max_workers, stretch, max_time_s, max_cost, reference_s, reference_iterations
+        )
         return self._post(job_path(job, "limits"), api.JobStatus, change)
 
     def suspend(self, job: str) -> api.JobStatus:

@@ -43,6 +43,8 @@ class JobConfig(Struct, frozen=True):
     min_workers: Size | None = None
     max_workers: Size | None = None
     stretch: Annotated[float, Meta(ge=1)] | None = None
+    reference_s: Annotated[float, Meta(gt=0)] | None = None  # what it takes under `mpiexec`, at its fixed size
+    reference_iterations: Size | None = None  # how many iterations take that long; by default, the whole job
     policy: str | None = None
     stall_s: Annotated[float, Meta(gt=0)] | None = None
     max_time_s: Annotated[float, Meta(ge=0)] | None = None  # it is suspended once it has run for this long
@@ -219,4 +221,5 @@ def _limits(config: JobConfig, blocks: int) -> Limits:
     if not least <= workers <= most:
         raise ConfigError(f"`workers` ({workers}) must lie from `min_workers` ({least}) to `max_workers` ({most})")
     limits = Limits(workers, least, most, max_time_s=config.max_time_s or None, max_cost=config.max_cost or None)
+    limits = structs.replace(limits, reference_s=config.reference_s, reference_iterations=config.reference_iterations)
     return structs.replace(limits, stretch=config.stretch or limits.stretch)

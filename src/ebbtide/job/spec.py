@@ -24,6 +24,8 @@ class Limits(Struct, frozen=True):
     stretch: float = 1.10
     max_time_s: float | None = None  # the job is suspended once it has held workers for this many real seconds in all
     max_cost: float | None = None  # or once it has used this many machine-minutes
+    reference_s: float | None = None  # its fixed-size time as its owner has measured it, in real seconds
+    reference_iterations: int | None = None  # how many iterations took that long; by default, the whole job
 
 
 class Interpreter(Struct, frozen=True):

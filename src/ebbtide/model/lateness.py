@@ -1,11 +1,13 @@
 """Whether a job is late, or is going to be, and where its time has gone. All times are policy seconds."""
 
+import math
 from typing import NamedTuple
 
 from ebbtide.model.load import Load
 
 HORIZON_S = 300.0  # how far ahead lateness is foretold
-YOUNG_S = 60.0  # until then, a job that is behind by its start-up and gaining is not yet called late
+# A job that has taken less gets no verdict on its time or its cost, since a start alone takes seconds.
+SHORTEST_JUDGED_S = 60.0
 
 
 class Times(NamedTuple):
@@ -19,24 +21,25 @@ class Times(NamedTuple):
 
 def cautious_slack_s(load: Load, stretch: float, time_s: float) -> float:
     """The time that a job could still lose even if its baseline were overestimated. Users and policies see this."""
-    return stretch * (load.baseline_s - load.doubt_s) - time_s
+    return stretch * min(load.baseline_s - load.doubt_s, load.reference_s or math.inf) - time_s
 
 
 def lateness(load: Load, times: Times, stretch: float, ended: bool, can_speed_up: bool) -> str | None:
-    """A sentence for the job's owner, or None if the job is on time and set to stay so.
+    """A sentence for the job's owner, or None if the job is on time and set to stay so, or too short to judge.
 
     A job that `can_speed_up` is spending slack on purpose, and its policy will add workers before the slack runs out.
     """
-    if not load.iterations or load.baseline_s <= 0:
+    if not load.iterations or load.baseline_s <= 0 or times.total_s < SHORTEST_JUDGED_S:
         return None
     # The iteration under way has not been added to the baseline yet.
     total_s = times.total_s - (0.0 if ended else load.iteration_s)
-    slack_s = stretch * load.baseline_s - total_s
+    baseline_s = min(load.baseline_s, load.reference_s or math.inf)
+    slack_s = stretch * baseline_s - total_s
     allowed_s = stretch * (load.serial_s + load.credit_s + load.work_s * load.fixed_share)
     measured_s = load.serial_s + load.overhead_s + load.work_s * load.share
     losing = 1 - allowed_s / measured_s if load.settled and measured_s > 0 else 0.0  # seconds of slack, each second
-    if slack_s < 0 and (ended or total_s > YOUNG_S or slack_s < losing * YOUNG_S):
-        verdict = f"late: {total_s / load.baseline_s:.2f} times its fixed-size time, over the limit of {stretch:.2f}"
+    if slack_s < 0:
+        verdict = f"late: {total_s / baseline_s:.2f} times its fixed-size time, over the limit of {stretch:.2f}"
     elif not ended and not can_speed_up and 0 <= slack_s < losing * HORIZON_S:
         has_slack = cautious_slack_s(load, stretch, times.total_s) >= 0
         verdict = f"will be late in about {slack_s / losing:.0f} s" if has_slack else "out of slack, and losing time"

@@ -21,6 +21,7 @@ class Load(Struct, frozen=True):
     size: int = 0  # the workers that ran the newest one
     baseline_s: float = 0.0  # total: the baseline, which is what the job so far would have taken under `mpiexec`
     doubt_s: float = 0.0  # how much of `baseline_s` may be error
+    reference_s: float | None = None  # the whole job's fixed-size time, if its owner has given that
     wall_s: float = 0.0  # total: what the iterations did take
     lost_s: float = 0.0  # total: the part of `wall_s` that is Ebbtide's overhead, pauses included
     setup_s: float = 0.0  # total: the part of `baseline_s` that is loading, setup and the result

@@ -207,6 +207,7 @@ class JobStatus(JobSummary, frozen=True, kw_only=True):
     request: ScaleStatus | None  # the newest
     shadow_s: float = 0.0  # the baseline estimate: what its iterations so far would take at fixed size, in policy time
     fixed_machine_minutes: float = 0.0  # what it would have been charged so far at fixed size: a core for each worker
+    is_too_short: bool = False  # for a verdict on its lateness or its saving
     from_job: str | None = None
     origin: Origin | None = None
     arithmetic: dict[str, str] = {}  # the fingerprint of the machines that computed its saved state
@@ -351,8 +352,10 @@ class LimitsChange(Struct, frozen=True, forbid_unknown_fields=True):
     min_workers: int | None = None
     max_workers: int | None = None
     stretch: float | None = None
-    max_time_s: float | None = None  # 0 removes this limit, and likewise the next
+    max_time_s: float | None = None  # 0 removes this limit, and likewise those below
     max_cost: float | None = None
+    reference_s: float | None = None
+    reference_iterations: int | None = None  # a new `reference_s` without this is for the whole job
 
 
 class Resume(Struct, frozen=True, forbid_unknown_fields=True):
@@ -427,9 +430,10 @@ class CostLine(Struct, frozen=True):
     job: str | None  # None for time that no job used: booting, idle and rounded-up minutes
     name: str
     machine_minutes: float
-    # The same work at fixed size, each job on machines of its own. A job's line counts a core for each worker, and the
-    # line of no job counts the rest of those machines' bill: other cores, boots and rounded-up minutes.
+    # The same work at fixed size, under a scheduler that packs whole cores. A job's line counts a core for each worker,
+    # and the line of no job counts the rest of that bill: cores left over, boots and rounded-up minutes.
     fixed_machine_minutes: float = 0.0
+    is_too_short: bool = False  # the job is, for a verdict on its saving
 
 
 class Cost(Struct, frozen=True):
@@ -449,7 +453,7 @@ class FleetSample(Struct, frozen=True, kw_only=True):
     spare: int  # up and empty
     slots_used: int  # the cores that jobs are guaranteed
     machine_minutes: float  # billed so far
-    fixed_machine_minutes: float  # the same work at fixed size, each job on machines of its own
+    fixed_machine_minutes: float  # the same work at fixed size, under a scheduler that packs whole cores
 
 
 class Fleet(FleetSample, frozen=True, kw_only=True):

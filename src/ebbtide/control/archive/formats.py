@@ -35,9 +35,10 @@ class Spending(Struct, frozen=True, gc=False):
     name: str
     slot_s: dict[int, float]  # slot-seconds held, by the start of each period
     workers: int = 0  # its fixed size; 0 in the catalogue rows of release 0.3.0, which also lack the next two
-    fixed_minutes: dict[int, float] = {}  # by period: for how long it would have run on machines of its own
-    fixed_bill: float = 0.0  # the machine-minutes that they would have been billed, with boots and started minutes
-    machine_slots: int = 0  # the size of those machines; 0 stands for the pool's `slots_per_machine`
+    fixed_minutes: dict[int, float] = {}  # by period: its machine-minutes at fixed size, with its part of idle cores
+    fixed_bill: float = 0.0  # the same in all, with boots and started minutes
+    packing: float = 0.0  # the cores that those count for each worker; 0 if the job was taken to have its own machines
+    time_s: float = 0.0  # in policy seconds; 0 in the rows of early releases
 
 
 def apportion(total: float, weights: Mapping[int, float]) -> dict[int, float]:
@@ -77,7 +78,7 @@ class Entry(Struct, frozen=True):
     slot_s: dict[int, float]
     fixed_minutes: float  # `Spending.fixed_bill`
     fixed_by_period: dict[int, float] = {}  # `Spending.fixed_minutes`
-    machine_slots: int = 0
+    packing: float = 0.0
 
     @property
     def id(self) -> str:
@@ -91,7 +92,9 @@ class Entry(Struct, frozen=True):
     def spending(self) -> Spending:
         fixed = self.fixed_by_period or apportion(self.fixed_minutes, self.slot_s)
         name, workers = self.summary.name, self.summary.limits.workers
-        return Spending(self.id, name, self.slot_s, workers, fixed, self.fixed_minutes, self.machine_slots)
+        return Spending(
+            self.id, name, self.slot_s, workers, fixed, self.fixed_minutes, self.packing, self.summary.time_s
+        )
 
     @property
     def totals(self) -> Totals:

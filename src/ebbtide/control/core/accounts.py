@@ -3,9 +3,9 @@
 A job pays for the cores that it claims, or that it uses if that is more, each as its part of its own machine. The rest
 of the ledger's bill is spare, so the lines always add up to the bill.
 
-Each line is compared with the same thing at fixed size, where every job has machines of its own for as long as its
-baseline estimate. A job would pay for a core for each worker. The other cores of its machines would be spare, and so
-would their boots and the rest of their last billing period.
+Each line is compared with the same thing at fixed size, under a scheduler that packs whole cores. A job would pay for a
+core for each worker, for as long as its baseline. The cores left over on the fewest machines that hold all running jobs
+would be spare. So would a boot and the rest of a billing period, for the cores of a job that had to wait for a boot.
 """
 
 import bisect
@@ -22,6 +22,7 @@ from ebbtide.control.core.job import Job
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import CLUSTER, BillRecord, ClusterRecord
 from ebbtide.control.settings import Tuning
+from ebbtide.model.lateness import SHORTEST_JUDGED_S
 from ebbtide.protocol.api import Cost, CostLine
 from ebbtide.scheduler.ledger import Ledger
 
@@ -51,6 +52,7 @@ class Accounts:
         self._cluster = cluster
         self._bills = dict(sorted((int(period), bill) for period, bill in bills.items()))
         self._starts = list(self._bills)
+        self._fixed_cores = 0  # of the running jobs
 
     def period_of(self, at: float) -> tuple[int, int]:
         """The start and end of the period that holds a time. A recorded period stands, whatever the setting is now."""
@@ -91,15 +93,22 @@ class Accounts:
         """What `minutes` would be at the job's fixed size."""
         return job.record.shadow_s / 60 * job.spec.limits.workers / self._machine_slots(job)
 
+    def count_fixed_cores(self, jobs: Iterable[Job]) -> None:
+        self._fixed_cores = sum(job.spec.limits.workers for job in jobs if job.has_tasks)
+
+    def fixed_packing(self, job: Job) -> float:
+        """The cores that would now be held at fixed size, for each one that this job and the other running ones use."""
+        return _packing(max(self._fixed_cores, job.spec.limits.workers), self._machine_slots(job))
+
     def all_fixed_minutes(self, jobs: Iterable[Job]) -> float:
         """What the bill for these jobs and the deleted ones would be at fixed size."""
-        return self._cluster.expired_fixed_minutes + sum(map(self._fixed_bill, jobs))
+        return round(self._cluster.expired_fixed_minutes + sum(map(self._fixed_bill, jobs)), 6)
 
     def spending(self, now: float, job: Job) -> Spending:
         slot_s, machines = job.tasks.slot_seconds(now), self._fixed_machines(job)
         fixed = {period: seconds / 60 * machines for period, seconds in _baseline_by_period(job, slot_s).items()}
-        workers, bill = job.spec.limits.workers, self._fixed_bill(job)
-        return Spending(job.id, job.spec.name, slot_s, workers, fixed, bill, self._machine_slots(job))
+        workers, bill, time_s = job.spec.limits.workers, self._fixed_bill(job), job.time_s(now) * self._speed
+        return Spending(job.id, job.spec.name, slot_s, workers, fixed, bill, self._mean_packing(job), time_s)
 
     def forget(self, spent: Spending) -> None:
         """Keeps a deleted job's spending from turning into spare."""
@@ -122,19 +131,27 @@ class Accounts:
         return Statement(bills, self.billed(now), spending, finest_s, self._slots, self._minutes_a_slot_second)
 
     def _fixed_bill(self, job: Job) -> float:
-        """The machine-minutes that machines of the job's own would have been billed, with an average boot."""
-        if job.record.launched_at is None and not job.record.shadow_s:
-            return 0.0
-        boots_s, billing_s = self._ledger.totals.boots_s, self._ledger.settings.billing_s
-        held_s = sum(boots_s) / max(len(boots_s), 1) + job.record.shadow_s
-        return self._fixed_machines(job) * math.ceil(held_s / billing_s) * billing_s / 60
+        """The job's part of the bill at fixed size. If its cores were up already, they would have been so there too."""
+        record, boots_s, billing_s = job.record, self._ledger.totals.boots_s, self._ledger.settings.billing_s
+        held_s, boot_s = record.shadow_s, sum(boots_s) / max(len(boots_s), 1)
+        if record.launched_at and (record.launched_at - job.submitted.submitted_at) * self._speed >= boot_s / 2:
+            held_s = math.ceil((boot_s + held_s) / billing_s) * billing_s
+        return self._fixed_machines(job) * held_s / 60
 
-    def _fixed_machines(self, job: Job) -> int:
-        return math.ceil(job.spec.limits.workers / self._machine_slots(job))
+    def _fixed_machines(self, job: Job) -> float:
+        return job.spec.limits.workers * self._mean_packing(job) / self._machine_slots(job)
+
+    def _mean_packing(self, job: Job) -> float:
+        return job.record.fixed_packing or _packing(job.spec.limits.workers, self._machine_slots(job))
 
     def _machine_slots(self, job: Job) -> int:
         """At fixed size, the job would have machines of the average size that it has run on."""
         return max(round(self._slots / job.tasks.average_price), 1)
+
+
+def _packing(cores: int, slots: int) -> float:
+    """The cores of the fewest machines that hold these, for each of these."""
+    return math.ceil(cores / slots) * slots / cores
 
 
 def _baseline_by_period(job: Job, slot_s: dict[int, float]) -> dict[int, float]:
@@ -151,8 +168,7 @@ def _baseline_by_period(job: Job, slot_s: dict[int, float]) -> dict[int, float]:
 
 def _by_period(spent: Spending, slots: int, minutes_a_slot_second: float) -> Iterator[tuple[int, float, float, float]]:
     """Each period, with the job's machine-minutes, those at fixed size, and those that would then have been spare."""
-    slots = spent.machine_slots or slots
-    used = spent.workers / (math.ceil(spent.workers / slots) * slots) if spent.workers else 1.0
+    used = 1 / (spent.packing or _packing(spent.workers or slots, slots))
     idle = spent.fixed_bill - sum(spent.fixed_minutes.values())  # boots and rounding, which go to the first period
     for period in sorted(spent.slot_s | spent.fixed_minutes):
         fixed = spent.fixed_minutes.get(period, 0.0)
@@ -190,7 +206,10 @@ class Statement:
                 sums[key] += minutes
                 fixed_sums[key] += fixed
 
+        too_short: set[str | None] = set()
         for spent in chain(archived, self.spending):
+            if 0 < spent.time_s < SHORTEST_JUDGED_S:
+                too_short.add(spent.job)
             for period, minutes, fixed, fixed_spare in _by_period(spent, self.slots, self.minutes_a_slot_second):
                 add(period, spent.job, spent.name, minutes, fixed)
                 add(period, None, SPARE, -minutes, fixed_spare)
@@ -199,6 +218,6 @@ class Statement:
             add(period, None, SPARE, billed_after - bill.billed_before - bill.expired, bill.expired_fixed_spare)
             if bill.expired:
                 add(period, "expired", EXPIRED, bill.expired, bill.expired_fixed)
-        lines = [CostLine(*key, minutes, fixed_sums[key]) for key, minutes in sums.items()]
+        lines = [CostLine(*key, minutes, fixed_sums[key], key[1] in too_short) for key, minutes in sums.items()]
         lines.sort(key=lambda line: (line.period_at, line.job is None, -line.machine_minutes))
         return Cost(lines, round(math.fsum(sums.values()), 6), round(math.fsum(fixed_sums.values()), 6))

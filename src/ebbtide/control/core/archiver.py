@@ -275,7 +275,7 @@ class Archiver:
             spent.slot_s,
             spent.fixed_bill,
             spent.fixed_minutes,
-            spent.machine_slots,
+            spent.packing,
         )
         return JobToArchive(
             StoredJob(entry, _encoded(job), job.log.snapshot(), self._owner.deployment), job.record.archive

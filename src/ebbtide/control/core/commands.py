@@ -44,7 +44,8 @@ from ebbtide.scheduler.ledger_records import State
 MAX_MACHINES = 1_000_000
 _EXACT_TIMES = 8  # the exact form of a parameter may take so many times the bytes that its JSON may
 MAX_NAME_CHARS = 100
-_LIMITS_ON_USE = ("max_time_s", "max_cost")
+LEAST_REFERENCE_S, MOST_REFERENCE_S, MOST_REFERENCE_ITERATIONS = 0.001, 10**9, 10**12
+_OPTIONAL_LIMITS = ("max_time_s", "max_cost", "reference_s", "reference_iterations")
 _NO_CHANGE = Resume()
 _EMPTY = Environment()
 _REASON_CHARS = 200
@@ -541,7 +542,7 @@ def _check_spec(spec: JobSpec) -> None:
         raise InvalidError(f"blocks must be from 1 to {MAX_BLOCKS}, not {spec.blocks}")
     if not 0 < spec.stall_s < math.inf:
         raise InvalidError(f"stall_s must be above 0, not {spec.stall_s}")
-    _check_limits(spec.limits, spec.blocks)
+    _check_limits(spec.limits, spec)
     try:
         make_policy(spec.policy, spec.policy_options)
         exact_bytes = sum(map(len, (spec.exact_params or {}).values()))
@@ -556,13 +557,16 @@ def _check_spec(spec: JobSpec) -> None:
 
 def _changed_limits(job: Job, change: LimitsChange) -> Limits:
     given = {field: value for field, value in structs.asdict(change).items() if value is not None}
-    given |= {field: None for field in _LIMITS_ON_USE if given.get(field) == 0}
+    given |= {field: None for field in _OPTIONAL_LIMITS if given.get(field) == 0}
+    if change.reference_s is not None and change.reference_iterations is None:  # the old count was of the old time
+        given["reference_iterations"] = None
     limits = structs.replace(job.record.limits, **given)
-    _check_limits(limits, job.spec.blocks)
+    _check_limits(limits, job.spec)
     return limits
 
 
-def _check_limits(limits: Limits, blocks: int) -> None:
+def _check_limits(limits: Limits, spec: JobSpec) -> None:
+    blocks = spec.blocks
     if not 1 <= limits.min_workers <= limits.workers <= limits.max_workers:
         raise InvalidError(
             f"the fixed size ({limits.workers}), which sets the job's promised time, must lie from min_workers"
@@ -574,6 +578,14 @@ def _check_limits(limits: Limits, blocks: int) -> None:
         )
     if not 1 <= limits.stretch <= 100:
         raise InvalidError(f"stretch must be from 1 to 100, not {limits.stretch}")
-    for field in _LIMITS_ON_USE:
+    for field in _OPTIONAL_LIMITS:
         if (limit := getattr(limits, field)) is not None and not 0 < limit < math.inf:
             raise InvalidError(f"{field} must be above 0, not {limit}")
+    if limits.reference_s and not LEAST_REFERENCE_S <= limits.reference_s <= MOST_REFERENCE_S:
+        raise InvalidError(f"reference_s must be from {LEAST_REFERENCE_S} to {MOST_REFERENCE_S:,} seconds")
+    if (limits.reference_iterations or 0) > MOST_REFERENCE_ITERATIONS:
+        raise InvalidError(f"reference_iterations may be at most {MOST_REFERENCE_ITERATIONS:,}")
+    if limits.reference_iterations and spec.program:
+        raise InvalidError("reference_iterations does not apply to an MPI program, whose iterations cannot be seen")
+    if limits.reference_iterations and not limits.reference_s:
+        raise InvalidError("reference_iterations needs reference_s (--reference-time): how long those iterations take")

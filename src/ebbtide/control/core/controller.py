@@ -132,6 +132,7 @@ class Controller:
             speed,
             lambda: ledger.boot_s,
             self.accounts.minutes,
+            self.accounts.fixed_packing,
             self.accounts.period_of,
             self.planner.request_pass,
             lambda machine: machine in ledger.machines and ledger.machines[machine].preempted,
@@ -337,6 +338,7 @@ class Controller:
         if self.fleet_series.due(now, self.setup.speed):
             self.fleet_series.add(self.fleet_sample(now))
         self._outages.tick()
+        self.accounts.count_fixed_cores(self.active.values())
         self.accounts.tick(now, self._outages.is_settled(now))
 
     def step(self, now: float, unread_since: float = math.inf) -> Batch:

@@ -37,6 +37,7 @@ from ebbtide.directory.shared_folder import NO_SHARED_FOLDER, SharedFolder
 from ebbtide.job.spec import CheckpointRef, Ending, Limits
 from ebbtide.model.lateness import Times, cautious_slack_s, lateness
 from ebbtide.model.load import Load
+from ebbtide.model.reference import with_reference
 from ebbtide.protocol.api import ENDED, Resize, Sample, StopCause
 from ebbtide.protocol.control import Blame, Broken, Change, CopyRef, Loss, Phase, TaskStatus
 from ebbtide.scheduler.plan import Demand, Grant, Stage, Wait, demand_of
@@ -66,6 +67,7 @@ class JobContext:
     speed: float  # policy seconds to a real second
     boot_s: Callable[[], float]  # the longest expected boot of a machine
     machine_minutes: Callable[[float, "Job"], float]  # what a job has cost up to a time
+    fixed_packing: Callable[["Job"], float]  # see `Accounts.fixed_packing`
     period_of: Callable[[float], tuple[int, int]]  # the start and end of the bill's period that holds a time
     request_pass: Callable[[], None]  # tells the allocator that a job's demand has changed
     is_preempted: Callable[[str], bool]  # whether the cloud has given notice of this machine's end
@@ -546,7 +548,11 @@ class Job:
     def update_load(self, now: float, load: Load) -> None:
         """Runs the job's policy if it is due. For a job that has just completed, records whether it was late."""
         record, context = self.record, self.context
+        load = with_reference(load, record.limits, context.speed, record.state == "completed")
         self.tasks.mark_baseline(now, record.shadow_s)
+        if load.baseline_s > record.shadow_s:
+            packing, kept = context.fixed_packing(self), record.shadow_s / load.baseline_s
+            record.fixed_packing = kept * (record.fixed_packing or packing) + (1 - kept) * packing
         record.shadow_s = load.baseline_s
         if load.state_bytes > 0 and (workers := self.size):
             self._expected_bytes = workers * with_parity(load.state_bytes // workers)

@@ -131,6 +131,7 @@ class JobRecord(Record):
     failed_starts: int = 0  # attempts in a row in which an agent could not run a task
     last_failure: str = ""  # what broke the newest of its broken attempts
     shadow_s: float = 0.0  # the baseline estimate: how long its iterations so far would have taken at its fixed size
+    fixed_packing: float | None = None  # the mean of `Accounts.fixed_packing` over that time
     launched_at: float | None = None  # when it was first given workers
     started_at: float | None = None
     term_began_at: float | None = None  # None until this attempt iterates

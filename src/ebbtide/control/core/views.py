@@ -16,6 +16,7 @@ from ebbtide.control.core import summaries
 from ebbtide.control.core.archiver import LINGER_S
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
+from ebbtide.model.lateness import SHORTEST_JUDGED_S
 from ebbtide.protocol import api
 from ebbtide.scheduler.ledger_records import Machine, State
 
@@ -42,6 +43,7 @@ def status(core: Controller, now: float, job: Job) -> api.JobStatus:
         request=request and scale_status(job, request),
         shadow_s=job.record.shadow_s,
         fixed_machine_minutes=core.accounts.fixed_minutes(job),
+        is_too_short=job.time_s(now) * job.context.speed < SHORTEST_JUDGED_S,
         from_job=job.submitted.from_job,
         origin=api.Origin(origin.iteration, origin.stopped) if origin else None,
         arithmetic=parts(without(job.record.arithmetic, job.work.unused_libraries)),

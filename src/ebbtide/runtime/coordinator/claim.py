@@ -7,6 +7,7 @@ from msgspec import structs
 
 from ebbtide.autoscale.priority import ClaimClock, Priority
 from ebbtide.model.performance import PerformanceModel
+from ebbtide.model.reference import with_reference
 from ebbtide.protocol.control import Directive
 from ebbtide.protocol.peer import Go
 from ebbtide.runtime.coordinator.rounds import Round
@@ -47,7 +48,7 @@ class JobClaim:
         directive, speed = self._directive, self._speed
         if directive is None or directive.claim is None:
             return go
-        load = model.load()
+        load = with_reference(model.load(), directive.limits, speed)
         slack_s = directive.limits.stretch * load.baseline_s - load.wall_s - directive.lag_s
         policy = self._clock.priority(now * speed, slack_s)
         priority = Priority(float(policy.due_s) / speed, policy.eligible_s / speed)

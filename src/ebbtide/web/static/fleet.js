@@ -116,7 +116,7 @@ class FleetView {
       [
         "Against fixed size",
         saving === null ? NONE : saving === 0 ? "the same" : `${Math.abs(saving)}% ${saving < 0 ? "more" : "less"}`,
-        saving === null ? "no job has started" : `about ${number(fleet.fixed_machine_minutes)} if each job had its own machines`,
+        saving === null ? "no job has started" : `about ${number(fleet.fixed_machine_minutes)} if each job kept its fixed size on whole cores`,
         saving > 0 ? "good" : "",
       ],
     ];
