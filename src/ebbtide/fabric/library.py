@@ -41,9 +41,9 @@ def library_folder() -> Path:
 def compile_into(folder: Path, compiler: Sequence[str]) -> None:
     """`compiler` is a command with its options, so that tests can build with sanitizers."""
     common = [*compiler, "-std=gnu11", "-D_GNU_SOURCE", "-Wall", "-shared", "-fPIC", "-fvisibility=hidden"]
-    small = {PMI: "pmi.c", BLOCK: "block.c", LENGTHS: "lengths.c"}
-    separate = {name: [str(SOURCES / source)] for name, source in small.items()}
-    fabric = [source for source in map(str, sorted(SOURCES.glob("*.c"))) if [source] not in separate.values()]
+    small = {PMI: ["pmi.c"], BLOCK: ["block.c", "wire.c"], LENGTHS: ["lengths.c"]}
+    separate = {name: [str(SOURCES / source) for source in sources] for name, sources in small.items()}
+    fabric = sorted(set(map(str, SOURCES.glob("*.c"))).difference(*separate.values()))
     linking = ["-pthread", "-ldl", f"-Wl,-z,now,-soname,{FABRIC}", f"-Wl,--version-script={SOURCES / 'versions.map'}"]
     with tempfile.TemporaryDirectory() as cache:
         caches = dict.fromkeys(["ZIG_GLOBAL_CACHE_DIR", "ZIG_LOCAL_CACHE_DIR"], cache)

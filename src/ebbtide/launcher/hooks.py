@@ -5,9 +5,10 @@ import socket
 from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from functools import cache
+from functools import cache, lru_cache
 
 from ebbtide.arithmetic.libraries import Installed
+from ebbtide.fabric.placement import Segment
 from ebbtide.job.output import Emitted
 from ebbtide.job.process.position import Position
 from ebbtide.job.values import Buffer
@@ -16,12 +17,19 @@ from ebbtide.launcher.background import Background
 from ebbtide.launcher.settings import Settings
 from ebbtide.protocol.peer import SETUP
 from ebbtide.rank import messages
+from ebbtide.rank.trees import pack_names
 from ebbtide.rank.worker_end import Event, ResultValue, WorkerEnd, read_input
 
 HOOKS_FD = 902  # in the rank, beside those of the message library
 _READ_BYTES = 1 << 18
 
 _installed = cache(Installed)  # as of the worker's first rank
+
+
+@lru_cache(maxsize=1)
+def _places(segment: Segment) -> tuple[bytes, bytes]:
+    places = segment.placement.places
+    return pack_names(place.machine for place in places), pack_names(place.worker for place in places)
 
 
 class Hooks:
@@ -38,6 +46,7 @@ class Hooks:
         self.finished: messages.Finished | None = None  # the measurements of the last hook
         self.located: messages.StateLocated | None = None
         self.is_state_only = False
+        self.new_segment: Segment | None = None  # of a placement that the rank learns of with its next step
         self.on_started: Callable[[], None] = lambda: None  # comes before the rank gets its next order
         self.is_sleeping = False  # it waits for its turn on the core
         self.has_slept = self.is_exiting = False
@@ -81,7 +90,11 @@ class Hooks:
         self._background.emit(interface.Restored(self._rank))
 
     def step(self, iteration: int) -> None:
-        self.order(messages.Setup() if iteration == SETUP else messages.Step(iteration))
+        if iteration == SETUP:
+            self.order(messages.Setup())
+        else:
+            segment, self.new_segment = self.new_segment, None
+            self.order(messages.Step(iteration, places=_places(segment) if segment else None))
 
     def order(self, order: messages.Order) -> None:
         self.is_exiting = isinstance(order, messages.Exit)

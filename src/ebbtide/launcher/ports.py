@@ -4,6 +4,7 @@ import asyncio
 import io
 import os
 import re
+import socket
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -12,6 +13,7 @@ from msgspec import Struct
 
 from ebbtide.directory.shipped import SHIPPED_AT
 from ebbtide.fabric import events
+from ebbtide.fabric.placement import Segment
 from ebbtide.fabric.port import Port
 from ebbtide.job.process.crashes import STACK
 from ebbtide.launcher.background import Background
@@ -60,6 +62,11 @@ class Ports:
         self.given |= {HOOKS_FD: hooks.theirs.fileno()} if hooks else {}
         for descriptor in self.fabric.readable:
             self._loop.add_reader(descriptor, self._read_fabric)
+
+    def attach(self, segment: Segment, listener: socket.socket) -> None:
+        self.fabric.attach(segment, listener)
+        if self.hooks:
+            self.hooks.new_segment = segment
 
     def read(self) -> None:
         """Takes in all that the rank has sent so far."""

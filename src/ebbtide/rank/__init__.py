@@ -6,7 +6,8 @@ main            takes the orders and runs the hooks; `__main__` is also the temp
 block           the block that hooks get, and the checks at the end of a hook
 point_to_point  `send`, `Isend`, `exchange` and the other calls between two blocks
 collectives     `allreduce`, `gather`, `Split` and the other collective calls
-wire            carries the messages of those calls over MPI
+wire            carries the messages of those calls; `trees` gives the paths of a collective's
+native          the C that frames those messages, and makes the commonest calls
 hook            the running hook's unfinished requests and its timings
 inputs          reads an `ebbtide.Input` through the worker
 adopting        begins from a saved state; `variables` names what else the saved block had changed

@@ -11,22 +11,25 @@ from ebbtide.rank.channel import Channel
 from ebbtide.rank.collectives import RETURNED, Collectives
 from ebbtide.rank.hook import Hook
 from ebbtide.rank.messages import Output
+from ebbtide.rank.mpi_lifetime import serve_mpi_by
 from ebbtide.rank.wire import Wire
 
 if TYPE_CHECKING:
     from mpi4py.MPI import Intracomm
 
-# Iterations take turns on this many communicators. While a rank is in iteration k, or at the boundary after it, no
-# other rank is beyond k + 2. So a message that is left on the communicator of k cannot be one that has come early.
+# Iterations take turns on this many wires. While a rank is in iteration k, or at the boundary after it, no
+# other rank is beyond k + 2. So a message that is left on the wire of k cannot be one that has come early.
 TURNS = 3
 ARRIVAL_S = 2.0
 
 
 class RankBlock(Collectives, Block):
-    """It uses duplicates of `COMM_WORLD`, so its messages never meet those of the job's own MPI calls."""
+    """Its bulk collectives use a duplicate of `COMM_WORLD`, so they never meet the job's own MPI calls."""
 
     def __init__(self, world: "Intracomm", hook: Hook, channel: Channel) -> None:
-        self._wires = [Wire(world.Dup(), hook, range(world.size), is_world=True) for _ in range(TURNS)]
+        serve_mpi_by(comm := world.Dup())
+        self._wires = [Wire(comm, turn, hook, range(world.size), is_world=True) for turn in range(TURNS)]
+        hook.next_wire = TURNS
         super().__init__(hook, self._wires[0])
         self._channel, self._in_result = channel, False
         self.iteration, self.constant, self.cache = -1, None, None
@@ -52,8 +55,7 @@ class RankBlock(Collectives, Block):
         hook = self._hook
         if unfinished := len(hook.filling):
             raise JobError(f"it returned without a Wait for {unfinished} of the requests that Irecv gave it")
-        self._wire.complete(hook.sends)
-        hook.sends.clear()
+        self._wire.complete(list(hook.unsent))
         is_all_received = (hook.iteration >= 0 and not self._in_result) or not self._count_unreceived()
         while hook.at_end:
             hook.at_end.pop()()
@@ -64,7 +66,7 @@ class RankBlock(Collectives, Block):
 
     def _count_unreceived(self) -> int:
         """Of all blocks. It also finds messages that are still on their way, or were sent to a group that has ended."""
-        count: int = self._round(RETURNED, self._hook.unreceived, sum)
+        count: int = self._round(RETURNED, self._hook.shared.unreceived, sum)
         return count
 
     def _name_unreceived(self) -> None:
@@ -78,4 +80,5 @@ class RankBlock(Collectives, Block):
 
     def _serve_others(self) -> None:
         """Called now and then at a boundary, since MPI moves the job's unfinished messages only within its calls."""
+        self._wire.comm.Iprobe()
         self._wire.refuse_unreceived()

@@ -1,12 +1,12 @@
 """The collective calls of a group of blocks. `api.Group` documents them.
 
-Every collective begins with a *round*, up and down one tree, in which each parent checks that its children have made
+Every collective begins with a *round*, up and down the `trees`, in which each parent checks that its children have made
 the same call. Small values travel within the round. MPI's own reductions are never used, since the order of their
 additions depends on the size of the array and on the release of MPI. See journal/blocks-on-mpi.md.
 """
 
 from collections.abc import Callable, Sequence
-from functools import lru_cache, partial
+from functools import partial
 from itertools import chain
 from typing import Any, NoReturn, cast
 
@@ -17,12 +17,14 @@ from ebbtide.job import buffers, reductions, values
 from ebbtide.job.api import Array, Group, JobError, Op, when
 from ebbtide.job.reductions import REDUCTIONS
 from ebbtide.rank.hook import Hook
-from ebbtide.rank.point_to_point import PointToPoint
-from ebbtide.rank.wire import CHUNK_BYTES, COLLECTED, ROUND, SHORT_BYTES, Sends, Wire, mismatch
+from ebbtide.rank.native import FLOAT_REDUCTIONS
+from ebbtide.rank.point_to_point import SHORT_BYTES, PointToPoint
+from ebbtide.rank.trees import pack_numbers, relays, upward_tree
+from ebbtide.rank.wire import ANSWER, ANY_RANK, COLLECTED, ROUND, Wire, mismatch
 
-RADIX = 8  # a power of two, so that a parent holds whole subtrees of the reductions' binary tree
 FEW_FLOATS = 16  # Python adds so few faster than NumPy does
-SLICE_BYTES = 8 << 10  # an `Allreduce` with this much for each block is shared out among the blocks
+# An `Allreduce` with this much for each block, and this much in all, is shared out among the blocks.
+SLICE_BYTES, SLICED_BYTES = 8 << 10, 255 << 10
 MOST_REDUCED_BYTES = 1 << 32  # the limit of msgpack
 RETURNED = b""  # stands for the call in the round that ends `setup` and `result`
 _UNDEFINED = -32766  # `MPI.UNDEFINED`, in MPICH and in Open MPI
@@ -34,16 +36,6 @@ _encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder().d
 # A block's part of a reduction: a float or a list of floats, since most reductions are of those, or an encoded value.
 # Bit i of the number is set if float i was a `numpy.float64` in some block, so that the answer is one too.
 Operand = tuple[int, float | list[float] | bytes]
-
-
-@lru_cache(maxsize=256)
-def _tree(rank: int, count: int) -> tuple[int | None, list[range]]:
-    """A block's parent, and its children level by level."""
-    levels, span = [], 1
-    while span < count and not rank % (span * RADIX):
-        levels.append(range(rank + span, min(rank + span * RADIX, count), span))
-        span *= RADIX
-    return rank - rank % (span * RADIX) if rank else None, [level for level in levels if level]
 
 
 def _packed(value: Any) -> float | list[float] | bytes:
@@ -62,6 +54,15 @@ def _unpacked(packed: float | list[float] | bytes) -> Any:
     return tuple(packed) if isinstance(packed, list) else values.loads(packed)
 
 
+def _reduced(boxed: int, packed: Any) -> Any:
+    """What the job gets for the `Operand` that ends a reduction."""
+    if type(packed) is float:
+        return np.float64(packed) if boxed else packed
+    if not boxed or type(packed) is bytes:
+        return _unpacked(packed)
+    return tuple(np.float64(item) if boxed >> at & 1 else item for at, item in enumerate(packed))
+
+
 def _joined(offers: list[list[Any]]) -> list[Any]:
     return list(chain.from_iterable(offers))
 
@@ -72,7 +73,7 @@ def _check_op(op: Any) -> None:
 
 
 class _Expired:
-    """Takes the place of the hook in a group whose hook has returned."""
+    """Takes the place of the hook and the wire in a group whose hook has returned."""
 
     def __getattr__(self, name: str) -> NoReturn:
         raise JobError("a group lasts only until the hook that made it returns: call Split again in each step")
@@ -83,8 +84,9 @@ class Collectives(PointToPoint):
 
     def __init__(self, hook: Hook, wire: Wire) -> None:
         super().__init__(hook, wire)
-        self._parent, self._levels = _tree(self.index, self.count)
-        self._children = list(chain.from_iterable(reversed(self._levels)))  # those with the most below them first
+        self._parent, self._levels = upward_tree(self.index, self.count)
+        self._relays = partial(relays, wire.members, self.index)
+        self._others = b"" if self.index else pack_numbers(range(1, self.count))
 
     def _round(self, name: bytes, offer: Any = None, merge: Callable[[list[Any]], Any] | None = None) -> Any:
         """Merges the blocks' offers, in the order of the blocks, and returns the result to all. Offers are msgpack."""
@@ -99,20 +101,27 @@ class Collectives(PointToPoint):
                 offers.append(_decode(body))
             if merge:
                 offer = merge(offers)
-        body = _encode(offer)  # type: ignore[assignment]
-        if self._parent is not None:
-            if upwards := wire.post(name, body, self._parent, ROUND):
-                wire.complete(upwards)
-            _, body = wire.take(self._parent, ROUND)
-            offer = _decode(body)
-        if self._children:
-            sends: Sends = []
-            for child in self._children:
-                sends += wire.post(name, body, child, ROUND) or ()
-            wire.complete(sends)
+        if self._parent is None:
+            self._pass_down(self._others, _encode(offer))
+            return offer
+        if wire.post(name, _encode(offer), self._parent, ROUND):
+            wire.complete([self._parent])
+        return self._take_answer()
+
+    def _take_answer(self) -> Any:
+        due_to, body = self._wire.take(ANY_RANK, ANSWER)
+        self._pass_down(due_to, body)
+        return _decode(body)
+
+    def _pass_down(self, due_to: bytes, answer: values.Buffer) -> None:
+        wire = self._wire
+        if due_to:
+            branches = self._relays(self._hook.places, due_to)
+            for relay, its_due in branches.items():
+                wire.post(its_due, answer, relay, ANSWER)
+            wire.complete(branches)
         if wire.is_world:
             self._hook.next_phase()
-        return offer
 
     def _refuse_mismatch(self, name: bytes, child: int, its_name: bytes) -> NoReturn:
         calls = [(self._hook.block, name.decode()), (self._wire.members[child], its_name.decode())]
@@ -130,15 +139,19 @@ class Collectives(PointToPoint):
             self._hook.fail(f"{self._wire.collective.decode()} failed in {when(self._hook.iteration)}: {error}")
 
     def _reduce(self, name: bytes, op: Op, value: Any, boxed: int = 0) -> Any:
-        merge = partial(self._merge_operands, op) if self._children else None
-        boxed, packed = self._round(name, (boxed, _packed(value)), merge)
-        if type(packed) is float:
-            return np.float64(packed) if boxed else packed
-        if not boxed or type(packed) is bytes:
-            return _unpacked(packed)
-        return tuple(np.float64(item) if boxed >> at & 1 else item for at, item in enumerate(packed))
+        merge = partial(self._merge_operands, op) if self._levels else None
+        return _reduced(*self._round(name, (boxed, _packed(value)), merge))
 
     def allreduce(self, value: Any, op: Op = "sum") -> Any:
+        if type(op) is str and op in FLOAT_REDUCTIONS:
+            wire, hook = self._wire, self._hook
+            wire.collective = name = _ALLREDUCE[op]
+            if wire.calls.offer_float(value, name, FLOAT_REDUCTIONS.index(op), self._others):
+                if (answer := wire.calls.answer_float(self._relays, hook.places)) is None:
+                    return _reduced(*self._take_answer())
+                if wire.is_world:
+                    hook.next_phase()
+                return answer
         self._hook.admit()
         _check_op(op)
         kind, boxed = type(value), 0
@@ -158,7 +171,7 @@ class Collectives(PointToPoint):
         if given.dtype.kind not in "biufc":
             raise JobError(f"Allreduce takes numeric arrays, not arrays of {given.dtype}")
         given, name = given.ravel(), f'Allreduce({given.size} of {dtype}, "{op}")'.encode()
-        if given.nbytes >= max(SLICE_BYTES * self.count, CHUNK_BYTES):
+        if given.nbytes >= max(SLICE_BYTES * self.count, SLICED_BYTES):
             self._round(name)
             self._reduce_in_slices(op, given, filled)
             return
@@ -215,9 +228,9 @@ class Collectives(PointToPoint):
 
     def _deal(self, outgoing: list[tuple[int, Any]], sources: Sequence[int], name: str = "message") -> list[Any]:
         """Moves the values of a collective whose round is over, and returns those that `sources` sent to this block."""
-        sends = self._send_values(outgoing, COLLECTED, name)
+        self._send_values(outgoing, COLLECTED, name)
         received = [self._receive_value(source, COLLECTED) for source in sources]
-        self._wire.complete(sends)
+        self._wire.complete(peer for peer, _ in outgoing)
         return received
 
     def _one_each(self, name: str, items: Any) -> list[tuple[int, Any]]:
@@ -270,15 +283,17 @@ class Collectives(PointToPoint):
         color = None if color is None or color == _UNDEFINED else int(color)
         if color is not None and color < 0:
             raise JobError(f"the color of Split cannot be negative, as {color} is: pass None to join no group")
-        colors, keys = zip(*self._share("Split", (color, int(key)), range(self.count)), strict=True)
+        offers = self._share("Split", (color, int(key), self._hook.next_wire), range(self.count))
+        colors, keys, free_numbers = zip(*offers, strict=True)
+        self._hook.next_wire = max(free_numbers) + 1
         if color is None:
             return None
         ranks = sorted((rank for rank in range(self.count) if colors[rank] == color), key=keys.__getitem__)
-        group = Collectives(self._hook, self._wire.among(ranks))
+        group = Collectives(self._hook, self._wire.among(ranks, max(free_numbers)))
         self._hook.at_end.append(group._expire)
         return group
 
     def _expire(self) -> None:
         self._wire.refuse_unreceived()
-        self._wire.comm.Free()
-        self._hook = cast(Hook, _Expired())
+        self._wire.close()
+        self._hook, self._wire = cast(Hook, _Expired()), cast(Wire, _Expired())

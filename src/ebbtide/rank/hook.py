@@ -4,11 +4,12 @@ from collections.abc import Callable, Hashable
 from ctypes import c_int64
 from threading import get_ident
 from time import clock_gettime
-from typing import Any, NoReturn
+from typing import NoReturn
 
 import numpy as np
 
 from ebbtide.job.api import JobError, when
+from ebbtide.rank import native
 from ebbtide.rank.messages import MAX_PHASES, Finished, Waiting
 
 # Linux's other name for the process's processor clock. In a restored rank the tracer stops each read by the usual
@@ -45,12 +46,13 @@ class Hook:
         self.block, self.fail, self._library_ns, self._add_work = block, fail, library_ns, add_work
         self._spent_s = 0.0
         self.iteration = -1
-        self._thread: int | None = None  # the only one that may make calls
+        self.shared = native.shared()
         self.has_begun = False
-        self.unreceived = 0  # messages that this rank has ever sent, less those that it has received
-        # If a call is waiting: the function that describes the wait, and the peer and tag to give it.
-        self.awaited: tuple[Callable[[int, int], Waiting], int, int] | None = None
-        self.sends: list[Any] = []  # MPI's requests, which must be complete when the hook ends
+        self.places: tuple[bytes, bytes] | None = None  # as in `Step`
+        # By the number of each wire: the function that describes a wait for a block's message with a tag.
+        self.describers: dict[int, Callable[[int, int], Waiting]] = {}
+        self.next_wire = 0  # above the number of every wire that this rank has had
+        self.unsent: dict[int, list[object]] = {}  # by block, the bodies that the message library may still be reading
         self.filling: set[Hashable] = set()  # the cells of each open `Irecv`
         self.at_end: list[Callable[[], None]] = []
         self._phase_began_s = 0.0  # so the first hook is charged with the import and the constructor
@@ -62,7 +64,8 @@ class Hook:
     def begin(self, iteration: int) -> None:
         if self.has_begun:
             self._phase_began_s = self._own_s()
-        self.iteration, self._thread, self.has_begun = iteration, get_ident(), True
+        self.iteration, self.has_begun = iteration, True
+        self.shared.iteration, self.shared.thread, self.shared.sent_to = iteration, get_ident(), -1
 
     def next_phase(self) -> None:
         began_s, self._phase_began_s = self._phase_began_s, self._own_s()
@@ -73,7 +76,7 @@ class Hook:
     def end(self, stop: bool = False) -> Finished:
         self.next_phase()
         self._add_work(0)
-        self._thread, finished = None, Finished(self._seconds[: self._phase], stop)
+        self.shared.thread, finished = 0, Finished(self._seconds[: self._phase], stop)
         self._reset()
         return finished
 
@@ -82,7 +85,7 @@ class Hook:
         self._add_work(round(slept_s * 1e9))
 
     def refuse_calls(self) -> None:
-        self._thread = None
+        self.shared.thread = 0
 
     def _own_s(self) -> float:
         """Processor time, since the wall clock also runs while the worker's other ranks have the core."""
@@ -90,7 +93,7 @@ class Hook:
 
     def admit(self) -> None:
         """Begins each call that the job's code makes."""
-        if get_ident() == self._thread:
+        if get_ident() == self.shared.thread:
             return
         if not self.has_begun:
             raise JobError("the constant and cache hooks cannot communicate or emit; do that in setup")

@@ -33,6 +33,7 @@ from ebbtide.rank.intentions import declare_intentions
 from ebbtide.rank.messages import Failed, Finished, Reply, StateLocated, Waiting
 from ebbtide.rank.open_files import finish_open_files, flush_open_files, note_open_file
 from ebbtide.rank.variables import Variables, encode_names
+from ebbtide.rank.wire import TAGS
 
 SERVE_EVERY_MS = 100
 
@@ -55,7 +56,7 @@ class Rank:
         self._fabric = ctypes.PyDLL(None)  # unlike `CDLL`, it keeps the interpreter's lock for these short calls
         library_ns = ctypes.c_int64.in_dll(self._fabric, "ebbtide_library_cpu_ns")
         self._fabric.ebbtide_add_work.argtypes = [ctypes.c_int64]
-        self._on_idle = ctypes.CFUNCTYPE(None)(self._report_waiting)
+        self._on_idle = ctypes.CFUNCTYPE(None, ctypes.c_bool, ctypes.c_int, ctypes.c_uint64)(self._report_waiting)
         self._fabric.ebbtide_on_idle(self._on_idle)
         self._hook = Hook(int(os.environ["PMI_RANK"]), self._fail, library_ns, self._fabric.ebbtide_add_work)
         self._channel.on_spent = self._hook.count_as_work
@@ -182,6 +183,7 @@ class Rank:
 
     def _step(self, order: messages.Step) -> Finished:
         self._doing = when(order.iteration)
+        self._hook.places = order.places or self._hook.places
         self._block._begin(order.iteration)
         stop = self._job.step(self._block, self._state)
         self._block._conclude()
@@ -206,15 +208,14 @@ class Rank:
         spans = [(part.ctypes.data, part.size) for part in self._located if part.size]
         return StateLocated(spans, variables, self._variables is None, self._imports.unused), parts if send else ()
 
-    def _report_waiting(self) -> None:
-        """The message library calls this from within a long wait."""
+    def _report_waiting(self, is_blocks_call: bool, block: int, tag: int) -> None:
+        """The message library calls this from within a long wait, and names the message that is awaited."""
         if self._doing and self._channel.lock.acquire(blocking=False):
             try:
                 caller = sys._getframe().f_back
                 place = f" at {os.path.basename(caller.f_code.co_filename)}:{caller.f_lineno}" if caller else ""
-                if self._hook.awaited:
-                    describe, peer, tag = self._hook.awaited
-                    self._channel.send(describe(peer, tag))
+                if is_blocks_call and (describe := self._hook.describers.get(tag // TAGS)):
+                    self._channel.send(describe(block, tag % TAGS))
                 else:
                     self._channel.send(Waiting(f"an MPI call{place}"))
             finally:

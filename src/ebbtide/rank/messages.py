@@ -65,6 +65,8 @@ class Step(_Message, frozen=True):
 
     iteration: int
     checks_state: bool = False  # fail at once if the state could not be saved
+    # Each block's machine and worker, from `trees.pack_names`, if they may have changed. Only speed depends on them.
+    places: tuple[bytes, bytes] | None = None
 
 
 class Result(_Message, frozen=True):

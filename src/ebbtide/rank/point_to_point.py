@@ -4,6 +4,7 @@ When a message travels depends on where the ranks are, so the job must not be ab
 a copy of its array, and the array of an `Irecv` changes only during its `Wait`.
 """
 
+import struct
 from collections.abc import Hashable, Iterable, Mapping
 from functools import lru_cache, partial
 from typing import Any
@@ -15,12 +16,15 @@ from numpy.lib.array_utils import byte_bounds
 from ebbtide.job import buffers, values
 from ebbtide.job.api import ANY_SOURCE, PROC_NULL, Array, Group, JobError, Peer, Request
 from ebbtide.job.buffers import Layout
+from ebbtide.job.values import Buffer
 from ebbtide.rank.hook import Hook
-from ebbtide.rank.wire import ARRAY, EXCHANGED, MAX_TAG, SHORT_BYTES, VALUE, Sends, Wire
+from ebbtide.rank.wire import ARRAY, EXCHANGED, MAX_TAG, VALUE, Wire
 
-Address = tuple[int, int]  # a rank in the group, and an MPI tag
+Address = tuple[int, int]  # a rank in the group, and a tag of the wire
+SHORT_BYTES = 60 << 10  # a longer value is not copied again: its arrays live in the message
 
 _COMPLETE = Request()
+_CELLS = struct.Struct("3q")  # an array's first address, its end and its size, as the C packs them
 _decode_layout = lru_cache(maxsize=256)(msgspec.msgpack.Decoder(Layout).decode)
 
 
@@ -30,39 +34,39 @@ def _label_in_c_order(dtype: np.dtype[Any]) -> bytes:
 
 
 class _Send(Request):
-    """An `Isend` of a long array, which moves only while its sender is in some call."""
+    """An `Isend` whose message could not all leave at once."""
 
-    __slots__ = ("_hook", "_sends", "_wire")
+    __slots__ = ("_hook", "_peer", "_wire")
 
-    def __init__(self, hook: Hook, wire: Wire, sends: Sends) -> None:
-        self._hook, self._wire, self._sends = hook, wire, sends
+    def __init__(self, hook: Hook, wire: Wire, peer: int) -> None:
+        self._hook, self._wire, self._peer = hook, wire, peer
 
     def Wait(self) -> None:
         self._hook.admit()
-        self._wire.complete(self._sends)
+        self._wire.complete([self._peer])
 
 
-class _Receive(Request):
+class _Receive(Request, msgspec.Struct, eq=False):
     """An `Irecv`. It takes its message in its `Wait`, or in that of a later receive with the same source and tag."""
 
-    __slots__ = ("_address", "_array", "_cells", "_group", "message")
-
-    def __init__(self, group: "PointToPoint", address: Address, array: Array, cells: Hashable) -> None:
-        self._group, self._address, self._cells = group, address, cells
-        self._array: Array | None = array  # None once it is filled
-        self.message: tuple[bytes, memoryview] | None = None
+    group: "PointToPoint"
+    address: Address
+    array: "Array | None"  # None once it is filled
+    cells: Hashable
+    message: tuple[bytes, Buffer] | None = None
 
     def Wait(self) -> None:
-        group, array = self._group, self._array
+        group, array = self.group, self.array
         if array is None:
             return
         group._hook.admit()
-        group._hook.filling.remove(self._cells)
-        message, self._array, self.message = self.message, None, None
-        if message:
-            group._place(*message, array, self._address[0])
+        group._hook.filling.remove(self.cells)
+        self.array = None
+        if message := self.message:
+            self.message = None
+            group._place(*message, array, self.address[0])
         else:
-            group._receive_array(array, self._address, self)
+            group._receive_array(array, self.address, self)
 
 
 def _room_in(array: Array, label: bytes, size: int) -> memoryview | None:
@@ -98,11 +102,9 @@ class PointToPoint(Group):
             raise JobError(f"a tag is an int from 0 to {MAX_TAG}, not {tag!r}")
         return self._rank(peer), kind + int(tag)
 
-    def _send_values(self, outgoing: Iterable[tuple[int, Any]], tag: int, name: str = "message") -> Sends:
-        sends: Sends = []
+    def _send_values(self, outgoing: Iterable[tuple[int, Any]], tag: int, name: str = "message") -> None:
         for peer, value in outgoing:
-            sends += self._wire.post(b"", values.dumps(value, name), peer, tag) or ()
-        return sends
+            self._wire.post(b"", values.dumps(value, name), peer, tag)
 
     def _receive_value(self, peer: int, tag: int) -> Any:
         _, body = self._wire.take(peer, tag)
@@ -111,10 +113,10 @@ class PointToPoint(Group):
     def exchange(self, outgoing: Mapping[int, Any], sources: Iterable[int] | None = None) -> dict[int, Any]:
         self._hook.admit()
         partners = list(map(self._rank, outgoing))
-        sends = self._send_values(zip(partners, outgoing.values(), strict=True), EXCHANGED)
+        self._send_values(zip(partners, outgoing.values(), strict=True), EXCHANGED)
         wanted = outgoing if sources is None else dict.fromkeys(map(self._rank, sources))
         received = {source: self._receive_value(source, EXCHANGED) for source in wanted}
-        self._wire.complete(sends)
+        self._wire.complete(partners)
         return received
 
     def send(self, obj: Any, dest: Peer, tag: int = 0) -> None:
@@ -136,12 +138,14 @@ class PointToPoint(Group):
         if recvbuf is not None:
             raise JobError("this call takes no buffer: pass the block as source=, or use Recv to fill an array")
         origin, destination = self._address(source, recvtag, VALUE), self._address(dest, sendtag, VALUE)
-        sends = self._send_values([(destination[0], sendobj)], destination[1]) if destination else None
+        if destination:
+            self._send_values([(destination[0], sendobj)], destination[1])
         received = self._receive_value(*origin) if origin else None
-        self._wire.complete(sends)
+        self._wire.complete(destination[:1] if destination else ())
         return received
 
-    def _send_array(self, array: Array, address: Address, copy: bool) -> Sends | None:
+    def _send_array(self, array: Array, address: Address, copy: bool) -> bool:
+        """Returns whether a part has yet to leave."""
         peer, tag = address
         if type(array) is not np.ndarray or array.dtype.hasobject:
             array = buffers.checked(array)
@@ -149,30 +153,22 @@ class PointToPoint(Group):
             label = _label_in_c_order(array.dtype)
         else:
             label, array = msgspec.msgpack.encode(buffers.layout_of(array)), buffers.as_it_travels(array)
-        body = array.tobytes() if copy or array.nbytes <= SHORT_BYTES else buffers.bytes_of(array)
-        return self._wire.post(label, body, peer, tag)
+        return self._wire.post(label, np.ascontiguousarray(array), peer, tag, copy)
 
     def _receive_array(self, array: Array, address: Address, request: _Receive | None = None) -> None:
         peer, tag = address
         queue = self._untaken.pop(address, None)
         while queue and (earlier := queue.pop(0)) is not request:
-            label, body = self._wire.take(peer, tag)
-            earlier.message = label, memoryview(bytes(body)) if len(body) <= SHORT_BYTES else body
+            earlier.message = self._wire.take(peer, tag)
         if queue:
             self._untaken[address] = queue
-        if array.nbytes > SHORT_BYTES:
+        if not self._wire.calls.take_plain(peer, tag, array):
             label, body = self._wire.take(peer, tag, partial(_room_in, array))
-            if np.may_share_memory(body, array):
-                return
-        else:
-            label, body = self._wire.take(peer, tag)
-        self._place(label, body, array, peer)
+            if isinstance(body, bytes) or not np.may_share_memory(body, array):
+                self._place(label, body, array, peer)
 
-    def _place(self, label: bytes, body: memoryview, array: Array, peer: int) -> None:
+    def _place(self, label: bytes, body: Buffer, array: Array, peer: int) -> None:
         size = len(body)
-        if size == array.nbytes and array.flags.c_contiguous and label == _label_in_c_order(array.dtype):
-            buffers.bytes_of(array)[:] = body
-            return
         sent, source = _decode_layout(label), self._wire.members[peer]
         try:
             as_in_memory = buffers.in_memory_order(sent, array) or array.flags.c_contiguous
@@ -187,32 +183,31 @@ class PointToPoint(Group):
 
     def _free_cells(self, array: Array) -> Hashable:
         """The array's key in `Hook.filling`. Arrays may overlap in part, as two edges do at a corner."""
-        if not (size := array.nbytes):
-            return object()
-        if array.flags.forc:  # `byte_bounds` takes ten times as long
-            start = self._wire.address_of(array)
-            cells = start, start + size, size
-        else:
-            cells = *byte_bounds(array), size
+        cells = _CELLS.pack(*byte_bounds(array), array.nbytes) if array.nbytes else object()
         if cells in self._hook.filling:
             raise JobError("two receives fill the same array at once: Wait for the first before you start the second")
         return cells
 
     def Isend(self, buf: Array, dest: Peer, tag: int = 0) -> Request:
-        self._hook.admit()
-        destination = self._address(dest, tag, ARRAY)
-        if destination and (sends := self._send_array(buf, destination, True)):
-            self._hook.sends += sends
-            return _Send(self._hook, self._wire, sends)
-        return _COMPLETE
+        if (is_left_over := self._wire.calls.post_plain(dest, tag, buf)) is None:
+            self._hook.admit()
+            if destination := self._address(dest, tag, ARRAY):
+                is_left_over = self._send_array(buf, destination, True)
+        if not is_left_over:
+            return _COMPLETE
+        self._wire.note_unsent(peer := self._rank(dest))
+        return _Send(self._hook, self._wire, peer)
 
     def Irecv(self, buf: Array, source: Peer = ANY_SOURCE, tag: int = 0) -> Request:
-        self._hook.admit()
-        if not (origin := self._address(source, tag, ARRAY)):
-            return _COMPLETE
-        array = buffers.writable(buf)
-        self._hook.filling.add(cells := self._free_cells(array))
-        self._untaken.setdefault(origin, []).append(receive := _Receive(self, origin, array, cells))
+        origin: Any = source, tag
+        cells: Hashable = self._wire.calls.plain_cells(source, tag, buf)
+        if not cells or cells in self._hook.filling:
+            self._hook.admit()
+            if not (origin := self._address(source, tag, ARRAY)):
+                return _COMPLETE
+            cells = self._free_cells(buf := buffers.writable(buf))
+        self._hook.filling.add(cells)
+        self._untaken.setdefault(origin, []).append(receive := _Receive(self, origin, buf, cells))
         return receive
 
     def Send(self, buf: Array, dest: Peer, tag: int = 0) -> None:
@@ -233,12 +228,11 @@ class PointToPoint(Group):
         self._hook.admit()
         origin, destination = self._address(source, recvtag, ARRAY), self._address(dest, sendtag, ARRAY)
         target = buffers.writable(recvbuf) if origin else None
-        sends = None
         if destination:
             is_overwritten = target is not None and np.may_share_memory(sendbuf, target)
-            sends = self._send_array(sendbuf, destination, is_overwritten)
+            self._send_array(sendbuf, destination, is_overwritten)
         if origin and target is not None:
             if self._hook.filling:
                 self._free_cells(target)
             self._receive_array(target, origin)
-        self._wire.complete(sends)
+        self._wire.complete(destination[:1] if destination else ())

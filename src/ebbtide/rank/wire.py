@@ -1,35 +1,32 @@
-"""Carries one group's messages over an MPI communicator.
+"""Carries one group's messages, straight over the message library. `fabric/c/wire.c` frames them.
 
-A send must never wait for its receive to be called, and MPI promises that only for short messages. So a long body
-follows its head in chunks that are under the fabric's eager limit. A short one is in the same message as its head.
+A send never waits for its receive to be called: a message that comes early is kept in its receiver's memory.
 """
 
-import struct
+import ctypes
 from collections import deque
-from collections.abc import Callable, Sequence
-from typing import TYPE_CHECKING, Any
+from collections.abc import Callable, Iterable, Sequence
+from typing import TYPE_CHECKING
 
 import numpy as np
 
-from ebbtide.job.api import when
+from ebbtide.job.api import Array, when
 from ebbtide.job.values import Buffer
+from ebbtide.rank import native
 from ebbtide.rank.hook import Hook
 from ebbtide.rank.messages import Waiting
 
 if TYPE_CHECKING:
     from mpi4py.MPI import Intracomm
 
-SHORT_BYTES, CHUNK_BYTES = 60 << 10, 255 << 10
+ANY_RANK = -1
 MAX_TAG = (1 << 26) - 1
-# MPI's tags. Those of the job's own calls are added to the first two.
+# The kinds of tag. The tags of the job's own calls are added to the first two. The C has these numbers too.
 ARRAY, VALUE, EXCHANGED = 0, MAX_TAG + 1, 2 * (MAX_TAG + 1)
-ROUND, COLLECTED = EXCHANGED + 1, EXCHANGED + 2
+ROUND, ANSWER, COLLECTED = EXCHANGED + 1, EXCHANGED + 2, EXCHANGED + 3
+TAGS = 1 << 32  # of each wire. In the message library, a wire's tags begin at its number times this.
 
-_HEAD = struct.Struct("<qQH")  # the sender's iteration, and the lengths of the body and of the label that precedes it
 _BLOCKS_NAMED = 6
-_inbox = memoryview(bytearray(_HEAD.size + (8 << 10) + SHORT_BYTES))
-
-Sends = list[Any]  # MPI's requests
 
 
 def mismatch(iteration: int, block: int, call: str, other: int, other_call: str | None) -> str:
@@ -42,99 +39,92 @@ def mismatch(iteration: int, block: int, call: str, other: int, other_call: str 
 
 
 class Wire:
-    """A message is a body of bytes with a short *label*: an array's layout, or the collective call that it is for."""
+    """A message is a body of bytes with a *label* of up to 8 KiB, such as an array's layout or a collective's name."""
 
-    def __init__(self, comm: "Intracomm", hook: Hook, members: Sequence[int], is_world: bool) -> None:
-        """`members` are the job's blocks, in the order of their ranks in `comm`."""
-        from mpi4py import MPI  # no sooner, so that the job's own import can choose how MPI starts
-
+    def __init__(self, comm: "Intracomm", number: int, hook: Hook, members: Sequence[int], is_world: bool) -> None:
+        """`members` are the job's blocks, in the order of their ranks in `comm`. Its `number` is new to all."""
         self.comm, self.members, self.is_world = comm, members, is_world
-        self.address_of = MPI.Get_address  # of a contiguous array
         self.collective = b""  # the latest collective call
-        self._hook, self._rank, self._mpi, self._byte = hook, comm.rank, MPI, MPI.BYTE
-        self._last_sent: tuple[int | None, int, int] = None, 0, 0  # iteration, peer and tag
-        self._send, self._receive = comm.Send, comm.Recv
-        self._into_inbox = _inbox, MPI.BYTE
-        self._to_self: dict[int, deque[tuple[bytes, bytearray]]] = {}  # MPICH would make these wait for their receive
+        self.calls = native.bind(number, comm.rank, members)
+        self._hook, self._rank, self._number = hook, comm.rank, number
+        self._to_self: dict[int, deque[tuple[bytes, Buffer]]] = {}
+        hook.describers[number] = self._describe
 
-    def among(self, ranks: Sequence[int]) -> "Wire":
+    def among(self, ranks: Sequence[int], number: int) -> "Wire":
         """A new wire for these ranks of this one, which must all make the call."""
         whole = self.comm.Get_group()
         comm = self.comm.Create_group(part := whole.Incl(ranks))
         part.Free()
         whole.Free()
-        return Wire(comm, self._hook, [self.members[rank] for rank in ranks], is_world=False)
+        return Wire(comm, number, self._hook, tuple(self.members[rank] for rank in ranks), is_world=False)
 
-    def post(self, label: bytes, body: Buffer, peer: int, tag: int) -> Sends | None:
-        """If requests are returned, the body must stay as it is until they are complete."""
-        hook, size = self._hook, len(body)
-        hook.unreceived += 1
-        if tag < ROUND:
-            self._last_sent = hook.iteration, peer, tag
+    def close(self) -> None:
+        self.comm.Free()
+        del self._hook.describers[self._number]
+
+    def post(self, label: bytes, body: "Buffer | Array", peer: int, tag: int, copies: bool = False) -> bool:
+        """Returns whether a part has yet to leave. Unless it `copies`, the body must stay as it is until `complete`."""
         if peer == self._rank:
-            self._to_self.setdefault(tag, deque()).append((label, bytearray(body)))
-            return None
-        head = _HEAD.pack(hook.iteration, size, len(label)) + label
-        if size <= SHORT_BYTES:
-            self._send((head + body, self._byte), peer, tag)
-            return None
-        return [self.comm.Isend((part, self._byte), peer, tag) for part in (head, *_chunks(memoryview(body)))]
+            self._to_self.setdefault(tag, deque()).append((label, np.frombuffer(body, np.uint8).copy().data))
+            if tag < ROUND:
+                self._hook.shared.sent_to, self._hook.shared.sent_tag = self._hook.block, tag
+        elif self.calls.post(peer, tag, label, body, copies):
+            self.note_unsent(peer, None if copies else body)
+            return True
+        return False
 
-    def complete(self, sends: Sends | None) -> None:
-        if sends:
-            self._mpi.Request.Waitall(sends)
+    def note_unsent(self, peer: int, body: object = None) -> None:
+        self._hook.unsent.setdefault(self.members[peer], []).append(body)
+
+    def complete(self, peers: Iterable[int]) -> None:
+        """Waits until all that was posted to these ranks has left."""
+        if unsent := self._hook.unsent:
+            for block in map(self.members.__getitem__, peers):
+                if block in unsent:
+                    native.library().ebbtide_flush(block)
+                    del unsent[block]
 
     def take(
         self, peer: int, tag: int, room: Callable[[bytes, int], memoryview | None] | None = None
-    ) -> tuple[bytes, memoryview]:
-        """Waits for a message, and returns its label and body. A short body is valid only until the next `take`.
+    ) -> tuple[bytes, Buffer]:
+        """Waits for a message, and returns its label and body.
 
         `room` is given a long message's label and size, and may say where its body is to go.
         """
-        hook = self._hook
-        hook.unreceived -= 1
         if peer == self._rank and self._to_self.get(tag):
-            label, own = self._to_self[tag].popleft()
-            return label, memoryview(own)
-        hook.awaited = self._describe, peer, tag
-        self._receive(self._into_inbox, peer, tag)
-        hook.awaited = None
-        iteration, size, label_bytes = _HEAD.unpack_from(_inbox)
-        if iteration != hook.iteration:
-            hook.fail(self._describe_unreceived(peer, tag))
-        start = _HEAD.size + label_bytes
-        label = _inbox[_HEAD.size : start].tobytes()
-        if size <= SHORT_BYTES:
-            return label, _inbox[start : start + size]
-        body = (room and room(label, size)) or np.empty(size, np.uint8).data
-        self.complete([self.comm.Irecv((chunk, self._byte), peer, tag) for chunk in _chunks(body)])
-        return label, body
+            return self._to_self[tag].popleft()
+        iteration, label, body = head = self.calls.take(peer, tag)
+        if iteration != self._hook.iteration:
+            self._hook.fail(self._describe_unreceived(head, self.members[peer], tag))
+        if isinstance(body, bytes):
+            return label, body
+        long_body = (room and room(label, body)) or np.empty(body, np.uint8).data
+        self.calls.take_body(peer, tag, long_body)
+        return label, long_body
 
     def refuse_unreceived(self) -> None:
         """Fails the job if a message has arrived. Call it only when the hook that this wire serves has returned."""
-        hook = self._hook
+        hook, found = self._hook, ctypes.c_uint64(self._number * TAGS)
         if any(self._to_self.values()):
             hook.fail(_never_received(hook.iteration, hook.block, hook.block))
-        if self.comm.Iprobe():
-            self.comm.Recv(self._into_inbox, status=(status := self._mpi.Status()))
-            hook.fail(self._describe_unreceived(status.source, status.tag))
+        if (block := native.library().ebbtide_find(ctypes.byref(found))) >= 0:
+            tag = found.value % TAGS
+            hook.fail(self._describe_unreceived(self.calls.take(self.members.index(block), tag), block, tag))
 
-    def _describe_unreceived(self, peer: int, tag: int) -> str:
-        """The message is in the inbox."""
-        iteration, _, label_bytes = _HEAD.unpack_from(_inbox)
+    def _describe_unreceived(self, head: native.Head, block: int, tag: int) -> str:
+        iteration, label, _ = head
         if tag != ROUND:
-            return _never_received(iteration, self.members[peer], self._hook.block)
-        call = bytes(_inbox[_HEAD.size :][:label_bytes]).decode()
-        return mismatch(iteration, self.members[peer], call, self._hook.block, None)
+            return _never_received(iteration, block, self._hook.block)
+        return mismatch(iteration, block, label.decode(), self._hook.block, None)
 
-    def _describe(self, peer: int, tag: int) -> Waiting:
+    def _describe(self, block: int, tag: int) -> Waiting:
         if tag < ROUND:
             # A message that nobody takes was often sent with another call or tag than its receiver expects.
-            iteration, sent_to, sent_tag = self._last_sent
-            is_unlike = iteration == self._hook.iteration and sent_tag != tag
-            detail = f", after sending to {_name_call(sent_tag, f'in block {self.members[sent_to]}')}" * is_unlike
-            return Waiting(_name_call(tag, f"for block {self.members[peer]}"), detail=detail)
-        awaited = f" for block {self.members[peer]}" * (peer > self._rank)  # a child in the tree has not come
+            sent_to, sent_tag = self._hook.shared.sent_to, self._hook.shared.sent_tag
+            is_unlike = sent_to >= 0 and sent_tag != tag
+            detail = f", after sending to {_name_call(sent_tag, f'in block {sent_to}')}" * is_unlike
+            return Waiting(_name_call(tag, f"for block {block}"), detail=detail)
+        awaited = f" for block {block}" * (block in self.members[self._rank + 1 :])  # a child in the tree has not come
         if self.is_world:
             return Waiting(self.collective.decode(), collective=True, detail=awaited)
         named = ", ".join(map(str, self.members[:_BLOCKS_NAMED])) + ", ..." * (len(self.members) > _BLOCKS_NAMED)
@@ -148,7 +138,3 @@ def _name_call(tag: int, block: str) -> str:
 
 def _never_received(iteration: int, source: int, destination: int) -> str:
     return f"in {when(iteration)}, block {source} sent a message that block {destination} never received"
-
-
-def _chunks(body: memoryview) -> list[memoryview]:
-    return [body[start : start + CHUNK_BYTES] for start in range(0, len(body), CHUNK_BYTES)]

@@ -5,6 +5,7 @@
  *
  *   provider.c   libfabric's interface, as far as MPICH and Open MPI use it
  *   hooks.c      the few MPI calls that we wrap: tests, which must not sleep, and collectives
+ *   direct.c     a Python job's own way in, beside MPI's
  *   messages.c   messages over the streams, and matching them with receives
  *   waiting.c    polling, yielding and sleeping
  *   clock.c      a rank's times, and its critical-path clock
@@ -15,17 +16,18 @@
  *   keeper.c     the lock, and the thread that takes the worker's orders
  *   pmi.c        a separate small library, which Open MPI 4 needs at start-up
  *   block.c      another, which starts and ends MPI in a Python job's block
+ *   wire.c       in that same library, a block's commonest calls
  *   pmix.c       what Open MPI 5 needs in its place
  *   lengths.c    a separate library too, by which the tracer hears a program ask for a common log's length
  *
  * One lock guards all of this library's private memory. Each function here needs it held, unless it says otherwise.
  */
 #pragma once
+#include "direct.h"
 #include "formats.h"
 #include <stdbool.h>
 #include <sys/uio.h>
 
-#define EXPORT __attribute__((visibility("default")))
 #define PER_THREAD __thread __attribute__((tls_model("initial-exec")))
 enum { MICROSECOND = 1000, MILLISECOND = 1000 * MICROSECOND, SECOND = 1000 * MILLISECOND };
 
@@ -53,7 +55,7 @@ extern PER_THREAD int test_depth, collective_depth; /* above zero within those c
 
 /* messages.c */
 enum { INJECT_BYTES = 64 }; /* a message this short may be copied, so that its send needs no completion */
-enum channel { PLAIN, TAGGED, FAREWELL, CHANNELS };
+enum channel { PLAIN, TAGGED, FAREWELL, DIRECT, CHANNELS };
 struct transfer { /* a send or a receive, as MPI asks for it */
     enum channel channel;
     int peer; /* -1 in a receive from any rank */
@@ -64,20 +66,26 @@ struct transfer { /* a send or a receive, as MPI asks for it */
     uint64_t tag, ignored_bits, data;
 };
 struct fi_cq_err_entry;
-void post_send(struct transfer send);
+extern int open_direct_receives; /* these have no completions */
+void post_send(struct transfer send); /* with FI_INJECT, it copies whatever cannot leave at once */
 void post_receive(struct transfer receive);
+void put_back(struct transfer message); /* makes a copy of it the first early message */
 void cancel_receive(void* context);
 bool progress(void); /* true if any byte moved */
 bool has_completion(void);
 bool has_news(void);
 bool take_completion(bool failed, struct fi_cq_err_entry* entry); /* only if the oldest one is of that kind */
 bool has_backlog(void);
-int awaited_rank(void);
+bool has_outgoing(int to);
+int find_early(const struct transfer* receive, uint64_t* tag); /* returns the sender, or -1 */
+struct transfer oldest_receive(void); /* from rank -1 with no tag, if there is none */
 void stream_arrived(int from, const char* bytes, int64_t size);
 
 /* waiting.c */
 enum sleep { AWAKE, ON_FUTEX, ON_SOCKETS };
 void poll_or_rest(void);
+bool poll_or_rest_without_mpi(void); /* returns whether MPI should poll next */
+void note_mpi_at_work(void);
 void after_poll(void); /* without the lock */
 void end_wait(void);
 void wake(struct box* box);

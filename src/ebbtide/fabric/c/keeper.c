@@ -12,6 +12,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/timerfd.h>
@@ -158,6 +159,7 @@ static void assist(void) {
 
 static void* keep(void* unused) {
     enum { ORDERS, HANDSHAKES, ALARM, LINKS, SOURCES };
+    prctl(PR_SET_NAME, "ebbtide-keeper"); /* by which the machine knows to run it before any rank's own threads */
     lock();
     while (is_joined) {
         struct pollfd sources[SOURCES] = {{CONTROL_FD, POLLIN}, {handshake_poller, POLLIN}, {alarm_timer, POLLIN},

@@ -22,7 +22,7 @@ struct operation {
     struct envelope envelope;
     int64_t done_bytes; /* in a send, this counts the envelope too */
     int error;
-    bool is_early;
+    bool is_early, owns_buffer;
     struct operation* taker; /* the receive that waits for this early message's last byte */
     char small[INJECT_BYTES];
 };
@@ -41,6 +41,7 @@ static struct stream {
 static struct queue posted[CHANNELS], early[CHANNELS], completed;
 static int backlog[MAX_RANKS], backlog_count; /* the ranks for which there are outgoing bytes */
 static struct operation* spares;
+int open_direct_receives;
 
 static void append(struct queue* queue, struct operation* operation) {
     operation->next = NULL;
@@ -61,13 +62,18 @@ static struct operation* new_operation(struct transfer asked) {
     else operation = allocate(sizeof *operation);
     operation->asked = asked;
     operation->envelope = (struct envelope){0};
-    operation->done_bytes = operation->error = operation->is_early = 0;
+    operation->done_bytes = operation->error = operation->is_early = operation->owns_buffer = 0;
     operation->taker = NULL;
     return operation;
 }
 
+static char* own_buffer(struct operation* operation) {
+    operation->owns_buffer = operation->asked.size > INJECT_BYTES;
+    return operation->asked.buffer = operation->owns_buffer ? allocate(operation->asked.size) : operation->small;
+}
+
 static void release(struct operation* operation) {
-    if (operation->is_early && operation->asked.buffer != operation->small) free(operation->asked.buffer);
+    if (operation->owns_buffer) free(operation->asked.buffer);
     operation->next = spares;
     spares = operation;
 }
@@ -106,29 +112,31 @@ void post_send(struct transfer asked) {
     struct operation* send = new_operation(asked);
     send->asked.flags |= FI_SEND;
     send->envelope = (struct envelope){asked.tag, asked.data, asked.size, clock_send(to, asked.size), asked.channel};
-    if (asked.flags & FI_INJECT && asked.size) send->asked.buffer = memcpy(send->small, asked.buffer, asked.size);
     struct box* box = own;
     box->counters.messages_sent++;
     box->counters.bytes_sent += asked.size;
     if (!collective_depth) box->partners[to / 64] |= 1UL << to % 64;
     end_wait();
-    bool is_backlogged = streams[to].outgoing.first;
+    bool is_backlogged = has_outgoing(to);
     append(&streams[to].outgoing, send);
+    if (!is_backlogged) push(to);
+    if (!has_outgoing(to)) return;
+    int64_t gone = larger(send->done_bytes - (int64_t)sizeof send->envelope, 0);
+    if (asked.flags & FI_INJECT && asked.size) memcpy(own_buffer(send) + gone, asked.buffer + gone, asked.size - gone);
     if (is_backlogged) return;
-    push(to);
-    if (!streams[to].outgoing.first) return;
     backlog[backlog_count++] = to;
     call_keeper();
 }
 
 bool has_backlog(void) { return backlog_count; }
+bool has_outgoing(int to) { return streams[to].outgoing.first; }
 
 bool progress(void) {
     static unsigned turn;
     bool has_moved = false;
     for (int i = backlog_count; i--;) {
         has_moved |= push(backlog[i]);
-        if (!streams[backlog[i]].outgoing.first) backlog[i] = backlog[--backlog_count];
+        if (!has_outgoing(backlog[i])) backlog[i] = backlog[--backlog_count];
     }
     bool has_read = segment && inbox_poll();
     if (link_poller >= 0 && (!has_read || ++turn % SOCKET_TURNS == 0)) has_moved |= links_poll();
@@ -143,7 +151,10 @@ static bool matches(const struct transfer* receive, int from, uint64_t tag) {
 
 static void complete_receive(struct operation* receive) {
     if (receive->envelope.size > receive->asked.size) receive->error = FI_ETRUNC;
-    append(&completed, receive);
+    if (receive->asked.channel != DIRECT) return append(&completed, receive);
+    clock_receive(receive->envelope.arrival, receive->envelope.size);
+    open_direct_receives--;
+    release(receive);
 }
 
 static void hand_over(struct operation* message, struct operation* receive) {
@@ -166,7 +177,7 @@ static struct operation* destination(int from, const struct envelope* envelope) 
         found = take_out(&posted[envelope->channel], at);
     } else {
         found = new_operation((struct transfer){.peer = from, .size = envelope->size});
-        found->asked.buffer = envelope->size > INJECT_BYTES ? allocate(envelope->size) : found->small;
+        own_buffer(found);
         found->is_early = true;
         append(&early[envelope->channel], found);
     }
@@ -201,6 +212,18 @@ void stream_arrived(int from, const char* bytes, int64_t size) {
     }
 }
 
+static struct operation** first_early(const struct transfer* receive) {
+    struct operation** at = &early[receive->channel].first;
+    while (*at && !matches(receive, (*at)->asked.peer, (*at)->envelope.tag)) at = &(*at)->next;
+    return at;
+}
+
+int find_early(const struct transfer* receive, uint64_t* tag) {
+    struct operation* message = *first_early(receive);
+    if (message) *tag = message->envelope.tag;
+    return message ? message->asked.peer : -1;
+}
+
 /* FI_PEEK only looks for an early message. With FI_CLAIM it also sets the message aside, in the caller's context,
  * for a later receive that has FI_CLAIM alone. */
 void post_receive(struct transfer asked) {
@@ -209,8 +232,7 @@ void post_receive(struct transfer asked) {
     struct operation *receive = new_operation(asked), **claimed = asked.context;
     if (is_claim && !is_peek) return hand_over(*claimed, receive);
     struct queue* queue = &early[asked.channel];
-    struct operation** at = &queue->first;
-    while (*at && !matches(&asked, (*at)->asked.peer, (*at)->envelope.tag)) at = &(*at)->next;
+    struct operation** at = first_early(&asked);
     if (!is_peek) {
         if (*at) hand_over(take_out(queue, at), receive);
         else append(&posted[asked.channel], receive);
@@ -226,6 +248,16 @@ void post_receive(struct transfer asked) {
     complete_receive(receive);
 }
 
+void put_back(struct transfer asked) {
+    struct queue* queue = &early[asked.channel];
+    struct operation* message = new_operation(asked);
+    message->envelope = (struct envelope){asked.tag, .size = asked.size};
+    message->done_bytes = asked.size;
+    memcpy(own_buffer(message), asked.buffer, asked.size);
+    if (!(message->next = queue->first)) queue->end = &message->next;
+    queue->first = message;
+}
+
 void cancel_receive(void* context) {
     struct operation** at = &posted[TAGGED].first;
     while (*at && (*at)->asked.context != context) at = &(*at)->next;
@@ -234,7 +266,10 @@ void cancel_receive(void* context) {
     append(&completed, take_out(&posted[TAGGED], at));
 }
 
-int awaited_rank(void) { return posted[TAGGED].first ? posted[TAGGED].first->asked.peer : -1; }
+struct transfer oldest_receive(void) {
+    struct operation* receive = posted[DIRECT].first ? posted[DIRECT].first : posted[TAGGED].first;
+    return receive ? receive->asked : (struct transfer){.peer = -1};
+}
 
 /* Completions */
 
@@ -255,7 +290,7 @@ bool take_completion(bool failed, struct fi_cq_err_entry* entry) {
         flags |= is_tagged ? FI_RECV | FI_REMOTE_CQ_DATA : FI_RECV;
         if (!failed) clock_receive(envelope->arrival, done->asked.flags & FI_PEEK ? 0 : size);
     }
-    if (done->error != ENOMSG) end_wait();
+    if (done->error != ENOMSG) note_mpi_at_work();
     *entry = (struct fi_cq_err_entry){.op_context = done->asked.context, .flags = flags, .len = size,
                                       .buf = done->asked.buffer, .data = envelope->data, .tag = envelope->tag,
                                       .olen = envelope->size - size, .err = done->error};

@@ -14,6 +14,7 @@ static ssize_t start_send(struct transfer send) {
     if (send.peer < 0 || send.peer >= job_ranks || (send.flags & FI_INJECT && send.size > INJECT_BYTES)) return -EINVAL;
     lock();
     clock_enter();
+    note_mpi_at_work();
     post_send(send);
     clock_leave(false);
     unlock();
@@ -22,6 +23,7 @@ static ssize_t start_send(struct transfer send) {
 
 static ssize_t start_receive(struct transfer receive) {
     lock();
+    if (!(receive.flags & FI_PEEK)) note_mpi_at_work();
     post_receive(receive);
     unlock();
     return 0;

@@ -12,7 +12,9 @@ enum {
     POLLS_BEFORE_NAP = 32, /* before the first, and again between any two */
     POLLS_A_YIELD = 64,    /* on a core of its own, a rank still lets its keeper and its worker in */
     TESTS_A_YIELD = 8,
+    MPI_POLLS_DUE = 64, /* after MPI has done anything, since it may take several polls to do what follows from that */
     SHORTEST_NAP = 100 * MICROSECOND,
+    SHORTEST_NAP_WITHOUT_MPI = 50 * MILLISECOND, /* a message ends any nap, so short ones serve only MPI's own work */
     LONGEST_NAP = 100 * MILLISECOND,
     LONGEST_THREADED_NAP = MILLISECOND, /* MPICH holds its lock over a poll, so a nap stalls the other threads */
     IDLE_NS = 500 * MILLISECOND,
@@ -23,10 +25,17 @@ static struct {
     int64_t began_ns, lasted_ns;
     bool is_announced;
 } wait;
-static void (*_Atomic on_idle)(void);
+static int mpi_polls_due;
+typedef void idle_callback(bool is_direct, int peer, uint64_t tag);
+static idle_callback* _Atomic on_idle;
 static PER_THREAD bool skips_yield, announces_idle;
 
 void end_wait(void) { wait.polls = 0; }
+
+void note_mpi_at_work(void) {
+    end_wait();
+    mpi_polls_due = MPI_POLLS_DUE;
+}
 
 void wake(struct box* box) {
     if (box->asleep == AWAKE) return;
@@ -42,7 +51,7 @@ static bool nap(int64_t nanoseconds) {
     box->asleep = link_poller >= 0 ? ON_SOCKETS : ON_FUTEX;
     bool has_moved = progress();
     if (!has_moved && !has_news() && !is_lock_wanted()) {
-        box->counters.awaited = awaited_rank();
+        box->counters.awaited = oldest_receive().peer;
         box->counters.idle_ns = wait.polls ? wait.lasted_ns : 0;
         if (link_poller < 0) syscall(SYS_futex, &box->asleep, FUTEX_WAIT, ON_FUTEX, &time);
         else if (box->asleep) ppoll(&(struct pollfd){link_poller, POLLIN}, 1, &time, NULL);
@@ -68,7 +77,7 @@ static bool yield(void) {
 }
 
 /* What follows a poll that found nothing. Returns whether any byte has moved since. */
-static bool rest(void) {
+static bool rest(bool is_in_mpi) {
     static unsigned tests;
     if (test_depth) {
         end_wait();
@@ -81,29 +90,43 @@ static bool rest(void) {
     if (wait.polls == 2) own->counters.waits++;
     bool has_spun = !segment || wait.lasted_ns >= (int64_t)settings.spin_us * MICROSECOND;
     if (!has_spun) return (settings.crowded || wait.polls % POLLS_A_YIELD == 0) && yield();
-    if (wait.polls - wait.polls_at_nap < POLLS_BEFORE_NAP) return false;
+    if ((is_in_mpi || wait.polls_at_nap) && wait.polls - wait.polls_at_nap < POLLS_BEFORE_NAP) return false;
     wait.polls_at_nap = wait.polls;
-    if (nap(clamp(wait.lasted_ns / 4, SHORTEST_NAP, is_threaded ? LONGEST_THREADED_NAP : LONGEST_NAP))) return true;
+    int64_t nap_ns = larger(wait.lasted_ns / 4, is_in_mpi ? SHORTEST_NAP : SHORTEST_NAP_WITHOUT_MPI);
+    if (nap(smaller(nap_ns, is_threaded ? LONGEST_THREADED_NAP : LONGEST_NAP))) return true;
+    if (!is_in_mpi) mpi_polls_due = 1;
     skips_yield = false; /* a thread that has not called us yet may be waiting for MPICH's lock */
     if (wait.lasted_ns > IDLE_NS && !wait.is_announced) wait.is_announced = announces_idle = true;
     return false;
 }
 
-void poll_or_rest(void) {
-    if (clock_enter()) end_wait();
-    skips_yield = !is_threaded && !test_depth;
+static void take_turn(bool is_in_mpi) {
+    if (clock_enter() && !open_direct_receives) end_wait(); /* a direct wait needs no inferring */
+    skips_yield = is_in_mpi && !is_threaded && !test_depth;
     bool is_fruitless = !has_news() && !progress();
-    if (!is_fruitless || rest()) end_wait();
+    if (!is_fruitless || rest(is_in_mpi)) end_wait();
     int64_t time_ns = clock_leave(is_fruitless);
     if (wait.polls == 1) wait.began_ns = time_ns;
     wait.lasted_ns = time_ns - wait.began_ns;
 }
 
+void poll_or_rest(void) { take_turn(true); }
+
+bool poll_or_rest_without_mpi(void) {
+    bool is_mpis_turn = mpi_polls_due || has_completion();
+    if (mpi_polls_due) mpi_polls_due--;
+    if (!is_mpis_turn) take_turn(false);
+    return is_mpis_turn;
+}
+
 void after_poll(void) {
     if (!announces_idle) return;
     announces_idle = false;
-    if (on_idle) on_idle();
+    lock();
+    struct transfer awaited = oldest_receive();
+    unlock();
+    if (on_idle) on_idle(awaited.channel == DIRECT, awaited.peer, awaited.tag);
 }
 
 /* For Python jobs, which say what a block waits for. The waiting thread calls back once in each long wait. */
-EXPORT void ebbtide_on_idle(void (*callback)(void)) { on_idle = callback; }
+EXPORT void ebbtide_on_idle(idle_callback* callback) { on_idle = callback; }
