@@ -213,7 +213,7 @@ class Resident:
 
     def attach(self, segment: Segment, listener: socket.socket) -> None:
         """Joins a placement, and runs on."""
-        self.ports.fabric.attach(segment, listener)
+        self.ports.attach(segment, listener)
         if self.is_held:
             self._household.settings.history.note("thawed", block=self.rank)
         self.is_held, self._is_attached = False, True
