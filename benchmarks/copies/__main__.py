@@ -6,7 +6,7 @@
 The cluster must be up, idle and at real speed, with a quota of one machine more, which is kept spare meanwhile. Without
 `--cluster`, one is started on this host, with one slot a machine. Without `--kill`, its cloud must be simulated.
 
-    time lost      beyond the median iteration, from the third copy until the kill: copies, saves and any other noise
+    time lost      what the iterations that meet a copy or a save take beyond the others, from the third copy on
     rate           the job's state over the time from a copy's boundary until it is whole
     work lost      the kill comes just before a copy is due, which is the worst moment
     iterating      from the kill until the next attempt has finished an iteration
@@ -34,6 +34,7 @@ from tests.campaign.injector import Injector
 
 JOB = f"{Path(__file__).with_name('job.py')}:Stir"
 WARM_COPIES = 2  # these find fresh memory, and the first is also saved
+WAKE_ITERATIONS = 3  # a copy may still slow these many, since other blocks' delays reach block 0 later
 AFTER_S = 45.0  # the job's iterations outlast `--seconds` by this much, for the kill
 
 
@@ -48,7 +49,8 @@ class Trial:
         params |= {"step_s": given.step_s / given.ranks, "changing": given.changing}
         self._job = self._client.submit(JOB, params, workers=workers, min_workers=workers, policy="fixed").id
         self._copies: dict[int, tuple[float, float]] = {}  # by iteration: when it was first seen, and how long it took
-        self._saves: set[int | None] = set()
+        self._saves: set[int] = set()
+        self._disturbed: set[int] = set()  # the iterations that have met a copy or a save
 
     def run(self) -> dict[str, object]:
         steady_until = self._given.seconds / self._given.step_s
@@ -73,9 +75,12 @@ class Trial:
         status = self._client.job(self._job)
         if status.error:
             sys.exit(status.error)
-        if status.copied:
-            self._copies.setdefault(status.copied, (time.monotonic(), status.copy_s))
-        self._saves.add(status.saved)
+        if status.copied and status.copied not in self._copies:
+            self._copies[status.copied] = time.monotonic(), status.copy_s
+            self._disturbed.update(range(status.copied, status.iteration + WAKE_ITERATIONS))
+        if status.saved and status.saved not in self._saves:
+            self._saves.add(status.saved)
+            self._disturbed.update(range(status.saved, status.iteration + WAKE_ITERATIONS))
         return status
 
     def _ends(self) -> dict[int, float]:
@@ -85,14 +90,15 @@ class Trial:
 
     def _steady_figures(self, gap_s: float) -> tuple[dict[str, object], float]:
         copies, ends = sorted(self._copies)[WARM_COPIES:], self._ends()
-        times_s = [ends[iteration] - ends[iteration - 1] for iteration in range(copies[0], copies[-1])]
-        iteration_s, copy_s = statistics.median(times_s), statistics.median(self._copies[one][1] for one in copies)
+        times_s = {iteration: ends[iteration] - ends[iteration - 1] for iteration in range(copies[0], copies[-1])}
+        iteration_s = statistics.mean(times_s[iteration] for iteration in times_s.keys() - self._disturbed)
+        copy_s = statistics.median(self._copies[one][1] for one in copies)
         return {
             "workers": self._workers,
             "copies": len(copies) - 1,
-            "saves": sum(copies[0] <= (saved or 0) < copies[-1] for saved in self._saves),
+            "saves": sum(copies[0] <= saved < copies[-1] for saved in self._saves),
             "copy_every_s": gap_s,
-            "time_lost_percent": 100 * (1 - iteration_s * len(times_s) / sum(times_s)),
+            "time_lost_percent": 100 * (1 - iteration_s * len(times_s) / sum(times_s.values())),
             "rate_mib_s": self._workers * self._given.mib / copy_s,
         }, iteration_s
 

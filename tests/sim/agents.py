@@ -13,6 +13,7 @@ from tests.sim.tasks import CoordinatorShell
 from tests.sim.uplinks import Uplink
 
 MEMORY_BYTES = 16 << 30
+ROOM_BYTES = 1 << 20  # for fast copies
 
 
 class Worker(WorkerShell):
@@ -69,7 +70,7 @@ class Agent(Process):
         self.uplink = None
         self.children = {}  # by the core's numbers; None for a base, a template or an unannounced task
         self._dead = set()
-        self.room, self.keepers, self._keeper_ports = Room(MEMORY_BYTES), {}, {}
+        self.room, self.keepers, self._keeper_ports = Room(ROOM_BYTES), {}, {}
         self._launch_specs = {}
         self._serial = 0
         self.after(0, self._heartbeat)

@@ -1,11 +1,14 @@
 """Fast copies in virtual time: the real `Keeper`, the faults that strike it, and the judge's rules about copies."""
 
 from collections import defaultdict
+from copy import copy as shallow_copy
 from types import SimpleNamespace
 
+from ebbtide.copies.keeper import ranges_of
 from ebbtide.job import values
 from ebbtide.protocol.api import ENDED
 from ebbtide.runtime.worker.copies import read_kept
+from ebbtide.snapshot.image import PAGE_BYTES
 from ebbtide.store.checkpoint import CheckpointStore
 from tests.sim import ring
 from tests.sim.model_ranks import is_cut, memory_of
@@ -21,16 +24,27 @@ MADE, RESTORED, LOST, SAVED_LATE = (
 
 def damage(keeper, name, how):
     """Spoils what a keeper holds of one rank."""
-    memory, size = keeper._held[name]
+    slots, tail = keeper._held[name]
+    data = ranges_of(keeper.pages, slots)[0] if len(slots) else memoryview(tail := bytearray(tail))
+    keeper._held[name] = slots, tail
     if how == "flipped":
-        memory[size // 2] ^= 1
+        data[20] ^= 1
     elif how == "torn":
-        memory[size // 2 : size] = bytes(size - size // 2)
+        data[20:] = bytes(len(data) - 20)
     elif how == "stale" and (others := [other for other in keeper._held if other != name]):
         other = max(others, key=lambda other: other[1] == name[1])
         keeper._held[name], keeper._held[other] = keeper._held[other], keeper._held[name]
     else:
         del keeper._held[name]
+
+
+def snapshot_of(keeper):
+    fields = {
+        name: shallow_copy(value)
+        for name, value in vars(keeper).items()
+        if name not in ("_room", "_lock", "_memory", "pages")
+    }
+    return fields, bytes(keeper.pages[: keeper._end * PAGE_BYTES])
 
 
 class CopyJudge:

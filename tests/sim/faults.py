@@ -4,9 +4,10 @@ import math
 from collections import Counter
 
 from ebbtide.protocol.api import ENDED
+from tests.sim.agents import ROOM_BYTES
 from tests.sim.cloud import Reaper
 from tests.sim.controllers import ControllerProcess
-from tests.sim.copies import DAMAGES, damage
+from tests.sim.copies import DAMAGES, damage, snapshot_of
 from tests.sim.model_ranks import SLOWEST_SPEED
 
 SERVICES = ("records", "cloud", "store", "client")
@@ -298,18 +299,19 @@ class Faults:
     def fill_room(self):
         if not (agent := self._pick(self._agents())):
             return False
-        self._hold(agent.room, lambda on: setattr(agent.room, "most_bytes", 0 if on else math.inf))
+        self._hold(agent.room, lambda on: setattr(agent.room, "most_bytes", 0 if on else ROOM_BYTES))
 
     def revert_keepers(self):
         """Some time later the machine has again what it held now, as if it had been restored from a snapshot."""
         if not (agent := self._pick([agent for agent in self._agents() if agent.keepers])):
             return False
-        earlier = {name: (keeper, dict(keeper._held)) for name, keeper in agent.keepers.items()}
+        earlier = {name: (keeper, snapshot_of(keeper)) for name, keeper in agent.keepers.items()}
 
         def revert():
-            for name, (keeper, held) in earlier.items():
-                self._spoil(agent, name, [*keeper._held, *held])
-                keeper._held, keeper._spare, keeper._newest = held, [], (0, 0)
+            for name, (keeper, (fields, pages)) in earlier.items():
+                self._spoil(agent, name, [*keeper._held, *fields["_held"]])
+                vars(keeper).update(fields)
+                keeper.pages[: len(pages)] = pages
             self.crash_task()
 
         self._heal(self._span(5), revert)

@@ -88,6 +88,7 @@ class ModelRanks:
         self._asked = self._draining = self._images = None
         self._has_files, self._is_halted = False, False
         self._timings = defaultdict(float)
+        self._buffers = defaultdict(lambda: memoryview(bytearray(PAGE_BYTES)))  # each copy overwrites the last
 
     def order(self, order):
         getattr(self, f"_{type(order).__name__.lower()}")(order)
@@ -131,7 +132,9 @@ class ModelRanks:
     def _prioritise(self, order):
         pass
 
-    _reserve = _prioritise
+    def _reserve(self, order):
+        if order.spares_last:
+            self._buffers.clear()
 
     def _start(self, order):
         self.here = {rank: Memory(1 / (rank + 3)) for rank in order.ranks}
@@ -223,7 +226,8 @@ class ModelRanks:
             state = ring.state_of(pickle.loads(image).x, self.job.padding)
             state = b"".join(values.dump_state(state)) if self.job.model != "program" else None
             if capture.images and self.job.model != "state only":
-                whole = Image(b"model", memoryview(image.ljust(PAGE_BYTES, b"\0")), [])
+                self._buffers[rank][:] = image.ljust(PAGE_BYTES, b"\0")
+                whole = Image(b"model", self._buffers[rank], [])
                 copies.append(ranks.RankCopy(rank, SavedRank(whole, state and [state])))
             else:
                 copies.append(ranks.RankCopy(rank, state=memoryview(state)))

@@ -6,7 +6,7 @@ import math
 import msgspec
 
 from ebbtide.base.trouble import Trouble
-from ebbtide.copies.keeper import Get, KeeperError
+from ebbtide.copies.keeper import Get, KeeperError, ranges_of
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import HEARTBEAT_S
 from ebbtide.runtime import actions
@@ -90,17 +90,17 @@ class Keepers:
     def __init__(self, task):
         self._task, self._ground = task, task.ground
 
-    def put(self, machine, address, put, contents):
+    def put(self, machine, address, put, pages):
         keeper = self._reach(machine, address)
         with keeper.receiving(put) as arrival:
-            sent = io.BytesIO(b"".join(contents(arrival.has_base)))
-            assert all(sent.readinto(gap) == len(gap) for gap in arrival.gaps) and not sent.read()
-        held = memoryview(bytes(keeper.get(Get(put.stamp, put.rank))))
+            sent = io.BytesIO(b"".join(ranges_of(pages, arrival.lacking)))
+            assert all(sent.readinto(gap) == len(gap) for gap in ranges_of(keeper.pages, arrival.slots))
+        held = memoryview(b"".join(keeper.get(Get(put.stamp, put.rank))))
         self._ground.given[self._task.order.job, machine, put.stamp, put.rank] = self._ground.kernel.now, held
         return 0.0
 
     def get(self, machine, address, wanted):
-        data = bytearray(self._reach(machine, address).get(wanted))
+        data = bytearray().join(self._reach(machine, address).get(wanted))
         self._ground.fetched.append((self._task.host, machine, wanted.rank))
         return memoryview(data)
 

@@ -1,18 +1,18 @@
 """A worker's calls to keepers. Each blocks, takes a connection of its own, and fails with `KeeperError`.
 
-Put ──> Reply ──> the rank's bytes, or those that have changed ──> Reply
+Put ──> Reply, with the numbers of the pages that the keeper lacks ──> those pages ──> Reply
 Get ──> Reply, with the rank's bytes
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from typing import Protocol
 
 import msgspec
+import numpy as np
 from msgspec import Struct
 
-from ebbtide.copies.keeper import Get, KeeperError, Put
-from ebbtide.store.blobs import Buffer
+from ebbtide.copies.keeper import Get, KeeperError, Put, ranges_of
 from ebbtide.transport.identity import Identity
 from ebbtide.transport.network import Network
 from ebbtide.transport.sockets import split_address
@@ -20,19 +20,16 @@ from ebbtide.transport.stream import Stream, framed
 
 STALL_S = 4.0  # a keeper that moves no byte for this long is passed over
 
-Contents = Callable[[bool], Sequence[Buffer]]  # what to send, given whether the keeper has the base
-
 
 class Reply(Struct, frozen=True, array_like=True):
     refusal: str = ""
-    has_base: bool = False
     cpu_s: float = 0.0  # that the keeper has spent on the call
 
 
 class Keepers(Protocol):
     """The keepers of one job, each named by its machine and its address."""
 
-    def put(self, machine: str, address: str, put: Put, contents: Contents) -> float:
+    def put(self, machine: str, address: str, put: Put, pages: memoryview) -> float:
         """Returns the keeper's processor time."""
 
     def get(self, machine: str, address: str, wanted: Get) -> memoryview: ...
@@ -48,10 +45,9 @@ class RemoteKeepers:
     def __init__(self, identity: Identity, network: Network, machine: str) -> None:
         self._identity, self._network, self._machine = identity, network, machine
 
-    def put(self, machine: str, address: str, put: Put, contents: Contents) -> float:
+    def put(self, machine: str, address: str, put: Put, pages: memoryview) -> float:
         with self._asking(machine, address, put) as stream:
-            reply, _ = _read_reply(stream)
-            stream.write([memoryview(part) for part in contents(reply.has_base) if len(part)])
+            stream.write(ranges_of(pages, np.frombuffer(_read_reply(stream)[1], np.intp)))
             return _read_reply(stream)[0].cpu_s
 
     def get(self, machine: str, address: str, wanted: Get) -> memoryview:

@@ -1,4 +1,8 @@
-"""What one machine holds of one job's fast copies. Calls may come from any thread."""
+"""What one machine holds of one job's fast copies. Calls may come from any thread.
+
+A page is known by the hash of its contents, and lies in a *slot* of the keeper's memory. Pages that have not changed
+since the last copy, or that ranks have in common, take one slot and are sent once.
+"""
 
 import mmap
 import threading
@@ -8,13 +12,17 @@ from dataclasses import dataclass
 
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
-from ebbtide.job.values import checksum
+from ebbtide.snapshot.image import HASH, PAGE_BYTES, Numbers, hash_pages
+from ebbtide.store.images import first_equal, runs_of
 
 ROOM_SHARE = 0.25  # of a machine's memory
-_SLACK = 1.05  # so that a rank which grows a little fits the memory of its copy before last
+CHECK_EVERY = 61  # each copy checks one in this many of the pages that it may build on, and the next checks others
+_NO_SLOTS = np.zeros(0, np.intp)
 
 Stamp = tuple[int, int]  # names a copy: its attempt, and its iteration
+Hashes = NDArray[np.void]
 
 
 class KeeperError(Exception):
@@ -26,11 +34,10 @@ class Put(Struct, frozen=True, array_like=True, tag=True):
 
     stamp: Stamp
     rank: int
-    size: int
-    checksum: str
+    task: int
     recorded: Stamp | None  # the copy that a rollback would go to. No other older one is needed
-    base: Stamp | None = None  # if the keeper has the rank in this copy, only `changed` is sent
-    changed: list[tuple[int, int]] = []  # where each range begins and ends that differs from the base, in order
+    hashes: bytes  # of its pages
+    tail: bytes  # what follows those
 
 
 class Get(Struct, frozen=True, array_like=True, tag=True):
@@ -38,110 +45,146 @@ class Get(Struct, frozen=True, array_like=True, tag=True):
     rank: int
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Arrival:
-    """Where the bytes of a `Put` go."""
+    """What a keeper still needs for a `Put`."""
 
-    has_base: bool
-    gaps: list[memoryview]
+    lacking: Numbers  # those of the rank's pages that must be sent, in order
+    slots: Numbers  # where they go
+
+
+def ranges_of(pages: memoryview, numbers: Numbers) -> list[memoryview]:
+    """These pages in this order, in as few pieces as may be."""
+    return [pages[first * PAGE_BYTES : end * PAGE_BYTES] for first, end in runs_of(numbers)]
 
 
 class Room:
-    """The memory that all the keepers of a machine may take together. Its lock covers them too."""
+    """The memory that all the keepers of a machine may take together."""
 
     def __init__(self, most_bytes: int) -> None:
         self.most_bytes, self.used_bytes = most_bytes, 0
-        self.lock = threading.Lock()
+        self._lock = threading.Lock()
 
-    def take(self, size: int) -> mmap.mmap:
-        if self.used_bytes + size > self.most_bytes:
-            raise KeeperError(f"its room for copies, {self.most_bytes >> 20} MiB, is full")
-        memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
-        with suppress(OSError):  # a kernel may have no huge pages
-            memory.madvise(mmap.MADV_HUGEPAGE)
-        self.used_bytes += size
-        return memory
+    def count(self, more_bytes: int) -> None:
+        with self._lock:
+            if more_bytes > 0 and self.used_bytes + more_bytes > self.most_bytes:
+                raise KeeperError(f"its room for copies, {self.most_bytes >> 20} MiB, is full")
+            self.used_bytes += more_bytes
+
+
+class _Index:
+    """Finds some slots by half of their hashes, which sorts far more quickly than the whole."""
+
+    def __init__(self, hashes: Hashes, slots: Numbers) -> None:
+        order = np.argsort(keys := _halves(hashes)[slots, 0])
+        self._keys, self._slots = keys[order], slots[order]
+
+    def candidates(self, keys: NDArray[np.uint64]) -> Numbers:
+        return self._slots.take(np.searchsorted(self._keys, keys), mode="clip")
 
 
 class Keeper:
-    """Holds ranks of two copies at most: the recorded one, and the newest. The next reuses the memory of the third."""
+    """Holds ranks of two copies at most: the recorded one, and the newest."""
 
     def __init__(self, room: Room) -> None:
-        self._room = room
-        self._held: dict[tuple[Stamp, int], tuple[mmap.mmap, int]] = {}  # with the size
-        self._spare: list[mmap.mmap] = []
+        self._room, self._lock = room, threading.Lock()
+        most_slots = room.most_bytes // PAGE_BYTES + 1
+        self._memory = mmap.mmap(-1, most_slots * PAGE_BYTES, mmap.MAP_PRIVATE)
+        self.pages, self._hashes = memoryview(self._memory), np.zeros(most_slots, HASH)
+        self._advise(mmap.MADV_HUGEPAGE, 0, most_slots)
+        self._end, self._free = 0, _NO_SLOTS  # the slots from `_end` on take no memory
+        self._held: dict[tuple[Stamp, int], tuple[Numbers, bytes]] = {}  # each rank's slots and tail
+        self._arriving: set[Arrival] = set()
         self._newest: Stamp = (0, 0)
+        self._of_recorded: _Index | None = None
+        self._of_task: dict[int, _Index] = {}  # the last rank that each worker has given to the newest copy
         self._is_closed = False
 
-    def get(self, wanted: Get) -> memoryview:
-        if (found := self._find(wanted.stamp, wanted.rank)) is None:
+    def get(self, wanted: Get) -> list[memoryview]:
+        if (found := self._held.get((wanted.stamp, wanted.rank))) is None:
             raise KeeperError("it does not have that copy")
-        return found
+        return [*ranges_of(self.pages, found[0]), memoryview(found[1])]
 
     @contextmanager
     def receiving(self, put: Put) -> Iterator[Arrival]:
-        """The block fills the gaps. If it raises, the keeper has nothing of the rank."""
-        memory = self._make_room(put)
-        try:
-            view = memoryview(memory)[: put.size]
-            base = self._find(put.base, put.rank) if put.base else None
-            yield Arrival(base is not None, [view] if base is None else [view[start:end] for start, end in put.changed])
-            if base is not None:
-                _fill_from_base(view, base, put)
-            # The kernel takes these pages back rather than run out of memory. They then read as zeros.
-            with suppress(OSError):
-                memory.madvise(mmap.MADV_FREE)
-            with self._room.lock:
-                self._check_wanted(put)
-                self._held[put.stamp, put.rank] = memory, put.size
-        except BaseException:
-            with self._room.lock:
-                self._room.used_bytes -= len(memory)
-            raise
-
-    def close(self) -> None:
-        with self._room.lock:
-            self._is_closed = True
-            self._retire_all(but=None)
-            self._free_spare()
-
-    def _find(self, stamp: Stamp, rank: int) -> memoryview | None:
-        found = self._held.get((stamp, rank))
-        return memoryview(found[0])[: found[1]] if found else None
-
-    def _check_wanted(self, put: Put) -> None:
-        if self._is_closed or put.stamp < self._newest or (put.stamp, put.rank) in self._held:
-            raise KeeperError("the job has gone past that copy")
-
-    def _make_room(self, put: Put) -> mmap.mmap:
-        with self._room.lock:
+        """The block fills the arrival's slots of `pages`. If it raises, the keeper has nothing of the rank."""
+        with self._lock:
             self._check_wanted(put)
             if put.stamp > self._newest:
-                self._newest = put.stamp
-                self._retire_all(but=put.recorded)
-            if fitting := [memory for memory in self._spare if put.size <= len(memory) <= 2 * put.size]:
-                self._spare.remove(memory := min(fitting, key=len))
-                return memory
-            if self._room.used_bytes + (size := int(put.size * _SLACK)) > self._room.most_bytes:
-                self._free_spare()
-            return self._room.take(size)
+                self._begin_copy(put.stamp, put.recorded)
+            slots, arrival = self._find_slots(put)
+            self._arriving.add(arrival)
+        try:
+            yield arrival
+            if len(arrival.slots):  # the kernel takes such pages back rather than run out of memory
+                self._advise(mmap.MADV_FREE, int(arrival.slots[0]), int(arrival.slots[-1]) + 1)
+            with self._lock:
+                self._check_wanted(put)
+                self._held[put.stamp, put.rank] = slots, put.tail
+                if len(slots):
+                    self._of_task[put.task] = _Index(self._hashes, slots)
+        finally:
+            with self._lock:
+                self._arriving.remove(arrival)
 
-    def _retire_all(self, but: Stamp | None) -> None:
-        self._free_spare()
-        self._spare = [self._held.pop(name)[0] for name in list(self._held) if name[0] != but]
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed, self._held = True, {}
+            self._shrink(0)
 
-    def _free_spare(self) -> None:
-        self._room.used_bytes -= sum(map(len, self._spare))
-        self._spare = []
+    def _check_wanted(self, put: Put) -> None:
+        if self._is_closed or put.stamp < self._newest:
+            raise KeeperError("the job has gone past that copy")
+
+    def _begin_copy(self, stamp: Stamp, recorded: Stamp | None) -> None:
+        self._held = {name: held for name, held in self._held.items() if name[0] == recorded}
+        is_used = np.zeros(self._end, bool)
+        for slots, _ in self._held.values():
+            is_used[slots] = True
+        kept = np.flatnonzero(is_used)
+        # A new attempt may have met damage here, so it builds on nothing.
+        may_build = len(kept) and stamp[0] == self._newest[0] and self._seems_intact(kept, stamp[1])
+        self._newest, self._of_recorded, self._of_task = stamp, _Index(self._hashes, kept) if may_build else None, {}
+        for arrival in self._arriving:  # a worker that was paused may yet write to these
+            is_used[arrival.slots] = True
+        if self._end > 3 * len(kept):
+            self._shrink(int(np.flatnonzero(is_used).max(initial=-1)) + 1)
+        self._free = np.flatnonzero(~is_used[: self._end])
+
+    def _seems_intact(self, slots: Numbers, iteration: int) -> bool:
+        """Pages that the kernel has taken back read as zeros, and would otherwise pass from copy to copy."""
+        sample = slots[np.random.default_rng(iteration).integers(min(CHECK_EVERY, len(slots))) :: CHECK_EVERY]
+        return hash_pages(self.pages, sample).tobytes() == self._hashes[sample].tobytes()
+
+    def _find_slots(self, put: Put) -> tuple[Numbers, Arrival]:
+        hashes = np.frombuffer(put.hashes, HASH)
+        firsts = first_equal(hashes) if len(hashes) else _NO_SLOTS
+        lacking = np.flatnonzero(firsts == np.arange(len(hashes)))
+        slots = np.zeros(len(hashes), np.intp)
+        for index in filter(None, (self._of_recorded, self._of_task.get(put.task))):
+            wanted = _halves(hashes.take(lacking))
+            slots[lacking] = index.candidates(wanted[:, 0])
+            lacking = lacking[(_halves(self._hashes.take(slots[lacking])) != wanted).any(axis=1)]
+        slots[lacking] = new = self._take_slots(len(lacking))
+        self._hashes[new] = hashes.take(lacking)
+        return slots[firsts], Arrival(lacking, new)
+
+    def _take_slots(self, count: int) -> Numbers:
+        fresh = max(count - len(self._free), 0)
+        self._room.count(fresh * PAGE_BYTES)
+        slots = np.concatenate([self._free[:count], np.arange(self._end, self._end + fresh)])
+        self._free, self._end = self._free[count:], self._end + fresh
+        return slots
+
+    def _shrink(self, end: int) -> None:
+        self._advise(mmap.MADV_DONTNEED, end, self._end)
+        self._room.count((end - self._end) * PAGE_BYTES)
+        self._end = end
+
+    def _advise(self, advice: int, first: int, end: int) -> None:
+        with suppress(OSError):  # a kernel may have no huge pages, and locked memory cannot be freed
+            self._memory.madvise(advice, first * PAGE_BYTES, (end - first) * PAGE_BYTES)
 
 
-def _fill_from_base(view: memoryview, base: memoryview, put: Put) -> None:
-    """The result is checked, or damage to the base would pass from copy to copy until one was needed."""
-    target, source = np.frombuffer(view, np.uint8), np.frombuffer(base, np.uint8)
-    position = 0
-    for start, end in [*put.changed, (put.size, put.size)]:
-        unchanged = source[position:start]
-        target[position : position + len(unchanged)] = unchanged
-        position = end
-    if checksum([view]) != put.checksum:
-        raise KeeperError("the copy before is damaged")
+def _halves(hashes: Hashes) -> NDArray[np.uint64]:
+    return hashes.view(np.uint64).reshape(-1, 2)

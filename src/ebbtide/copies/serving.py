@@ -9,7 +9,7 @@ from functools import partial
 import msgspec
 
 from ebbtide.copies.client import STALL_S, Reply, target_name
-from ebbtide.copies.keeper import ROOM_SHARE, Get, Keeper, KeeperError, Put, Room
+from ebbtide.copies.keeper import ROOM_SHARE, Get, Keeper, KeeperError, Put, Room, ranges_of
 from ebbtide.transport.bulk import StreamListener
 from ebbtide.transport.identity import Identity
 from ebbtide.transport.network import Network
@@ -37,8 +37,8 @@ class MachineKeepers:
             listener.close()
             threading.Thread(target=keeper.close, name="free-copies", daemon=True).start()
         for job in identities.keys() - self._by_job.keys():
-            serve = partial(_serve, keeper := Keeper(self.room))
             with suppress(OSError):  # the job does without this machine, until the next orders
+                serve = partial(_serve, keeper := Keeper(self.room))
                 listener = StreamListener(self._host, identities[job], self._network, self._target, serve, 2 * STALL_S)
                 self._by_job[job] = keeper, listener
 
@@ -50,11 +50,11 @@ def _serve(keeper: Keeper, stream: Stream) -> None:
     try:
         request = _decode_request(stream.read_payload()[0])
         if isinstance(request, Get):
-            reply(Reply(), keeper.get(request))
+            reply(Reply(), *keeper.get(request))
             return
         with keeper.receiving(request) as arrival:
-            reply(Reply(has_base=arrival.has_base))
-            for gap in arrival.gaps:
+            reply(Reply(), arrival.lacking.data)
+            for gap in ranges_of(keeper.pages, arrival.slots):
                 stream.read_into(gap)
         reply(Reply(cpu_s=time.thread_time()))
     except (KeeperError, msgspec.DecodeError) as error:

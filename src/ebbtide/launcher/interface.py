@@ -106,6 +106,8 @@ class Attach:
 class Reserve:
     """A checkpoint is near, so have memory ready for a copy of every rank. It may be repeated."""
 
+    spares_last: bool = False  # the last copies are still being stored, so no later capture may use their memory
+
 
 @dataclass(frozen=True)
 class Capture:

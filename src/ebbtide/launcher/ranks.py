@@ -22,6 +22,7 @@ from ebbtide.launcher.placements import Placements
 from ebbtide.launcher.resident import Household, Record, Resident
 from ebbtide.launcher.settings import Settings
 from ebbtide.protocol.peer import FirstMaker, MakesFolder
+from ebbtide.snapshot.buffer import Buffer
 from ebbtide.snapshot.errors import SnapshotError
 from ebbtide.snapshot.setup import Mode
 from ebbtide.snapshot.template import Template
@@ -72,7 +73,9 @@ class ProcessRanks:
                     self.order(interface.Reserve())
             case interface.Attach():
                 self._attach(order)
-            case interface.Reserve():
+            case interface.Reserve(spares_last):
+                for resident in residents.values() if spares_last else ():
+                    resident.buffer = Buffer()
                 if self._reserving is None or self._reserving.done():
                     self._reserving = run(self._reserve())
             case interface.Capture():

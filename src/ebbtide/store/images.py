@@ -175,17 +175,17 @@ def _hashes(rank: SavedRank) -> bytes:
     return hashes.tobytes()
 
 
-def _first_equal(rows: _Rows) -> NDArray[np.intp]:
+def first_equal(hashes: NDArray[np.void]) -> NDArray[np.intp]:
     """For each row, the first with the same hash.
 
     Sorting is by half of the hash, which is far quicker. A row whose other half then differs is equal only to itself.
     """
-    low, high = np.ascontiguousarray(rows["hash"]).view(np.uint64).reshape(-1, 2).T
+    low, high = np.ascontiguousarray(hashes).view(np.uint64).reshape(-1, 2).T
     order = np.argsort(low)
     starts = np.flatnonzero(np.r_[True, np.diff(low[order]) != 0])
     firsts = np.empty_like(order)
     firsts[order] = np.repeat(np.minimum.reduceat(order, starts), np.diff(starts, append=len(order)))
-    return np.where(high[firsts] == high, firsts, np.arange(len(rows)))
+    return np.where(high[firsts] == high, firsts, np.arange(len(hashes)))
 
 
 def _store_pages(
@@ -201,7 +201,7 @@ def _store_pages(
     own["hash"], own["stream"] = hashes, len(streams)
     rows = np.concatenate([*earlier, own])
     # A page's source is the one row that says where all the pages with its contents are stored.
-    sources = _first_equal(rows)[len(rows) - len(own) :]
+    sources = first_equal(rows["hash"])[len(rows) - len(own) :]
     np.minimum.at(first_users := np.full(len(rows), len(own)), sources, np.arange(len(own)))
     first_users = first_users[wanted := np.flatnonzero(first_users < len(own))]
     kept = _worth_keeping(streams, rows["stream"][wanted])
@@ -235,10 +235,10 @@ def _renumbered(rows: _Rows, numbers: Sequence[int]) -> _Rows:
 
 
 def runs_of(numbers: NDArray[np.integer]) -> Iterable[tuple[int, int]]:
-    """The start and the end of each run of consecutive numbers, which are in rising order."""
+    """The start and the end of each run of consecutive numbers."""
     if not len(numbers):
         return []
-    gaps = np.flatnonzero(np.diff(numbers) > 1)
+    gaps = np.flatnonzero(np.diff(numbers) != 1)
     return zip(numbers[np.r_[0, gaps + 1]].tolist(), (numbers[np.r_[gaps, -1]] + 1).tolist(), strict=True)
 
 

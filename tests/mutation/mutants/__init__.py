@@ -4,6 +4,7 @@ from tests.mutation.mutants import (
     answers,
     baseline,
     claims,
+    copies,
     cores,
     handoffs,
     holds,
@@ -28,5 +29,6 @@ AREAS = (
     baseline,
     answers,
     holds,
+    copies,
 )
 MUTANTS = [mutant for area in AREAS for mutant in area.MUTANTS]

@@ -511,7 +511,7 @@ class Controller:
                     self._lose_task(now, job, status.task, status.ended, status.blame)
         for kept in self.agents.apply_keepers(report):
             if job := _by_full_id(self.active, kept):
-                self._keepers.follow(job)
+                self._keepers.follow(job, [machine] if kept in report.keepers else [])
         if ran_tasks and not report.tasks:
             self.planner.request_pass()
         if report.packages is not None:

@@ -112,7 +112,8 @@ class Job:
         self._saved_while_stopping = False  # but it had run past that checkpoint
         self._saved_at: float | None = None  # under this leader
         self._expected_bytes = 0  # of its first checkpoint
-        self.wants_copies = False  # as its runtime last said
+        self.wants_copies: bool | None = None  # as its runtime last said, if it has
+        self.has_new_copy = False  # until `keepers.Keepers` has followed it
         self.keepers: dict[str, str] = {}  # this and the next are as in `CopyPlan`, and `keepers.Keepers` sets them
         self.lasting_keepers: frozenset[str] = frozenset()
         # The rest describes the current attempt, and is cleared when the attempt ends.
@@ -535,7 +536,7 @@ class Job:
         is_news = ref.term == self.record.term and (newest is None or ref.iteration > newest.iteration)
         is_plain = not (ref.final or ref.stopped or ref.ending) and len(str(offer.holders)) <= _HOLDERS_CHARS
         if is_news and is_plain and self._is_own(ref):
-            self.record.copy = offer
+            self.record.copy, self.has_new_copy = offer, True
             self._count_progress(ref)
             self._outbox.note("copy", job=self.id, holders=offer.holders, **structs.asdict(ref))
             self.save()

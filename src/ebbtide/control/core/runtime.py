@@ -18,10 +18,9 @@ from ebbtide.protocol.control import Broken, CopyPlan, Directive, JobReport, Lau
 from ebbtide.store.blobs import BlobsSpec
 from ebbtide.transport.identity import Identity
 
-# Until a job's own history says otherwise, it is expected to run this long between two rollbacks, and between two
-# that find no fast copy. Both are policy seconds.
-_BETWEEN_FAILURES_S = 3600.0
-_BETWEEN_LOSSES_S = 86400.0
+# In policy seconds, for `_between_s`.
+_UNSEEN_EVERY_S = 86400.0  # what has never happened to a job is expected this often
+_GRACE_S = 3600.0  # is added to a job's time, so that one early failure does not count as a storm
 
 
 class Runtime(Protocol):
@@ -128,17 +127,21 @@ class BlockRuntime:
         return None if tasks.by_number[tasks.record.in_charge].lost is None else Broken("the coordinator was lost")
 
     def _copy_plan(self) -> CopyPlan:
-        job, record, speed = self._job, self._job.record, self._job.context.speed
-        run_s = job.tasks.record.run_s
+        job, record = self._job, self._job.record
         return CopyPlan(
             record.restore_copy,
             job.work.copy,
             job.keepers,
             job.lasting_keepers,
             every_s=backoff.save_every_s(record, job.context.tuning.save_every_s),
-            between_failures_s=(_BETWEEN_FAILURES_S / speed + run_s) / (1 + record.rollbacks),
-            between_losses_s=(_BETWEEN_LOSSES_S / speed + run_s) / (1 + record.lost_copies),
+            between_failures_s=self._between_s(record.rollbacks),
+            between_losses_s=self._between_s(record.lost_copies),
         )
+
+    def _between_s(self, times: int) -> float:
+        """The real seconds to expect between two events of a kind that the job has met so many times."""
+        run_s, speed = self._job.tasks.record.run_s, self._job.context.speed
+        return (_GRACE_S / speed + run_s) / times if times else _UNSEEN_EVERY_S / speed
 
     def _limit_s(self) -> float | None:
         """Lets the coordinator keep the job to its limits while no controller runs."""

@@ -184,7 +184,9 @@ class Checkpointer:
         if not is_full or directive.keep_from == self._room_made_at:
             return []
         self._room_made_at, sweep = directive.keep_from, self._sweep(directive)
-        return [sweep] if directive.keeps_output else [DiscardRolledBack(directive.restore), sweep]
+        copy = directive.copies.restore
+        began_from = copy.ref if copy else directive.restore
+        return [sweep] if directive.keeps_output else [DiscardRolledBack(began_from), sweep]
 
     def inherit(self, base: Manifest | None, due_at: float, unpublished: Unpublished) -> None:
         """Continues the previous coordinator's schedule."""

@@ -20,7 +20,7 @@ from ebbtide.store.checkpoint import KeptRank
 LOST_WORK_S = 25.0  # the most that a crash should lose, besides the wait for a boundary
 MOST_SHARE = 0.02  # of a worker's core. Copies that would take more are further apart, and a crash then loses more
 NETWORK_SHARE = 0.5  # of the time, for which copies may be on their way
-LARGE_STATE_BYTES = 64 << 20  # for each worker. Storing this much every `LOST_WORK_S` would take too much of its core
+LARGE_STATE_BYTES = 64 << 20  # for each worker at the fixed size. Saving this much that often would cost too much
 COVERED_GAPS = 2.5  # a save is put off while the recorded copy is no older than this many of the gaps between copies
 _MOST_SPEEDUP = 5  # by which a cluster that is sped up raises `MOST_SHARE`
 _MOST_DOUBLINGS = 3
@@ -41,6 +41,7 @@ class Copies:
         self.began_at = self._offer_began_at = -math.inf
         self._speed = speed
         self._saved_iteration = -1
+        self._holders: set[tuple[str, ...]] = set()  # of each rank, in the copy that was offered last
         self._failures = 0  # copies in a row that too few keepers took
         # The least of these counts. The first two copies must find fresh memory, which later ones reuse.
         self._cpu_s, self._took_s = deque([0.0], 3), deque([0.0], 3)
@@ -85,10 +86,13 @@ class Copies:
 
     @property
     def due_at(self) -> float:
-        """A copy that has lost a holder, or is about to, is soon replaced."""
-        recorded = self.plan.recorded
-        is_exposed = recorded is not None and not self.plan.lasting.issuperset(recorded.holders)
-        gap_s = max(self.least_gap_s, self.gap_s / 2) if is_exposed else self.gap_s
+        """A copy that has lost a holder, or is about to, is replaced sooner. At once, if a rank would have none."""
+        recorded, lasting, gap_s = self.plan.recorded, self.plan.lasting, self.gap_s
+        if recorded and lasting and not self._failures:
+            if any(map(lasting.isdisjoint, self._holders)):
+                gap_s = 0.0
+            elif not lasting.issuperset(recorded.holders):
+                gap_s = max(self.least_gap_s, gap_s / 2)
         return self.began_at + gap_s * 2.0 ** min(max(self._failures - 1, 0), _MOST_DOUBLINGS)
 
     @property
@@ -130,6 +134,7 @@ class Copies:
         holders = tuple(sorted({machine for rank in kept for machine in rank.holders}))
         self.schedule.offered = CopyRef(ref, holders, took_s)
         self._offer_began_at, self._failures = self.began_at, 0
+        self._holders = {tuple(rank.holders) for rank in kept}
         self._cpu_s.append(cpu_s)
         self._took_s.append(took_s)
         return True

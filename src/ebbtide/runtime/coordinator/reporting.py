@@ -49,7 +49,7 @@ class Reporter:
 
     def read_load(self, now: float) -> None:
         self._load, self._load_read_at = self._attempt.meter.model.load(), now
-        worker_bytes = self._load.state_bytes / max(self._load.size, 1)
+        worker_bytes = self._load.state_bytes / self._attempt.spec.limits.workers
         self._attempt.checkpointer.copies.judge_state(worker_bytes)
 
     def review(self, now: float, heartbeat: bool, checks_files: bool) -> list[Note | SendReport]:

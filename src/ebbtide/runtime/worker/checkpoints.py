@@ -17,7 +17,7 @@ from ebbtide.launcher.interface import RankCopy, Restore
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import TaskOrder
 from ebbtide.runtime.actions import FetchRanks, StorePart
-from ebbtide.runtime.worker.copies import CopyWriter, Written, read_kept, with_own_memory
+from ebbtide.runtime.worker.copies import Given, give_to_keepers, read_kept
 from ebbtide.store.checkpoint import CheckpointReader, CheckpointStore, Extent, KeptRank, Piece
 from ebbtide.store.chunks import ChunkReader
 from ebbtide.store.image_index import decode_index
@@ -34,8 +34,8 @@ class PartWriter:
 
     def __init__(self, order: TaskOrder, keepers: Keepers) -> None:
         self._attempt, self._images = order.term, ImageWriter(order.term)
-        self._copies = CopyWriter(keepers, order.task)
-        self._kept: tuple[int, Written] | None = None  # the last copy's iteration, so that a repeat sends nothing
+        self._task, self._keepers = order.task, keepers
+        self._kept: tuple[int, Given] | None = None  # the last copy's iteration, so that a repeat sends nothing
 
     def store(self, checkpoints: CheckpointStore, part: StorePart) -> peer.Part:
         """Returns the message for the coordinator."""
@@ -44,21 +44,17 @@ class PartWriter:
     def _keep(self, checkpoints: CheckpointStore, part: StorePart, keep: peer.KeepOrder) -> peer.Part:
         if self._kept is None or self._kept[0] != part.iteration:
             stamp = self._attempt, part.iteration
-            written = self._copies.write(stamp, part.copies, keep) if keep.keepers else Written([], {})
-            part.copies = [with_own_memory(copy) if keep.is_saved else copy for copy in part.copies]
-            self._kept = part.iteration, written
-        else:
-            written = self._kept[1]
-        mapped = {}
+            self._kept = part.iteration, give_to_keepers(self._keepers, stamp, self._task, part.copies, keep)
+        given, mapped = self._kept[1], {}
         if keep.with_mapped and any(copy.rank == 0 for copy in part.copies):
             files = {file.sha256: file for copy in part.copies if copy.saved for file in copy.saved.image.files}
             mapped = store_for_all_jobs(checkpoints.blobs, checkpoints.job, files.values())
         return structs.replace(
             self._store(checkpoints, replace(part, copies=())),
-            cpu_s=part.copy_s + written.cpu_s,
+            cpu_s=part.copy_s + given.cpu_s,
             unused_libraries=_unused_libraries(part.copies),
-            kept=written.ranks,
-            refusals=written.refusals,
+            kept=given.ranks,
+            refusals=given.refusals,
             mapped=mapped,
         )
 

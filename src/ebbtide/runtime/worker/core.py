@@ -14,7 +14,7 @@ hold. No round ends before the worker has all its ranks, and has attached them.
 The clock only times moves and dates output. No decision depends on it.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from enum import Enum, auto
 
 import msgspec
@@ -84,8 +84,9 @@ class Worker:
         self._is_halted = self._is_concluding = False
         self._crash: peer.Crashed | None = None
         self._part: StorePart | None = None  # of the checkpoint in progress, until the coordinator has it
-        self._to_save: Sequence[ranks.RankCopy] = ()  # the ranks of the last fast copy, if `SaveCopy` is to come
-        self._saving: StorePart | None = None  # those ranks, until the coordinator knows that they are stored
+        self._to_save: StorePart | None = None  # of the last fast copy, if `SaveCopy` is to come
+        self._saving: StorePart | None = None  # its ranks, until the coordinator knows that they are stored
+        self._saves_from_buffers = False  # they still lie in the memory that the next capture would use
         self._awaited_copies = 0  # `Copied`, `Concluded` and `AllConcluded`, for that part
         self._after_keeping: list[WorkerAction] | None = None  # what waits while `KeepOutput` is carried out
         self._given_up: int | None = None  # the iteration of the last checkpoint that was given up
@@ -141,7 +142,9 @@ class Worker:
             case peer.SaveFinalStates(iteration, save):
                 self._begin_part(iteration, save)
             case peer.SaveCopy(iteration, save):
-                self._saving, self._to_save = StorePart(iteration, save, copies=self._to_save), ()
+                assert self._to_save and self._to_save.iteration == iteration
+                self._saving = StorePart(iteration, save, copies=self._to_save.copies, copy_s=self._to_save.copy_s)
+                self._to_save, self._saves_from_buffers = None, True
                 self._out += [Note("saving_copy", {"iteration": iteration}), self._saving]
             case peer.GiveUpSave(iteration) if self._saving and self._saving.iteration == iteration:
                 self.on_stored(self._saving, peer.Part(iteration, [], [], 0.0))
@@ -239,10 +242,10 @@ class Worker:
 
     def on_stored(self, stored: StorePart, part: peer.Part) -> None:
         if stored is self._part:  # an upload that was given up may yet end
-            self._part, self._to_save = None, stored.copies if stored.keep and stored.keep.is_saved else ()
+            self._part, self._to_save = None, stored if stored.keep and stored.keep.is_saved else None
             self._tell_coordinator(part)
         elif stored is self._saving:
-            self._saving = None
+            self._saving, self._saves_from_buffers = None, False
             self._tell_coordinator(part)
 
     def on_unsaved_stored(self) -> None:
@@ -303,7 +306,7 @@ class Worker:
             self._moves.unpack(go.iteration)
             self._step([rank for rank in self._mine if rank not in self._absent])
             if go.save_soon:
-                self._order(ranks.Reserve())
+                self._reserve()
 
     def _begin_epoch(self, epoch: peer.Epoch) -> None:
         before, has_new_coordinator = self._mine, epoch.coordinator != self._coordinator
@@ -412,6 +415,10 @@ class Worker:
         trouble = self._crash or self._ending
         return trouble.cause if trouble else None
 
+    def _reserve(self) -> None:
+        self._order(ranks.Reserve(spares_last=self._saves_from_buffers))
+        self._saves_from_buffers = False
+
     def _capture(self, hold: peer.Hold) -> None:
         if obstacle := self._obstacle:
             self._is_attached = False
@@ -419,6 +426,8 @@ class Worker:
             return
         self._hold, self._is_attached = hold, False
         movers = sorted(set(hold.movers).intersection(self._mine))
+        if self._saves_from_buffers and not hold.movers:
+            self._reserve()
         self._order(ranks.Capture(hold.number, movers, images=hold.images, states=not hold.movers))
 
     def _begin_part(self, iteration: int, save: peer.SaveOrder, keep: peer.KeepOrder | None = None) -> None:

@@ -1,0 +1,154 @@
+"""A worker's ranks go to real keepers, over sockets, and come back."""
+
+import socket
+from collections import Counter
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from ebbtide.copies import client
+from ebbtide.copies.client import RemoteKeepers
+from ebbtide.copies.keeper import KeeperError, Put, ranges_of
+from ebbtide.copies.serving import MachineKeepers
+from ebbtide.job.spec import CheckpointRef
+from ebbtide.launcher.interface import RankCopy
+from ebbtide.protocol.peer import KeepOrder
+from ebbtide.runtime.coordinator.copies import choose_keepers
+from ebbtide.runtime.coordinator.unrecorded import Unrecorded
+from ebbtide.runtime.worker.copies import give_to_keepers, read_kept
+from ebbtide.snapshot.image import PAGE_BYTES, Image
+from ebbtide.store.images import SavedRank
+from ebbtide.store.redundancy import DamagedError
+from ebbtide.transport.authority import Authority
+from ebbtide.transport.network import Network
+from ebbtide.transport.stream import Stream
+from tests.conftest import eventually
+from tests.sim.copies import damage
+
+PAGES = 600
+HOSTS = {"own": "127.0.0.1", "partner": "127.0.0.2"}  # between two addresses, a stream is encrypted
+
+
+class Pool:
+    def __init__(self, memory_bytes):
+        self.authority = Authority.create()
+        identity = self.authority.issue("job-a")
+        self.machines = {name: MachineKeepers(name, host, Network(), memory_bytes) for name, host in HOSTS.items()}
+        for machine in self.machines.values():
+            machine.follow(["a"], {"a": identity})
+        self.addresses = {name: f"{HOSTS[name]}:{machine.ports['a']}" for name, machine in self.machines.items()}
+        self.keepers = RemoteKeepers(identity, Network(), "own")
+        self.pages = np.random.default_rng(0).integers(256, size=(PAGES, PAGE_BYTES), dtype=np.uint8)
+
+    @property
+    def rank(self):
+        return RankCopy(0, SavedRank(Image(b"head", self.pages.reshape(-1).data, []), record=b"record"))
+
+    def write(self, stamp, recorded=None, ranks=1):
+        copies = [replace(self.rank, rank=rank) for rank in range(ranks)]
+        return give_to_keepers(self.keepers, stamp, 1, copies, KeepOrder(self.addresses, recorded, False, False))
+
+    def read(self, written, machine):
+        return read_kept(self.keepers, {machine: self.addresses[machine]}, written.ranks[0])
+
+    def close(self):
+        for machine in self.machines.values():
+            machine.follow([], {})
+
+
+@pytest.fixture
+def pool():
+    """Each machine has room for two copies of the rank, and not for three."""
+    pool = Pool(memory_bytes=10 * PAGES * PAGE_BYTES)
+    yield pool
+    pool.close()
+
+
+def test_only_new_pages_travel_wherever_the_old_ones_now_lie(pool, monkeypatch):
+    pool.write((1, 1))
+    sizes, write = [], Stream.write
+    monkeypatch.setattr(Stream, "write", lambda stream, views: sizes.extend(map(len, views)) or write(stream, views))
+    pool.pages = np.concatenate([pool.pages[::-1], np.zeros((50, PAGE_BYTES), np.uint8)])
+    pool.pages[[0, 7, 8, 549], 5] += 1
+    written = pool.write((1, 2), (1, 1))
+    assert sum(size for size in sizes if size % PAGE_BYTES == 0) == len(HOSTS) * 5 * PAGE_BYTES
+    assert all(pool.read(written, machine) == pool.rank for machine in HOSTS)
+
+
+def test_pages_that_ranks_have_in_common_take_room_once(pool):
+    written = pool.write((1, 1), ranks=8)
+    assert not written.refusals and pool.machines["partner"].room.used_bytes == PAGES * PAGE_BYTES
+
+
+def test_every_copy_is_right_whatever_share_changes_and_two_are_kept(pool):
+    copies = []
+    for iteration, changing in enumerate([PAGES, PAGES, PAGES, 1, 1, 0, 300, PAGES], 1):
+        pool.pages[:changing] += 1
+        copies.append(pool.write((1, iteration), (1, iteration - 1)))
+        assert all(pool.read(copies[-1], machine) == pool.rank for machine in HOSTS)
+    assert pool.read(copies[-2], "partner") != pool.rank
+    with pytest.raises(DamagedError, match="does not have"):
+        pool.read(copies[-3], "partner")
+
+
+def test_damage_does_not_pass_from_one_copy_to_the_next(pool):
+    pool.write((1, 1))
+    damage(pool.machines["partner"]._by_job["a"][0], ((1, 1), 0), "torn")
+    assert pool.read(pool.write((1, 2), (1, 1)), "partner") == pool.rank
+
+
+def test_a_worker_of_an_old_attempt_is_refused_and_drops_nothing(pool):
+    current = pool.write((2, 5))
+    assert pool.write((1, 9), (1, 8)).refusals.keys() == HOSTS.keys()
+    assert pool.read(current, "partner") == pool.rank
+
+
+@pytest.mark.parametrize("machine", HOSTS)
+def test_another_job_cannot_read_a_copy(machine, pool):
+    written = pool.write((1, 1))
+    pool.keepers = RemoteKeepers(pool.authority.issue("job-b"), Network(), "own")
+    with pytest.raises(DamagedError):
+        pool.read(written, machine)
+
+
+def test_room_is_bounded_and_is_free_once_the_job_has_gone(pool):
+    first, room = pool.write((1, 1)), pool.machines["own"].room
+    pool.pages = np.concatenate([pool.pages + 1, pool.pages + 2])
+    assert "is full" in pool.write((1, 2), (1, 1)).refusals["own"]
+    assert PAGES * PAGE_BYTES <= room.used_bytes <= room.most_bytes and pool.read(first, "own")
+    pool.close()
+    eventually(lambda: room.used_bytes == 0)
+
+
+def test_a_silent_keeper_is_passed_over(pool, monkeypatch):
+    with socket.create_server(("127.0.0.1", 0)) as silent, monkeypatch.context() as patch:
+        sound, pool.addresses = pool.addresses, {"silent": f"127.0.0.1:{silent.getsockname()[1]}"}
+        patch.setattr(client, "STALL_S", 0.2)
+        assert pool.write((1, 1)).refusals == {"silent": "it did not answer for 0.2 s"}
+    pool.machines["own"].room.most_bytes, pool.addresses = 0, sound
+    assert pool.write((1, 2)).ranks[0].holders == ["partner"]
+
+
+def test_a_worker_that_wakes_in_the_middle_of_an_old_copy_spoils_no_newer_one(pool):
+    keeper, hashes = pool.machines["own"]._by_job["a"][0], bytes(range(160))
+    with pytest.raises(KeeperError, match="gone past"), keeper.receiving(Put((1, 1), 0, 1, None, hashes, b"")) as late:
+        current = pool.write((2, 2))
+        for gap in ranges_of(keeper.pages, late.slots):
+            gap[:] = bytes(len(gap))
+    assert pool.read(current, "own") == pool.rank
+
+
+@pytest.mark.parametrize("count", [2, 3, 8, 32])
+def test_each_machine_receives_as_much_as_it_sends_however_many_there_are(count):
+    machines = {task: f"m-{task % count}" for task in range(16 * count)}
+    chosen = choose_keepers(machines, frozenset(machines.values()))
+    assert all(own == machines[task] != partner for task, (own, partner, *_) in chosen.items())
+    assert set(Counter(some[1] for some in chosen.values()).values()) == {16}
+
+
+def test_an_unheard_coordinator_deletes_nothing_that_its_offered_copy_needs():
+    offer, of_copy, later, last = (CheckpointRef(iteration, 1, "key", "") for iteration in (10, 20, 30, 40))
+    unrecorded, copy = Unrecorded(), CheckpointRef(20, 1, "copy", "")
+    markers = [marker for ref in (offer, of_copy, later, last) for marker in unrecorded.add(ref, copy)]
+    assert [(marker.replaced, marker.offer) for marker in markers] == [(None, None), (None, None), (later, copy)]

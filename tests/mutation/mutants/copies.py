@@ -1,0 +1,114 @@
+"""Rules of the fast copies."""
+
+from tests.mutation.mutant import COORDINATOR, FAILURES, WORK, WORKER, mutant
+
+COPIES, CHECKPOINTER = "runtime/coordinator/copies.py", "runtime/coordinator/checkpointer.py"
+KEEPER, WRITER = "copies/keeper.py", "runtime/worker/copies.py"
+STORIES, KEEPERS = "tests/sim/test_copies.py::test_", "tests/copies/test_keepers.py::test_"
+BAD_COPY = STORIES + "a_bad_copy_is_passed_over_for_the_other_or_else_for_the_store"
+DEAD_MACHINE = STORIES + "a_dead_machine_costs_under_30_s_though_nothing_is_saved_yet"
+
+MUTANTS = [
+    mutant(
+        "copy-unchecked",
+        "A stale, torn or damaged copy is never restored",
+        BAD_COPY,
+        (WRITER, "if checksum([*_hashes_and_rest(body), label]) == kept.checksum:", "if True:"),
+    ),
+    mutant(
+        "lost-copy-is-damage",
+        "The loss of a copy costs no saved checkpoint",
+        BAD_COPY,
+        (FAILURES, "if attempt.checkpointer.copies.plan.restore and", "if False and"),
+    ),
+    mutant(
+        "copy-passed-over",
+        "A rollback goes to the recorded copy",
+        DEAD_MACHINE,
+        (WORK, "= self.resume_point, self.copy", "= self.resume_point, None"),
+    ),
+    mutant(
+        "copy-outlives-save",
+        "No rollback goes to a copy from before the saved iteration",
+        STORIES + "saves_are_rare_while_copies_cover_the_job_and_frequent_once_those_fail",
+        (WORK, "if record.copy and record.copy.ref.rank < ref.rank:", "if False:"),
+    ),
+    mutant(
+        "copy-on-one-machine",
+        "A copy counts only if two machines hold each rank",
+        STORIES + "a_copy_that_one_machine_alone_has_taken_does_not_replace_the_last",
+        (COPIES, "len(rank.holders) < HOLDERS for", "not rank.holders for"),
+    ),
+    mutant(
+        "recorded-copy-dropped",
+        "A keeper spares the recorded copy until another is recorded",
+        STORIES + "a_crash_in_the_middle_of_a_copy_goes_back_to_the_one_before",
+        (KEEPER, "self._begin_copy(put.stamp, put.recorded)", "self._begin_copy(put.stamp, None)"),
+    ),
+    mutant(
+        "offered-copy-dropped",
+        "No copy begins while the last may yet be recorded",
+        STORIES + "an_attempt_that_runs_on_unheard_leaves_the_recorded_copy_alone",
+        (COPIES, "return self.is_on and self.offer is None", "return self.is_on"),
+    ),
+    mutant(
+        "keepers-forgotten",
+        "A new leader dismisses no keeper that an unrecorded copy may be using",
+        STORIES + "a_new_leader_keeps_a_copy_that_it_has_yet_to_hear_of",
+        ("control/core/keepers.py", "agents.keepers_of(job.full_id), found)", "agents.keepers_of(job.full_id))"),
+    ),
+    mutant(
+        "zombie-copies",
+        "A keeper refuses an older attempt",
+        KEEPERS + "a_worker_of_an_old_attempt_is_refused_and_drops_nothing",
+        (KEEPER, " or put.stamp < self._newest", ""),
+    ),
+    mutant(
+        "zombie-overwrites",
+        "No page goes where a paused worker may yet write",
+        KEEPERS + "a_worker_that_wakes_in_the_middle_of_an_old_copy_spoils_no_newer_one",
+        (KEEPER, "is_used[arrival.slots] = True", "pass"),
+    ),
+    mutant(
+        "save-overwritten",
+        "No capture overwrites ranks that are still being stored",
+        STORIES + "a_slow_save_publishes_nothing_of_the_copies_that_overtook_it",
+        (WORKER, "spares_last=self._saves_from_buffers", "spares_last=False"),
+    ),
+    mutant(
+        "damage-inherited",
+        "No copy is built on pages that the kernel has taken back",
+        KEEPERS + "damage_does_not_pass_from_one_copy_to_the_next",
+        (KEEPER, " and self._seems_intact(kept, stamp[1])", ""),
+    ),
+    mutant(
+        "copied-output-dropped",
+        "A checkpoint publishes the output of the copies before it",
+        DEAD_MACHINE,
+        (CHECKPOINTER, "save.extents, self.newest, save.model", "save.extents, self.base, save.model"),
+    ),
+    mutant(
+        "later-output-published",
+        "A checkpoint publishes no output of the copies after it",
+        STORIES + "a_slow_save_publishes_nothing_of_the_copies_that_overtook_it",
+        (CHECKPOINTER, "extents, copy, save.model", "extents, self.newest, save.model"),
+    ),
+    mutant(
+        "copied-output-discarded",
+        "The copy that an attempt began from does not count as rolled back",
+        STORIES + "a_full_store_does_not_cost_the_output_in_the_copy_that_an_attempt_began_from",
+        (CHECKPOINTER, "copy.ref if copy else directive.restore", "directive.restore"),
+    ),
+    mutant(
+        "copy-goes-with-holders",
+        "A copy whose holders are all going is replaced at once",
+        STORIES + "a_job_whose_holders_are_all_drained_has_a_copy_elsewhere_by_the_time_they_go",
+        (COPIES, "if recorded and lasting and not self._failures:", "if False:"),
+    ),
+    mutant(
+        "end-awaits-save",
+        "A job's end does not wait for a copy that is being saved",
+        STORIES + "the_end_does_not_wait_for_a_copy_that_is_being_saved",
+        (COORDINATOR, "checkpointer.give_up(attempt.rounds.iteration, only_saving_of_copy=True)", "[]"),
+    ),
+]

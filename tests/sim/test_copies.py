@@ -1,0 +1,232 @@
+"""Stories of jobs with fast copies, at real speed and with the real intervals. The judge watches each of them."""
+
+from itertools import pairwise
+
+import pytest
+
+from ebbtide.runtime.coordinator import copies
+from tests.sim.copies import DAMAGES, damage
+from tests.sim.world import World
+
+
+class Story:
+    """One job on machines of two slots. Capturing a worker's ranks takes `cpu_s`, and storing them `upload_s`."""
+
+    def __init__(self, world, workers, upload_s, cpu_s, iterations):
+        self.world, self.upload_s, self.cpu_s = world, upload_s, cpu_s
+        world.ground.watchers.append(self._slow_down)
+        self.job = world.client.submit(6, iterations, workers, workers)
+
+    def _slow_down(self, task, action):
+        task.upload_s, task.copy_cpu_s = self.upload_s, self.cpu_s
+
+    @property
+    def record(self):
+        return self.world.judge.jobs[self.job].record
+
+    @property
+    def machines(self):
+        return sorted({task.host for task in self.world.tasks(self.job)})
+
+    def times(self, event):
+        return [at for at, _, name, _ in self.world.story if name == event]
+
+    def await_copies(self, count=2):
+        """Returns the last of them."""
+        wanted = len(self.times("copy")) + count
+        while len(self.times("copy")) < wanted:
+            assert not self.record or self.record.state != "completed"
+            self.world.run(1)
+        return self.record.copy
+
+    def await_recovery(self):
+        """Returns the iteration from which the job has gone on."""
+        attempt, attempts = self.record.term, self.world.judge.jobs[self.job].attempts
+        self.world.until(lambda: self.record.term > attempt and attempts[self.record.term].iterated_at)
+        return attempts[self.record.term].restore
+
+    def spoil(self, machine, how):
+        keeper, ref = self.world.cloud.agents[machine].keepers[self.job], self.record.copy.ref
+        self.world.judge.copies.spoiled[self.job, (ref.term, ref.iteration)].add(machine)
+        damage(keeper, ((ref.term, ref.iteration), 0), how)
+
+
+@pytest.fixture
+def tell(monkeypatch):
+    def tell(workers=4, upload_s=5.0, cpu_s=0.25, iterations=100, model="python", is_large=True):
+        if is_large:
+            monkeypatch.setattr(copies, "LARGE_STATE_BYTES", 0)
+        world = World(0, speed=1, slots=2, models=(model,), step_s=0.5)
+        return Story(world, workers, upload_s, cpu_s, iterations)
+
+    return tell
+
+
+def gaps(times):
+    return [later - at for at, later in pairwise(times)]
+
+
+@pytest.mark.parametrize("model", ["python", "state only", "program"])
+def test_a_dead_machine_costs_under_30_s_though_nothing_is_saved_yet(model, tell):
+    story = tell(workers=6, upload_s=200, model=model, iterations=150)
+    copy, ground = story.await_copies(3), story.world.ground
+    assert story.record.saved is None and max(gaps(story.times("copy"))) < 30
+    victim = story.machines[1]
+    lost = {rank for task in story.world.tasks() if task.host == victim for rank in getattr(task.core, "_mine", ())}
+    story.world.faults.crash_machine(victim)
+    assert story.await_recovery() == copy.ref.iteration
+    assert {rank for asker, keeper, rank in ground.fetched if asker != keeper} == lost
+    story.upload_s = 1
+    story.world.finish()
+
+
+def test_a_small_job_whose_store_keeps_up_has_no_keepers(tell):
+    story = tell(upload_s=1, cpu_s=0.005, iterations=40, is_large=False)
+    story.world.finish()
+    assert not story.world.ground.keepers and max(gaps(story.times("saved"))) < 20
+
+
+def test_a_small_job_makes_copies_while_its_store_is_slow(tell):
+    story = tell(upload_s=12, cpu_s=0.005, iterations=150, is_large=False)
+    story.await_copies()
+    story.upload_s = 0.1
+    story.world.until(lambda: not any(agent.room.used_bytes for agent in story.world.cloud.agents.values()))
+    assert story.record.state == "running"
+
+
+def test_saves_are_rare_while_copies_cover_the_job_and_frequent_once_those_fail(tell):
+    story = tell(iterations=400)
+    story.world.run(450)
+    assert gaps(story.times("saved")) == pytest.approx([copies.best_gap_s(0.25, 86400)] * 2, abs=15)
+    story.world.cloud.agents[story.machines[0]].keepers[story.job].close()
+    story.world.run(300)
+    assert max(gaps(story.times("saved"))[-3:]) < 60 and story.record.copy is None
+
+
+def test_copies_come_sooner_after_many_failures(tell):
+    story = tell(cpu_s=0.1, iterations=200)
+    story.await_copies(5)
+    usual_s = gaps(story.times("copy"))[-1]
+    for _ in range(6):
+        story.world.faults.crash_task()
+        story.await_recovery()
+    story.await_copies(5)
+    assert gaps(story.times("copy"))[-1] < 0.7 * usual_s
+
+
+@pytest.mark.parametrize("how", DAMAGES)
+@pytest.mark.parametrize("spoiled", [slice(1), slice(1, 2), slice(2)])
+def test_a_bad_copy_is_passed_over_for_the_other_or_else_for_the_store(how, spoiled, tell):
+    story = tell(iterations=40)
+    copy, saved = story.await_copies(), story.record.saved
+    for machine in copy.holders[spoiled]:
+        story.spoil(machine, how)
+    story.world.faults.crash_task()
+    began = story.world.kernel.now
+    assert story.await_recovery() == (saved if spoiled == slice(2) else copy.ref.iteration)
+    assert saved < copy.ref.iteration and story.world.kernel.now < began + 10 and story.record.rollbacks == 1
+    story.world.finish()
+
+
+def test_a_copy_that_one_machine_alone_has_taken_does_not_replace_the_last(tell):
+    story = tell(iterations=60)
+    copy, (_, full) = story.await_copies(1), story.machines
+    story.world.cloud.agents[full].room.most_bytes = 0
+    story.world.run(40)
+    assert "is full" in story.world.told("copy_made")[-1]["refusals"][full] and story.record.copy == copy
+    story.world.finish()
+
+
+def test_a_crash_in_the_middle_of_a_copy_goes_back_to_the_one_before(tell):
+    story = tell(iterations=60)
+    copy, world = story.await_copies(), story.world
+    world.until(lambda: any(stamp[1] > copy.ref.iteration for _, _, stamp, _ in world.ground.given))
+    world.faults.crash_machine(story.machines[0])
+    assert story.await_recovery() == copy.ref.iteration
+    world.finish()
+
+
+def test_an_attempt_that_runs_on_unheard_leaves_the_recorded_copy_alone(tell):
+    story = tell(upload_s=300, iterations=100)
+    copy, world = story.await_copies(), story.world
+    world.faults.lose_every_controller(90)
+    world.run(85)
+    assert len({stamp for _, _, stamp, _ in world.ground.given if stamp[1] > copy.ref.iteration}) == 1
+    world.faults.crash_task(next(task for task in world.tasks() if task.order.role == "coordinator"))
+    assert story.await_recovery() == copy.ref.iteration
+    story.upload_s = 1
+    world.finish()
+
+
+def test_a_new_leader_keeps_a_copy_that_it_has_yet_to_hear_of(tell):
+    story = tell(upload_s=100, iterations=40)
+    world = story.world
+    world.until(lambda: world.ground.given)
+    world.faults.lose_every_controller(3)
+    coordinator = next(task for task in world.tasks() if task.order.role == "coordinator")
+    coordinator.report, report = (lambda _: None), coordinator.report
+    world.run(12)
+    coordinator.report = report
+    copy = story.await_copies(1)
+    world.faults.crash_task()
+    assert story.await_recovery() == copy.ref.iteration
+
+
+def test_a_job_whose_holders_are_all_drained_has_a_copy_elsewhere_by_the_time_they_go(tell):
+    story = tell(iterations=80)
+    copy, world = story.await_copies(), story.world
+    for machine in copy.holders:
+        world.client.ask("drain", machine)
+    world.until(lambda: set(copy.holders).isdisjoint(world.cloud.running_machines()), within_s=45)
+    world.faults.crash_task()
+    assert story.await_recovery() > copy.ref.iteration > story.record.saved
+    world.finish()
+
+
+def test_a_job_on_one_machine_uses_another_jobs_and_does_not_keep_it_billed(tell):
+    story = tell(workers=2, iterations=100)
+    world = story.world
+    other = world.client.submit(6, 15, 2, 2)
+    world.until(lambda: story.record and story.record.copy)
+    assert len(story.machines) == 1 and len(story.record.copy.holders) == 2
+    world.until(lambda: world.judge.jobs[other].record.state == "completed")
+    world.until(lambda: len(world.cloud.running_machines()) == 1, within_s=125)
+    assert story.record.state == "running"
+    assert list(world.cloud.agents[story.machines[0]].keepers) == [story.job]
+    world.finish()
+
+
+def test_a_slow_save_publishes_nothing_of_the_copies_that_overtook_it(tell):
+    story = tell(upload_s=60, iterations=60)
+    story.world.until(lambda: story.record and story.record.saved)
+    assert story.record.copy.ref.iteration > story.record.saved
+    story.world.faults.lose_every_copy()
+    assert story.await_recovery() == story.record.saved
+    story.world.finish()
+
+
+def test_the_end_does_not_wait_for_a_copy_that_is_being_saved(tell):
+    story = tell(upload_s=300, iterations=20)
+    story.await_copies(1)
+    story.upload_s = 1
+    story.world.until(lambda: story.record.state == "completed", within_s=100)
+    story.world.finish()
+
+
+def test_the_policy_keeps_slack_for_storing_the_end(tell):
+    story = tell(upload_s=20)
+    story.await_copies(3)
+    job = story.world.records.holder.core.jobs[story.job]
+    assert 20 <= job.slack_s(0) - job.sizing.recommendation.slack_s < 25
+
+
+def test_a_full_store_does_not_cost_the_output_in_the_copy_that_an_attempt_began_from(tell):
+    story = tell(iterations=60)
+    story.await_copies(3)
+    story.world.faults.crash_task()
+    story.await_recovery()
+    blobs = story.world.ground.blobs
+    blobs.capacity, room = 0, blobs.capacity
+    story.world.run(25)
+    blobs.capacity = room
+    story.world.finish()
