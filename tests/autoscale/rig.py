@@ -82,7 +82,8 @@ class Solver:
         busiest_s = np.bincount(self.owners, timings[0]).max() + timings[1, 0]
         self.last_s = busiest_s + self.overhead_s(self.size) + extra_s
         usage = Usage(timings.sum(), self.core_wait_s(self.iteration), 2 * self.size, 1000, 1 << 26)
-        clock_s = busiest_s + min(self.messages_s, self.overhead_s(self.size))
+        computing_s = timings.max(axis=1).sum() if self.blocks == self.limits.workers else busiest_s
+        clock_s = computing_s + min(self.messages_s, self.overhead_s(self.size))
         self.last_s = float(self.last_s + usage.core_wait_s)
         timings = timings.astype(np.float32)
         self.model.observe(self.last_s, timings, disturbed, clock_s, cold, usage)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from ebbtide.base.tomlfile import ConfigError
 from ebbtide.cli.output import duration
 from ebbtide.client import ClientError
 from tests.conftest import eventually, run_command
@@ -77,10 +78,10 @@ def test_an_owners_reference_time_takes_the_place_of_the_estimate(start_cluster,
     with cluster.client() as client:
         for options, words in [
             ({"reference_s": 1e300}, "reference_s must be from"),
-            ({"reference_s": float("nan")}, "reference_s"),
+            ({"reference_s": float("nan")}, "must be a finite number"),
             ({"reference_s": 5, "reference_iterations": 3}, "does not apply to an MPI program"),
         ]:
-            with pytest.raises(ClientError, match=words):
+            with pytest.raises((ClientError, ConfigError), match=words):
                 client.run(["true"], 1, directory=tmp_path, **options)
         assert "needs reference_s" in said("submit", "slow.py:Slow", "--reference-iterations", "3")
         assert not client.jobs()

@@ -4,6 +4,7 @@ Processor time is read from the ranks' own clocks, and never from the worker's a
 is counted once.
 """
 
+import asyncio
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -16,11 +17,11 @@ from ebbtide.fabric.events import Counters
 from ebbtide.fabric.formats import RING_BYTES
 from ebbtide.job.process.position import Position
 from ebbtide.launcher.cores.floating import Reading
-from ebbtide.launcher.cores.probe import PROBE_EVERY_S, Probe
+from ebbtide.launcher.cores.probe import Probe
 from ebbtide.launcher.cores.table import CoreTable
 from ebbtide.launcher.cores.worker_core import WorkerCore
 from ebbtide.launcher.interface import Activity, Usage
-from ebbtide.launcher.own_time import Delays, OwnTime
+from ebbtide.launcher.own_time import LOOK_EVERY_S, Delays, OwnTime
 from ebbtide.launcher.resident import Resident
 
 READ_MEMORY_EVERY_S = 1.0
@@ -58,8 +59,9 @@ class Meter:
         """`residents` is kept current by its owner."""
         self._residents, self._cores = residents, cores
         self._accounts: dict[int, _Account] = {}
-        self._cpu_s = self._busy_s = self._probed_at = self._read_memory_at = 0.0
+        self._cpu_s = self._busy_s = self._read_memory_at = 0.0
         self._probe, self._delays = Probe(), Delays(residents)
+        self._look()
 
     def add(self, resident: Resident) -> None:
         self._accounts[resident.rank] = _Account(resident.ports.fabric.counters(), OwnTime(resident))
@@ -99,9 +101,7 @@ class Meter:
             used_s = sum(one.used_s for one in rounds.values()) if core.is_whole else use.held_s + use.borrowed_s
             on_core_s = work_s - use.borrowed_s
         memory_bytes = self._read_memory() if now - self._read_memory_at > READ_MEMORY_EVERY_S else 0
-        probe_s = None
-        if not core.only_sleeps and now - self._probed_at > PROBE_EVERY_S:
-            self._probed_at, probe_s = now, self._probe.times_s()
+        probe_s = None if core.only_sleeps else self._probe.take_reading()
         return Usage(
             timings,
             sizes={rank: self._accounts[rank].memory_bytes for rank in self._residents},
@@ -143,6 +143,16 @@ class Meter:
         """Where a Python job's ranks are, of those that wait neither for another rank nor for a core."""
         running = (resident.hooks for resident in self._residents.values() if resident.is_computing)
         return [position for hooks in running if hooks and not hooks.is_sleeping and (position := hooks.position)]
+
+    def _look(self) -> None:
+        """The probe is timed amid the ranks' work, since at a round's end the job's other ranks are often idle."""
+        residents = self._residents.values()
+        if any(resident.hooks and resident.hooks.has_slept for resident in residents):
+            return  # a replay has no use for this, and has hundreds of workers to wake
+        self._delays.look()
+        if any(resident.is_computing for resident in residents):
+            self._probe.sample()
+        asyncio.get_running_loop().call_later(LOOK_EVERY_S, self._look)
 
     def _has_neighbours(self) -> bool:
         return len({job for pid, job in zip(self._cores.pid, self._cores.job, strict=True) if pid}) > 1

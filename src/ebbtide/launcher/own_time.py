@@ -5,7 +5,6 @@ sleeps, its waits for files, its other threads and processes, and whatever it ha
 that may have delayed the rank is taken off in full, so this errs on the low side. See journal/fixed-size-clock.md.
 """
 
-import asyncio
 from collections.abc import Mapping
 from contextlib import suppress
 from os import getpid, sysconf
@@ -16,7 +15,7 @@ from ebbtide.base import linux
 from ebbtide.fabric.events import Counters
 from ebbtide.launcher.resident import Resident
 
-BEAT_S = 0.25
+LOOK_EVERY_S = 0.1
 LATE_S = 0.1  # a timer that is later than this shows that the worker, and perhaps its machine, has stood still
 LONGEST_NAP_S = 0.1  # a waiting rank's counters are at most this far behind
 LEAST_UNWATCHED_SHARE = 0.05  # of a rank's time; the library's own thread takes less
@@ -31,25 +30,21 @@ class Delays:
     def __init__(self, residents: Mapping[int, Resident]) -> None:
         self._residents, self._stood_s = residents, 0.0
         self._taken_s, self._looked_at = self._total_s(), perf_counter()
-        self._beat()
 
     def take_s(self) -> float:
         """Since the last call."""
-        self._look()
+        self.look()
         before_s, self._taken_s = self._taken_s, self._total_s()
         return self._taken_s - before_s
 
     def _total_s(self) -> float:
         return process_time() + linux.queued_s(getpid()) + self._stood_s
 
-    def _beat(self) -> None:
-        self._look()
-        asyncio.get_running_loop().call_later(BEAT_S, self._beat)
-
-    def _look(self) -> None:
+    def look(self) -> None:
+        """Call this every `LOOK_EVERY_S`."""
         before, self._looked_at = self._looked_at, perf_counter()
         is_full = any(resident.hooks and resident.hooks.is_throttled for resident in self._residents.values())
-        if is_full or self._looked_at - before > BEAT_S + LATE_S:
+        if is_full or self._looked_at - before > LOOK_EVERY_S + LATE_S:
             self._stood_s += self._looked_at - before
 
 

@@ -39,11 +39,13 @@ class Baseline(Struct):
         self.parallel_s += parallel_s
         self.speed_doubt_s += parallel_s * speed_doubt
         self.iterations += 1
+
+    def add_noise(self, parallel_s: float) -> None:
         self.squares += parallel_s * parallel_s
 
     def doubt_s(self, noise: float) -> float:
         """A bound on the error. Another fixed-size run would draw its slowest workers anew, with relative `noise`."""
-        noise_s = noise * max(math.sqrt(self.squares), self.parallel_s / math.sqrt(INDEPENDENT_SAMPLES))
+        noise_s = noise * math.sqrt(self.squares * max(self.iterations / INDEPENDENT_SAMPLES, 1.0))
         errors_s = NOISE_SIGMAS * noise_s + self.speed_doubt_s
         return LEAST_DOUBT * self.total_s + errors_s
 

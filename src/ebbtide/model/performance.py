@@ -128,19 +128,20 @@ class PerformanceModel:
         clock_s: float | None = None,
         cold: bool = False,
         usage: Usage = NO_USAGE,
-        count: float = 1.0,
+        units: float | None = None,
     ) -> float:
         """Takes one iteration: seconds in user code by [phase, block]. A handoff, copy or restore `disturbed` it.
 
         `clock_s` is how far it has advanced the ranks' critical-path clock. The iteration is `cold` if it is some
-        worker's first, in which that worker may have compiled what the fixed-size run compiled only once. It is added
-        to the totals `count` times, which need not be a whole number.
+        worker's first, in which that worker may have compiled what the fixed-size run compiled only once. A program's
+        round is given as one of its `units`, which need not be a whole number.
 
         Returns the seconds of the busiest workers' time that were put down to a cold start or a stall, and not to work.
         """
         state, layout, timer = self._state, self._layout, self._timer
         if layout is None:
             raise RuntimeError("the performance model must be told the partition map before the first iteration")
+        count = units or 1.0
         state.add_usage(count * float(wall_s), count * float(usage.used_s), count * float(usage.core_wait_s))
         self._usage, self._worker_bytes = usage, usage.memory_bytes or self._worker_bytes
         wall_s = float(wall_s - usage.core_wait_s)  # all below is about the job, and not about its neighbours
@@ -174,6 +175,8 @@ class PerformanceModel:
             self._add_sample(layout, sample)
         doubt = state.speeds.doubt(timer.fixed_size / layout.size)
         state.baseline.add(count * fixed_s, count * (serial_s + messages_s), doubt)
+        if units is None:  # a program's rounds differ by where they happen to cut its steps, which is no error
+            state.baseline.add_noise(fixed_s)
         return doubted_s
 
     # What the coordinator asks the model.

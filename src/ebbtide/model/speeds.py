@@ -88,8 +88,8 @@ class Speeds:
         streams = bytes_per_s > STREAMING_BYTES_PER_S / (2 if self.memory_bound else 1)
         self.cache_part = min(bytes_a_worker / CACHE_BYTES, 1.0)
         self.memory_bound = streams and bytes_a_worker > CACHE_BYTES
-        part = MOST_MEMORY_PART * min(bytes_a_worker / UNCACHED_BYTES, 1.0) if self.memory_bound else 0.0
-        self.memory_part = max(part, LEAST_MEMORY_PART)
+        part = min(bytes_a_worker / UNCACHED_BYTES, 1.0) ** 2 if self.memory_bound else 0.0
+        self.memory_part = max(MOST_MEMORY_PART * part, LEAST_MEMORY_PART)
 
     def doubt(self, crowding: float) -> float:
         """The part of the job's corrected times that may still be slowness, with `crowding` times the state on a core.

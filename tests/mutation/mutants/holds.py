@@ -122,7 +122,7 @@ MUTANTS = [
         "rounds-undivided",
         "The model sees a program's work in equal units, and not by the second",
         PROGRAMS + "a_shrink_shows_as_slower_iterations_and_not_as_less_work",
-        ("runtime/coordinator/meter.py", "if self._spec.program else 1.0", "if False else 1.0"),
+        ("runtime/coordinator/meter.py", "if self._spec.program else None", "if False else None"),
     ),
     mutant(
         "unsavable-stopped",

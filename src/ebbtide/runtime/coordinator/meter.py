@@ -84,7 +84,8 @@ class Meter:
         elif probes_s := {task: done.probe_s for task, done in current.dones.items() if done.probe_s}:
             has_neighbours = any(done.has_neighbours for done in dones)
             self.model.probed(probes_s, max(done.machine_cores for done in dones), has_neighbours)
-        count = _units(wall_s, max(clock_s or 0.0, float(timings.mean()))) if self._spec.program else 1.0
+        units = _units(wall_s, max(clock_s or 0.0, float(timings.mean()))) if self._spec.program else None
+        count = units or 1.0
         scale = speed / count
         usage = Usage(
             sum(done.used_s for done in dones) * scale,
@@ -94,7 +95,7 @@ class Meter:
             max(done.memory_bytes for done in dones),
         )
         scaled, clock_s = timings * np.float32(scale), clock_s and clock_s * scale
-        doubted_s = self.model.observe(wall_s * scale, scaled, current.disturbed, clock_s, usage=usage, count=count)
+        doubted_s = self.model.observe(wall_s * scale, scaled, current.disturbed, clock_s, usage=usage, units=units)
         self._timings, self.iteration_s = timings, wall_s
         overhead_s = wall_s - core_wait_s - busiest_s + doubted_s / scale
         usual_s = overhead_s if self._overhead_s is None else self._overhead_s
