@@ -2,6 +2,8 @@
 
 import hashlib
 from concurrent.futures import ThreadPoolExecutor
+from itertools import accumulate
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -116,6 +118,21 @@ def test_a_worker_that_gets_no_base_stores_its_ranks_whole(saves, tmp_path, monk
     rank = rank_of(noise(1, 5), [library(tmp_path / "lib.so", b"code")])
     extents = ImageWriter(1).store(saves.store, 1, {3: rank}, [], makes_base=False)
     assert StoredImage(saves.store, extents, 3).read() == rank.image
+
+
+def test_a_wide_job_whose_base_takes_minutes_neither_floods_the_store_nor_gives_up_at_once(
+    saves, tmp_path, monkeypatch
+):
+    rank, pauses = rank_of(noise(1, 5), [library(tmp_path / "lib.so", b"code")]), []
+    monkeypatch.setattr(images, "time", SimpleNamespace(monotonic=lambda: sum(pauses), sleep=pauses.append))
+    asked_at, gave_up_at = [], []
+    for worker in range(1, 120):
+        pauses.clear()
+        ImageWriter(1).store(saves.store, 1, {worker: rank}, [], makes_base=False)
+        asked_at += accumulate(pauses)
+        gave_up_at.append(sum(pauses))
+    assert sum(at < 10 for at in asked_at) < 500
+    assert sum(at < 180 for at in gave_up_at) <= 3 and max(gave_up_at) < 660
 
 
 def test_a_rank_that_has_ended_keeps_its_record(saves):

@@ -32,6 +32,7 @@ from ebbtide.store.checkpoint import CheckpointReader, CheckpointStore, Extent, 
 from ebbtide.store.chunks import CHUNK_BYTES, Span, in_background, put_chunked
 from ebbtide.store.image_index import FORMAT, NOT_STORED, PAGE_ROW, ImageIndex, decode_index
 from ebbtide.store.mapped_files import PACKS, store_for_all_jobs, store_for_one_job
+from ebbtide.store.marks import holds
 from ebbtide.store.redundancy import DamagedError, read_document, undoing_writes, write_document
 
 # A stream stays in the store while any image uses one page of it. So a worker stores pages again, rather than keep
@@ -39,6 +40,7 @@ from ebbtide.store.redundancy import DamagedError, read_document, undoing_writes
 MOST_STREAMS, MOST_KEPT = 16, 2
 EMPTY_PROGRAM_BYTES = 32 << 20  # with room for an interpreter
 BASE_WAIT_S = 60.0  # a worker that has no base by then stores all its pages and files itself, which costs only space
+_MOST_BASE_WAITS, _LONGEST_GAP_S = 10, 5.0
 
 _ZEROS = xxhash.xxh3_128_digest(bytes(PAGE_BYTES))
 
@@ -87,7 +89,7 @@ class ImageWriter:
         has_loaded = bool(mapped.keys() - _files_of(known).keys())
         base_key = checkpoints.base_key(iteration, self._attempt)
         if has_loaded and not makes_base:
-            known += _await_base(checkpoints.blobs, base_key)
+            known += _await_base(checkpoints.blobs, base_key, place=max(ranks) // len(ranks))
         new_key, files = partial(checkpoints.new_files_key, iteration, self._attempt), _files_of(known)
         if makes_base and not known:  # files that are mapped later may come and go, so they stay the job's own
             files = store_for_all_jobs(checkpoints.blobs, checkpoints.job, mapped.values())
@@ -137,12 +139,18 @@ class ImageWriter:
         return extents
 
 
-def _await_base(blobs: Blobs, key: str) -> list[ImageIndex]:
-    began = time.monotonic()
-    while (waited_s := time.monotonic() - began) < BASE_WAIT_S:
+def _await_base(blobs: Blobs, key: str, place: int) -> list[ImageIndex]:
+    """`place` is about how many of the job's workers come before this one.
+
+    Later ones ask less often and give up later. Otherwise a wide job's questions would hold up the base, and then each
+    worker would send its own libraries to a store that was too slow for one set.
+    """
+    began, patience_s = time.monotonic(), BASE_WAIT_S * min(max(place, 1), _MOST_BASE_WAITS)
+    while (waited_s := time.monotonic() - began) < patience_s:
         with suppress(DamagedError):
-            return read_document(blobs, key, list[ImageIndex])
-        time.sleep(0.02 + waited_s / 8)
+            if holds(blobs, key):  # which takes a third of the requests of a read that fails
+                return read_document(blobs, key, list[ImageIndex])
+        time.sleep(min((0.02 + waited_s / 8) * max(place, 1), _LONGEST_GAP_S))
     return []
 
 
