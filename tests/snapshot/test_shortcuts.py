@@ -6,10 +6,11 @@ import signal
 import sys
 from contextlib import closing
 
+import numpy as np
 import pytest
 
 from ebbtide.snapshot import head, limits, pages, procfs, runs
-from ebbtide.snapshot.buffer import Buffer
+from ebbtide.snapshot.buffer import Buffer, Seed
 from ebbtide.snapshot.errors import Unfit
 from ebbtide.snapshot.image import PAGE_BYTES
 from ebbtide.snapshot.rank import Rank, make_mould
@@ -77,13 +78,12 @@ for turn in range(1000):
 """
 
 
-def memory_of(image):
-    """Each process's saved pages, by number."""
-    tables = (runs.split(process.runs) for process in head.decode(image.head).processes)
-    return [
-        {number: bytes(image.pages[slot * PAGE_BYTES :][:PAGE_BYTES]) for number, slot in zip(*table, strict=True)}
-        for table in tables
-    ]
+def tables_of(image):
+    return [runs.split(process.runs) for process in head.decode(image.head).processes]
+
+
+def rows_of(image):
+    return np.frombuffer(image.pages, np.uint64).reshape(-1, PAGE_BYTES // 8)
 
 
 class QuickRun(Run):
@@ -100,15 +100,14 @@ class QuickRun(Run):
 
     async def save(self):
         if not self.mould and (sample := await self.rank.sample()):
-            self.mould = make_mould(Sample(sample), None)
+            self.mould, self.buffer.seed = make_mould(Sample(sample), None), Seed(Sample(sample))
         return await super().save()
 
     async def copy(self):
         quick, whole = await self.rank.copy(self.buffer), await super().copy()
-        for found, right in zip(memory_of(quick), memory_of(whole), strict=True):
-            assert not [number for number, _ in found.items() ^ right.items()]
-        for slots, others in zip(*map(slots_of, (quick, whole)), strict=True):
-            assert quick.hashes(slots).tobytes() == whole.hashes(others).tobytes()
+        for (numbers, slots), (others, places) in zip(tables_of(quick), tables_of(whole), strict=True):
+            assert np.array_equal(numbers, others) and np.array_equal(rows_of(quick)[slots], rows_of(whole)[places])
+            assert quick.hashes(slots).tobytes() == whole.hashes(places).tobytes()
         return whole
 
     async def move(self, change=lambda image: image):
@@ -128,10 +127,6 @@ class QuickRun(Run):
         turn = self.output.count(b"turn")
         self.rank.signal(signal.SIGUSR2)
         await self.until_printed(b"turn %d.\n" % turn)
-
-
-def slots_of(image):
-    return [runs.split(process.runs)[1] for process in head.decode(image.head).processes]
 
 
 @pytest.fixture
@@ -206,6 +201,7 @@ async def quick_verdicts(states, names):
         return (await verdicts(states, names, QuickRun))[1]
 
 
+@pytest.mark.parametrize("host", ["user", "root_in_docker"], indirect=True)
 def test_each_kind_of_state_is_restored_with_every_shortcut(host, states):
     names = [name for name, *outcomes in CASES if outcomes[bool(host.denied)] == "RESTORED"]
     found = dict(zip(names, host.run(quick_verdicts, states, names), strict=True))

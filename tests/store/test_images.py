@@ -120,9 +120,7 @@ def test_a_worker_that_gets_no_base_stores_its_ranks_whole(saves, tmp_path, monk
     assert StoredImage(saves.store, extents, 3).read() == rank.image
 
 
-def test_a_wide_job_whose_base_takes_minutes_neither_floods_the_store_nor_gives_up_at_once(
-    saves, tmp_path, monkeypatch
-):
+def test_a_wide_job_whose_base_is_late_neither_floods_the_store_nor_gives_up(saves, tmp_path, monkeypatch):
     rank, pauses = rank_of(noise(1, 5), [library(tmp_path / "lib.so", b"code")]), []
     monkeypatch.setattr(images, "time", SimpleNamespace(monotonic=lambda: sum(pauses), sleep=pauses.append))
     asked_at, gave_up_at = [], []

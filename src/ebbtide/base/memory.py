@@ -13,16 +13,17 @@ _OWN_MAPPING_FROM_BYTES = 1 << 20
 _MADV_HUGEPAGE = 14
 
 
-def fresh_bytes(size: int) -> memoryview:
-    """Zeros, for which the kernel has already found every page. Other threads run meanwhile."""
+def fresh_bytes(size: int, skipped: int = 0) -> memoryview:
+    """Zeros, for which the kernel has already found every page beyond `skipped`. Other threads run meanwhile."""
     if size < _OWN_MAPPING_FROM_BYTES:
         return memoryview(bytearray(size))
-    if size < HUGE_PAGES_FROM_BYTES:
+    if size < HUGE_PAGES_FROM_BYTES and not skipped:
         return memoryview(mmap.mmap(-1, size, mmap.MAP_PRIVATE | mmap.MAP_POPULATE))
     memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
-    with suppress(OSError):  # a kernel may have no huge pages
-        memory.madvise(_MADV_HUGEPAGE)
-    ctypes.memset(ctypes.addressof(ctypes.c_char.from_buffer(memory)), 0, size)
+    if size - skipped >= HUGE_PAGES_FROM_BYTES:
+        with suppress(OSError):  # a kernel may have no huge pages
+            memory.madvise(_MADV_HUGEPAGE)
+    ctypes.memset(ctypes.addressof(ctypes.c_char.from_buffer(memory)) + skipped, 0, size - skipped)
     return memoryview(memory)
 
 

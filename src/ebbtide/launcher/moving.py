@@ -191,7 +191,8 @@ class Arrivals:
         batch = self._batches.get(resident.rank)
         try:
             async with self._fetching:
-                for sha256 in await asyncio.to_thread(self._take_in, shipment):
+                is_prepared = batch and not (copy_file or shipment.enclosed)  # and the restore checks every file again
+                for sha256 in () if is_prepared else await asyncio.to_thread(self._take_in, shipment):
                     if copy_file is None:
                         raise Unfit("a file that it maps has changed on this machine during its move")
                     await asyncio.to_thread(self._keep, sha256, partial(copy_file, sha256))

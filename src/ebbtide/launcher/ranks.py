@@ -22,8 +22,10 @@ from ebbtide.launcher.placements import Placements
 from ebbtide.launcher.resident import Household, Record, Resident
 from ebbtide.launcher.settings import Settings
 from ebbtide.protocol.peer import FirstMaker, MakesFolder
-from ebbtide.snapshot.buffer import Buffer
+from ebbtide.snapshot.buffer import Buffer, Seed
 from ebbtide.snapshot.errors import SnapshotError
+from ebbtide.snapshot.rank import Rank
+from ebbtide.snapshot.sample import Sample
 from ebbtide.snapshot.setup import Mode
 from ebbtide.snapshot.template import Template
 from ebbtide.store.trees import SavedTree
@@ -50,6 +52,7 @@ class ProcessRanks:
         self._departures, self._arrivals = Departures(self._household), Arrivals(self._household)
         self._hold: Hold | None = None
         self._template: Template | None = None  # it ends with the worker
+        self._seed: Seed | None = None
         self._reserving: asyncio.Task[None] | None = None
         soon, emit = asyncio.get_running_loop().call_soon_threadsafe, self._background.emit
         settings.directory.first_makers.ask = lambda rank, name: soon(emit, MakesFolder(name, rank))
@@ -237,7 +240,14 @@ class ProcessRanks:
                 is_ready or resident.is_held or (resident.hooks and resident.hooks.is_state_only)
             ):
                 with suppress(SnapshotError):  # the capture will name it
+                    resident.buffer.seed = self._seed = self._seed or await self._take_seed(resident.process)
                     await resident.process.prepare(resident.buffer)
+
+    async def _take_seed(self, process: Rank) -> Seed | None:
+        """Only ranks that come of a template have their pages at the same addresses."""
+        is_useful = self._settings.spec.program is None and len(self._residents) > 1
+        sample = await process.sample() if is_useful else None
+        return await asyncio.to_thread(lambda: Seed(Sample(sample))) if sample and sample.pages else None
 
     async def _drop(self, resident: Resident) -> None:
         await resident.dismiss()

@@ -1,23 +1,31 @@
 """Memory for an image's pages. Finding fresh pages takes the kernel longer than the copy, so it is done ahead.
 
 A page keeps its slot from one copy to the next, so one that the rank has not written is neither copied nor hashed.
+The buffers of a worker's ranks can begin as private maps of one sample, and then share the pages that stay equal to it.
 """
 
+import mmap
+import os
 import threading
+import weakref
 from collections.abc import Sequence
 
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from ebbtide.base import linux
 from ebbtide.base.memory import fresh_bytes
-from ebbtide.snapshot import runs
+from ebbtide.snapshot import runs, stub
 from ebbtide.snapshot.image import HASH, PAGE_BYTES, Image, KnownHashes, Numbers
 from ebbtide.snapshot.pages import OwnPages, Plan
+from ebbtide.snapshot.ptrace import syscall
 from ebbtide.snapshot.runs import NOWHERE
+from ebbtide.snapshot.sample import Sample
 from ebbtide.snapshot.write_watch import WriteWatch
 
 _SPARE_BYTES = 1 << 20
+_MAP_FIXED = 0x10
 
 
 class Memory(Struct):
@@ -27,6 +35,36 @@ class Memory(Struct):
     ranges: list[tuple[int, int]]  # in which they were sought
     watch: WriteWatch | None
     period: object  # the watch's, when they were found
+
+
+class Seed:
+    """A running rank's sample, kept in a file for buffers to begin with."""
+
+    def __init__(self, sample: Sample) -> None:
+        self.size, self._outline = len(sample.pages), sample.outline
+        self._numbers, self._slots = sample.numbers, sample.slots
+        self._descriptor = linux.memfd_create("ebbtide-seed")
+        weakref.finalize(self, os.close, self._descriptor)
+        with open(self._descriptor, "wb", closefd=False) as file:
+            file.write(sample.pages)
+
+    def new_memory(self, size: int) -> memoryview:
+        memory = fresh_bytes(max(size, self.size + _SPARE_BYTES), self.size)
+        address = np.frombuffer(memory, np.uint8).ctypes.data
+        syscall("mmap", address, self.size, stub.READ_WRITE, mmap.MAP_PRIVATE | _MAP_FIXED, self._descriptor)
+        return memory
+
+    def unchanged_slots(self, memory: Memory) -> Numbers:
+        """For each page, the slot of new memory that has its present contents, or `NOWHERE`."""
+        slots = runs.look_up(memory.own.numbers, self._numbers, self._slots)
+        covered = memory.own.only(is_equal := slots != NOWHERE)
+        is_equal[is_equal] = self._outline.agrees(covered.numbers, covered.hashes())
+        return np.where(is_equal, slots, NOWHERE)
+
+    def known_hashes(self) -> KnownHashes:
+        known = KnownHashes(self.size // PAGE_BYTES)
+        known.halves[self._slots] = np.frombuffer(self._outline.hashes, np.uint64).reshape(-1, 2)
+        return known
 
 
 class _Held(Struct, frozen=True):
@@ -39,6 +77,7 @@ class _Held(Struct, frozen=True):
 class _Contents(Struct, frozen=True):
     image: Image  # without a head
     processes: dict[object, _Held]  # by the period in which each was copied
+    seed: Seed | None = None  # if nothing has been copied yet
 
     def unchanged_slots(self, memory: Memory) -> Numbers:
         """For each page, the slot that has its present contents, or `NOWHERE`."""
@@ -54,6 +93,7 @@ class Buffer:
     """Holds the pages of one image at a time. The next copy into it overwrites them, and nothing else may."""
 
     def __init__(self) -> None:
+        self.seed: Seed | None = None  # for the next time that it grows
         self._memory = fresh_bytes(0)
         self._contents = _NOTHING
         self._growing = threading.Lock()
@@ -66,7 +106,10 @@ class Buffer:
         with self._growing:  # a pause can begin while another thread still gets the memory
             if size > len(self._memory):
                 self._memory, self._contents = fresh_bytes(0), _NOTHING  # first, so that both are never held at once
-                self._memory = fresh_bytes(size + size // 16 + _SPARE_BYTES)
+                seed, room = self.seed, size + size // 16 + _SPARE_BYTES
+                self._memory = seed.new_memory(room) if seed else fresh_bytes(room)
+                if seed:
+                    self._contents = _Contents(Image(b"", self._memory, [], seed.known_hashes()), {}, seed)
             return self._memory[:size]
 
     def fill(self, plan: Plan, memories: Sequence[Memory]) -> tuple[Image, list[Numbers]]:
@@ -77,6 +120,8 @@ class Buffer:
         self._contents = _NOTHING  # in case the copy fails half way
 
         slots = np.concatenate([before.unchanged_slots(memory) for memory in memories])
+        if before.seed:  # for one process only, since its forks would want the same slots
+            slots[: counts[0]] = before.seed.unchanged_slots(memories[0])
         stays, is_free, known = (first <= slots) & (slots < total), np.arange(total) >= first, KnownHashes(total)
         is_free[kept := slots[stays]] = False
         slots[~stays] = np.flatnonzero(is_free)
