@@ -56,6 +56,13 @@ async def test_tasks_start_listen_and_leave_with_their_orders(rig):
     await rig.until(lambda: rig.report.preempted)
 
 
+async def test_a_second_notice_counts_if_it_is_shorter(rig):
+    await rig.start()
+    for left_s in 1800, 300:
+        disk.replace(rig.folder / "machine" / PREEMPTED_FILE, str(left_s).encode())
+        await rig.until(lambda left_s=left_s: left_s / 2 < (rig.report.notice_left_s or 0) <= left_s)
+
+
 async def test_a_signal_ends_only_the_worker_that_gets_it(rig):
     """SIGINT, SIGTERM and SIGKILL each go to one worker. That one goes and is reported, and nothing else changes."""
     rig.add_job()

@@ -123,6 +123,13 @@ async def test_a_dead_slurmctld_is_an_error_and_its_successor_has_the_machines(b
         assert [one.id for one in (await until(answers))[0]] == [machine.id]
 
 
+async def test_an_outage_of_the_directory_of_users_is_an_error_though_squeue_succeeds(slurm, monkeypatch):
+    assert slurm.run("squeue", "--noheader", "--user=54321") == ""
+    monkeypatch.setattr(os, "getuid", lambda: 54321)
+    with pytest.raises(CloudError, match="does not know user 54321"):
+        await SlurmProvider(slurm.spec(), "ours").instances()
+
+
 async def test_a_refusal_gives_slurms_words_and_leaves_nothing_behind(slurm, bootstrap):
     mistyped = slurm.spec(partition="mian")
     assert "invalid partition specified: mian" in await mistyped.warning()

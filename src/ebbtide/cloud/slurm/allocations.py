@@ -2,6 +2,7 @@
 
 import math
 import os
+import pwd
 from dataclasses import dataclass
 from enum import Enum, auto
 
@@ -69,8 +70,13 @@ async def list_allocations(commands: Commands, deployment: str, job: str | None 
     """
     which = f"--jobs={job}" if job else f"--user={os.getuid()}"
     options = "--noheader", "--all", "--array", "--states=all", f"--format={_FORMAT}"
-    lines, prefix = (await commands.run("squeue", which, *options)).split("\n"), job_name(deployment, "")
-    return [_parse(line.removeprefix(prefix)) for line in lines if line.startswith(prefix)]
+    output, prefix = await commands.run("squeue", which, *options), job_name(deployment, "")
+    if not output:
+        try:  # squeue lists nothing, and yet succeeds, for a user whom it cannot look up, as while LDAP is down
+            await asyncio.to_thread(pwd.getpwuid, os.getuid())
+        except KeyError:
+            raise CloudError(f"squeue cannot list jobs while this host does not know user {os.getuid()}") from None
+    return [_parse(line.removeprefix(prefix)) for line in output.split("\n") if line.startswith(prefix)]
 
 
 def _parse(line: str) -> Allocation:
