@@ -23,6 +23,7 @@ from ebbtide.job import values
 from ebbtide.protocol.agent_settings import ENLISTED_FILE, PREEMPTED_FILE
 from ebbtide.protocol.control import Orders
 from ebbtide.runtime.mesh import AGENT, BUSY_AGENT
+from ebbtide.store import disk
 from ebbtide.store.backends import open_blobs
 from ebbtide.transport import link, sockets
 from ebbtide.transport.network import Network

@@ -68,8 +68,7 @@ class LocalSlurm:
         self.daemons = {}
         port, *ports = choose_ports(None, nodes + 1)
         lines = [
-            f"NodeName={node} NodeHostname=localhost NodeAddr=127.0.0.1 Port={port}"
-            for node, port in zip(self.nodes, ports, strict=True)
+            f"NodeName={node} NodeAddr=127.0.0.1 Port={port}" for node, port in zip(self.nodes, ports, strict=True)
         ]
         terms = {"cpus": cpus, "grace_s": GRACE_S, "most_in_array": most_in_array, "timeout_s": timeout_s}
         self.conf.write_text(_CONF.format(folder=folder, port=port, nodes="\n".join(lines), **terms))

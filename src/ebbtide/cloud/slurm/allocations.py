@@ -1,5 +1,6 @@
 """Reads what `squeue` says of a deployment's jobs."""
 
+import asyncio
 import math
 import os
 import pwd
@@ -42,7 +43,7 @@ class Allocation:
     started_at: float
     ends_at: float  # while it runs, this is the end of its time limit, or of a preemption's grace time
     node: str  # empty if it has never had one
-    is_exclusive: bool
+    has_own_cpus: bool  # a partition may force jobs to share them, even one that asks for a node to itself
     reason: str  # one of Slurm's reason codes, which an explanation may follow
 
     @property

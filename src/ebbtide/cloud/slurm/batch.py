@@ -18,6 +18,7 @@ class GuestSettings(Struct, frozen=True, forbid_unknown_fields=True):
     folder: str
     bootstrap: Bootstrap
     slots: int
+    exclusive: bool
     notice_s: float | None
     programs: str | None
 

@@ -55,7 +55,7 @@ async def serve(guest: GuestSettings) -> None:
             bootstrap=guest.bootstrap,
             memory_bytes=own_memory_bytes(given),
             cpus=cpus,
-            dedicated=bool(cpus and watch.allocation and watch.allocation.is_exclusive),
+            dedicated=bool(guest.exclusive and cpus and watch.allocation and watch.allocation.has_own_cpus),
             launched_at=watch.allocation.started_at if watch.allocation else None,
         )
         log.info("machine %s is at %s; its CPUs are %s", machine, host, cpus or "not bound")

@@ -125,7 +125,13 @@ class SlurmProvider:
         if time.monotonic() - self._refused_at < spec.list_every_s:  # the ledger probes a limit every few seconds
             raise NoneLeftError(self._refusal)
         guest = GuestSettings(
-            self._deployment, str(folder.path), bootstrap, spec.slots_per_machine, spec.notice_s, spec.programs
+            self._deployment,
+            str(folder.path),
+            bootstrap,
+            spec.slots_per_machine,
+            spec.exclusive,
+            spec.notice_s,
+            spec.programs,
         )
         try:
             await asyncio.to_thread(folder.write_launch, token, msgspec.json.encode(guest))
