@@ -79,3 +79,13 @@ If the folder cannot be read, the reaper spares every running machine.
 - With `task/affinity`, two machines on one node kept every process on the one CPU that each was given. LAMMPS on Open MPI lost one of them, and wrote `mpiexec`'s files.
 - `squeue` lists nothing and exits with 0 if it cannot look its user up. An outage of LDAP would have looked like the end of every machine, so an empty listing is checked.
 - A pending task of an array that is cancelled leaves no record, even for `squeue --states=all`.
+
+## A second version
+
+The same tests against Slurm 26.11.2, built from source, found two bugs that 22.05 could not show:
+
+- It prints `OverSubscribe=NO` for every job, where 22.05 does so only for an exclusive one. A machine on a shared node would have counted as dedicated. That now also needs `exclusive = true`.
+- It was not installed in `/usr/bin`, and the batch script's login shell reset `PATH`. The node ran the wrong `squeue`, got no notice, and said so only in its log. Nodes now
+  prefer the controller's folder of commands, and a failing `squeue` is a warning of the cluster.
+
+It also words the refusal of an array differently, which would have broken a provider that read errors.

@@ -59,6 +59,7 @@ async def test_tasks_start_listen_and_leave_with_their_orders(rig):
 
 async def test_a_second_notice_counts_if_it_is_shorter(rig):
     await rig.start()
+    await rig.until(lambda: rig.report)
     for left_s in 1800, 300:
         disk.replace(rig.folder / "machine" / PREEMPTED_FILE, str(left_s).encode())
         await rig.until(lambda left_s=left_s: left_s / 2 < (rig.report.notice_left_s or 0) <= left_s)

@@ -21,7 +21,7 @@ from ebbtide.cloud.slurm.folder import SharedFolder
 from ebbtide.cloud.slurm.provider import SlurmProvider
 from ebbtide.cloud.slurm.scratch import scratch_site
 from ebbtide.cloud.slurm.spec import SlurmSpec
-from ebbtide.protocol.agent_settings import PREEMPTED_FILE, Bootstrap
+from ebbtide.protocol.agent_settings import PREEMPTED_FILE, TROUBLE_FILE, Bootstrap
 from tests.cloud.local_slurm import local_slurm
 from tests.cloud.test_simulated import AUTHORITY, until
 from tests.conftest import globbed
@@ -136,7 +136,7 @@ async def test_a_refusal_gives_slurms_words_and_leaves_nothing_behind(slurm, boo
     assert await slurm.spec().warning() is None
     with pytest.raises(RejectedError, match="invalid partition specified: mian"):
         await SlurmProvider(mistyped, "ours").launch("t-1", 1, bootstrap)
-    with pytest.raises(NoCapacityError, match="Invalid job array specification"):  # so the ledger asks for fewer
+    with pytest.raises(NoCapacityError, match=r"(?i)job array"):  # so the ledger asks for fewer
         await SlurmProvider(slurm.spec(), "ours").launch("t-2", 5, bootstrap)
     with pytest.raises(RejectedError, match=r"cannot run /nowhere/squeue.*cloud\.slurm\.programs"):
         await SlurmProvider(slurm.spec(programs="/nowhere"), "ours").launch("t-3", 1, bootstrap)
@@ -183,6 +183,15 @@ async def test_two_machines_share_a_node_with_just_their_own_and_get_notice_of_t
     await ours.terminate([machine.id for machine in machines])
     await until(lambda: not slurm.queue(), 90)
     assert os.listdir(scratch) == []
+
+
+async def test_a_machine_that_cannot_ask_when_it_ends_boots_and_says_so(slurm, bootstrap):
+    slurm.stand_in("squeue", 'case "$1" in --jobs=*) echo refused >&2; exit 1;; esac; exec "$REAL" "$@"')
+    ours = SlurmProvider(slurm.spec(setup=(f"export TMPDIR={slurm.folder}/tmp",)), "ours")
+    await ours.launch("t", 1, bootstrap)
+    await listing_where(ours, lambda listing: listing[0].enlisted)
+    (trouble,) = await until(lambda: globbed(slurm.folder, f"tmp/*/machines/*/disk/{TROUBLE_FILE}"))
+    assert trouble.read_text().endswith("squeue fails on its node: refused")
 
 
 def environment_of_agent(home):

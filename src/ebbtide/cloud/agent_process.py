@@ -19,7 +19,7 @@ from ebbtide.base.task_folders import temporary_folders
 from ebbtide.cloud import kill_on_exit
 from ebbtide.cloud.watchdog import until_lease_expires
 from ebbtide.job.process.environment import ENVIRONMENT
-from ebbtide.protocol.agent_settings import ENLISTED_FILE, PREEMPTED_FILE, Settings
+from ebbtide.protocol.agent_settings import ENLISTED_FILE, PREEMPTED_FILE, TROUBLE_FILE, Settings
 from ebbtide.store import disk
 
 ENLISTED_POLL_S = 0.05
@@ -96,6 +96,10 @@ class AgentProcess:
 
     def give_notice(self, left_s: float) -> None:
         disk.replace(self._disk / PREEMPTED_FILE, str(left_s).encode())
+
+    def report_trouble(self, trouble: str) -> None:
+        """The cluster warns of it, until it is replaced by the empty text."""
+        disk.replace(self._disk / TROUBLE_FILE, trouble.encode())
 
     async def _start(self) -> asyncio.subprocess.Process:
         return await self._spawn({}, None)

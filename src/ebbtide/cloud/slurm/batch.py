@@ -20,7 +20,7 @@ class GuestSettings(Struct, frozen=True, forbid_unknown_fields=True):
     slots: int
     exclusive: bool
     notice_s: float | None
-    programs: str | None
+    programs: str | None  # where the controller has Slurm's commands. A login shell may drop that folder from PATH
 
 
 def sbatch_options(spec: SlurmSpec, deployment: str, token: str, count: int, folder: SharedFolder) -> list[str]:

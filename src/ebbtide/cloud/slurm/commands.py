@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import re
+import shutil
 from dataclasses import dataclass
 
 from ebbtide.cloud.provider import CloudError, RejectedError
@@ -28,6 +29,11 @@ class Commands:
 
     programs: str | None = None  # their folder, if it is not on PATH
     conf: str | None = None
+
+    def folder(self) -> str | None:
+        """Where the commands are on this host, if they are here at all."""
+        found = shutil.which("squeue", path=self.programs)
+        return found and os.path.dirname(found)
 
     def environment(self) -> dict[str, str]:
         """`sbatch` stores its environment with the job, so credentials are left out."""

@@ -115,18 +115,22 @@ class EndWatch:
     def __init__(self, guest: GuestSettings, machine: str, given: Mapping[str, str]) -> None:
         self.allocation: Allocation | None = None
         self._guest, self._machine, self._given = guest, machine, given
-        self._commands = Commands(guest.programs, given.get("SLURM_CONF"))
+        self._commands = Commands(Commands(guest.programs).folder(), given.get("SLURM_CONF"))
         self._ask_at = 0.0
         self._notice_at = self._ends_at = math.inf
+        self._trouble = ""
 
     async def run(self, agent: AgentProcess) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_sentinel())
             tasks.create_task(self._keep_asking())
-            told = math.inf
+            told, reported = math.inf, ""
             while True:
-                if time.time() >= self._notice_at and self._ends_at < told:
-                    with contextlib.suppress(OSError):  # the next round tries again
+                with contextlib.suppress(OSError):  # the next round tries again
+                    if self._trouble != reported:
+                        agent.report_trouble(self._trouble)
+                        reported = self._trouble
+                    if time.time() >= self._notice_at and self._ends_at < told:
                         agent.give_notice(left_s := max(self._ends_at - time.time(), POLL_S))
                         told = self._ends_at
                         log.info("Slurm will end the allocation in %.0f s", left_s)
@@ -137,14 +141,15 @@ class EndWatch:
         try:
             (found,) = await list_allocations(self._commands, self._guest.deployment, self._machine)
         except (CloudError, ValueError) as error:
-            log.warning("cannot learn when the allocation ends, and will ask again: %s", error)
+            self._trouble = f"it may get no notice of its end, since squeue fails on its node: {error}"
+            log.warning("%s", self._trouble)
             self._ask_at = min(self._ask_at, time.time() + RETRY_S)
             return
         if found.ends_at != self._ends_at:
             # A grace time is measured against the limit that it has cut short.
             limit_s = max(found.ends_at, self._ends_at if self.allocation else 0.0) - found.started_at
             self._notice_at = found.ends_at - notice_s(limit_s, self._guest.notice_s)
-        self.allocation, self._ends_at = found, found.ends_at
+        self.allocation, self._ends_at, self._trouble = found, found.ends_at, ""
         self._ask_at = min(self._ask_at, time.time() + ASK_EVERY_S)
         if time.time() < self._notice_at - RETRY_S:  # a notice cannot be taken back, and the limit may be raised
             self._ask_at = min(self._ask_at, self._notice_at - RETRY_S)
@@ -161,7 +166,7 @@ class EndWatch:
         So the agent and its ranks stay in the batch script, and an idle step takes the signal. Where `srun` fails, this
         loop comes down to asking every `RETRY_S`.
         """
-        srun = os.path.join(self._guest.programs or "", "srun")
+        srun = os.path.join(self._commands.programs or "", "srun")
         command = [srun, "--job-name=sentinel", "--ntasks=1", "--mpi=none", "--quiet", *SENTINEL]
         while True:
             try:

@@ -131,7 +131,7 @@ class SlurmProvider:
             spec.slots_per_machine,
             spec.exclusive,
             spec.notice_s,
-            spec.programs,
+            self._commands.folder(),
         )
         try:
             await asyncio.to_thread(folder.write_launch, token, msgspec.json.encode(guest))
