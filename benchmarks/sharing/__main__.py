@@ -5,7 +5,8 @@
 A job is NAME:SIZE, or NAME:SIZE:whole to keep whole cores. Its name is a public program's or that of a solver of
 `benchmarks.fleet`. Each is first run under mpiexec to make all jobs equally long. Then runs of all jobs together
 alternate with runs under mpiexec, in which as many go side by side as have a core for each rank. The jobs' claims add
-up to the machine, in proportion to their use. The benchmark stops at a wrong answer.
+up to the machine, in proportion to their use. Each run is held against the mean of the references before and after
+it. The benchmark stops at a wrong answer.
 
 The bill is the machine's cores until the last job ends, over the core-seconds under mpiexec. The floor is the part of
 those core-seconds that the ranks spent outside MPI's waits.
@@ -13,12 +14,16 @@ those core-seconds that the ranks spent outside MPI's waits.
 
 import asyncio
 import os
+import random
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from statistics import fmean
+
+import numpy as np
 
 from benchmarks.common import make_parser
 from benchmarks.sharing.jobs import Program, Solver
-from benchmarks.sharing.machine import run_mix
+from benchmarks.sharing.machine import Finished, run_mix
 from benchmarks.sharing.programs import PROGRAMS, Reference
 from ebbtide.base.userfiles import exiting_on_termination
 
@@ -27,23 +32,32 @@ Job = Program | Solver
 
 
 def references(jobs: list[Job]) -> list[Reference]:
-    found: dict[Job, Reference] = {}
-    while waiting := [job for job in jobs if job not in found]:
-        free, runs = CPUS, {}
+    """Jobs are run again on any spare cores, since code is faster on a machine that is half empty."""
+    found: dict[Job, list[Reference]] = {job: [] for job in jobs}
+    while not all(found.values()):
+        free, runs = random.sample(CPUS, len(CPUS)), {}
         with ThreadPoolExecutor(len(CPUS)) as threads:
-            for job in waiting:
+            for job in sorted(jobs, key=lambda job: len(found[job])):
                 if job.size <= len(free):
                     runs[job], free = threads.submit(job.under_mpiexec, free[: job.size]), free[job.size :]
-        assert runs, "a job has more ranks than there are cores"
-        found |= {job: run.result() for job, run in runs.items()}
-    return [found[job] for job in jobs]
+        for job, run in runs.items():
+            found[job].append(run.result())
+    return [mean(*found[job]) for job in jobs]
 
 
-def compare(jobs: list[Job], are_whole: list[bool], rights: list[Reference], is_dedicated: bool) -> None:
+def mean(*runs: Reference) -> Reference:
+    computing_s = np.mean([sorted(run.computing_s) for run in runs], axis=0).tolist()
+    return Reference(fmean(run.seconds for run in runs), computing_s, runs[0].printed)
+
+
+def share(jobs: list[Job], are_whole: list[bool], rights: list[Reference], is_dedicated: bool) -> list[Finished]:
     uses = [0 if whole else sum(one.computing_s) / one.seconds for one, whole in zip(rights, are_whole, strict=True)]
     shared_cores = len(CPUS) - sum(job.size for job, whole in zip(jobs, are_whole, strict=True) if whole)
     claims = [use * shared_cores / sum(uses) if use else None for use in uses]
-    runs = asyncio.run(run_mix([job.config() for job in jobs], claims, is_dedicated))
+    return asyncio.run(run_mix([job.config() for job in jobs], claims, is_dedicated))
+
+
+def compare(jobs: list[Job], rights: list[Reference], runs: list[Finished]) -> None:
     for job, right, run in zip(jobs, rights, runs, strict=True):
         assert not (faults := job.faults(right, run.printed, run.result)), (job.name, faults)
         load, computing_s = run.load, sum(right.computing_s)
@@ -73,10 +87,15 @@ def main() -> None:
         return Program(name, size, seconds, given.built.absolute()) if name in PROGRAMS else Solver(name, size, seconds)
 
     drafts = [make(name, int(size), given.seconds) for name, size, *_ in given.jobs]
+    if max(job.size for job in drafts) > len(CPUS):
+        parser.error("a job has more workers than there are cores")
     timed = zip(drafts, references(drafts), strict=True)
     jobs = [make(job.name, job.size, given.seconds**2 / run.seconds) for job, run in timed]
+    are_whole, after = [words[-1] == "whole" for words in given.jobs], references(jobs)
     for _ in range(given.runs):
-        compare(jobs, [words[-1] == "whole" for words in given.jobs], references(jobs), given.dedicated)
+        before, runs = after, share(jobs, are_whole, after, given.dedicated)
+        after = references(jobs)
+        compare(jobs, list(map(mean, before, after)), runs)
 
 
 if __name__ == "__main__":

@@ -50,9 +50,13 @@ class _Machine(SharedMachine):
         super()._direct(link, report)
 
     def finished(self) -> set[str]:
-        assert not (failed := [job.report for job in self.jobs.values() if job.report.failed or job.report.broken]), (
-            failed
-        )
+        assert not (
+            failed := [
+                job.report
+                for job in self.jobs.values()
+                if job.report.failed or job.report.broken or job.report.unsavable
+            ]
+        ), failed
         return {name for name, job in self.jobs.items() if job.saved and job.saved.final}
 
 

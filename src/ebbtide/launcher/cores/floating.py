@@ -1,8 +1,8 @@
 """Ranks that share cores *float*: the kernel runs them on any CPU that no worker keeps whole. Their worker steers it.
 
-On a dedicated machine, each worker gives its ranks a real-time priority by its place in the machine's order. Elsewhere
-the kernel shares the CPUs out fairly, and a worker that is beyond its claim pauses its ranks while one that is within
-its claim goes short. See journal/cores-through-the-kernel.md.
+On a dedicated machine, each worker gives its ranks a real-time priority by its job's claim and slack, and by how
+busy they are. Elsewhere the kernel shares the CPUs out fairly, and a worker that is beyond its claim pauses its ranks
+while one that is within its claim goes short. See journal/cores-through-the-kernel.md.
 """
 
 import math
@@ -11,11 +11,12 @@ from typing import NamedTuple
 import numpy as np
 
 from ebbtide.base import real_time
-from ebbtide.launcher.cores.table import INELIGIBLE_S, NOBODY, CoreTable
+from ebbtide.launcher.cores.table import NOBODY, CoreTable
 
 LOOK_EVERY_S = 0.1
-STALE_S = 1.0  # a worker that has not looked for this long no longer counts
-BUSY_WORTH_S = 1.0  # a rank that always computes goes before an idle one whose job has this much less slack
+# Priorities are coarse, since ranks of one priority never preempt each other, and so keep their caches.
+LEVELS = 2  # between an idle rank and one that always computes, and for each factor of e in a job's slack
+LEVEL_AT_NO_SLACK = 30
 MEMORY_S = 0.4  # of the average that says how busy a rank is
 SHORT_SHARE = 0.25  # a worker goes short if it waits for this much of the time in which it could compute,
 LEAST_WAIT_S = 0.005  # and for this long between two looks
@@ -41,6 +42,7 @@ class Floating:
 
     def __init__(self, table: CoreTable, place: int) -> None:
         self._table, self._place = table, place
+        self.slack_s = 0.0  # of the job
         self._readings: dict[int, Reading] = {}
         self._busy: dict[int, float] = {}  # by rank
         self._looked_at = 0.0
@@ -58,7 +60,6 @@ class Floating:
             used_s, longest_s = used_s + cpu_s, max(longest_s, cpu_s + queued_s)
             busy[rank] = kept * self._busy.get(rank, 0.0) + (1 - kept) * min(cpu_s / passed_s, 1.0)
         self._looked_at, self._readings, self._busy = now, readings, busy
-        table.busy[place], table.floats_until[place] = max(busy.values(), default=0.0), now + STALE_S
         uncharged = min((now - table.charged_at[place]) / passed_s, 1.0)  # each new priority settles all earlier use
         table.charged_until[place] += uncharged * used_s / table.share[place]
         if (waited_s := max(longest_s - used_s, 0.0)) > max(SHORT_SHARE * longest_s, LEAST_WAIT_S):
@@ -66,17 +67,16 @@ class Floating:
         return waited_s
 
     def placing(self, now: float) -> Placing:
-        table, place = self._table, self._place
+        table = self._table
         if not (cpus := table.shared_cpus()):  # whole cores have filled the machine, and the job is about to leave
             return Placing(frozenset(table.floating_cpus))
         if not table.is_real_time:
             return Placing(cpus)
-        keys = np.asarray(table.slack_s) - BUSY_WORTH_S * np.asarray(table.busy)
-        keys += INELIGIBLE_S * ~self._are_eligible(now)
-        rivals = keys[np.asarray(table.floats_until) > now]
-        levels = real_time.HIGHEST_RANK - real_time.LOWEST_RANK
-        ahead = int((rivals < keys[place]).sum())
-        return Placing(cpus, real_time.HIGHEST_RANK - ahead * levels // max(len(rivals), levels))
+        busy = max(self._busy.values(), default=0.0)
+        if not table.is_eligible(self._place, now):
+            return Placing(cpus, real_time.LOWEST_RANK + round(LEVELS * busy))
+        level = LEVEL_AT_NO_SLACK + round(LEVELS * (busy - math.asinh(self.slack_s)))
+        return Placing(cpus, min(max(level, real_time.LOWEST_RANK + LEVELS + 1), real_time.HIGHEST_RANK))
 
     def must_pause(self, now: float) -> bool:
         table, place = self._table, self._place
@@ -84,8 +84,7 @@ class Floating:
             return False
         if NOBODY not in table.holder:
             return True
+        if table.is_real_time:
+            return False
         are_short = (np.asarray(table.short_until) > now) & (np.asarray(table.job) != table.job[place])
-        return not table.is_real_time and bool((are_short & self._are_eligible(now)).any())
-
-    def _are_eligible(self, now: float) -> np.ndarray:
-        return np.asarray(np.maximum(self._table.eligible_at, self._table.charged_until) <= now)
+        return any(table.is_eligible(other, now) for other in are_short.nonzero()[0])

@@ -32,7 +32,7 @@ REVIEW_GAP_S = 0.005  # however many workers wait, the table is reviewed no more
 NOBODY = 0  # places are numbered from 1
 WHOLE = -1e12  # the deadline of a worker that keeps a whole core
 INELIGIBLE_S = 1e9  # added to the deadline of a worker whose job has used up its claim
-_COLUMNS = 17
+_COLUMNS = 14
 _WAITER_COLUMNS = [0, 1, 2, 6, 7, 9]  # those that order the waiters
 
 
@@ -76,7 +76,7 @@ class CoreTable:
         self.charged_until, self.share, self.charged_at = columns[2:5]
         self.turn_ends_at = columns[5]  # from then on its core may be taken
         self.progress = columns[6]  # orders the workers of one job: the iteration, and then the time computed in it
-        self.slack_s, self.busy, self.floats_until, self.short_until = columns[13:]  # see `floating.py`
+        self.short_until = columns[13]  # see `floating.py`
         # These change only under the lock.
         self.waiting, self.pid, self.job, self.socket_name = columns[7:11]
         self.holder = columns[11][: cores.count]  # by core
@@ -101,7 +101,7 @@ class CoreTable:
         if pid and pid in (pids := self.pid.tolist()):
             with self.changing():
                 self.release(place := pids.index(pid))
-                self.pid[place] = self.floats_until[place] = self.short_until[place] = 0.0
+                self.pid[place] = self.short_until[place] = 0.0
 
     def core_of(self, place: int) -> int | None:
         holders = self.holder.tolist()

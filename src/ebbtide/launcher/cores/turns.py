@@ -51,7 +51,6 @@ class Turns:
         self.whole = priority is None
         table.due_at[place] = now + priority.due_s if priority else WHOLE
         table.eligible_at[place] = now + priority.eligible_s if priority else 0.0
-        table.slack_s[place] = priority.due_s if priority else WHOLE
         saved_s = min(2 * self.used_s / share, self._burst_s)
         table.share[place] = share
         if not self.queued_since:  # for a waiter it is the time of its grant, which another process writes

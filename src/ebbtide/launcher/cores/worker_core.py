@@ -15,7 +15,7 @@ from ebbtide.autoscale.priority import Priority
 from ebbtide.base import linux, real_time
 from ebbtide.launcher.cores.floating import LOOK_EVERY_S, Floating, Placing, Reading
 from ebbtide.launcher.cores.sleeps import Sleeps
-from ebbtide.launcher.cores.table import TURN_S, CoreTable
+from ebbtide.launcher.cores.table import TURN_S, WHOLE, CoreTable
 from ebbtide.launcher.cores.turns import Turns
 
 TIMER_S = 0.001  # the event loop runs a shorter timer at once
@@ -82,6 +82,7 @@ class WorkerCore:
 
     def prioritise(self, priority: Priority | None, share: float) -> None:
         self._turns.prioritise(priority, share)
+        self._floating.slack_s = priority.due_s if priority else WHOLE
         self._review()
 
     def follow(self, is_running: bool, is_member: bool, is_held: bool) -> None:
