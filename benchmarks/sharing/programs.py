@@ -48,20 +48,20 @@ PROGRAMS = {
         " --num_refine 2 --max_blocks 2500 --lb_opt 0 --num_tsteps {steps} --stages_per_ts 10 --num_objects 1"
         " --object 2 1 0.3 0.3 0.5 0.008 0.005 0 0.25 0.25 0.25 0 0 0 --checksum_freq 50 --report_diffusion"
         " --report_perf 0",
-        15,
+        10,
     ),
     # Regions of unequal cost. Its ranks must be a cube.
     "lulesh": Scalable(RECIPES["lulesh"], "./lulesh -s 36 -r 11 -b 4 -c 16 -i {steps}", 10),
     # LAMMPS, whose outer slabs are nearly empty.
-    "droplet": Scalable(RECIPES["lammps"], "lmp -in droplet.in -log none -var steps {steps}", 150),
+    "droplet": Scalable(RECIPES["lammps"], "lmp -in droplet.in -log none -var steps {steps}", 72),
     # Balanced.
     "comd": Scalable(
         replace(RECIPES["comd"], timings=RECIPES["comd"].timings.replace("32000", r"\d+000")),
         "./comd -i {columns} -j {rows} -x {width} -y {height} -z 20 -N {steps}",
-        17,
+        22,
     ),
     # Balanced, with thousands of reductions a second.
-    "tealeaf": Scalable(_TEALEAF, "sh tealeaf.sh {steps}", 10),
+    "tealeaf": Scalable(_TEALEAF, "sh tealeaf.sh {steps}", 7),
 }
 
 

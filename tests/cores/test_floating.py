@@ -4,8 +4,8 @@ import pytest
 
 from ebbtide.base import real_time
 from ebbtide.base.history import History
-from ebbtide.launcher.cores.floating import SHORT_FOR_S, STALE_S, Floating, Reading
-from ebbtide.launcher.cores.table import WHOLE, WORKERS_PER_CORE, Cores, CoreTable
+from ebbtide.launcher.cores.floating import SHORT_FOR_S, Floating, Reading
+from ebbtide.launcher.cores.table import WHOLE, Cores, CoreTable
 
 CPUS = [10, 11, 12]
 NOW = 1000.0
@@ -44,28 +44,27 @@ def fair():
     return Cores.create(len(CPUS), CPUS)
 
 
-def test_priorities_follow_the_claim_then_the_slack_then_the_busiest_rank(dedicated):
+def test_priorities_follow_the_claim_then_the_slack_and_the_busiest_rank(dedicated):
     workers = [
-        worker(dedicated, 1, slack_s=5, ranks=[(0.1, 0)]),
-        worker(dedicated, 2, slack_s=20.1, ranks=[(0.9, 0)]),
+        worker(dedicated, 1, slack_s=2, ranks=[(0.1, 0)]),
+        worker(dedicated, 2, slack_s=22, ranks=[(1.0, 0)]),
         worker(dedicated, 3, slack_s=20, ranks=[(0.3, 0)] * 3),
-        worker(dedicated, 2, slack_s=20.1, ranks=[(0.2, 0)]),
-        worker(dedicated, 4, slack_s=-50, share=0.2),
+        worker(dedicated, 4, slack_s=1e9),
+        worker(dedicated, 5, slack_s=-50, share=0.2, ranks=[(1.0, 0)]),
     ]
     priorities = [one.placing(NOW).priority for one in workers]
     assert priorities == sorted(set(priorities), reverse=True)
 
 
-def test_on_a_full_machine_every_rank_is_in_real_time_and_below_what_serves_it(dedicated):
-    workers = [worker(dedicated, job, slack_s=job) for job in range(len(CPUS) * WORKERS_PER_CORE)]
-    priorities = [one.placing(NOW).priority for one in workers]
-    assert priorities == sorted(priorities, reverse=True)
-    assert real_time.ORDINARY < priorities[-1] < priorities[0] < real_time.HELD_RANK < real_time.WORKER
+def test_ranks_that_are_about_as_urgent_do_not_preempt_each_other(dedicated):
+    assert len({worker(dedicated, job, slack_s=30 + job).placing(NOW).priority for job in range(10)}) == 1
 
 
-def test_a_worker_that_has_stopped_looking_is_left_out_of_the_order(dedicated):
-    worker(dedicated, 1, slack_s=0)
-    assert worker(dedicated, 2, slack_s=9).placing(NOW + STALE_S).priority == real_time.HIGHEST_RANK
+@pytest.mark.parametrize("slack_s", [WHOLE, -120, 0, 1e30])
+@pytest.mark.parametrize("share", [0.01, 1.0])
+def test_every_rank_is_in_real_time_and_below_what_serves_it(dedicated, slack_s, share):
+    priority = worker(dedicated, 1, slack_s, share).placing(NOW).priority
+    assert real_time.ORDINARY < priority < real_time.HELD_RANK < real_time.WORKER
 
 
 def test_floating_ranks_keep_off_whole_cores_and_never_take_them_by_priority(dedicated):
