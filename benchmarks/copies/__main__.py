@@ -18,6 +18,7 @@ It prints one line of JSON for each size, and exits with 1 if an answer is wrong
 import argparse
 import contextlib
 import json
+import os
 import shlex
 import statistics
 import subprocess
@@ -27,6 +28,7 @@ from itertools import pairwise
 from pathlib import Path
 
 from benchmarks.common import make_parser, until, warm_cluster
+from benchmarks.network import namespaces
 from ebbtide.base.history import History
 from ebbtide.cloud.simulated.messages import KillMachine
 from ebbtide.cluster import Cluster, attach
@@ -122,6 +124,18 @@ class Trial:
         return {"work_lost_s": lost_s, "iterating_after_s": time.monotonic() - killed_at}
 
 
+def _cluster(given: argparse.Namespace) -> contextlib.AbstractContextManager[Cluster]:
+    machines, cores = max(given.machines) + 1, sorted(os.sched_getaffinity(0))
+    if given.cluster:
+        return contextlib.nullcontext(attach(given.cluster))
+    if not given.mbit:
+        return warm_cluster(machines, 1)
+    namespaces.isolate()
+    own_cores = [[cores[~machine % len(cores)]] for machine in range(machines)]
+    links = namespaces.Links(given.mbit, queue_ms=10.0, congestion="cubic", mtu=9000)
+    return namespaces.cluster(machines, links, slots=1, bucket=False, cores=own_cores)
+
+
 def main() -> None:
     parser = make_parser("copies", __doc__)
     parser.add_argument("--cluster", type=Path, help="the directory of a cluster that is up")
@@ -132,9 +146,9 @@ def main() -> None:
     parser.add_argument("--step-s", type=float, default=0.5)
     parser.add_argument("--seconds", type=float, default=600.0, help="of iterations before the kill")
     parser.add_argument("--kill", metavar="COMMAND", help="ends the machine {machine}, whose address is {host}")
+    parser.add_argument("--mbit", type=float, help="without --cluster: machines are namespaces, with links this fast")
     given, rates, are_right = parser.parse_args(), [], True
-    local = None if given.cluster else warm_cluster(max(given.machines) + 1, 1)
-    with local or contextlib.nullcontext(attach(given.cluster)) as cluster, cluster.client() as client:
+    with _cluster(given) as cluster, cluster.client() as client:
         spares = client.pool().spare_machines
         client.set_pool(spare_machines=max(spares, 1))
         try:

@@ -1,5 +1,8 @@
 """Machines fail under jobs whose state is large enough for fast copies."""
 
+import sys
+from types import SimpleNamespace
+
 import pytest
 
 from ebbtide.cloud.simulated.messages import KillMachine
@@ -10,18 +13,35 @@ from tests.campaign.jobs import Diary
 from tests.conftest import eventually
 
 ITERATIONS = 600
+POOL = {"speed": 5, "cloud": {"boot_s": [1, 3], "slots_per_machine": 2}, "pool": {"spare_machines": 1}}
+TALLY = """
+import os, sys, time
+import numpy as np
+from mpi4py import MPI
+
+world, (brake, outside) = MPI.COMM_WORLD, sys.argv[1:]
+ballast = np.arange(12 << 20) + world.rank
+while line := world.bcast(os.read(0, 4) if world.rank == 0 else None):
+    if world.rank == int(line) % world.size:
+        with open("total") as old, open("next", "w") as new, open(outside, "a") as lines:
+            print(total := int(old.read()) + int(line), file=new)
+            print(total, file=lines)
+        os.replace("next", "total")
+    world.Barrier()
+    if world.rank == 0:
+        with open("total") as now:
+            print(int(now.read()), flush=True)
+    time.sleep(0.25 * os.path.exists(brake))
+"""
 
 
 @pytest.fixture
 def start_diary(start_scenario):
-    """The pool has machines of two slots, and a spare."""
-
     def start(workers):
         plan = JobPlan(
             Diary, {"blocks": workers, "iterations": ITERATIONS}, workers, "fixed", "diary", {"max_workers": workers}
         )
-        cloud = {"boot_s": [1, 3], "slots_per_machine": 2}
-        return start_scenario(plan=plan, speed=5, cloud=cloud, pool={"spare_machines": 1})
+        return start_scenario(plan=plan, **POOL)
 
     return start
 
@@ -85,6 +105,30 @@ def test_a_job_on_one_machine_outlives_it_and_then_the_loss_of_every_copy(start_
     attempt = await_new_attempt(scenario, before)
     assert attempt["restore_copy"] is None and attempt["restore"]["iteration"] >= before.saved
     assert_diary_is_right(scenario, tmp_path, rollbacks=2)
+
+
+def test_a_program_that_goes_back_to_its_copy_reads_and_writes_each_line_once(start_scenario, tmp_path):
+    (folder := tmp_path / "tally").mkdir()
+    outside, lines = tmp_path / "outside", "".join(f"{number:3}\n" for number in range(ITERATIONS))
+    for name, text in {"tally.py": TALLY, "total": "0", "input": lines}.items():
+        (folder / name).write_text(text)
+
+    def submit(client, _, brake):
+        command = [sys.executable, "tally.py", brake, outside]
+        return client.run(command, 3, directory=folder, stdin=folder / "input", policy="fixed").id
+
+    scenario = start_scenario(plan=SimpleNamespace(submit=submit), **POOL)
+    before = await_unsaved_copy(scenario)
+    eventually(lambda: scenario.status.iteration > before.copied + 1)
+    assert scenario.injector.task("kill_machine", scenario.job, scenario.members()[0])
+    assert await_new_attempt(scenario, before)["restore_copy"]["ref"]["iteration"] >= before.copied
+    (tmp_path / "brake").unlink()
+    status, client = scenario.client.wait(scenario.job, 120), scenario.client
+    assert (status.state, status.rollbacks) == ("completed", 1), status.error
+    totals = [str(number * (number + 1) // 2) for number in range(ITERATIONS)]
+    assert "".join(line.text for line in client.logs(scenario.job) if line.rank == 0).split() == totals
+    client.save_files(scenario.job, tmp_path / "files")
+    assert (tmp_path / "files" / "total").read_text().split() == totals[-1:] and outside.read_text().split() == totals
 
 
 def an_attempt_passes_over_its_copy(history):

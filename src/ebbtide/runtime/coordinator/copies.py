@@ -19,7 +19,7 @@ from ebbtide.store.checkpoint import KeptRank
 
 LOST_WORK_S = 25.0  # the most that a crash should lose, besides the wait for a boundary
 MOST_SHARE = 0.02  # of a worker's core. Copies that would take more are further apart, and a crash then loses more
-NETWORK_SHARE = 0.5  # of the time, for which copies may be on their way
+NETWORK_SHARE = 1 / 3  # of the time, for which copies may be on their way
 LARGE_STATE_BYTES = 64 << 20  # for each worker at the fixed size. Saving this much that often would cost too much
 COVERED_GAPS = 2.5  # a save is put off while the recorded copy is no older than this many of the gaps between copies
 _MOST_SPEEDUP = 5  # by which a cluster that is sped up raises `MOST_SHARE`
