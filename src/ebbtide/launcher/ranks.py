@@ -21,6 +21,7 @@ from ebbtide.launcher.moving import Arrivals, Departures, Shipment
 from ebbtide.launcher.placements import Placements
 from ebbtide.launcher.resident import Household, Record, Resident
 from ebbtide.launcher.settings import Settings
+from ebbtide.launcher.time_slices import set_slice, slice_for
 from ebbtide.protocol.peer import FirstMaker, MakesFolder
 from ebbtide.snapshot.buffer import Buffer, Seed
 from ebbtide.snapshot.errors import SnapshotError
@@ -51,6 +52,7 @@ class ProcessRanks:
         self._household = Household(settings, self._background, self._core, self._follow_ranks)
         self._departures, self._arrivals = Departures(self._household), Arrivals(self._household)
         self._hold: Hold | None = None
+        self._slice_s = 0.0
         self._template: Template | None = None  # it ends with the worker
         self._seed: Seed | None = None
         self._reserving: asyncio.Task[None] | None = None
@@ -123,7 +125,9 @@ class ProcessRanks:
                 self._set_waiting()
 
     def usage(self, iteration: int) -> interface.Usage:
-        return replace(self._meter.usage(iteration, self._core), stale_files=self._settings.directory.stale_files())
+        usage = self._meter.usage(iteration, self._core)
+        self._set_slices(usage)
+        return replace(usage, stale_files=self._settings.directory.stale_files())
 
     def activity(self) -> interface.Activity:
         return self._meter.activity()
@@ -269,6 +273,15 @@ class ProcessRanks:
     def _follow_ranks(self) -> None:
         is_running = self._hold is None and any(resident.is_active for resident in self._residents.values())
         self._core.follow(is_running, is_member=bool(self._residents), is_held=self._hold is not None)
+
+    def _set_slices(self, usage: interface.Usage) -> None:
+        take_turns = self._core.is_whole and not self._core.only_sleeps and len(self._residents) > 1
+        slice_s = slice_for(max(map(sum, usage.timings.values())), usage.turns) if take_turns else 0.0
+        if slice_s or self._slice_s:
+            for resident in self._residents.values():
+                for pid in resident.pids():
+                    set_slice(pid, slice_s)
+        self._slice_s = slice_s
 
     def _set_waiting(self) -> None:
         is_own = self._core.is_whole and self._settings.cores.cpus is not None
