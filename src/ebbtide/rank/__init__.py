@@ -9,6 +9,7 @@ collectives     `allreduce`, `gather`, `Split` and the other collective calls
 wire            carries the messages of those calls; `trees` gives the paths of a collective's
 native          the C that frames those messages, and makes the commonest calls
 hook            the running hook's unfinished requests and its timings
+huge_heap       gives a large heap huge pages
 inputs          reads an `ebbtide.Input` through the worker
 adopting        begins from a saved state; `variables` names what else the saved block had changed
 older_variables reads what releases 0.4.0 and 0.5.0 saved beside a state

@@ -28,6 +28,7 @@ from ebbtide.rank.block import RankBlock
 from ebbtide.rank.channel import Channel, current
 from ebbtide.rank.checked import CheckedJob, take_watch
 from ebbtide.rank.hook import Hook, unsavable, vote
+from ebbtide.rank.huge_heap import HugeHeap
 from ebbtide.rank.inputs import InputsFromWorker, RelayedInputs
 from ebbtide.rank.intentions import declare_intentions
 from ebbtide.rank.messages import Failed, Finished, Reply, StateLocated, Waiting
@@ -61,6 +62,7 @@ class Rank:
         self._hook = Hook(int(os.environ["PMI_RANK"]), self._fail, library_ns, self._fabric.ebbtide_add_work)
         self._channel.on_spent = self._hook.count_as_work
         self._inputs, self._imports = RelayedInputs(), ImportWatch()
+        self._heap = HugeHeap()
         self._state: Any = None
         self._find_refusal: Callable[[], JobError | None] = lambda: None  # only `ebbtide.run` has any
         self._variables: Variables | None = None
@@ -189,6 +191,7 @@ class Rank:
         self._block._conclude()
         flush_open_files()
         finished = self._hook.end(vote(stop))
+        self._heap.follow_growth()
         if order.checks_state:
             self._encode_state()
         return finished

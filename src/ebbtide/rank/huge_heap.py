@@ -1,0 +1,39 @@
+"""Gives a large heap huge pages.
+
+NumPy asks for them only for an array of 4 MiB. So a solver that has them under `mpiexec` would lose them when it is cut
+into blocks, which made some a fifth slower. A small heap keeps its small pages, since a checkpoint copies a huge page
+whether or not it has changed. See journal/small-messages.md.
+"""
+
+import ctypes
+
+HUGE_PAGE_BYTES = 2 << 20
+WORTHWHILE_BYTES = 4 << 20
+_PADDING_BYTES = HUGE_PAGE_BYTES  # unused room at the heap's end, so that its last arrays lie in a whole huge page
+_M_TOP_PAD, _MADV_HUGEPAGE, _MADV_COLLAPSE = -2, 14, 25
+
+_libc = ctypes.PyDLL(None)
+_libc.sbrk.argtypes, _libc.sbrk.restype = [ctypes.c_ssize_t], ctypes.c_size_t
+_libc.madvise.argtypes = ctypes.c_size_t, ctypes.c_size_t, ctypes.c_int
+
+
+class HugeHeap:
+    """The part of `malloc`'s heap that is added after this object is made."""
+
+    def __init__(self) -> None:
+        _libc.mallopt(_M_TOP_PAD, _PADDING_BYTES)
+        self._start = self._advised_to = _heap_end()
+
+    def follow_growth(self) -> None:
+        """A kernel that lacks either advice refuses it, and the job runs on as it was."""
+        end = _heap_end()
+        if end <= self._advised_to or end - self._start < WORTHWHILE_BYTES + _PADDING_BYTES:
+            return
+        _libc.madvise(self._advised_to, end - self._advised_to, _MADV_HUGEPAGE)  # which a restore repeats
+        for page in range(self._advised_to, end, HUGE_PAGE_BYTES):  # one call would stop at the first refusal
+            _libc.madvise(page, HUGE_PAGE_BYTES, _MADV_COLLAPSE)
+        self._advised_to = end
+
+
+def _heap_end() -> int:
+    return int(_libc.sbrk(0)) // HUGE_PAGE_BYTES * HUGE_PAGE_BYTES
