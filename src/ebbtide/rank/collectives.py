@@ -25,6 +25,7 @@ from ebbtide.rank.wire import ANSWER, ANY_RANK, COLLECTED, ROUND, Wire, mismatch
 FEW_FLOATS = 16  # Python adds so few faster than NumPy does
 # An `Allreduce` with this much for each block, and this much in all, is shared out among the blocks.
 SLICE_BYTES, SLICED_BYTES = 8 << 10, 255 << 10
+BUNDLED_BYTES = 256  # MPI's `Alltoall` bundles parts up to this size, and so sends fewer messages
 MOST_REDUCED_BYTES = 1 << 32  # the limit of msgpack
 RETURNED = b""  # stands for the call in the round that ends `setup` and `result`
 _UNDEFINED = -32766  # `MPI.UNDEFINED`, in MPICH and in Open MPI
@@ -268,7 +269,8 @@ class Collectives(PointToPoint):
         self._round(f"Alltoall({given.size} of {dtype})".encode())
         in_place = filled.flags.c_contiguous and not np.may_share_memory(given, filled)
         target = filled if in_place else np.empty(filled.shape, filled.dtype)
-        self._wire.comm.Alltoall(buffers.bytes_of(given), buffers.bytes_of(target))
+        swap = self._wire.calls.swap_parts if given.nbytes > BUNDLED_BYTES * count else self._wire.comm.Alltoall
+        swap(buffers.bytes_of(given), buffers.bytes_of(target))
         if not in_place:
             filled[...] = target
 

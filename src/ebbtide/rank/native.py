@@ -54,6 +54,9 @@ class Calls(Protocol):
     def take_body(self, peer: int, tag: int, room: memoryview, /) -> None:
         """Follows a `take` that gave a size."""
 
+    def swap_parts(self, sent: memoryview, filled: memoryview, /) -> None:
+        """MPI's `Alltoall`, for buffers that are apart and not empty. All ranks must have agreed on their size."""
+
     # A call is plain if the hook's thread makes it, with ints in range, and an `ndarray` of numbers in C order.
 
     def post_plain(self, peer: object, tag: object, sent: object, /) -> bool | None:

@@ -23,7 +23,7 @@ ANY_RANK = -1
 MAX_TAG = (1 << 26) - 1
 # The kinds of tag. The tags of the job's own calls are added to the first two. The C has these numbers too.
 ARRAY, VALUE, EXCHANGED = 0, MAX_TAG + 1, 2 * (MAX_TAG + 1)
-ROUND, ANSWER, COLLECTED = EXCHANGED + 1, EXCHANGED + 2, EXCHANGED + 3
+ROUND, ANSWER, PARTS, COLLECTED = range(EXCHANGED + 1, EXCHANGED + 5)
 TAGS = 1 << 32  # of each wire. In the message library, a wire's tags begin at its number times this.
 
 _BLOCKS_NAMED = 6

@@ -15,12 +15,12 @@ bool ebbtide_send(int to, uint64_t tag, char* bytes, int64_t size, bool copies) 
     return is_left_over;
 }
 
-bool ebbtide_expect(int from, uint64_t tag, char* room, int64_t size) {
+bool ebbtide_expect(int from, uint64_t tag, char* room, int64_t size, bool polls) {
     lock();
     clock_enter();
     open_direct_receives++;
     post_receive((struct transfer){DIRECT, from, room, size, .tag = tag});
-    if (open_direct_receives) progress();
+    if (polls && open_direct_receives) progress();
     bool are_full = !open_direct_receives;
     clock_leave(false);
     unlock();

@@ -10,6 +10,7 @@
 #include <unistd.h>
 
 enum { IS_OPEN = 1, LARGEST_RECORD = 32 << 10 }; /* small enough that the reader's copy overlaps the writer's next */
+enum { WARM_BYTES = 8 << 10 }; /* beyond this an empty ring starts again, so that its pages stay few and cached */
 
 struct record {
     _Atomic uint64_t stamp; /* its position ^ the segment's salt, which no leftover payload will happen to equal */
@@ -83,6 +84,9 @@ bool inbox_poll(void) {
         atomic_store_explicit(&box->tail, tail, memory_order_release);
     }
     if (tail == start) return false;
+    uint64_t empty_head = tail | IS_OPEN, next_lap = tail + -tail % RING_BYTES;
+    if (tail % RING_BYTES >= WARM_BYTES && atomic_compare_exchange_strong(&box->head, &empty_head, next_lap | IS_OPEN))
+        tail = next_lap;
     box->tail = tail; /* again, with a fence: a writer sees this room, or else we see that it waits */
     wake_waiters(box);
     return true;

@@ -10,7 +10,7 @@
 #include <string.h>
 
 enum { LONGEST_LABEL = 8 << 10, SHORT_BODY = 4 << 10, ANY_RANK = -1 };
-enum { MAX_TAG = (1 << 26) - 1, ROUND = 2 * (MAX_TAG + 1) + 1, ANSWER, RADIX = 8, MOST_CHILDREN = 4 * RADIX };
+enum { MAX_TAG = (1 << 26) - 1, ROUND = 2 * (MAX_TAG + 1) + 1, ANSWER, PARTS, RADIX = 8, MOST_CHILDREN = 4 * RADIX };
 
 EXPORT struct shared {
     pthread_t thread;
@@ -85,7 +85,7 @@ static bool send_message(struct address to, struct bytes label, struct bytes bod
 }
 
 static void receive(struct address from, void* room, int64_t size) {
-    if (ebbtide_expect(from.block, from.tag, room, size)) return;
+    if (ebbtide_expect(from.block, from.tag, room, size, true)) return;
     void* thread = PyEval_SaveThread();
     ebbtide_await();
     PyEval_RestoreThread(thread);
@@ -131,6 +131,29 @@ FUNCTION(take_body) {
     if (PyObject_GetBuffer(arguments[2], &room, PyBUF_WRITABLE)) return NULL;
     receive(address_of(self, arguments), room.buf, room.len);
     PyBuffer_Release(&room);
+    return NONE;
+}
+
+/* Every part has its room before any is read, so that none is copied as an early message. */
+FUNCTION(swap_parts) {
+    const struct route* route = route_of(self);
+    Py_buffer sent, filled;
+    if (PyObject_GetBuffer(arguments[0], &sent, PyBUF_SIMPLE)) return NULL;
+    if (PyObject_GetBuffer(arguments[1], &filled, PyBUF_WRITABLE)) return PyBuffer_Release(&sent), NULL;
+    int64_t size = sent.len / route->count;
+    for (unsigned step = 1; step < route->count; step++) {
+        int source = (route->rank + route->count - step) % route->count, target = (route->rank + step) % route->count;
+        struct address from = address_in(route, source, PARTS), to = address_in(route, target, PARTS);
+        ebbtide_expect(from.block, from.tag, filled.buf + source * size, size, false);
+        ebbtide_send(to.block, to.tag, sent.buf + target * size, size, false);
+    }
+    void* thread = PyEval_SaveThread();
+    memcpy(filled.buf + route->rank * size, sent.buf + route->rank * size, size);
+    ebbtide_await();
+    for (unsigned rank = 0; rank < route->count; rank++) ebbtide_flush(route->blocks[rank]);
+    PyEval_RestoreThread(thread);
+    PyBuffer_Release(&sent);
+    PyBuffer_Release(&filled);
     return NONE;
 }
 
@@ -266,7 +289,7 @@ FUNCTION(answer_float) {
 
 #define ENTRY(name) {#name, name, METH_FASTCALL}
 EXPORT PyObject* ebbtide_bind(const char* name, PyObject* route) {
-    static PyMethodDef functions[] = {ENTRY(post), ENTRY(take), ENTRY(take_body), ENTRY(post_plain),
+    static PyMethodDef functions[] = {ENTRY(post), ENTRY(take), ENTRY(take_body), ENTRY(swap_parts), ENTRY(post_plain),
                                       ENTRY(plain_cells), ENTRY(take_plain), ENTRY(offer_float), ENTRY(answer_float)};
     PyMethodDef* function = functions;
     while (strcmp(function->name, name)) function++;
