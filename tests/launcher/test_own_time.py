@@ -27,7 +27,7 @@ async def test_time_in_which_another_process_had_the_core_is_lost_and_earns_no_s
 
 async def test_a_machine_that_stands_still_earns_no_slack(machine):  # noqa: F811
     await machine.boot(1)
-    params = {"blocks": 1, "iterations": ITERATIONS, "block_s": BLOCK_S, "helper": "sleep"}
+    params = {"blocks": 1, "iterations": ITERATIONS, "block_s": BLOCK_S}
     job = machine.submit("paused", 1, None, params)
     await machine.advance(job, 1)
     family = list(linux.with_descendants(machine.task(job.workers[0]).pid))

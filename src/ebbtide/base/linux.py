@@ -89,16 +89,19 @@ def process_cpu_s(pid: int) -> float:
     return time.clock_gettime(~pid << 3 | _CPUCLOCK_SCHED)  # the clock that clock_getcpuclockid(3) would name
 
 
-def scheduled_s(pid: int) -> tuple[float, float]:
-    """For how long a process's first thread has run, and waited to. 0 if it has ended, or that is not counted."""
-    with suppress(OSError), open(f"/proc/{pid}/schedstat", "rb", buffering=0) as file:
-        ran_ns, queued_ns, _ = file.read().split()
-        return int(ran_ns) / 1e9, int(queued_ns) / 1e9
-    return 0.0, 0.0
-
-
 def queued_s(pid: int) -> float:
-    return scheduled_s(pid)[1]
+    """For how long a process's first thread has waited for a processor. 0 if it has ended, or that is not counted."""
+    with suppress(OSError), open(f"/proc/{pid}/schedstat", "rb", buffering=0) as file:
+        return int(file.read().split()[1]) / 1e9
+    return 0.0
+
+
+def is_asleep(pid: int) -> bool:
+    """Whether all of a process's threads wait in the kernel, and none for a processor or its tracer."""
+    with suppress(OSError):
+        threads = os.listdir(f"/proc/{pid}/task") if status_fields(pid)[0] in b"SD" else []
+        return bool(threads) and all(status_fields(int(thread))[0] in b"SD" for thread in threads)
+    return False
 
 
 def private_bytes(pid: int) -> int:

@@ -5,6 +5,7 @@ is counted once.
 """
 
 import asyncio
+import random
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -21,10 +22,11 @@ from ebbtide.launcher.cores.probe import Probe
 from ebbtide.launcher.cores.table import CoreTable
 from ebbtide.launcher.cores.worker_core import WorkerCore
 from ebbtide.launcher.interface import Activity, Usage
-from ebbtide.launcher.own_time import LOOK_EVERY_S, Delays, OwnTime
+from ebbtide.launcher.own_time import OwnTime
 from ebbtide.launcher.resident import Resident
 
 READ_MEMORY_EVERY_S = 1.0
+SAMPLE_EVERY_S = 0.1  # on average: a fixed interval could fall in step with the job
 POLLING_SHARE = 0.5  # a rank that spends this much of its processor time in fruitless polls is not computing
 ONE_TURN_S = 0.001  # the last turn of a loop of polls and sleeps is counted as a poll only at the next
 BLOCKED_S = 0.5  # a rank counts as blocked once it has waited in vain for this long
@@ -60,8 +62,8 @@ class Meter:
         self._residents, self._cores = residents, cores
         self._accounts: dict[int, _Account] = {}
         self._cpu_s = self._busy_s = self._read_memory_at = 0.0
-        self._probe, self._delays = Probe(), Delays(residents)
-        self._look()
+        self._probe = Probe()
+        self._sample()
 
     def add(self, resident: Resident) -> None:
         self._accounts[resident.rank] = _Account(resident.ports.fabric.counters(), OwnTime(resident))
@@ -91,8 +93,7 @@ class Meter:
 
     def usage(self, iteration: int, core: WorkerCore) -> Usage:
         use, now = core.account(iteration), perf_counter()
-        delayed_s = self._delays.take_s()
-        rounds = {rank: self._end_round(resident, delayed_s) for rank, resident in self._residents.items()}
+        rounds = {rank: self._end_round(resident) for rank, resident in self._residents.items()}
         timings = {rank: one.timings for rank, one in rounds.items()}
         work_s = sum(map(sum, timings.values()))
         if core.only_sleeps:
@@ -144,23 +145,24 @@ class Meter:
         running = (resident.hooks for resident in self._residents.values() if resident.is_computing)
         return [position for hooks in running if hooks and not hooks.is_sleeping and (position := hooks.position)]
 
-    def _look(self) -> None:
+    def _sample(self) -> None:
         """The probe is timed amid the ranks' work, since at a round's end the job's other ranks are often idle."""
         residents = self._residents.values()
         if any(resident.hooks and resident.hooks.has_slept for resident in residents):
             return  # a replay has no use for this, and has hundreds of workers to wake
-        self._delays.look()
+        for rank in self._residents:
+            self._accounts[rank].own_time.sample(SAMPLE_EVERY_S)
         if any(resident.is_computing for resident in residents):
             self._probe.sample()
-        asyncio.get_running_loop().call_later(LOOK_EVERY_S, self._look)
+        asyncio.get_running_loop().call_later(SAMPLE_EVERY_S * random.uniform(0.5, 1.5), self._sample)
 
     def _has_neighbours(self) -> bool:
         return len({job for pid, job in zip(self._cores.pid, self._cores.job, strict=True) if pid}) > 1
 
-    def _end_round(self, resident: Resident, delayed_s: float) -> _Round:
+    def _end_round(self, resident: Resident) -> _Round:
         account, port = self._accounts[resident.rank], resident.ports.fabric
         before, account.counters = account.counters, (now := port.counters())
-        spent = account.own_time.end_round(before, now, delayed_s)
+        spent = account.own_time.end_round(before, now)
         partners = account.partners = port.take_partners() or account.partners
         leaving = sum(other not in self._residents for other in partners) / len(partners) if partners else 1.0
         timings = [spent.computed_s]
@@ -169,7 +171,7 @@ class Meter:
         return _Round(
             timings,
             used_s=spent.computed_s + now.library_s - before.library_s,
-            clock_s=now.clock_s + spent.uncounted_s,
+            clock_s=spent.clock_s,
             waits=now.waits - before.waits,
             sent_bytes=round((now.bytes_sent - before.bytes_sent) * leaving),
         )

@@ -63,6 +63,7 @@ class Hook:
 
     def begin(self, iteration: int) -> None:
         if self.has_begun:
+            self._add_work(round(min(self._phase_began_s - self._own_s(), 0.0) * 1e9))  # such as a checkpoint's
             self._phase_began_s = self._own_s()
         self.iteration, self.has_begun = iteration, True
         self.shared.iteration, self.shared.thread, self.shared.sent_to = iteration, get_ident(), -1

@@ -33,6 +33,6 @@ MUTANTS = [
         "preemption-believed",
         "Another process's time on the core is not work",
         "tests/launcher/test_own_time.py::test_time_in_which_another_process_had_the_core_is_lost_and_earns_no_slack",
-        ("launcher/own_time.py", "active_s - queued_s - delayed_s", "active_s - delayed_s"),
+        ("launcher/own_time.py", "all(map(linux.is_asleep, resident.pids()))", "True"),
     ),
 ]

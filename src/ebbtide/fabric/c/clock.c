@@ -28,7 +28,7 @@ enum { THREAD_CLOCK = -2 };
 static PER_THREAD struct {
     int64_t wall_ns, cpu_ns; /* at the thread's last entry or exit */
     int64_t turn_ns;         /* an absence shorter than this is part of a wait */
-    int64_t read_at_ns, credit;
+    int64_t reading_ns, read_at_ns, credit;
     int64_t awake_ns[2]; /* the processor time that the program has used since its last sleep, and before that one */
 } thread;
 bool is_threaded;
@@ -54,14 +54,14 @@ static struct lap end_lap(enum activity activity) {
     int64_t cpu_ns = activity == WAIT && settings.crowded ? smaller(wall_ns, YIELD_NS) : wall_ns;
     if (activity == PROGRAM ? wall_ns >= SHORTEST_SLEEP_NS : time_ns - thread.read_at_ns >= SHORT_LAP_NS) {
         int64_t reading_ns = read_clock(THREAD_CLOCK);
-        if (reading_ns < thread.cpu_ns - MILLISECOND) thread.cpu_ns = 0; /* a restored thread starts again from zero */
+        if (reading_ns < thread.reading_ns) thread.cpu_ns = 0; /* a restored thread starts again from zero */
         cpu_ns = reading_ns - thread.cpu_ns;
+        thread.reading_ns = reading_ns;
         thread.read_at_ns = time_ns;
     }
     thread.wall_ns = time_ns;
-    cpu_ns = larger(cpu_ns, 0);
     thread.cpu_ns += cpu_ns;
-    return (struct lap){wall_ns, activity == PROGRAM ? smaller(cpu_ns, wall_ns) : cpu_ns};
+    return (struct lap){wall_ns, activity == PROGRAM ? clamp(cpu_ns, 0, wall_ns) : cpu_ns};
 }
 
 /* Work is booked when it ends. Meanwhile another rank of the core may have moved the core's clock on to a message's
@@ -159,12 +159,13 @@ void clock_receive(struct arrival arrival, int64_t bytes) {
     advance(CALL_NS + bytes / COPY_BYTES_PER_NS);
 }
 
-/* For Python jobs. Brings the counters up to date, and adds time that stands for work but used no processor. */
+/* For Python jobs. Brings the counters up to date, and adds time that stands for work but used no processor. A negative
+ * time is processor time, just spent, that was no work. */
 EXPORT void ebbtide_add_work(int64_t nanoseconds) {
     lock();
-    count_work(end_lap(PROGRAM), 0);
+    struct lap lap = end_lap(PROGRAM);
+    count_work(lap, clamp(-nanoseconds, 0, lap.cpu_ns));
     thread.turn_ns = 0; /* the block has left MPI, so a sleep that follows is no part of its last wait */
-    own->counters.work_ns += nanoseconds;
-    advance(nanoseconds);
+    if (nanoseconds > 0) count_work((struct lap){nanoseconds, nanoseconds}, 0);
     unlock();
 }

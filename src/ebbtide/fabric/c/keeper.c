@@ -172,6 +172,7 @@ static void* keep(void* unused) {
         if (sources[ORDERS].revents) obey();
         if (is_leaving) leave_placement();
         assist();
+        clock_leave(false); /* so that this thread's time does not pass for the program's */
         if ((is_draining || is_leaving) && !has_links() && !has_handshakes()) {
             close_everything();
             report(is_leaving ? LEFT : DETACHED, drain_serial, 0, 0);
