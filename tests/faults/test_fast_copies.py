@@ -37,10 +37,8 @@ while line := world.bcast(os.read(0, 4) if world.rank == 0 else None):
 
 @pytest.fixture
 def start_diary(start_scenario):
-    def start(workers):
-        plan = JobPlan(
-            Diary, {"blocks": workers, "iterations": ITERATIONS}, workers, "fixed", "diary", {"max_workers": workers}
-        )
+    def start(iterations):
+        plan = JobPlan(Diary, {"blocks": 2, "iterations": iterations}, 2, "fixed", "diary", {"max_workers": 2})
         return start_scenario(plan=plan, **POOL)
 
     return start
@@ -72,29 +70,21 @@ def assert_diary_is_right(scenario, tmp_path, rollbacks):
     assert audit(scenario.cluster.history).complaints == []
 
 
-def test_a_job_goes_back_to_its_copy_and_only_the_lost_ranks_cross_the_network(start_diary, tmp_path):
-    scenario = start_diary(workers=3)
-    before = await_unsaved_copy(scenario)
-    victim = min(before.machines, key=before.machines.get)
-    survivors = [task for task in scenario.members() if task.machine != victim]
-    assert scenario.injector.task("kill_machine", scenario.job, *set(scenario.members()) - set(survivors))
-    attempt = await_new_attempt(scenario, before)
-    assert attempt["restore_copy"]["ref"]["iteration"] >= before.copied > before.saved
-
-    def ranks_on_survivor(term):
-        entered = scenario.recorded("worker", "enter", term=term, machine=survivors[0].machine)
-        return {rank for line in entered for rank in line["blocks"]}
-
-    assert len(ranks_on_survivor(attempt["term"]) & ranks_on_survivor(before.term)) == 2
-    assert_diary_is_right(scenario, tmp_path, rollbacks=1)
-    for forge, check in FORGERIES.items():
-        (tmp_path / forge.__name__).mkdir()
-        forge(history := Forgery(scenario.cluster.history, tmp_path / forge.__name__))
-        assert check in [one.name for one in audit(history.write()).checks if one.broken], forge.__name__
+def test_a_job_that_fails_keeps_the_lines_that_only_its_copies_hold(start_diary, tmp_path):
+    scenario = start_diary(iterations=10**6)  # it runs off the end of its array
+    await_unsaved_copy(scenario)
+    (tmp_path / "brake").unlink()
+    assert "IndexError" in scenario.client.wait(scenario.job, 120).error
+    lines = scenario.client.logs(scenario.job, saved=True)
+    assert "".join(line.text for line in lines if line.rank == 0).split() == list(map(str, range((9 << 20) // 10_007)))
+    assert (
+        scenario.client._get(f"/v1/jobs/{scenario.job}/printed?unsaved=1", dict)["ref"]["iteration"]
+        > scenario.status.saved
+    )
 
 
 def test_a_job_on_one_machine_outlives_it_and_then_the_loss_of_every_copy(start_diary, tmp_path):
-    scenario = start_diary(workers=2)
+    scenario = start_diary(ITERATIONS)
     before = await_unsaved_copy(scenario)
     assert len(before.machines) == 1
     assert scenario.injector.task("kill_machine", scenario.job, scenario.members()[0])
@@ -120,8 +110,17 @@ def test_a_program_that_goes_back_to_its_copy_reads_and_writes_each_line_once(st
     scenario = start_scenario(plan=SimpleNamespace(submit=submit), **POOL)
     before = await_unsaved_copy(scenario)
     eventually(lambda: scenario.status.iteration > before.copied + 1)
-    assert scenario.injector.task("kill_machine", scenario.job, scenario.members()[0])
-    assert await_new_attempt(scenario, before)["restore_copy"]["ref"]["iteration"] >= before.copied
+    victim = min(before.machines, key=before.machines.get)
+    survivors = [task for task in scenario.members() if task.machine != victim]
+    assert scenario.injector.task("kill_machine", scenario.job, *set(scenario.members()) - set(survivors))
+    attempt = await_new_attempt(scenario, before)
+    assert attempt["restore_copy"]["ref"]["iteration"] >= before.copied > before.saved
+
+    def ranks_on_survivor(term):
+        entered = scenario.recorded("worker", "enter", term=term, machine=survivors[0].machine)
+        return {rank for line in entered for rank in line["blocks"]}
+
+    assert len(ranks_on_survivor(attempt["term"]) & ranks_on_survivor(before.term)) == 2
     (tmp_path / "brake").unlink()
     status, client = scenario.client.wait(scenario.job, 120), scenario.client
     assert (status.state, status.rollbacks) == ("completed", 1), status.error
@@ -129,6 +128,12 @@ def test_a_program_that_goes_back_to_its_copy_reads_and_writes_each_line_once(st
     assert "".join(line.text for line in client.logs(scenario.job) if line.rank == 0).split() == totals
     client.save_files(scenario.job, tmp_path / "files")
     assert (tmp_path / "files" / "total").read_text().split() == totals[-1:] and outside.read_text().split() == totals
+    scenario.cluster.down()
+    assert audit(scenario.cluster.history).complaints == []
+    for forge, check in FORGERIES.items():
+        (tmp_path / forge.__name__).mkdir()
+        forge(history := Forgery(scenario.cluster.history, tmp_path / forge.__name__))
+        assert check in [one.name for one in audit(history.write()).checks if one.broken], forge.__name__
 
 
 def an_attempt_passes_over_its_copy(history):

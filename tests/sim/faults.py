@@ -299,7 +299,8 @@ class Faults:
     def fill_room(self):
         if not (agent := self._pick(self._agents())):
             return False
-        self._hold(agent.room, lambda on: setattr(agent.room, "most_bytes", 0 if on else ROOM_BYTES))
+        agent.room.used_bytes += ROOM_BYTES  # as if by other jobs
+        self._heal(self._span(), agent.room.count, -ROOM_BYTES)
 
     def revert_keepers(self):
         """Some time later the machine has again what it held now, as if it had been restored from a snapshot."""

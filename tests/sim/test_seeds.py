@@ -65,9 +65,11 @@ def test_jobs_share_cores_through_every_aim(first):
 
 
 def test_jobs_that_make_fast_copies_survive_every_fault_of_those():
-    marks = sum((marks_of(seed, copying=True) for seed in range(2 * len(COPY_AIMS))), Counter())
-    wanted = *COPY_KINDS, copies.MADE, copies.RESTORED, copies.LOST, copies.SAVED_LATE
-    assert [name for name in wanted if not marks[name]] == []
+    unseen = {*COPY_KINDS, copies.MADE, copies.RESTORED, copies.LOST, copies.SAVED_LATE}
+    for seed in range(MOST_TRIES * len(COPY_AIMS)):
+        if not (unseen := unseen - marks_of(seed, copying=True).keys()) and seed >= 15:
+            break
+    assert not unseen
 
 
 @pytest.mark.parametrize("seed", FOUND_BUGS)
