@@ -81,6 +81,13 @@ async def test_a_silent_hosts_machine_is_listed_until_released_and_again_if_the_
     assert await until(lambda: listed(rack)) == machines
 
 
+@pytest.mark.parametrize(("heard", "silent", "listed"), [(0, 2, 2), (1, 2, 1), (20, 20, 20), (10, 30, 40)])
+def test_silent_hosts_are_given_up_at_once_unless_the_fault_may_be_the_listeners(heard, silent, listed):
+    report = messages.Report("a", "", 0, survey.measure(1, None, False), machines=[messages.Machine("a-1", "", "", 0)])
+    entries = [messages.Entry(report, silent_s, True) for silent_s in [0] * heard + [6] * silent]
+    assert len(choice.not_lost(entries)) == listed
+
+
 async def test_a_claim_that_gets_no_answer_is_in_doubt_and_its_repeat_finds_the_one_machine(rack, monkeypatch):
     for name in "ab":
         await rack.join(name)

@@ -241,6 +241,8 @@ def configure(file: Path, place: Path | None, as_json: bool) -> None:
     output.print_table(
         ["SERVICE", "HOST", "FOLDER"], ([row["name"], row["host"] or "(any)", row["folder"]] for row in rows)
     )
+    if cluster.config.cloud.kind == "hosts":
+        output.remark(f"Copy {cluster.directory / JOIN_FILE} to each host that is to run jobs, for `ebbtide join`.")
     _note_outdated(cluster)
 
 

@@ -6,14 +6,19 @@ import re
 import signal
 import socket
 import sys
+from collections.abc import Coroutine
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 
 import click
 import msgspec
+import uvloop
 
 from ebbtide.base.cluster_files import JOIN_FILE
+from ebbtide.base.linux import raise_file_limit
+from ebbtide.base.service import ServiceError, log_loop_error
 from ebbtide.base.text import size_text
+from ebbtide.base.tomlfile import absolute_folder
 from ebbtide.cli import output
 from ebbtide.cli.hosts import HOST_NAME
 from ebbtide.cli.options import IN_FILE, Duration
@@ -25,6 +30,8 @@ from ebbtide.transport import sockets
 
 if TYPE_CHECKING:
     from ebbtide.cloud.hosts.host import Host
+
+T = TypeVar("T")
 
 _MOST_FILE_BYTES = 1 << 20
 
@@ -59,7 +66,8 @@ def _own_address(text: str) -> str:
 )
 @click.option(
     "--scratch",
-    type=click.Path(file_okay=False, resolve_path=True, path_type=Path),
+    type=lambda text: Path(absolute_folder("--scratch", text, Path.cwd())),
+    metavar="FOLDER",
     default="/var/tmp",
     show_default=True,
     help="Where jobs' code and files go while they run here.",
@@ -90,9 +98,6 @@ def join(
 
     JOIN.json is in the directory of a cluster with `cloud.kind = "hosts"`.
     """
-    import uvloop
-
-    from ebbtide.base.service import ServiceError
     from ebbtide.cloud.hosts import survey
     from ebbtide.cloud.hosts.host import Host, Terms, fetch_outline, open_site
 
@@ -100,9 +105,10 @@ def join(
     if unit:
         return click.echo(unit_file("host", _this_command(file), notice + STOP_S, for_user=unit == "user"), nl=False)
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    raise_file_limit()
     traits = survey.measure(slots, memory, dedicated)
     try:
-        cluster = uvloop.run(fetch_outline(invitation, name))
+        cluster = _run(fetch_outline(invitation, name))
         _describe(name, traits, dedicated)
         obstacle = _obstacle(invitation, traits, cluster) or survey.missing_folder(invitation.folders)
         for shortcoming in survey.shortcomings(traits, dedicated, cluster):
@@ -112,10 +118,16 @@ def join(
         if check:
             sys.exit(bool(obstacle))
         with open_site(scratch, name) as site:
-            uvloop.run(_until_left(Host(invitation, Terms(name, address, dedicated, notice), traits, site)))
+            _run(_until_left(Host(invitation, Terms(name, address, dedicated, notice), traits, site)))
     except* ServiceError as errors:
         raise ClusterError(str(errors.exceptions[0])) from None
     logging.info("%s has left the cluster", name)
+
+
+def _run(work: Coroutine[None, None, T]) -> T:
+    with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
+        runner.get_loop().set_exception_handler(log_loop_error)
+        return runner.run(work)
 
 
 async def _until_left(host: "Host") -> None:

@@ -93,7 +93,7 @@ MUTANTS = [
         "borrowing-is-free",
         "A job pays for the cores that it borrows",
         CONTROL + "a_job_that_uses_more_than_it_claims_pays_for_what_it_borrows_and_only_once",
-        (TASKS, "sum(self.record.slot_s.values())) > 0:", "sum(self.record.slot_s.values())) > 1e300:"),
+        (TASKS, "self._core_s) > 0:", "self._core_s) > 1e300:"),
     ),
     mutant(
         "claim-unrecorded",

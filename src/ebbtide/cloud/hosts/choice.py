@@ -6,6 +6,8 @@ from collections.abc import Collection, Container, Iterable
 from ebbtide.cloud.hosts.messages import Entry, Report
 from ebbtide.transport import handshake
 
+FEW_HOSTS = 7  # so many may well fail together
+
 
 def newest(entries: Iterable[Entry]) -> list[Entry]:
     """One entry for each host, from those of several rosters."""
@@ -20,6 +22,16 @@ def newest(entries: Iterable[Entry]) -> list[Entry]:
         if is_newer:
             known[entry.report.name] = entry
     return list(known.values())
+
+
+def not_lost(entries: Collection[Entry]) -> Collection[Entry]:
+    """The hosts whose machines are listed. The controller waits long for many listed machines that fall silent at once.
+
+    That is right if its own network may be at fault. While enough other hosts are heard, it is not.
+    """
+    heard = [entry for entry in entries if entry.is_heard]
+    silent = sum(not entry.is_heard and entry.report.running is not None for entry in entries)
+    return heard if heard and silent <= max(len(heard), FEW_HOSTS) else entries
 
 
 def usual_kind(entries: Iterable[Entry]) -> tuple[str, str]:

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from http import HTTPStatus
 
 import aiohttp
@@ -70,7 +70,8 @@ class HostsProvider:
         return self.instances_on(await self.hosts())
 
     def instances_on(self, hosts: Sequence[m.Entry]) -> list[Instance]:
-        return [_instance(host, machine) for host, machine in self._ours(hosts) if machine.ended_ago_s is None]
+        machines = self._ours(choice.not_lost(hosts))
+        return [_instance(host, machine) for host, machine in machines if machine.ended_ago_s is None]
 
     async def frozen(self) -> list[str]:
         return [machine.id for host, machine in self._ours(await self.hosts()) if machine.frozen and host.is_heard]
@@ -98,7 +99,7 @@ class HostsProvider:
     async def close(self) -> None:
         await self._session.close()
 
-    def _ours(self, hosts: Sequence[m.Entry]) -> Iterator[tuple[m.Entry, m.Machine]]:
+    def _ours(self, hosts: Iterable[m.Entry]) -> Iterator[tuple[m.Entry, m.Machine]]:
         return ((host, one) for host in hosts for one in host.report.machines if one.deployment == self._deployment)
 
     def _launched(self, hosts: Sequence[m.Entry], token: str) -> list[Instance]:

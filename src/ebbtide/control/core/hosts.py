@@ -19,13 +19,11 @@ class Hosts:
     def __init__(self, outbox: Outbox, cordons: dict[str, CordonRecord]) -> None:
         self.cordons = cordons
         self.unproven: set[str] = set()  # their last machines did not come up, so other hosts are tried first
-        self.is_listed = False
         self._entries: dict[str, Entry] = {}
         self._outbox = outbox
 
     def listed(self, entries: Sequence[Entry]) -> None:
         self._entries = {entry.report.name: entry for entry in entries}
-        self.is_listed = True
 
     def claimed(self, machines: Iterable[str]) -> None:
         self.unproven.update(map(host_of, machines))

@@ -3,6 +3,8 @@
 import math
 from collections.abc import Iterable, Mapping
 
+from msgspec import structs
+
 from ebbtide.base.work import Work, each
 from ebbtide.control.core.failure_detector import FailureDetector
 from ebbtide.control.core.job import Job
@@ -11,6 +13,7 @@ from ebbtide.control.core.outbox import Outbox
 from ebbtide.scheduler.allocator import Allocator
 from ebbtide.scheduler.plan import Cause, Plan, Wait
 
+_HOSTS_ARE_THE_QUOTA = "the quota counts only usable hosts, which `ebbtide hosts` lists"
 _LOOKAHEAD = 400  # queued jobs that a pass sees, beyond those that the last pass admitted
 _PLANNING_SHARE = 0.1  # of one core, for passes that no recovery waits for
 _STRAINED_SHARE = 0.25  # if passes would otherwise come less often than once a second
@@ -109,6 +112,9 @@ class Planner:
             yield
         yield from self._set_claims(now, {name: claim for name, claim in plan.claims.items() if name not in cuts})
         waits: dict[str, Wait] = {wait.job: wait for wait in reversed(plan.waits)}
+        for wait in list(waits.values()) if self._machines.hosts else ():
+            if wait.cause in (Cause.TOO_LARGE, Cause.ADMISSION, Cause.QUOTA):
+                waits[wait.job] = structs.replace(wait, reason=f"{wait.reason}; {_HOSTS_ARE_THE_QUOTA}")
         for job in seen:
             job.set_wait(now, waits.get(job.id))
             if job.id in waits:

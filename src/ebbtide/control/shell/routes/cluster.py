@@ -4,14 +4,13 @@ import asyncio
 
 from ebbtide.base.work import each
 from ebbtide.control.core import views
-from ebbtide.control.core.commands import InvalidError
+from ebbtide.control.core.commands import BusyError, InvalidError
 from ebbtide.control.shell.call import Call
 from ebbtide.control.shell.slicing import in_slices
 from ebbtide.job.packages import Packages, installed
 from ebbtide.protocol import api
 
 _CLOSED_S = 30.0  # enough for `down` to stop the controllers. If it is cut short, the cluster then takes work again
-_FIRST_LISTING_S = 4.0
 _JOB_LIST_BYTES = 1 << 20
 
 
@@ -25,10 +24,9 @@ async def drain(call: Call) -> api.MachineView:
 
 
 async def hosts(call: Call) -> list[api.HostView]:
-    """A new leader first waits a little for the rosters' list."""
-    known, deadline = call.commands.hosts(), call.now + _FIRST_LISTING_S
-    while not known.is_listed and call.now < deadline:
-        await asyncio.sleep(0.05)
+    known = call.commands.hosts()
+    if not call.core.machines.hears_cloud(call.now):
+        raise BusyError("no roster answers, so the hosts are not known; see `ebbtide services`")
     return await in_slices(each(known.view, known.names()))
 
 
