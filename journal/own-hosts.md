@@ -30,8 +30,8 @@ that is cut off from the hosts answers well, and wrongly.
 
 - **A new roster lists nothing** until no further host has dialled in for 3 s. The controller takes a machine that is both silent and unlisted
   for dead, with no allowance for its own restart, and a controller and its roster often restart together.
-- **A silent host's machine stays listed** until it is released, for the same reason. After that it is no longer billed. If the host returns
-  with it, the ledger ends it as an orphan.
+- **A silent host's machine stays listed** until it is released, for the same reason, unless enough other hosts are heard. If the host
+  returns with a released machine, the ledger ends it as an orphan.
 - **Hosts send ages, not dates,** so their clocks do not matter.
 
 ## Leaving, and cordons
@@ -41,7 +41,7 @@ The host does not kill its machine when the notice is over. Whoever sent SIGTERM
 
 A cordon could have been a file on the host. But the host that most needs one is down, or is about to be reinstalled. So cordons are
 records of the controller, which passes them to each launch, and drains any machine that a launch in flight has put on such a host. Unlike in Kubernetes,
-a cordon also drains: a move costs a job under a second, so nobody needs the two apart. Lifting it needed a new transition in the ledger,
+a cordon also drains: a move loses no work, so there is little reason to keep the two apart. Lifting it needed a new transition in the ledger,
 from draining back to up. Without that, a host whose job had nowhere to go would have taken no other work until that job ended.
 
 ## Machines of several sizes
@@ -54,3 +54,26 @@ Placement already used each machine's own slots. Admission, launches, releases a
 | Which host first | The largest: fewest machine-minutes, and fewest links in a job. | Best fit, which scatters a growing job over the smallest hosts. |
 | What a job pays | Each core as its part of its own machine. The lines still add up to the minutes held. | Weighting the bill by size, after which it matches no clock. |
 | Memory for a slot | The least of any held machine. It was whatever the last agent had reported. | A share for each pair of job and machine. It would pack better, but adds a dimension to every step of placement. |
+
+The simulated bill of `workloads/desk.json` was 264 machine-minutes before and after. In 13 cases of the allocator's benchmark the medians were 7 to 63 ms
+before and 11 to 82 ms after, with the same grants: 8 cases faster and 5 slower, in one run each on a busy host. The new work is one sort of the machines' sizes.
+
+## Trials
+
+Both followed the manual, as an ordinary user with one home folder. Hosts of 1 to 4 slots were network namespaces, all on two CPUs, so jobs' times mean nothing.
+
+| cluster | what was done | outcome |
+| --- | --- | --- |
+| Three controllers, etcd and Garage; `flame.py` on 3 ranks, and `heat` | SIGTERM; SIGKILL of the leader with its roster; SIGKILL of a host; a pulled cable | Only the last two rolled a job back. `answer.npy` was that of `mpiexec`, bit for bit. Five machines of under a minute each were billed 5 minutes. |
+| One controller and a shared folder; `heat` | SIGTERM with no free host; the same for the last host, and then Ctrl-C; two hosts killed at once; a paused host; the only roster killed | The first shrank the job in 3 s with no rollback, and the last did not disturb it. The result was that of the first trial. |
+
+What they found:
+
+- **Listing every silent host's machine was too cautious.** The controller suspects its own network when all its machines are silent and still listed.
+  A job whose only host was cut off waited 18 s to roll back, and with two such hosts the rule allows 120 s. But free hosts that are still heard show that
+  the network is sound. With that evidence, a job that lost both its hosts ran again within 12 s.
+- A job that was submitted before any host had joined said only that "the whole quota has 0". `configure` did not mention `join.json`.
+  `drain HOST` answered that there is no such machine. Each now points the way.
+
+One roster with 1,000 stand-in hosts, over TLS on loopback, in three runs: claiming all took 224 to 236 ms, a listing 10 to 17 ms, and ending all 87 to 123 ms.
+Their reports took 2% of a core. With 3 hosts, a launch took 13 ms and a listing 1 ms.

@@ -1,6 +1,8 @@
 """A cluster whose hosts are `ebbtide join` processes, and an unchanged MPI program on them."""
 
 import contextlib
+import errno
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -11,6 +13,7 @@ from msgspec import structs
 from ebbtide.cloud.hosts.messages import host_of
 from ebbtide.cluster import CloudConfig, ClusterConfig, ConfigError, configure, up
 from tests.conftest import eventually, run_command
+from tests.snapshot.hosts import DOCKER
 
 TOOLS = Path(sys.executable).parent
 PATIENCE_S = 150
@@ -97,7 +100,13 @@ def test_a_stopped_cluster_of_the_simulated_cloud_can_go_over_to_own_hosts(clust
 
 @pytest.fixture(scope="module")
 def directory(tmp_path_factory):
-    return configure(ClusterConfig(str(tmp_path_factory.mktemp("50% off")), cloud=CloudConfig("hosts"))).directory
+    """That of a cluster which is never started. Its roster's port is held, so that no other test's service gets it."""
+    cluster = configure(ClusterConfig(str(tmp_path_factory.mktemp("50% off")), cloud=CloudConfig("hosts")))
+    with socket.socket() as unused:
+        unused.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)  # an earlier test's connections may linger on it
+        unused.bind(("127.0.0.1", cluster.deployment.ports[0]))
+        unused.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 0)
+        yield cluster.directory
 
 
 @pytest.mark.parametrize(
@@ -118,3 +127,13 @@ def test_the_unit_repeats_the_options_that_were_given_and_waits_out_the_notice(d
     unit = run_command("join", "join.json", *options, cwd=directory).stdout
     assert "--memory=1536M --dedicated --notice=300.0\n" in unit and "TimeoutStopSec=330\n" in unit
     assert str(directory / "join.json").replace("%", "%%") in unit and "--name" not in unit and "User=" not in unit
+
+
+@pytest.mark.parametrize(
+    ("denied", "warning"), [(DOCKER, "Ranks run in plain mode"), ({"ptrace": errno.EPERM}, "never saved or moved")]
+)
+def test_joining_says_what_the_host_cannot_do(directory, denied, warning):
+    script = f"import tests.snapshot.hosts as h, ebbtide.cli.main as m; h.deny({denied}); m.main()"
+    command = [sys.executable, "-c", script, "join", directory / "join.json", "--check"]
+    done = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True)
+    assert done.returncode == 1 and warning in done.stderr and "the cluster does not answer" in done.stderr

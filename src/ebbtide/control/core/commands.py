@@ -295,7 +295,9 @@ class Commands:
 
         def carry_out(record: KeyRecord) -> None:
             if machine not in core.ledger.machines:
-                raise UnknownError(f"there is no machine {machine!r}")
+                is_host = core.machines.hosts and machine in core.machines.hosts.names()
+                advice = f"; to drain the host of that name, run `ebbtide cordon {machine}`" if is_host else ""
+                raise UnknownError(f"there is no machine {machine!r}{advice}")
             view = views.machine(core, core.ledger.machines[machine])
             gone = MachineView(
                 machine, State.GONE.value, view.host, view.slots, 0, {}, view.launched_at, False, _DRAINED

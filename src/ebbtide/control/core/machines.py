@@ -55,7 +55,7 @@ class Machines:
         self.closed_until = -math.inf  # `down` is about to stop the controllers, so no new work is taken
         self._listed_at = -math.inf
         self._awaited: dict[str, float] = {}  # since when each of these machines would have been released
-        self._busy_at = now
+        self._began_at = self._busy_at = now
         self._stranded_since = math.inf
         self._idle_since: dict[str, float] = {}  # while the cloud is silent
         self._reopen_at = now + _STAYS_SHUT_S if cluster.torn_down else math.inf
@@ -131,6 +131,10 @@ class Machines:
 
     def hears_cloud(self, now: float) -> bool:
         return now - self._listed_at < _CLOUD_SILENT_S
+
+    def is_new(self, now: float) -> bool:
+        """Whether this leader may simply not have had the cloud's first answer yet."""
+        return now - self._began_at < _CLOUD_SILENT_S
 
     def lately_up(self, now: float) -> list[str]:
         """The machines that have come up, but that the cloud's listing may not yet show as booted."""

@@ -4,7 +4,7 @@ import asyncio
 
 from ebbtide.base.work import each
 from ebbtide.control.core import views
-from ebbtide.control.core.commands import BusyError, InvalidError
+from ebbtide.control.core.commands import BusyError, ConflictError, InvalidError
 from ebbtide.control.shell.call import Call
 from ebbtide.control.shell.slicing import in_slices
 from ebbtide.job.packages import Packages, installed
@@ -26,7 +26,8 @@ async def drain(call: Call) -> api.MachineView:
 async def hosts(call: Call) -> list[api.HostView]:
     known = call.commands.hosts()
     if not call.core.machines.hears_cloud(call.now):
-        raise BusyError("no roster answers, so the hosts are not known; see `ebbtide services`")
+        refusal = BusyError if call.core.machines.is_new(call.now) else ConflictError
+        raise refusal("no roster answers, so the hosts are not known; see `ebbtide services`")
     return await in_slices(each(known.view, known.names()))
 
 
