@@ -1,11 +1,9 @@
 """Known differences between `ebbtide run` and `mpiexec` on one host."""
 
-import signal
 import sys
 
 import pytest
 
-from ebbtide import JobError
 from tests.launcher.rig import program_spec, run
 
 OVERWRITES_IN_TURN = """
@@ -25,9 +23,3 @@ print(open("/dev/shm/last").read())
 def test_a_rank_sees_another_overwrite_its_file_in_a_nodes_folder(tmp_path):
     outcome, _ = run(program_spec([sys.executable, "-c", OVERWRITES_IN_TURN], 2), tmp_path)
     assert outcome.printed[0, 1] == b"1\n"
-
-
-@pytest.mark.xfail(reason="SIGTERM counts as a kill from outside", raises=JobError, strict=True)
-def test_a_programs_own_sigterm_is_its_status(tmp_path):
-    outcome, _ = run(program_spec(["sh", "-c", "kill $$"], 1), tmp_path)
-    assert outcome.status == signal.SIGTERM

@@ -434,4 +434,6 @@ class Resident:
         return None
 
     def _as_kill(self, status: int) -> interface.Crashed | None:
+        if not self.hooks and self.process and self.process.has_killed_itself:
+            return None
         return endings.killed(self.rank, status, linux.out_of_memory_kills() > self._memory_kills)

@@ -12,6 +12,7 @@ from ebbtide.snapshot import (
     file_calls,
     map_origins,
     node_calls,
+    own_kills,
     plain,
     plain_ids,
     printing,
@@ -45,7 +46,7 @@ _CALLERS_FAULT = errno.ENOENT, errno.EFAULT, errno.ENOTDIR, errno.ENAMETOOLONG, 
 
 
 def filter_for(tree: Tree) -> bytes:
-    stops: list[dict[str, When]] = [file_calls.CHANGES, _RARE_FLAGS, map_origins.STOPS]
+    stops: list[dict[str, When]] = [file_calls.CHANGES, _RARE_FLAGS, map_origins.STOPS, own_kills.STOPS]
     if tree.prints_freely:
         stops.append(printing.STOPS)
     if tree.rewrites_paths:
@@ -87,6 +88,8 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
         return None
     if name == "exit_group" and tree.setup.before_process_end:
         return tree.setup.before_process_end(task.pid)
+    if name in own_kills.STOPS:
+        tree.own_kills.on_call(task, name, arguments, tree.pids(), tree.host_id)
     tree.may_have_rare_flags |= seccomp.holds(_RARE_FLAGS.get(name, ()), arguments)
     if map_origins.on_call(tree, task, name, registers):
         return None

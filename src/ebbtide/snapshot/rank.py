@@ -120,6 +120,11 @@ class Rank:
             with suppress(ProcessLookupError):
                 os.kill(pid, number)
 
+    @property
+    def has_killed_itself(self) -> bool:
+        """Whether any SIGTERM, SIGKILL or the like that has ended a process is known to be the rank's own doing."""
+        return isinstance(self._keeper, Tracer) and self._keeper.tree.own_kills.explain_all
+
     async def prepare(self, buffer: Buffer | None) -> Image:
         """Before a pause, and while the rank runs: sizes the buffer, and hashes the files that the rank maps.
 

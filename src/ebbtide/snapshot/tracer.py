@@ -187,6 +187,8 @@ class Tracer:
             task.process.on_end()
             for thread in tree.threads(tid):
                 self._forget(thread.tid)  # it was killed within its exec
+            if code == -signal.SIGKILL:  # which arrives with no stop
+                tree.own_kills.on_arrival(tid, signal.SIGKILL)
             self._on_process_end(tid, code)
         if tid == tree.main and not self.ended.done():
             self.ended.set_result(Ending(code, tree.error))
@@ -235,6 +237,7 @@ class Tracer:
                 return self._hold(task)
         else:
             interrupted.on_stop(task, tree.offsets, deliver := number)
+            tree.own_kills.on_arrival(task.pid, number)
             if tree.translates_ids:
                 task.set_signal_info(plain_ids.with_sender(task.signal_info(), tree.inner_id))
         if self._freezing and not task.vforked:

@@ -17,6 +17,7 @@ from ebbtide.snapshot.clocks import Offsets
 from ebbtide.snapshot.errors import CannotGoOn, RankGone
 from ebbtide.snapshot.file_events import FileEvent, OnNode, Rename
 from ebbtide.snapshot.image import PAGE_BYTES
+from ebbtide.snapshot.own_kills import OwnKills
 from ebbtide.snapshot.procfs import Inode
 from ebbtide.snapshot.ptrace import Mark, Stops, Task
 from ebbtide.snapshot.setup import Mode, Setup
@@ -76,6 +77,7 @@ class Tree:
         self.last_id = start - 1  # of the newest process or thread, as the rank knows it
         self.removals: dict[str, Removal] = {}  # of files that it may still hold, by the name that each had
         self.just_made: tuple[int, set[str]] = 0, set()  # a count of messages received, and the files made since then
+        self.own_kills = OwnKills()
         self.maps_files_to_write = False
         self.last_marks: dict[Inode, int] = {}  # see `map_origins`
         self.locked: set[Mark] = set()

@@ -1,0 +1,52 @@
+"""A program that ends itself by a signal has that as its status. One that is killed from outside is rolled back."""
+
+import os
+import signal
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from ebbtide import JobError
+from ebbtide.base import linux
+from tests.conftest import eventually
+from tests.launcher.rig import program_spec, run
+
+IN_MPI = f"{sys.executable} -c 'from mpi4py import MPI; import os, signal, time; "
+SCRIPTS = {
+    "kill $$": signal.SIGTERM,
+    "kill -9 $$": signal.SIGKILL,
+    f"exec {IN_MPI}signal.raise_signal(signal.SIGTERM)'": signal.SIGTERM,
+    f"timeout 100 {IN_MPI}os.kill(os.getppid(), signal.SIGALRM); time.sleep(100)'": 124,
+}
+PASSES_IT_ON = {
+    "by a handler": "signal.signal(15, die); ready(); time.sleep(100)",
+    "by sigwait": "signal.pthread_sigmask(signal.SIG_BLOCK, [15]); ready(); signal.sigwait([15]); die()",
+}
+READY = """
+import os, pathlib, signal, time
+def ready(): pathlib.Path("/proc/self/comm").write_text("is-ready")
+def die(*_): os.kill(os.getpid(), 9)
+"""
+
+
+@pytest.mark.parametrize("script", SCRIPTS, ids=["kill", "kill -9", "raise", "timeout"])
+def test_a_programs_own_signal_is_its_status(tmp_path, script):
+    assert run(program_spec(["sh", "-c", script], 1), tmp_path)[0].status == SCRIPTS[script]
+
+
+def ready_rank():
+    with suppress(OSError):
+        own = linux.with_descendants(os.getpid())
+        return next((pid for pid in own if Path(f"/proc/{pid}/comm").read_text() == "is-ready\n"), None)
+
+
+@pytest.mark.parametrize("how", PASSES_IT_ON)
+def test_a_signal_from_outside_that_it_passes_on_is_a_kill(tmp_path, how):
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(run, program_spec([sys.executable, "-c", READY + PASSES_IT_ON[how]], 1), tmp_path)
+        os.kill(eventually(ready_rank, 60), signal.SIGTERM)
+        with pytest.raises(JobError, match="rank 0 was killed"):
+            running.result()
