@@ -105,6 +105,7 @@ class CopyJudge:
         since, kept = self._recorded[copy.ref.key]
 
         def has_failed(machine):
-            return machine in self.spoiled[name, kept[0].stamp] or self._judge.was_away(machine, since)
+            was_cut_off = (name, machine, kept[0].stamp) in self._world.ground.unanswered
+            return was_cut_off or machine in self.spoiled[name, kept[0].stamp] or self._judge.was_away(machine, since)
 
         return any(all(map(has_failed, rank.holders)) for rank in kept)

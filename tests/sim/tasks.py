@@ -74,6 +74,7 @@ class Ground:
         self.keepers = {}  # by address: the process that has it, and the `Keeper`
         self.given = {}  # by job, machine, stamp and rank: when a keeper took those bytes, and the bytes
         self.fetched = []  # the asking machine, the keeper's, and the rank
+        self.unanswered = set()  # the job, the keeper's machine and the stamp, where a fault has stopped a read
         self.history = []
         self.watchers = []  # each is called with (task, action) before the action is carried out
         self._ports = 0
@@ -100,15 +101,20 @@ class Keepers:
         return 0.0
 
     def get(self, machine, address, wanted):
+        if not self._reaches(machine, address):
+            self._ground.unanswered.add((self._task.order.job, machine, wanted.stamp))
         data = bytearray().join(self._reach(machine, address).get(wanted))
         self._ground.fetched.append((self._task.host, machine, wanted.rank))
         return memoryview(data)
 
+    def _reaches(self, machine, address):
+        ways = {(self._task.host, machine), (machine, self._task.host)}
+        return self._ground.keepers[address][0].running and ways.isdisjoint(self._ground.kernel.cuts)
+
     def _reach(self, machine, address):
-        (process, keeper), here = self._ground.keepers[address], self._task.host
-        if not process.running or {(here, machine), (machine, here)} & self._ground.kernel.cuts:
+        if not self._reaches(machine, address):
             raise KeeperError("it did not answer")
-        return keeper
+        return self._ground.keepers[address][1]
 
 
 class TaskShell(Process):
