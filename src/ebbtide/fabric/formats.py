@@ -39,7 +39,7 @@ ORDER = struct.Struct(f"=8I32s{COUNTERS.size}s")
 REPORT = struct.Struct(f"=2I3q{COUNTERS.size}s")
 
 # A segment has a head, a place for each rank of the job, and then a box and a ring for each rank of the machine.
-SEGMENT_HEAD = struct.Struct("=4IQ40x")  # version, boxes, call_overhead_ns, patience_ms, salt
+SEGMENT_HEAD = struct.Struct("=4IQ40x")  # version, boxes, cold_percent, patience_ms, salt
 PLACE = struct.Struct("=3i2H16s")  # box, its worker's first box, node, address family, port, address
 BOXES_AT, BOX_BYTES = 68 << 10, 1 << 10
 RINGS_AT, RING_BYTES = BOXES_AT + MAX_RANKS * BOX_BYTES, 512 << 10

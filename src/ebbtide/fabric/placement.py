@@ -38,7 +38,7 @@ class FixedSize(Struct, frozen=True):
 
     cores: Sequence[int] = ()  # of each rank, numbered from 0; by default each has its own
     machine_cores: int = formats.MAX_RANKS
-    call_overhead_s: float = 0.0  # of the processor time before each call, which that run would not spend
+    cold_percent: int = 0  # of the first work after each wait, which that run would not spend
 
 
 class Placement(Struct, frozen=True):
@@ -157,8 +157,8 @@ class Segment:
         placement = self.placement
         salt = secrets.randbits(64) | 1  # odd, so that zeroed memory never looks like a stamped record
         patience_ms = round(placement.patience_s * 1000)
-        fixed, overhead_ns = placement.fixed_size, round(placement.fixed_size.call_overhead_s * 1e9)
-        parts = [formats.SEGMENT_HEAD.pack(formats.VERSION, len(self._boxes), overhead_ns, patience_ms, salt)]
+        fixed = placement.fixed_size
+        parts = [formats.SEGMENT_HEAD.pack(formats.VERSION, len(self._boxes), fixed.cold_percent, patience_ms, salt)]
         cores = fixed.cores or range(len(placement.places))
         core_boxes = {cores[rank]: box for rank, box in self._boxes.items()}
         for rank, (place, core) in enumerate(zip(placement.places, cores, strict=True)):

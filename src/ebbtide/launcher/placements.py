@@ -12,17 +12,17 @@ from ebbtide.launcher.settings import Settings
 from ebbtide.partition.assignment import even_layout
 from ebbtide.transport.sockets import patience_s
 
-CALL_S = 2e-6  # the Python that leads up to each of a block's sends and polls
+COLD_PERCENT = 55  # of a block's first work after a wait goes on its calls and its cold caches
 
 _decode_contact = msgspec.msgpack.Decoder(tuple[str, dict[int, int]]).decode  # an address, and each rank's port
 
 
 def _fixed_size(settings: Settings) -> FixedSize:
-    """Under `mpiexec` one rank would do the work of several blocks, but make only one block's calls."""
+    """Under `mpiexec` one rank would do several blocks' work, with one block's calls and with caches of its own."""
     spec = settings.spec
     workers = min(spec.limits.workers, spec.blocks)
-    overhead_s = 0.0 if spec.program else CALL_S * (1 - workers / spec.blocks)
-    return FixedSize(even_layout(spec.blocks, workers).tolist(), len(settings.cores.holder), overhead_s)
+    cold_percent = round(COLD_PERCENT * (1 - workers / spec.blocks))
+    return FixedSize(even_layout(spec.blocks, workers).tolist(), len(settings.cores.holder), cold_percent)
 
 
 class Placements:

@@ -17,6 +17,7 @@ enum {
     TURN_NS = 10 * MICROSECOND,  /* MPI comes back sooner than this from a poll that found nothing, if it is waiting */
     TESTS_TURN_NS = MICROSECOND,
     SHORTEST_SLEEP_NS = 50 * MICROSECOND, /* the kernel's usual timer slack */
+    COLD_NS = 200 * MICROSECOND, /* of work after a wait, in which a rank refills the caches that others have taken */
     LONGEST_DOZING_TURN_NS = 500 * MICROSECOND,
     /* An interrupt is charged to the thread, and makes one turn long. Short turns earn the credit that excuses it. */
     LONGEST_INTERRUPT_NS = MILLISECOND, INTERRUPT_CREDIT = 8, MOST_CREDIT = 3 * INTERRUPT_CREDIT,
@@ -28,6 +29,7 @@ enum { THREAD_CLOCK = -2 };
 static PER_THREAD struct {
     int64_t wall_ns, cpu_ns; /* at the thread's last entry or exit */
     int64_t turn_ns;         /* an absence shorter than this is part of a wait */
+    int64_t cold_ns;         /* what is left of COLD_NS since its last wait */
     int64_t reading_ns, read_at_ns, credit;
     int64_t awake_ns[2]; /* the processor time that the program has used since its last sleep, and before that one */
 } thread;
@@ -101,6 +103,7 @@ static void count_work(struct lap lap, int64_t overhead_ns) {
 }
 
 static void count_wait(struct lap lap) {
+    thread.cold_ns = COLD_NS;
     own->counters.wait_ns += lap.wall_ns;
     own->counters.wait_cpu_ns += lap.cpu_ns;
     ebbtide_library_cpu_ns += lap.cpu_ns;
@@ -128,7 +131,9 @@ int64_t clock_enter(void) {
         return 0;
     }
     thread.credit = 0;
-    count_work(lap, segment ? smaller(lap.cpu_ns, segment->call_overhead_ns) : 0);
+    int64_t cold_ns = smaller(lap.cpu_ns, thread.cold_ns);
+    thread.cold_ns -= cold_ns;
+    count_work(lap, segment ? cold_ns * segment->cold_percent / 100 : 0);
     return lap.cpu_ns;
 }
 

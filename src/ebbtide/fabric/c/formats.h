@@ -59,7 +59,7 @@ struct box {
 };
 
 struct segment {
-    uint32_t version, box_count, call_overhead_ns, patience_ms;
+    uint32_t version, box_count, cold_percent, patience_ms;
     uint64_t salt;
     _Alignas(CACHE_LINE) struct place places[MAX_RANKS];
     _Alignas(4096) struct box boxes[MAX_RANKS];
