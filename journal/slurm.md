@@ -78,6 +78,7 @@ If the folder cannot be read, the reaper spares every running machine.
   cancelled and one suspended, and slurmctld paused for 50 s. It rolled back four times. Both gave `mpiexec`'s answer (one run each).
 - With `task/affinity`, two machines on one node kept every process on the one CPU that each was given. LAMMPS on Open MPI lost one of them, and wrote `mpiexec`'s files.
 - `squeue` lists nothing and exits with 0 if it cannot look its user up. An outage of LDAP would have looked like the end of every machine, so an empty listing is checked.
+- On busy cores, `squeue` sometimes exited before its empty input was written, and uvloop raised an error that ended the machine. Commands now read a file in memory.
 - A pending task of an array that is cancelled leaves no record, even for `squeue --states=all`.
 
 ## A second version

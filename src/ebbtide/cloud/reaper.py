@@ -81,8 +81,6 @@ class BootTimer:
             wait_s = min(self._boot_s, ABANDONED_S) + self._lag_s
         for instance in listing:
             if instance.queued:
-                if unled_s >= UNLED_QUEUE_S and not self.leaders.came_up(instance.id):
-                    overdue.append(instance.id)
                 continue
             known = self._known.get(instance.id)
             if known is None:
@@ -93,6 +91,8 @@ class BootTimer:
             known.enlisted = known.enlisted or instance.enlisted or self.leaders.came_up(instance.id)
             if not known.enlisted and asked_at - known.launched_at >= wait_s:
                 overdue.append(instance.id)
+        if unled_s >= UNLED_QUEUE_S:
+            overdue += [one.id for one in listing if one.queued and not self.leaders.came_up(one.id)]
         self._known = {id: known for id, known in self._known.items() if asked_at - known.seen_at < FORGET_AFTER_S}
         return overdue
 

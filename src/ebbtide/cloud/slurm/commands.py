@@ -7,6 +7,7 @@ import re
 import shutil
 from dataclasses import dataclass
 
+from ebbtide.base import linux
 from ebbtide.cloud.provider import CloudError, RejectedError
 from ebbtide.job.environment import looks_secret
 
@@ -48,15 +49,19 @@ class Commands:
         pipe = asyncio.subprocess.PIPE
         path = os.path.join(self.programs or "", program)
         try:
-            process = await asyncio.create_subprocess_exec(
-                path, *arguments, stdin=pipe, stdout=pipe, stderr=pipe, env=self.environment()
-            )
+            # Not a pipe, since uvloop raises `RuntimeError` at a write to a command that has already exited.
+            with open(linux.memfd_create("script"), "w+b", buffering=0) as stdin:
+                stdin.write(script.encode())
+                stdin.seek(0)
+                process = await asyncio.create_subprocess_exec(
+                    path, *arguments, stdin=stdin, stdout=pipe, stderr=pipe, env=self.environment()
+                )
         except OSError as error:
             advice = "put Slurm's commands on PATH, or name their folder in `cloud.slurm.programs`"
             raise RejectedError(f"cannot run {path}: {error.strerror}; {advice}") from None
         try:
             async with asyncio.timeout(COMMAND_S):
-                output, errors = await process.communicate(script.encode())
+                output, errors = await process.communicate()
         except TimeoutError:
             raise CloudError(f"{program} got no answer from Slurm in {COMMAND_S:g} s") from None
         finally:
