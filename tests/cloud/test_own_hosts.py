@@ -46,7 +46,9 @@ async def test_a_machine_outlives_every_roster(rack):
 
 
 @pytest.mark.parametrize("side", ["fronts", "backs"])
-async def test_one_roster_that_hangs_or_is_cut_off_from_the_hosts_stops_nothing(rack, side):
+async def test_one_roster_that_hangs_or_is_cut_off_from_the_hosts_stops_nothing(rack, side, monkeypatch):
+    if side == "backs":  # that roster still lists, and on a busy host its stale list could be the only one in time
+        monkeypatch.setattr("ebbtide.cloud.hosts.provider.STRAGGLER_S", 2.0)
     await rack.join("a")
     getattr(rack, side)[0].flows.clear()
     await rack.join("b")

@@ -107,12 +107,13 @@ class HostsProvider:
 
     async def _ask_all(self, path: str, orders: Sequence[m.Order] | None = None) -> list[m.Entry]:
         """Asks every roster, since each may hear hosts that the others do not. It fails only if they all do."""
+        enough = len(orders) if orders else 1
         body = None if orders is None else msgspec.json.encode(orders)
         calls = [asyncio.create_task(self._ask(roster, path, body)) for roster in self._rosters]
         try:
             for call in asyncio.as_completed(calls):
                 # A roster that is cut off from the hosts answers first, with none of them.
-                if isinstance(reply := await call, list) and sum(host.is_heard for host in reply) >= len(orders or ()):
+                if isinstance(reply := await call, list) and sum(host.is_heard for host in reply) >= enough:
                     break
             await asyncio.wait(calls, timeout=STRAGGLER_S)
             replies = [call.result() for call in calls if call.done()]
