@@ -195,6 +195,28 @@ async def test_an_image_that_leaves_pages_out_is_refused_with_any_other_mould(ch
         await changer.restore(await changer.rank.copy(Buffer()), files, output)
 
 
+HUGE = """
+import ctypes, mmap, time
+memory = mmap.mmap(-1, 8 << 20, mmap.MAP_PRIVATE)
+memory.madvise(mmap.MADV_HUGEPAGE)
+ctypes.memset(address := ctypes.addressof(ctypes.c_char.from_buffer(memory)), 1, len(memory))
+print(address, "ready", flush=True)
+time.sleep(600)
+"""
+
+
+async def test_memory_that_has_huge_pages_asks_for_them_again_after_each_move():
+    async with QuickRun(sys.executable, "-c", HUGE) as run:
+        await run.until_printed()
+        for _ in range(2):
+            had_some = procfs.size(procfs.fields(f"/proc/{run.rank.pid}/smaps_rollup")["AnonHugePages"])
+            await run.move()
+            [area] = (
+                one for one in procfs.detailed_areas(run.rank.pid) if one.start <= int(run.output.split()[0]) < one.end
+            )
+            assert "hg" in area.flags or not had_some
+
+
 async def quick_verdicts(states, names):
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr("ebbtide.snapshot.capture.WORTH_WATCHING_BYTES", 0)

@@ -42,6 +42,7 @@ from ebbtide.snapshot.head import (
     PosixTimer,
     Process,
     RegularFile,
+    Source,
     Stored,
     Thread,
     encode,
@@ -53,7 +54,7 @@ from ebbtide.snapshot.sources import Sources
 from ebbtide.snapshot.stub import ANSWER, DATA_AT, Call
 from ebbtide.snapshot.table import Prctl, Refusal
 from ebbtide.snapshot.tree import Tree
-from ebbtide.snapshot.write_watch import WriteWatch
+from ebbtide.snapshot.write_watch import CAN_SCAN, WriteWatch, has_huge_pages
 
 # Fields of /proc/PID/stat, as proc(5) numbers them. The heap's start stands in for its end, which only `brk` tells.
 _LAYOUT_FIELDS, _HEAP_END = (26, 27, 45, 46, 47, 47, 28, 48, 49, 50, 51), 5
@@ -153,7 +154,7 @@ class Capture:
             with suppress(OSError, Unsavable):
                 source = self._sources.of_mapped_name(area)
                 if (source or area.name in ("", "[heap]")) and not stub.overlaps(area.start, area.end):
-                    mappings.append(Mapping(area.start, area.end, area.permissions, area.flags, source, area.offset))
+                    mappings.append(_mapping(pid, area, source))
         mappings = list(filter(sample.is_ordinary, mappings))
         own = pages.OwnPages.find(
             pid, [(mapping.start, mapping.end) for mapping in mappings], self._tree.watches.get(pid)
@@ -360,7 +361,7 @@ class Capture:
         """Only smaps has flags, and tells which large reservations need not be searched for pages."""
         status = self._statuses[pid]
         untouched = procfs.size(status["VmSize"]) - procfs.size(status["VmRSS"])
-        if not self._tree.may_have_rare_flags and untouched < _LARGEST_SEARCH_BYTES:
+        if CAN_SCAN and not self._tree.may_have_rare_flags and untouched < _LARGEST_SEARCH_BYTES:
             areas = procfs.areas(pid)
             ends = {area.end for area in areas}
             if any(area.name == procfs.STACK and area.start not in ends for area in areas):  # it is in one piece
@@ -381,11 +382,17 @@ class Capture:
         renumbered = isinstance(source, Stored) and self.head.stored[source.index].version.inode != area.inode[1]
         if renumbered and any(os.readlink(procfs.link(pid, each)) != each.name for each in alike):
             raise Unsavable(f"{area.name} has just been replaced", Refusal.BUSY)
-        found = [Mapping(each.start, each.end, each.permissions, each.flags, source, each.offset) for each in alike]
+        found = [_mapping(pid, each, source) for each in alike]
         if source and area.inode[1] in self._tree.tasks[pid].process.map_origins:
             for mapping, each in zip(found, alike, strict=True):
                 mapping.open_file = map_origins.open_file_of(self._tree, pid, each, self._descriptors.marked)
         return found
+
+
+def _mapping(pid: int, area: procfs.Area, source: Source | None) -> Mapping:
+    """Memory that has huge pages is to get them again, since some solvers are a fifth slower without."""
+    is_huge = source is None and CAN_SCAN and "nh" not in area.flags and has_huge_pages(pid, area.start, area.end)
+    return Mapping(area.start, area.end, area.permissions, area.flags + " hg" * is_huge, source, area.offset)
 
 
 def _kind(area: procfs.Area) -> tuple[str, procfs.Inode, str, str]:

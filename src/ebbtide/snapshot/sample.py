@@ -18,6 +18,7 @@ from ebbtide.snapshot.runs import NOWHERE, Mask
 
 MOST_BYTES = 32 << 20
 _MOST_BYTES_OF_A_MAPPING = 16 << 20  # a heap begins with the libraries' data, and goes on with the job's
+_NOT_INHERITED = {"gd", "dp", "hg"}  # flags of mappings
 
 
 class Layout(Struct, frozen=True):
@@ -66,8 +67,8 @@ class Sample:
 
 
 def is_ordinary(mapping: Mapping) -> bool:
-    """Whether it is private memory or a library, which a process can as well inherit as make."""
-    is_private = mapping.permissions[3] == "p" and "gd" not in mapping.flags and "dp" not in mapping.flags
+    """Whether it is private memory in small pages, or a library, which a process can as well inherit as make."""
+    is_private = mapping.permissions[3] == "p" and _NOT_INHERITED.isdisjoint(mapping.flags.split())
     return is_private and mapping.open_file is None and (mapping.source is None or isinstance(mapping.source, Stored))
 
 

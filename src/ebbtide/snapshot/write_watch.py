@@ -22,7 +22,9 @@ from ebbtide.snapshot.ptrace import Task
 # Protection costs a fault for each page that is then written, and most of those are written before every copy.
 PROTECT_EVERY_COPIES = 8
 OLDEST_KERNEL = 6, 13  # before this, `mremap` left the protection of pages in disorder
+CAN_SCAN = limits.kernel_version() >= (6, 7)
 
+_HUGE_PAGE_BYTES = 2 << 20
 _USER_MODE_ONLY = 1  # which needs no privilege
 _API, _REGISTER, _SET_PROTECTION, _PAGEMAP_SCAN = 0xC018AA3F, 0xC020AA00, 0xC018AA06, 0xC0606610  # for `ioctl`
 _API_VERSION, _FEATURE_WP_ASYNC, _MODE_WP, _WP_MATCHING = 0xAA, 1 << 15, 2, 1
@@ -74,10 +76,16 @@ class WriteWatch:
         self._file = None
 
 
-def _scan(pid: int, wanted: int, unwanted: int, action: int = 0) -> list[tuple[int, int]]:
+def has_huge_pages(pid: int, start: int, end: int) -> bool:
+    """Only where the kernel `CAN_SCAN`."""
+    return end - start >= _HUGE_PAGE_BYTES and bool(_scan(pid, _IS_PRESENT | _IS_HUGE, 0, start=start, end=end))
+
+
+def _scan(
+    pid: int, wanted: int, unwanted: int, action: int = 0, start: int = 0, end: int = x86_64.ADDRESS_SPACE_END
+) -> list[tuple[int, int]]:
     """Finds the pages that are in all the wanted categories and in none of the others."""
-    found, start, end = list[tuple[int, int]](), 0, x86_64.ADDRESS_SPACE_END
-    regions = np.empty((_REGIONS_AT_ONCE, 3), np.int64)
+    found, regions = list[tuple[int, int]](), np.empty((_REGIONS_AT_ONCE, 3), np.int64)
     with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pagemap:
         while start < end:
             where = start, end, 0, regions.ctypes.data, len(regions), 0
