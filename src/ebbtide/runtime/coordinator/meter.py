@@ -11,6 +11,7 @@ from ebbtide.model.timing import TINY_S, Phases
 from ebbtide.protocol.control import Directive
 from ebbtide.protocol.peer import Done, Place
 from ebbtide.runtime.coordinator.rounds import EpochLayout, Round
+from ebbtide.snapshot import sample
 
 SMOOTHING = 0.1
 # A program's round lasts a second however many cores its ranks have, so a shrink would look like a lighter load. What
@@ -26,6 +27,7 @@ class Meter:
         self.model = PerformanceModel(spec.blocks, spec.limits)
         self.partners: dict[int, Sequence[int]] = {}
         self.sizes = np.zeros(spec.blocks, np.int64)
+        self.sent_sizes = np.zeros(spec.blocks, np.int64)  # what a move sends, without the pages that all ranks have
         self.edge_bytes = np.zeros(spec.blocks)
         self.iteration_s = 0.0
         self._spec, self._speed = spec, speed
@@ -54,6 +56,8 @@ class Meter:
         if done.partners is not None and done.sizes is not None:
             self.partners.update(done.partners)
             self.sizes[list(done.sizes)] = list(done.sizes.values())
+            common = min(done.empty_rank_bytes, sample.MOST_BYTES) * 3 // 4
+            self.sent_sizes[list(done.sizes)] = [max(size - common, size // 4) for size in done.sizes.values()]
             self.edge_bytes[list(done.sizes)] = done.edge_bytes
             self.model.describe(done.partners, done.sizes, done.empty_rank_bytes)
 

@@ -200,7 +200,7 @@ class Reconfiguration:
         if handoff is None or self.awaits_succession:
             return None
         assert handoff.target is not None
-        costs = meter.sizes, meter.costs, self._hosts(handoff), handoff.order, self._shortest_wave_s
+        costs = meter.sent_sizes, meter.costs, self._hosts(handoff), handoff.order, self._shortest_wave_s
         return Wave(handoff, *self.bandwidth.wave(self.layout.owners, handoff.target, *costs))
 
     def next_epoch(self, iteration: int, wave: Wave | None, meter: Meter, may_succeed: bool) -> peer.Epoch | None:
