@@ -46,6 +46,7 @@ COPY_SHARE = 0.005  # the share of a worker's core that copying and storing its 
 # The share for saving its ranks whole, which costs milliseconds however small their states are. A cluster that is sped
 # up cannot shorten that cost, so there the share grows with the speed, as far as the second figure.
 IMAGES_SHARE, MOST_IMAGES_SHARE = 0.02, 0.1
+WANTED_SHARE, THRIFTY_INTERVALS = 0.008, 3  # saving keeps to this smaller share, if a gap of so many intervals suffices
 STORE_SHARE = 1 / 3  # the share of the time for which a job may keep the store busy
 COVERED_STORE_SHARE = 0.1  # the same while fast copies cover it, which leaves the store to jobs that are ending
 NOTICE_SHARE = 0.4  # workers are warned this share of the interval ahead, to get memory for their copies
@@ -333,8 +334,9 @@ class Checkpointer:
         save.refusals |= part.refusals
         save.mapped |= part.mapped
         save.cpu_s = max(save.cpu_s, part.cpu_s)
-        images_share = min(IMAGES_SHARE * self._speed, MOST_IMAGES_SHARE)
-        save.paid_off_s = max(save.paid_off_s, part.cpu_s * part.state_share / COPY_SHARE, part.cpu_s / images_share)
+        least_s = part.cpu_s / min(IMAGES_SHARE * self._speed, MOST_IMAGES_SHARE)
+        thrifty_s = min(part.cpu_s / (WANTED_SHARE * self._speed), THRIFTY_INTERVALS * self.interval_s)
+        save.paid_off_s = max(save.paid_off_s, part.cpu_s * part.state_share / COPY_SHARE, least_s, thrifty_s)
         save.files_s = max(save.files_s, part.files_s)
         save.unused_libraries = unused_by_both(save.unused_libraries, part.unused_libraries)
         if save.unstored:
