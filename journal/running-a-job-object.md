@@ -75,6 +75,8 @@ We had thought that only a guess tells a package's settings from its caches. Tha
 So the fresh process lists every value that attributes and string keys reach in the packages that it has loaded, and the caller compares its own. In a rank, the key of each value that differs
 is replaced by a subclass of `str` that notes comparisons, which every lookup then makes. A hook that looks a value up and leaves it unchanged has missed a setting. No value is touched, and a run with no difference pays nothing in its steps.
 
+The listing and the comparison cost each run 0.02-0.03 s of processor time with mpmath (5,600 values), 0.18-0.19 s with `scipy.stats` too, and 0.23-0.25 s with pandas as well (51,000; three runs each).
+
 Carrying the values instead would be a guess again: a flag such as `_initialized` would arrive without the thing that it stands for.
 
 We tried nine scripts, on mpmath, SymPy, pandas, SciPy, Numba, h5py, joblib with tqdm, and PyYAML with pydantic and Jinja. In 18 runs the main block only used the package, as for a reference solution,

@@ -18,6 +18,8 @@ def costs():
             "append": (2000, lambda _: log.write(b"line\n")),
             "stat": (2000, lambda _: os.stat("out/deep/log")),
             "stat elsewhere": (2000, lambda _: os.stat(os.__file__)),
+            "a new missing name": (1000, lambda n: os.path.exists(f"none-{n}")),
+            "one missing name": (1000, lambda _: os.path.exists("none")),
             "read": (1000, lambda _: Path("out/deep/log").read_bytes()),
             "new file": (300, lambda n: Path(f"out/deep/{n}").write_bytes(b"x")),
             "remove": (300, lambda n: os.remove(f"out/deep/{n}")),

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from ebbtide.directory.errors import CannotKeepFiles
+from ebbtide.directory.first_makers import NOBODY, FirstMakers, Maker
 from ebbtide.directory.sharing import find_clash
 from ebbtide.directory.shipped import SHIPPED_AT
 from ebbtide.rank.intentions import IMPORT_FLAG
@@ -188,6 +189,13 @@ def test_a_rank_that_has_ceased_to_ask_about_a_name_clashes_if_it_misses_the_fol
     job.ranks[0].mkdir("out")
     job.ranks[1].exists("out") or job.ranks[1].mkdir("out")
     assert job.clash() == "rank 1 needs 'out', which rank 0 made"
+
+
+def test_a_late_answer_to_a_lookup_is_not_taken_for_that_to_a_mkdir():
+    makers, maker = FirstMakers(), Maker(rank=3, iteration=7)
+    answers = iter([NOBODY, maker.number])
+    makers.ask = lambda _, name: makers.answer(name, next(answers))
+    assert makers.of(b"lock", maker) == maker
 
 
 def test_two_ranks_that_are_both_told_that_they_came_first_clash(job):

@@ -38,12 +38,14 @@ class FirstMakers:
 
     def of(self, name: bytes, maker: Maker | None = None) -> Maker | None:
         """Blocks. The first rank to make the folder, which `maker` is about to do."""
-        answer = self._awaited.setdefault(name, Future())
         for _ in range(_MOST_ASKS):
+            answer = self._awaited.setdefault(name, Future())
             self.ask(maker.number if maker else NOBODY, name)
             try:
                 number = answer.result(_ASK_EVERY_S)
             except TimeoutError:
+                continue
+            if maker and number == NOBODY:  # the second answer to a lookup that was asked twice
                 continue
             return None if number == NOBODY else Maker(number % MAX_RANKS, number // MAX_RANKS + CONSTRUCTING)
         raise DirectoryError("the coordinator has not said whether another rank has made a folder")
