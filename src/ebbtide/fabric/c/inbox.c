@@ -100,6 +100,8 @@ void inbox_open(int descriptor) {
     struct box* box = &segment->boxes[own_index];
     box->counters = stand_in.counters;
     box->bell = stand_in.bell;
+    for (int i = 0; i < MAX_RANKS / 64; i++) box->partners[i] |= stand_in.partners[i];
+    memset(stand_in.partners, 0, sizeof stand_in.partners);
     box->generation = settings.generation;
     /* Skipping a line fails the reservation of any writer that looked at the box before it was last closed. */
     box->tail = box->head + CACHE_LINE;
