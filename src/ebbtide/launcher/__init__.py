@@ -8,5 +8,5 @@ placements.py    the listeners and the segment through which ranks reach each ot
 hold.py          drains and captures the ranks, and copies them for a checkpoint
 moving.py        sends ranks to other workers, and restores them
 metering.py      measures their time, memory and progress
-cores/           shares the machine's cores among workers; time_slices.py shares a whole one among its ranks
+cores/           shares the machine's cores among workers; time_slices.py shares a worker's among its ranks
 """

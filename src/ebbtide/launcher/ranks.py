@@ -275,8 +275,9 @@ class ProcessRanks:
         self._core.follow(is_running, is_member=bool(self._residents), is_held=self._hold is not None)
 
     def _set_slices(self, usage: interface.Usage) -> None:
-        take_turns = self._core.is_whole and not self._core.only_sleeps and len(self._residents) > 1
-        slice_s = slice_for(max(map(sum, usage.timings.values())), usage.turns) if take_turns else 0.0
+        slice_s = 0.0
+        if len(self._residents) > 1 and not self._core.only_sleeps:
+            slice_s = slice_for(max(map(sum, usage.timings.values())), usage.turns, self._core.is_whole)
         if slice_s or self._slice_s:
             for resident in self._residents.values():
                 for pid in resident.pids():

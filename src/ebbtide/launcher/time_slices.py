@@ -1,4 +1,4 @@
-"""Lets each rank of a whole core compute until it has to wait.
+"""Lets each of a worker's several ranks compute until it has to wait.
 
 The kernel's own time slice is about 3 ms. It takes the core from a rank whose arrays have just come into the cache, and
 gives it to a neighbour whose arrays have not. That made solvers up to a fifth slower. Linux honours a request for
@@ -14,15 +14,18 @@ from ebbtide.snapshot import x86_64
 from ebbtide.snapshot.ptrace import syscall
 
 KERNELS_SLICE_S, LONGEST_SLICE_S = 0.003, 0.1
+LONGEST_SHARED_SLICE_S = 0.02  # another job's rank may have to wait for its end
 SPELLS_A_SLICE = 8
 _ATTRIBUTES = struct.Struct("=IIQiIQQQ")  # size, policy, flags, nice, priority, slice, deadline and period
 _KEEP_POLICY = 0x08
 
 
-def slice_for(work_s: float, waits: int) -> float:
+def slice_for(work_s: float, waits: int, is_whole: bool) -> float:
     """0 stands for the kernel's own. A rank that waits yields a whole slice to any stranger, so it is kept short."""
     slice_s = SPELLS_A_SLICE * work_s / max(waits, 1)
-    return min(slice_s, LONGEST_SLICE_S) if slice_s > KERNELS_SLICE_S else 0.0
+    if slice_s <= KERNELS_SLICE_S:
+        return 0.0
+    return min(slice_s, LONGEST_SLICE_S if is_whole else LONGEST_SHARED_SLICE_S)
 
 
 def set_slice(pid: int, slice_s: float) -> None:
