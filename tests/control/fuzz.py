@@ -28,7 +28,7 @@ from tests.control.served import SUBMISSION, Rig, serving
 
 TALLY = f"{Path(__file__).parents[1] / 'cli' / 'tally.py'}:Tally"
 PATIENCE_S = 0.25  # a request may be one that waits, and a caller that hangs up is a case to try as well
-PATHS = [(method, "/v1" + re.sub(r":.*\}", "}", path)) for method, path, _ in ROUTES]
+PATHS = [(method, "/v1" + re.sub(r":.*\}", "}", path)) for method, path, *_ in ROUTES]
 PATHS += [("GET", path) for path in ("/health", "/metrics", "/", "/static/{name}")]
 _TRUE_CAUSES = (  # of a status of 500 or more
     b"still being deleted",

@@ -36,7 +36,7 @@ def test_the_api_page_has_every_route_and_no_other():
 
     listed = re.findall(r"^\| `(?:GET|PUT|POST)[^|]*", text("docs/api.md"), re.M)
     paths = {without_names(path) for cell in listed for path in re.findall(r"/v1(/[^`?]*)", cell)}
-    assert paths == {without_names(path) for _, path, _ in ROUTES}
+    assert paths == {without_names(path) for _, path, *_ in ROUTES}
 
 
 @pytest.mark.parametrize("struct", [ClusterConfig, JobConfig])

@@ -1,5 +1,6 @@
 """A job runs with its submitter's environment, and is that person's own. All that it prints is kept."""
 
+import csv
 import os
 import signal
 
@@ -60,18 +61,41 @@ def test_packages_that_differ_are_named_and_an_empty_folder_is_shipped(client, t
         assert "rare-solver is missing; scipy is " in said and ", not 0.1" in said
 
 
-def test_a_name_or_a_submission_id_never_means_another_persons_job(client, monkeypatch):
-    ids = {}
+def test_a_name_or_a_submission_id_never_means_another_persons_job(client, tmp_path):
     for user in ("alice", "bob"):
-        monkeypatch.setenv("EBBTIDE_USER", user)
-        ids[user] = client.wait(client.submit(Reader, name="nap", submission_id=user).id, 120).id
-    with pytest.raises(RefusedError, match="different job"):
-        client.submit(Reader, name="nap", submission_id="alice")
-    monkeypatch.setenv("EBBTIDE_USER", "alice")
-    assert client.delete("nap")[0].job == ids["alice"]
-    with pytest.raises(RefusedError, match="only your own"):
-        client.delete("nap")
-    assert client.job(ids["bob"]).owner == "bob"
+        client.add_user(user, tmp_path / user)
+    with ebbtide.Client.connect(tmp_path / "alice") as alice, ebbtide.Client.connect(tmp_path / "bob") as bob:
+        hers, his = (one.wait(one.submit(Reader, name="nap", submission_id="same").id, 120).id for one in (alice, bob))
+        assert hers == alice.job_id("same") != his == bob.submit(Reader, name="nap", submission_id="same").id
+        assert alice.delete("nap")[0].job == hers
+        with pytest.raises(RefusedError, match="only your own"):
+            alice.delete("nap")
+        assert client.job(his).owner == "bob"
+        with pytest.raises(RefusedError, match="only your own"):
+            alice.result(his)
+        bob.share("nap", "alice")
+        assert alice.result(his) == client.result(his)
+
+
+def test_commands_hand_over_a_client_file_and_bill_by_owner(cluster, tmp_path):
+    def shell(*words, place=cluster.directory, status=0):
+        return run_command(*words, "-C", place, cwd=tmp_path, status=status)
+
+    shell("users", "add", "Carol", "--max-cores", "2")
+    file = tmp_path / "carol.client.json"
+    assert file.stat().st_mode & 0o777 == 0o600
+    file.write_text(file.read_text(), "utf-8-sig", newline="\r\n")  # as an editor on Windows saves it
+    assert "is a user already" in shell("users", "add", "carol", "-o", "second", status=1).stderr
+    assert not (tmp_path / "second").exists()
+    with ebbtide.Client.connect(file) as carol:
+        carol.delete(carol.wait(carol.submit(Reader).id, 120).id)
+    shell("price", "120", "EUR")
+    (line,) = csv.DictReader(shell("cost", "--by", "owner", "--csv", place=file).stdout.splitlines())
+    assert line["owner"] == "carol"
+    assert 0 < float(line["money"]) == pytest.approx(2 * float(line["machine_minutes"]), abs=1e-5)
+    assert all(word in shell("cost", "--by", "owner", "--by", "day").stdout for word in ("EUR", "carol", "(spare)"))
+    shell("users", "revoke", "carol")
+    assert "revoked" in shell("list", place=file, status=1).stderr
 
 
 class Table(ebbtide.Job):

@@ -3,6 +3,7 @@
 from msgspec import structs
 from playwright.sync_api import expect
 
+from ebbtide.client import Client
 from tests.web.fleet import made_up, serve
 from tests.web.test_pages import TALLY, open_page
 
@@ -36,3 +37,18 @@ def test_a_job_is_in_one_table_when_one_ends_as_another_is_resumed(page, shared_
     expect(running).to_contain_text(second.id)
     expect(ended).to_contain_text(first.id)
     expect(ended).not_to_contain_text(second.id)
+
+
+def test_a_viewer_sees_owners_but_no_log_and_is_locked_out_once_revoked(page, shared_cluster, tmp_path):
+    with shared_cluster.client() as client:
+        job = client.wait(client.submit(TALLY, {"say": "private words"}, workers=1).id, 60)
+        client.add_user("wall@lab", tmp_path / "wall", role="viewer")
+        with Client.connect(tmp_path / "wall") as viewer:
+            page.goto(viewer.dashboard_url())
+        row = page.locator("tr", has_text=job.id)
+        expect(row.locator(".owner")).to_have_text("operator")
+        row.locator("a").click()
+        expect(page.locator(".heading")).to_contain_text("owned by operator")
+        expect(page.locator("body")).not_to_contain_text("private words")
+        client.revoke_user("wall@lab")
+        expect(page.locator("#pulse")).to_have_text("locked")

@@ -164,7 +164,7 @@ def down(erase: bool, now: bool, place: Path | None) -> None:
 @json_option
 @with_client
 def dashboard(client: Client, open_it: bool, as_json: bool) -> None:
-    """Print the address of the live page. It holds the cluster's token."""
+    """Print the address of the live page. It holds your token."""
     url = client.dashboard_url()
     if as_json:
         output.print_json({"url": url})

@@ -53,6 +53,12 @@ COMMANDS = {
         "uncordon": "hosts:uncordon",
         "pool": "pool:pool",
         "cost": "pool:cost",
+        "price": "pool:price",
+    },
+    "Work as a team": {
+        "users": "users:users",
+        "share": "users:share",
+        "unshare": "users:unshare",
     },
     "Operate the services": {
         "services": "cluster:services",

@@ -40,7 +40,7 @@ cluster_option = click.option(
     "place",
     type=click.Path(path_type=Path),
     callback=_check_cluster_file,
-    help=f"The cluster's directory, TOML file or client.json. [default: ${CLUSTER_VARIABLE}, or the nearest .ebbtide]",
+    help=f"The cluster's directory, TOML file or client file. [default: ${CLUSTER_VARIABLE}, or the nearest .ebbtide]",
 )
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, for scripts.")
 replicated_option = click.option(

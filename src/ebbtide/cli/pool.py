@@ -5,14 +5,14 @@ import re
 import sys
 import time
 from datetime import UTC, datetime
-from itertools import groupby
+from itertools import compress, groupby
 from typing import Any
 
 import click
 
 from ebbtide.arithmetic.fingerprint import Fingerprint, compose, difference
 from ebbtide.cli import output
-from ebbtide.cli.options import json_option, with_client
+from ebbtide.cli.options import Number, json_option, with_client
 from ebbtide.cli.output import Bar
 from ebbtide.client import Client
 from ebbtide.protocol import api
@@ -100,7 +100,7 @@ def pool(client: Client, max_machines: int | None, spare_machines: int | None, a
             ("Cap", output.count(fleet.limits.max_machines, "machine")),
             ("Floor", f"as many free slots as {output.count(fleet.limits.spare_machines, 'spare machine')}"),
             ("Slots", f"{fleet.slots_used} of {fleet.slots} cores are claimed"),
-            ("Jobs", f"{len(fleet.jobs)} unfinished, {len(fleet.queue)} waiting to start or grow"),
+            ("Jobs", f"{fleet.unfinished} unfinished, {fleet.waiting} waiting to start or grow"),
             ("Boot", output.duration(fleet.boot_s)),
             ("Trouble", fleet.trouble),
             ("Billed", f"{fleet.machine_minutes:.0f} machine-minutes"),
@@ -137,51 +137,102 @@ def _period(at: float) -> str:
 @click.command()
 @click.option("--since", type=When(), help="From a date or time (UTC, unless it says), or an age such as 7d.")
 @click.option("--until", type=When(), help="Up to this date, time or age.")
-@click.option("--by", type=click.Choice(list(_PERIOD_S)), help="One line for each job in each such period (UTC).")
+@click.option(
+    "--by",
+    type=click.Choice([*_PERIOD_S, "owner"], case_sensitive=False),
+    multiple=True,
+    help="Split the lines by such periods (UTC), or sum each owner's jobs. Give it twice for both.",
+)
 @click.option("--csv", "as_csv", is_flag=True, help="Print CSV, for spreadsheets.")
 @json_option
 @with_client
-def cost(client: Client, since: float | None, until: float | None, by: str | None, as_csv: bool, as_json: bool) -> None:
-    """Show machine-minutes by job and period. They add up to the cloud's bill.
+def cost(
+    client: Client, since: float | None, until: float | None, by: tuple[str, ...], as_csv: bool, as_json: bool
+) -> None:
+    """Show machine-minutes by job, owner or period. They add up to the cloud's bill.
 
-    Beside each is an estimate of the same work at fixed size, and the saving against that.
+    Beside each is an estimate of the same work at fixed size, and the saving against that. A plain user sees only
+    their own jobs. `ebbtide price` adds a column of money.
     """
     if as_csv and as_json:
         raise click.UsageError("give --csv or --json, not both")
     if since is not None and until is not None and since >= until:
         raise click.UsageError("--since must be earlier than --until")
-    bill = client.cost(since=since, until=until, period_s=_PERIOD_S[by] if by else None)
+    period_s = next((_PERIOD_S[word] for word in reversed(by) if word in _PERIOD_S), None)
+    bill = client.cost(since=since, until=until, period_s=period_s, by="owner" if "owner" in by else "job")
     if any(at % _PERIOD_S["hour"] for at in (since, until) if at is not None):
         output.remark(
             "Costs are recorded by whole periods (hours, by default). Every period that overlaps the range counts."
         )
     if as_json:
         return output.print_json(bill)
-    first = 0 if by else 1
-    if as_csv:
-        rows = [["period", "job", "name", "machine_minutes", "fixed_machine_minutes"]]
-        for line in bill.lines:
-            figures = f"{line.machine_minutes:.6f}", f"{line.fixed_machine_minutes:.6f}"
-            rows.append([_period(line.period_at), line.job or "", _cell(line.name), *figures])
-        return csv.writer(sys.stdout, lineterminator="\n").writerows(row[first:] for row in rows)
+    left_out = {"period": not period_s, "job": "owner" in by, "name": "owner" in by, "money": bill.price is None}
+    (_print_csv if as_csv else _print_bill)(bill, {column for column, is_out in left_out.items() if is_out})
+
+
+def _print_csv(bill: api.Cost, left_out: set[str]) -> None:
+    columns = ["period", "job", "name", "machine_minutes", "fixed_machine_minutes", "money"]
+    if "name" in left_out:
+        columns.insert(1, "owner")
+    writer = csv.DictWriter(
+        sys.stdout, [column for column in columns if column not in left_out], extrasaction="ignore", lineterminator="\n"
+    )
+    writer.writeheader()
+    writer.writerows(
+        {
+            "period": _period(line.period_at),
+            "job": line.job,
+            "name": _cell(line.name),
+            "owner": _cell(line.owner or line.name),
+            "machine_minutes": f"{line.machine_minutes:.6f}",
+            "fixed_machine_minutes": f"{line.fixed_machine_minutes:.6f}",
+            "money": f"{line.money or 0:.6f}",
+        }
+        for line in bill.lines
+    )
+
+
+def _print_bill(bill: api.Cost, left_out: set[str]) -> None:
     table: list[list[str | None]] = []
     for period, group in groupby(bill.lines, lambda line: _period(line.period_at)):
         lines = list(group)
         table += [[period, line.job, line.name, *_compared([line])] for line in lines]
-        if by:
+        if "period" not in left_out:
             table.append([period, "", "total", *_compared(lines)])
     table.append(["", "", "total", *_compared(bill.lines)])
-    heads = ["PERIOD", "JOB", "NAME", ">MACHINE-MINUTES", ">AT-FIXED-SIZE", ">SAVING"]
-    output.print_table(heads[first:], (row[first:] for row in table))
+    heads = {
+        "period": "PERIOD",
+        "job": "JOB",
+        "label": "OWNER" if "name" in left_out else "NAME",
+        "minutes": ">MACHINE-MINUTES",
+        "fixed": ">AT-FIXED-SIZE",
+        "saving": ">SAVING",
+        "money": f">{(bill.price and bill.price.currency) or 'MONEY'}",
+    }
+    is_shown = [column not in left_out for column in heads]
+    output.print_table(list(compress(heads.values(), is_shown)), (list(compress(row, is_shown)) for row in table))
 
 
 def _compared(lines: list[api.CostLine]) -> list[str | None]:
-    """What these lines cost, what they would have at fixed size, and the saving.
+    """What these lines cost, what they would have at fixed size, the saving, and the cost in money.
 
     Spare time alone has no saving, and nor have jobs that are mostly too short for a verdict.
     """
     minutes, fixed = sum(line.machine_minutes for line in lines), sum(line.fixed_machine_minutes for line in lines)
-    judged = sum(line.machine_minutes for line in lines if line.job and not line.is_too_short)
+    judged = sum(line.machine_minutes for line in lines if line.owner and not line.is_too_short)
     too_short = sum(line.machine_minutes for line in lines if line.is_too_short)
     saving = output.saving(minutes, fixed) if judged > too_short else None
-    return [f"{minutes:.2f}", f"{fixed:.2f}", saving]
+    return [f"{minutes:.2f}", f"{fixed:.2f}", saving, f"{sum(line.money or 0 for line in lines):.2f}"]
+
+
+@click.command()
+@click.argument("amount", type=Number(min=0))
+@click.argument("currency", default="")
+@with_client
+def price(client: Client, amount: float, currency: str) -> None:
+    """Set what one machine costs an hour, as in `price 2.45 USD`.
+
+    `cost` then shows money, for past periods too. 0 removes the price.
+    """
+    client.set_price(amount, currency.strip())
+    click.echo(f"A machine-hour costs {amount:.10g} {currency}".strip() + "." if amount else "No price is set.")

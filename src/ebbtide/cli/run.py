@@ -71,7 +71,7 @@ def run(client: Client, submission_id: str | None, parsable: bool, as_json: bool
         sys.exit(_see_through(client, job, folder, as_json))
     except _Signalled as stop:
         with suppress(_Signalled):
-            _cancel(client, api.job_id(key))
+            _cancel(client, client.job_id(key))
         _die_of(stop.number)
 
 

@@ -94,7 +94,7 @@ def _print_jobs(jobs: list[api.JobSummary]) -> None:
                 output.duration(job.slack_s),
                 output.number(job.machine_minutes, 1),
                 size_text(job.stored_bytes),
-                job.owner or None,
+                job.owner,
                 "; ".join(filter(None, [job.late, job.reason, job.how_to_resume])),
             ]
             for job in jobs
@@ -126,16 +126,18 @@ def _print_status(job: api.JobStatus) -> None:
     if limits.reference_iterations or (limits.reference_s and job.state == "completed"):
         baseline = f"its fixed-size time is {output.duration(job.shadow_s)}, by its reference"
     baseline += "; it is too short to judge its lateness or saving" if job.is_too_short else ""
+    code = f"{output.one_line(job.spec.code)}, {output.count(job.spec.blocks, job.spec.part)}"
     saving = None if job.is_too_short else output.saving(job.machine_minutes, job.fixed_machine_minutes)
     compared = f" ({job.fixed_machine_minutes:.2f} at fixed size, a saving of {saving})" if saving else ""
     output.print_fields(
         [
             ("Job", f"{job.id} ({job.name})"),
             ("Owner", job.owner),
+            ("Shared with", ", ".join(f"{user} ({allow})" for user, allow in job.shared_with.items())),
             ("State", job.state),
             ("Reason", job.reason),
             ("To resume", job.how_to_resume),
-            ("Code", f"{output.one_line(job.spec.code)}, {output.count(job.spec.blocks, job.spec.part)}"),
+            ("Code", "not shared with you" if job.is_outline else code),
             ("Parameters", _parameters(job.spec)[:300]),
             ("From", f"{job.from_job}, iteration {job.origin.iteration}" if job.origin else None),
             ("Policy", f"{job.policy}, allowed stretch {limits.stretch:.2f}"),

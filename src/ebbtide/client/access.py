@@ -1,6 +1,8 @@
 """Finds a cluster, and reads the addresses and credentials with which a client reaches its controllers."""
 
 import os
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
@@ -30,7 +32,7 @@ CLUSTER_FILE_KEYS = (
 
 
 class Access(Struct, frozen=True):
-    """The contents of a cluster's client.json."""
+    """The contents of a cluster's client.json, or of a user's client file."""
 
     addresses: list[str]  # "http://127.0.0.1:PORT" or "https://HOST:PORT", one for each controller
     token: str
@@ -54,14 +56,29 @@ def find_cluster(place: Path | str | None = None) -> Path:
 
 
 def read_access(place: Path) -> Access:
-    """`place` is a cluster's directory, or a copy of its client.json."""
+    """`place` is a cluster's directory, or a client file."""
     path = place if place.is_file() else place / ACCESS_FILE
     try:
-        access = msgspec.json.decode(path.read_bytes(), type=Access)
+        access = msgspec.json.decode(path.read_text("utf-8-sig"), type=Access)
     except FileNotFoundError:
         raise ClientError(f"no cluster at {place}; start one with `ebbtide up`, or name one with --cluster") from None
-    except (OSError, msgspec.DecodeError) as error:
+    except (OSError, UnicodeError, msgspec.DecodeError) as error:
         raise ClientError(f"cannot read {path}: {error}") from None
     if access.format != FORMAT:
         raise ClientError(f"{path} has format {access.format}, and this version of Ebbtide reads format {FORMAT}")
     return access
+
+
+@contextmanager
+def new_client_file(path: Path) -> Iterator[Callable[[Access], object]]:
+    """Yields the function that fills it. The file is made first, so that no token is issued with nowhere to go."""
+    try:
+        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+    except OSError as error:
+        raise ClientError(f"cannot make the client file {path}: {error.strerror}") from None
+    try:
+        with open(descriptor, "wb") as file:
+            yield lambda access: file.write(msgspec.json.format(msgspec.json.encode(access)) + b"\n")
+    except BaseException:
+        path.unlink()
+        raise

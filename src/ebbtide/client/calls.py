@@ -7,6 +7,7 @@ import re
 import secrets
 import time
 from collections.abc import Collection, Iterator, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 from urllib.parse import quote, urlencode
@@ -16,7 +17,7 @@ from msgspec import structs
 
 from ebbtide.base.history import History
 from ebbtide.base.userfiles import exiting_on_termination
-from ebbtide.client.access import Access, find_cluster, read_access
+from ebbtide.client.access import Access, find_cluster, new_client_file, read_access
 from ebbtide.client.data import DataCalls
 from ebbtide.client.errors import ClientError, RefusedError
 from ebbtide.client.logs import LogReader
@@ -66,6 +67,10 @@ class Client(DataCalls):
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def job_id(self, submission_id: str) -> str:
+        """The id of the job that this user makes, or has made, with a `submission_id`."""
+        return api.job_id(self._scoped(submission_id))
 
     def submit(
         self,
@@ -142,7 +147,7 @@ class Client(DataCalls):
 
         if config.from_job is None:
             return self.send(prepare(config), submission_id)
-        if repeated := self._job_if_any(api.job_id(submission_id) if submission_id else None):
+        if repeated := self._job_if_any(self.job_id(submission_id) if submission_id else None):
             # A repeat must make the same submission, even if the source has been deleted or its name has passed on.
             # It names the source only if `config` still means that job. If not, the controller compares the words.
             source, named = self._job_if_any(repeated.from_job) or repeated, self._job_if_any(config.from_job)
@@ -254,7 +259,9 @@ class Client(DataCalls):
         while True:
             request = self._get(job_path(job, f"scale/{quote(key, safe='')}"), api.ScaleStatus, wait=_poll_s(deadline))
             if request.state != "queued" or time.monotonic() >= deadline:
-                self._history.note("scaled", job=job, key=key, workers=request.workers, state=request.state)
+                self._history.note(
+                    "scaled", job=job, key=self._scoped(key), workers=request.workers, state=request.state
+                )
                 return request
 
     def unpin(self, job: str) -> api.JobStatus:
@@ -291,6 +298,31 @@ class Client(DataCalls):
         """A running job saves first, for `api.CANCEL_S` at most."""
         return self._post(job_path(job, "cancel"), api.JobStatus, wait_s=api.CANCEL_S)
 
+    def share(self, job: str, user: str, allow: api.Permission | None = "read") -> api.JobStatus:
+        """Lets another user read the job, also steer it, or also delete it. None takes that back."""
+        return self._post(job_path(job, "share"), api.JobStatus, api.Share(user, allow))
+
+    def users(self) -> list[api.User]:
+        return self._get("/v1/users", list[api.User])
+
+    def add_user(
+        self, name: str, file: Path | str, *, role: api.UserRole = "user", max_cores: int | None = None
+    ) -> api.User:
+        """Writes the user's client file, which `connect` takes, at a path that must be new."""
+        return self._issue("/v1/users", api.NewUser(name, role, max_cores), file)
+
+    def renew_user(self, name: str, file: Path | str) -> api.User:
+        """Ends the user's token, and writes a client file with a new one."""
+        return self._issue(f"{_user_path(name)}/renew", None, file)
+
+    def change_user(self, name: str, *, role: api.UserRole | None = None, max_cores: int | None = None) -> api.User:
+        """None leaves a setting as it is, and 0 removes the quota."""
+        return self._post(_user_path(name), api.User, api.UserChange(role, max_cores))
+
+    def revoke_user(self, name: str) -> api.User:
+        """Ends the user's token. Their jobs run on."""
+        return self._post(f"{_user_path(name)}/revoke", api.User)
+
     def machines(self) -> list[api.MachineView]:
         return self._get("/v1/machines", list[api.MachineView])
 
@@ -312,10 +344,15 @@ class Client(DataCalls):
     def set_pool(self, *, max_machines: int | None = None, spare_machines: int | None = None) -> api.PoolLimits:
         return self._post("/v1/pool", api.PoolLimits, api.PoolChange(max_machines, spare_machines))
 
+    def set_price(self, machine_hour: float, currency: str = "") -> api.Price:
+        """`cost` then also gives money, for past periods too. 0 removes the price."""
+        return self._post("/v1/price", api.Price, api.Price(machine_hour, currency))
+
     def cost(
-        self, *, since: float | None = None, until: float | None = None, period_s: float | None = None
+        self, *, since: float | None = None, until: float | None = None, period_s: float | None = None, by: str = "job"
     ) -> api.Cost:
-        return self._get("/v1/cost", api.Cost, since=since, until=until, period=period_s)
+        """`by` is "job" or "owner"."""
+        return self._get("/v1/cost", api.Cost, since=since, until=until, period=period_s, by=by)
 
     def fleet(self, limit: int | None = None) -> api.Fleet:
         return self._get("/v1/fleet", api.Fleet, limit=limit)
@@ -358,6 +395,15 @@ class Client(DataCalls):
         self.pool()
         return f"{self._transport.leader}/#token={self._transport.access.token}"
 
+    def _issue(self, path: str, body: object, file: Path | str) -> api.User:
+        with new_client_file(Path(file)) as write:
+            credential = self._post(path, api.Credential, body)
+            write(structs.replace(self._transport.access, token=credential.token))
+        return credential.user
+
+    def _scoped(self, key: str) -> str:
+        return api.scoped_key(api.token_holder(self._transport.access.token), key)
+
     def _compare_packages(self, used: Packages) -> list[str]:
         """A difference is no error, since the job may not need what it imports, and later machines may differ again."""
         kinds = self._get("/v1/packages", list[Packages]) if used else []
@@ -390,17 +436,24 @@ class Client(DataCalls):
         wait_s: float = 0.0,
     ) -> T:
         key, body = _checked_key(key), msgspec.to_builtins(body, builtin_types=[bytes], enc_hook=plain_value)
-        self._history.note("request", key=key, path=path, body=noted or body)
+        note = partial(self._history.note, key=self._scoped(key))
+        note("request", path=path, body=noted or body)
         try:
             reply = self._transport.request(
                 "POST", path, None if body is None else msgspec.json.encode(body), key, wait_s
             )
         except ClientError as error:
-            self._history.note("refused" if isinstance(error, RefusedError) else "unknown", key=key, error=str(error))
+            note("refused" if isinstance(error, RefusedError) else "unknown", error=str(error))
             raise
         answer = parse(reply, kind)
-        self._history.note("reply", key=key, path=path, body=answer)
+        note("reply", path=path, body=answer.user if isinstance(answer, api.Credential) else answer)
         return answer
+
+
+def _user_path(name: str) -> str:
+    if not name:
+        raise ClientError("a user's name cannot be empty")
+    return f"/v1/users/{quote(name, safe='', errors='replace')}"
 
 
 def _checked_key(key: str | None) -> str:

@@ -17,10 +17,9 @@ from urllib.parse import quote, urlsplit
 import msgspec
 
 from ebbtide.base.tomlfile import ConfigError
-from ebbtide.base.users import user_name
 from ebbtide.client.access import Access
 from ebbtide.client.errors import ClientError, RefusedError, UnreachableError
-from ebbtide.protocol.api import KEY_HEADER, USER_HEADER, Health, Problem
+from ebbtide.protocol.api import KEY_HEADER, Health, Problem
 from ebbtide.transport.sockets import moved_bytes
 
 # A paused controller accepts connections and never answers, so the first try is short. A controller that is merely
@@ -148,7 +147,6 @@ class Transport:
             else http.client.HTTPConnection(url.netloc, timeout=timeout_s)
         )
         headers = {"Authorization": f"Bearer {self.access.token}", "Content-Type": "application/json"}
-        headers[USER_HEADER] = quote(user_name(), errors="replace")
         if key is not None:
             headers[KEY_HEADER] = key
         try:

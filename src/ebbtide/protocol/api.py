@@ -2,8 +2,8 @@
 
 Every `/v1` route, and `/metrics`, wants `Authorization: Bearer TOKEN`. A failure answers with a `Problem`. Status 503
 means "not the leader, or not just now": try the next address. Every POST takes an `Idempotency-Key` header, and a
-repeated key takes no further effect. `{job}` is a job's id, or a name: that of the newest job that the
-`Ebbtide-User` owns. Without that header, the user is the one that the controller runs as.
+repeated key takes no further effect. `{job}` is a job's id, or a name: that of the newest job that the token's
+holder owns. `control.shell.routes` states the right that each route needs.
 
     POST /v1/jobs                          Submission    -> JobStatus
     GET  /v1/jobs?state=A,B&limit=N&before=P             -> list[JobSummary]   the newest N before P, oldest first
@@ -25,6 +25,13 @@ repeated key takes no further effect. `{job}` is a job's id, or a name: that of 
     POST /v1/jobs/{job}/resume             [Resume]      -> JobStatus          also a failed or cancelled job
     POST /v1/jobs/{job}/cancel                           -> JobStatus          once it has saved, or after 15 s
     POST /v1/jobs/{job}/delete?wait=S                    -> Deletion           waits up to S for the space to be free
+    POST /v1/jobs/{job}/share              Share         -> JobStatus
+    GET  /v1/users                                       -> list[User]
+    POST /v1/users                         NewUser       -> Credential
+    POST /v1/users/{user}                  UserChange    -> User
+    POST /v1/users/{user}/renew                          -> Credential         ends the old token
+    POST /v1/users/{user}/revoke                         -> User
+    POST /v1/price                         Price         -> Price
     GET  /v1/storage?largest=N                           -> StoreUse
     GET  /v1/machines                                    -> list[MachineView]
     POST /v1/machines/{machine}/drain                    -> MachineView
@@ -34,7 +41,7 @@ repeated key takes no further effect. `{job}` is a job's id, or a name: that of 
     GET  /v1/packages                                    -> list[dict[str, str]]  each set that machines have
     GET  /v1/pool                                        -> PoolLimits
     POST /v1/pool                          PoolChange    -> PoolLimits
-    GET  /v1/cost?since=T&until=T&period=S               -> Cost
+    GET  /v1/cost?since=T&until=T&period=S&by=owner      -> Cost
     GET  /v1/fleet                                       -> Fleet
     GET  /v1/fleet/series                                -> list[FleetSample]  a crash of the leader restarts it
     GET  /v1/handoff?wait=S&resize=1&phase=switching     -> HandoffView | null the next one to begin within S
@@ -58,7 +65,8 @@ from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol.control import Role
 
 KEY_HEADER = "Idempotency-Key"
-USER_HEADER = "Ebbtide-User"  # percent-encoded
+OPERATOR_NAME = "operator"  # holds the cluster's own token, and owns all that releases up to 0.5.0 recorded
+NAME_END = "~"  # follows a user's name in a token or a recorded key. No name or key can contain it
 MAX_KEY_CHARS = 128
 MAX_CODE_BYTES = 32 << 20
 MAX_SPEC_BYTES = 64 << 10
@@ -74,6 +82,8 @@ JobState = Literal[
 UNSAVABLE_S = 10.0  # a suspension or a shutdown gives up on a job whose ranks have been refused for this long
 ENDED: frozenset[JobState] = frozenset({"completed", "failed", "cancelled"})
 StopCause = Literal["request", "limit", "shutdown", "full_store", "cancel"]
+UserRole = Literal["viewer", "user", "operator"]
+Permission = Literal["read", "steer", "delete"]  # on another's job. Each includes those before it
 
 
 class Problem(Struct, frozen=True, omit_defaults=True):
@@ -137,7 +147,9 @@ class JobSummary(Struct, frozen=True, kw_only=True):
     how_to_resume: str | None = None  # if it has failed, or is cancelled or suspended: what is saved, and the command
     exit_status: int | None = None  # of a program that has ended, as `mpiexec` gives it. Any but 0 fails the job
     unsavable: str | None = None  # while its ranks cannot be saved: why, and what a stop would lose
-    owner: str = ""  # who submitted it; empty if an earlier release took the submission
+    owner: str = OPERATOR_NAME  # who submitted it
+    shared_with: dict[str, Permission] = {}
+    is_outline: bool = False  # the caller may not read the job, so its code, parameters and errors are left out
 
     @property
     def has_stopped(self) -> bool:
@@ -145,8 +157,22 @@ class JobSummary(Struct, frozen=True, kw_only=True):
         return self.state in ENDED or (self.state == "suspended" and self.stop_cause not in (None, "request"))
 
 
+def token_holder(token: str) -> str:
+    """Whose token this claims to be."""
+    return token.partition(NAME_END)[0] if NAME_END in token else OPERATOR_NAME
+
+
+def scoped_key(user: str, key: str) -> str:
+    """An idempotency key as it is recorded, so that two people can choose the same one."""
+    return key if user == OPERATOR_NAME else f"{user}{NAME_END}{key}"
+
+
+def plain_key(scoped: str) -> str:
+    return scoped.rpartition(NAME_END)[2]
+
+
 def job_id(key: str) -> str:
-    """Derived from the submission's key, so that a retry names the same job whichever controller receives it."""
+    """Derived from the submission's `scoped_key`, so that a retry names the same job on any controller."""
     return "j" + hashlib.sha256(key.encode()).hexdigest()[:10]
 
 
@@ -423,17 +449,66 @@ class PoolChange(Struct, frozen=True, forbid_unknown_fields=True):
     spare_machines: int | None = None
 
 
+class Share(Struct, frozen=True, forbid_unknown_fields=True):
+    """A request to set what another user may do with a job."""
+
+    user: str
+    allow: Permission | None  # None takes it back
+
+
+class UserChange(Struct, frozen=True, forbid_unknown_fields=True):
+    """None leaves a setting as it is."""
+
+    role: UserRole | None = None
+    max_cores: int | None = None  # 0 removes the quota
+
+
+class NewUser(Struct, frozen=True, forbid_unknown_fields=True):
+    """A request for a token, under a name that is new or was revoked."""
+
+    name: str
+    role: UserRole = "user"
+    max_cores: int | None = None
+
+
+class User(Struct, frozen=True):
+    """Somebody who has, or had, a token."""
+
+    name: str
+    role: UserRole
+    max_cores: int | None  # the quota: the most that the user's jobs are guaranteed together
+    is_revoked: bool
+    jobs: int  # unfinished ones
+    cores: float  # that they are guaranteed now
+
+
+class Credential(Struct, frozen=True):
+    """A user's new token, which no other answer shows."""
+
+    user: User
+    token: str
+
+
+class Price(Struct, frozen=True, forbid_unknown_fields=True):
+    """What machines cost."""
+
+    machine_hour: float  # 0: no price is set
+    currency: str = ""
+
+
 class CostLine(Struct, frozen=True):
-    """What one job used in one period."""
+    """What one job, or all of one owner's, used in one period."""
 
     period_at: float  # the period's start
-    job: str | None  # None for time that no job used: booting, idle and rounded-up minutes
+    job: str | None  # None in an owner's line, and for time that no job used: booting, idle and rounded-up minutes
     name: str
     machine_minutes: float
     # The same work at fixed size, under a scheduler that packs whole cores. A job's line counts a core for each worker,
     # and the line of no job counts the rest of that bill: cores left over, boots and rounded-up minutes.
     fixed_machine_minutes: float = 0.0
-    is_too_short: bool = False  # the job is, for a verdict on its saving
+    is_too_short: bool = False  # the job is, for a verdict on its saving; or most of an owner's minutes are
+    owner: str | None = None  # None for time that no job used
+    money: float | None = None  # if a price is set
 
 
 class Cost(Struct, frozen=True):
@@ -442,6 +517,8 @@ class Cost(Struct, frozen=True):
     lines: list[CostLine]
     machine_minutes: float  # their sum
     fixed_machine_minutes: float = 0.0
+    price: Price | None = None
+    money: float | None = None
 
 
 class FleetSample(Struct, frozen=True, kw_only=True):

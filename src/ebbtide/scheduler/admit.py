@@ -1,29 +1,36 @@
 """The allocator's first step: which jobs may run, and how many cores each may have of the quota or of a shortage."""
 
 import math
-from collections.abc import Sequence
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
-from ebbtide.scheduler.plan import ROUNDING, Cause, Demand, Stage, Wait
+from ebbtide.base.work import Work
+from ebbtide.scheduler.plan import ROUNDING, Cause, Demand, OwnerQuota, Stage, Wait
 
 
 def admit(demands: Sequence[Demand], quota_slots: int) -> tuple[list[Demand], list[Wait]]:
-    """The jobs that may run: those that have started, and then new ones in order while all reservations fit."""
+    """The jobs that may run: those that have started, and then new ones in order while all reservations fit.
+
+    A job that waits for its owner's quota holds up only that owner's later jobs.
+    """
     admitted = [d for d in demands if d.stage is not Stage.NEW]
     waits = []
     promised = math.ceil(sum(d.reserved for d in admitted) - ROUNDING)
-    ahead = 0
+    ahead, owners = 0, _OwnersRoom(admitted)
     for asked in sorted((d for d in demands if d.stage is Stage.NEW), key=lambda d: d.submitted_at):
         demand = asked
-        if 0 < asked.size_before_pin < asked.size and promised + asked.reserved > quota_slots:
+        if 0 < asked.size_before_pin < asked.size and asked.reserved > min(quota_slots - promised, owners.left(asked)):
             demand = structs.replace(asked, size=asked.size_before_pin, reason="its pin does not fit the quota yet")
         need = math.ceil(demand.reserved)
         if need > quota_slots:
             reason = f"it needs {need} slots, and the whole quota has {quota_slots}"
             waits.append(Wait(demand.job, Cause.TOO_LARGE, need, reason))
+        elif wait := owners.reserve(demand, need):
+            waits.append(wait)
         elif ahead or promised + need > quota_slots:
             reason = f"it needs {need} slots; running jobs have reserved {promised} of the quota's {quota_slots}"
             waits.append(Wait(demand.job, Cause.ADMISSION, need, f"{reason}, and {ahead} older jobs wait"))
@@ -34,16 +41,66 @@ def admit(demands: Sequence[Demand], quota_slots: int) -> tuple[list[Demand], li
     return admitted, waits
 
 
-def within_quota(demands: Sequence[Demand], has: Sequence[float], quota_slots: int) -> tuple[list[float], float]:
+class _OwnersRoom:
+    """What each owner's quota has left for new jobs. Cores beyond a fixed size count, since none are taken back."""
+
+    def __init__(self, started: Sequence[Demand]) -> None:
+        self._used: dict[OwnerQuota, float] = defaultdict(float)
+        self._waiting: Counter[OwnerQuota] = Counter()
+        for demand in started:
+            if demand.owner_quota:
+                self._used[demand.owner_quota] += max(demand.reserved, demand.last_granted)
+
+    def left(self, demand: Demand) -> float:
+        quota = demand.owner_quota
+        return quota.cores - self._used[quota] + ROUNDING if quota else math.inf
+
+    def reserve(self, demand: Demand, need: int) -> Wait | None:
+        """Takes a new job's cores from its owner's quota, or else says why the job waits."""
+        if (quota := demand.owner_quota) is None:
+            return None
+        if need > quota.cores:
+            return beyond_owner_quota(demand.job, need, quota)
+        if not self._waiting[quota] and need <= self.left(demand):
+            self._used[quota] += need
+            return None
+        reason = f"it needs {need} of {quota}, and their other jobs have {math.ceil(self._used[quota] - ROUNDING)}"
+        reason += f"; {self._waiting[quota]} of theirs wait ahead of it" if self._waiting[quota] else ""
+        self._waiting[quota] += 1
+        return Wait(demand.job, Cause.OWNER_ADMISSION, need, reason)
+
+
+def beyond_owner_quota(job: str, need: int, quota: OwnerQuota) -> Wait:
+    return Wait(job, Cause.OWNER_QUOTA, need, f"it needs {need} cores, which is more than {quota}")
+
+
+def owners_caps(demands: Sequence[Demand]) -> Work[dict[str, float]]:
+    """The cores that its owner's quota leaves to each job that wants more. That is shared out as the pool's is."""
+    by_owner: dict[OwnerQuota, list[Demand]] = defaultdict(list)
+    for demand in demands:
+        if demand.owner_quota:
+            by_owner[demand.owner_quota].append(demand)
+    caps: dict[str, float] = {}
+    for quota, own in by_owner.items():
+        allowed, _ = within_quota(own, [d.granted for d in own], quota.cores, {})
+        caps |= {d.job: cores for d, cores in zip(own, allowed, strict=True) if cores < d.cores - ROUNDING}
+        yield
+    return caps
+
+
+def within_quota(
+    demands: Sequence[Demand], has: Sequence[float], quota_slots: int, caps: Mapping[str, float]
+) -> tuple[list[float], float]:
     """The cores that each job may have, if all are to be able to return to its fixed size; and those kept for pins.
 
     No job is ever made to shrink, even by a quota that is lowered. So cores beyond a fixed size come only from the part
     of the quota that is neither reserved nor in use. Pins get that part first, each in full or not at all.
+    `caps` are those of `owners_caps`. No cores are kept for a pin that has one.
     """
-    wanted = [min(d.cores, max(quota_slots, d.last_granted)) for d in demands]
+    wanted = [min(caps.get(d.job, d.cores), max(quota_slots, d.last_granted)) for d in demands]
     owed = [max(d.reserved, min(now, want)) for d, now, want in zip(demands, has, wanted, strict=True)]
     unreserved, unused = quota_slots - sum(d.reserved for d in demands), quota_slots - sum(owed)
-    pins = [n for n, d in enumerate(demands) if d.exact and d.cores > owed[n]]
+    pins = [n for n, d in enumerate(demands) if d.exact and d.cores > owed[n] and d.job not in caps]
     gathering = 0.0
     for n in sorted(pins, key=lambda n: demands[n].submitted_at):
         demand, more = demands[n], demands[n].cores - owed[n]

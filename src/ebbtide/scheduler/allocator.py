@@ -14,7 +14,7 @@ import math
 from collections.abc import Container, Sequence
 
 from ebbtide.base.work import Work, finish
-from ebbtide.scheduler.admit import within_capacity, within_quota
+from ebbtide.scheduler.admit import owners_caps, within_capacity, within_quota
 from ebbtide.scheduler.admit_arithmetic import Matching
 from ebbtide.scheduler.claim import SHORT_PART, claim_of, raise_claims, with_few_cuts
 from ebbtide.scheduler.consolidate import Consolidator, HandoffHistory
@@ -24,7 +24,7 @@ from ebbtide.scheduler.ledger_records import State
 from ebbtide.scheduler.occupancy import Occupancy
 from ebbtide.scheduler.place import Placement
 from ebbtide.scheduler.place_balancer import Balancer
-from ebbtide.scheduler.plan import Demand, Grant, Plan, Stage, Wait
+from ebbtide.scheduler.plan import ROUNDING, Cause, Demand, Grant, Plan, Stage, Wait
 from ebbtide.scheduler.provision import Need, Provisioner
 from ebbtide.scheduler.sizes import Sizes
 from ebbtide.scheduler.supply import SlowMachineReports, Supply
@@ -61,7 +61,8 @@ class Allocator:
         slow = self._slow.update(now, match.jobs, ledger.by_state[State.UP])
         supply = Supply(now, ledger, sizes, match.jobs, slow, freeing)
         has = [demand.granted for demand in match.jobs]
-        allowed, gathering = within_quota(match.jobs, has, supply.quota_slots)
+        caps = yield from owners_caps(match.jobs)
+        allowed, gathering = within_quota(match.jobs, has, supply.quota_slots, caps)
         fair = allowed
         if supply.short:
             fair = within_capacity(match.jobs, has, allowed, supply.cores + supply.booting_slots)
@@ -101,6 +102,7 @@ class Allocator:
                 self._note_shortfall(plan, tenant, claim, supply)
             yield
 
+        _blame_owners_quotas(plan, tenants, caps)
         used = occupancy.occupied.union(*(grant.workers for grant in plan.grants))
         empty = {machine: why for machine, why in closed.items() if machine not in used}
         queued, stranded = placement.queued, placement.stranded
@@ -168,6 +170,15 @@ class Allocator:
             return False
         is_settled = supply.now - self._handoffs.still_since[demand.job] >= GATHER_AFTER_S
         return is_settled and len(tenant.workers) > 1.5 * math.ceil(tenant.size / supply.slots)
+
+
+def _blame_owners_quotas(plan: Plan, tenants: Sequence[Tenant], caps: dict[str, float]) -> None:
+    """Names the true cause for each waiting job that runs, and is allowed all that its owner's quota leaves it."""
+    capped = {t.demand.job: t.demand for t in tenants if t.cores >= caps.get(t.demand.job, math.inf) - ROUNDING}
+    for place, wait in enumerate(plan.waits):
+        if (demand := capped.get(wait.job)) and demand.stage is Stage.RUNNING:
+            reason = f"{demand.owner_quota} leaves it {caps[wait.job]:.4g} of the {demand.cores:.4g} that it wants"
+            plan.waits[place] = Wait(wait.job, Cause.OWNER_QUOTA, wait.size, reason)
 
 
 def _add_to_plan(plan: Plan, tenant: Tenant, claim: float | None, supply: Supply, closed: dict[str, str]) -> None:

@@ -23,6 +23,16 @@ class Stage(StrEnum):
     RUNNING = "running"  # it has an assignment in its current attempt
 
 
+class OwnerQuota(Struct, frozen=True):
+    """The most cores that one owner's jobs are guaranteed together."""
+
+    owner: str
+    cores: int
+
+    def __str__(self) -> str:
+        return f"{self.owner}'s quota of {self.cores} core{'s' * (self.cores != 1)}"
+
+
 class Demand(Struct):
     """One unfinished job, stated afresh for each pass. `demand_of` builds it.
 
@@ -61,6 +71,7 @@ class Demand(Struct):
     immovable: bool = False  # its workers cannot leave their machines
     awaits_store: bool = False  # its attempt has broken, and it can use no new machine until the store is back
     kept_quota: float = 0.0  # the cores that stay reserved for it while it wants no workers
+    owner_quota: OwnerQuota | None = None
 
     @property
     def cores(self) -> float:
@@ -118,6 +129,8 @@ class Cause(StrEnum):
     BOOTING = "booting"  # machines are on their way
     CLOUD_QUEUE = "cloud-queue"  # machines are asked for, and wait in the cloud's queue
     ADMISSION = "admission"  # the fixed sizes of older jobs fill the quota
+    OWNER_ADMISSION = "owner-admission"  # its owner's other jobs fill that owner's quota
+    OWNER_QUOTA = "owner-quota"  # refused: its owner's quota has no room for this size
     QUOTA = "quota"  # refused: the quota is used up
     CAPACITY = "capacity"  # refused: the cloud has no more machines
     BOOT_FAILURES = "boot-failures"  # refused: launches are held back because machines do not come up
@@ -136,7 +149,7 @@ class Wait(Struct, frozen=True):
 
     @property
     def refused(self) -> bool:
-        return self.cause not in (Cause.BOOTING, Cause.CLOUD_QUEUE, Cause.ADMISSION)
+        return self.cause not in (Cause.BOOTING, Cause.CLOUD_QUEUE, Cause.ADMISSION, Cause.OWNER_ADMISSION)
 
 
 class Plan(Struct):

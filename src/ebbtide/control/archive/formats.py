@@ -24,7 +24,7 @@ from msgspec import Struct, field, structs
 from ebbtide.control.core.callers import Caller
 from ebbtide.control.core.job_log import LogSnapshot
 from ebbtide.control.core.records import Record
-from ebbtide.protocol.api import JobSummary
+from ebbtide.protocol.api import OPERATOR_NAME, JobSummary
 from ebbtide.store.tree import Root
 
 
@@ -39,6 +39,7 @@ class Spending(Struct, frozen=True, gc=False):
     fixed_bill: float = 0.0  # the same in all, with boots and started minutes
     packing: float = 0.0  # the cores that those count for each worker; 0 if the job was taken to have its own machines
     time_s: float = 0.0  # in policy seconds; 0 in the rows of early releases
+    owner: str = OPERATOR_NAME
 
 
 def apportion(total: float, weights: Mapping[int, float]) -> dict[int, float]:
@@ -91,9 +92,9 @@ class Entry(Struct, frozen=True):
     @property
     def spending(self) -> Spending:
         fixed = self.fixed_by_period or apportion(self.fixed_minutes, self.slot_s)
-        name, workers = self.summary.name, self.summary.limits.workers
+        job, bill = self.summary, self.fixed_minutes
         return Spending(
-            self.id, name, self.slot_s, workers, fixed, self.fixed_minutes, self.packing, self.summary.time_s
+            job.id, job.name, self.slot_s, job.limits.workers, fixed, bill, self.packing, job.time_s, job.owner
         )
 
     @property

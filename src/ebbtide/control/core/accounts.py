@@ -20,10 +20,10 @@ from msgspec import structs
 from ebbtide.control.archive.formats import Spending, apportion
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.outbox import Outbox
-from ebbtide.control.core.records import CLUSTER, BillRecord, ClusterRecord
+from ebbtide.control.core.records import CLUSTER, PRICE, BillRecord, ClusterRecord, PriceRecord
 from ebbtide.control.settings import Tuning
 from ebbtide.model.lateness import SHORTEST_JUDGED_S
-from ebbtide.protocol.api import Cost, CostLine
+from ebbtide.protocol.api import OPERATOR_NAME, Cost, CostLine, Price
 from ebbtide.scheduler.ledger import Ledger
 
 SPARE = "(spare)"
@@ -42,7 +42,9 @@ class Accounts:
         ledger: Ledger,
         cluster: ClusterRecord,
         bills: dict[str, BillRecord],
+        price: Price | None,
     ) -> None:
+        self._price = price
         self._outbox = outbox
         self._tuning = tuning
         self._slots = slots_per_machine
@@ -82,6 +84,10 @@ class Accounts:
             self._outbox.write_last(f"bill/{old}", None)
         self._starts = list(self._bills)
 
+    def set_price(self, price: Price | None) -> None:
+        self._price = price
+        self._outbox.write(CLUSTER, PRICE, PriceRecord(price))
+
     def billed(self, now: float) -> float:
         return self._ledger.billed_minutes(now * self._speed)
 
@@ -108,13 +114,16 @@ class Accounts:
         slot_s, machines = job.tasks.slot_seconds(now), self._fixed_machines(job)
         fixed = {period: seconds / 60 * machines for period, seconds in _baseline_by_period(job, slot_s).items()}
         workers, bill, time_s = job.spec.limits.workers, self._fixed_bill(job), job.time_s(now) * self._speed
-        return Spending(job.id, job.spec.name, slot_s, workers, fixed, bill, self._mean_packing(job), time_s)
+        return Spending(job.id, job.spec.name, slot_s, workers, fixed, bill, self._mean_packing(job), time_s, job.owner)
 
     def forget(self, spent: Spending) -> None:
         """Keeps a deleted job's spending from turning into spare."""
         for period, minutes, fixed, fixed_spare in _by_period(spent, self._slots, self._minutes_a_slot_second):
             if place := bisect.bisect_right(self._starts, period):  # a period in an outage has no record of its own
                 bill = self._bills[period := self._starts[place - 1]]
+                parts = _expired_by_owner(bill)
+                before, fixed_before = parts.get(spent.owner, (0.0, 0.0))
+                bill.expired_by_owner = parts | {spent.owner: (before + minutes, fixed_before + fixed)}
                 bill.expired += minutes
                 bill.expired_fixed += fixed
                 bill.expired_fixed_spare += fixed_spare
@@ -128,7 +137,9 @@ class Accounts:
         for period, bill in bills.items():
             bill.until = self.period_of(period)[1]
         spending, finest_s = [self.spending(now, job) for job in jobs], self._tuning.cost_period_s
-        return Statement(bills, self.billed(now), spending, finest_s, self._slots, self._minutes_a_slot_second)
+        return Statement(
+            bills, self.billed(now), spending, finest_s, self._slots, self._minutes_a_slot_second, self._price
+        )
 
     def _fixed_bill(self, job: Job) -> float:
         """The job's part of the bill at fixed size. If its cores were up already, they would have been so there too."""
@@ -186,6 +197,7 @@ class Statement:
     finest_s: int
     slots: int
     minutes_a_slot_second: float
+    price: Price | None
 
     def end_of(self, period: int) -> int:
         return (self.bills[period].until if period in self.bills else None) or period + self.finest_s
@@ -194,15 +206,38 @@ class Statement:
         """No job that ended before this time has a part in a report that begins at `since`."""
         return max(0, min([since - self.finest_s, *(period for period in self.bills if self.end_of(period) > since)]))
 
-    def cost(self, since: float, until: float, period_s: int | None, archived: Iterable[Spending] = ()) -> Cost:
-        """Covers every finest period that overlaps the span. With no `period_s`, each job gets one line."""
-        sums: dict[tuple[float, str | None, str], float] = defaultdict(float)
+    def cost(
+        self,
+        since: float,
+        until: float,
+        period_s: int | None,
+        archived: Iterable[Spending] = (),
+        only: str | None = None,
+        by_owner: bool = False,
+    ) -> Cost:
+        """Covers every finest period that overlaps the span. With no `period_s`, each job or owner gets one line.
+
+        `only` keeps that owner's lines alone.
+        """
+        lines = [line for line in self._lines(since, until, period_s, archived) if only in (None, line.owner)]
+        lines = _summed_by_owner(lines) if by_owner else lines
+        lines.sort(key=lambda line: (line.period_at, line.owner is None, -line.machine_minutes))
+        minutes = round(math.fsum(line.machine_minutes for line in lines), 6)
+        fixed = round(math.fsum(line.fixed_machine_minutes for line in lines), 6)
+        if self.price is None:
+            return Cost(lines, minutes, fixed)
+        a_minute = self.price.machine_hour / 60
+        lines = [structs.replace(line, money=line.machine_minutes * a_minute) for line in lines]
+        return Cost(lines, minutes, fixed, self.price, minutes * a_minute)
+
+    def _lines(self, since: float, until: float, period_s: int | None, archived: Iterable[Spending]) -> list[CostLine]:
+        sums: dict[tuple[float, str | None, str, str | None], float] = defaultdict(float)
         fixed_sums = sums.copy()
         first = next((period for period in self.bills if self.end_of(period) > since), 0)
 
-        def add(period: int, job: str | None, name: str, minutes: float, fixed: float) -> None:
+        def add(period: int, job: str | None, name: str, owner: str | None, minutes: float, fixed: float) -> None:
             if since < self.end_of(period) and period < until and period >= first:
-                key = period // period_s * period_s if period_s else first, job, name
+                key = period // period_s * period_s if period_s else first, job, name, owner
                 sums[key] += minutes
                 fixed_sums[key] += fixed
 
@@ -211,13 +246,31 @@ class Statement:
             if 0 < spent.time_s < SHORTEST_JUDGED_S:
                 too_short.add(spent.job)
             for period, minutes, fixed, fixed_spare in _by_period(spent, self.slots, self.minutes_a_slot_second):
-                add(period, spent.job, spent.name, minutes, fixed)
-                add(period, None, SPARE, -minutes, fixed_spare)
+                add(period, spent.job, spent.name, spent.owner, minutes, fixed)
+                add(period, None, SPARE, None, -minutes, fixed_spare)
         ends = [*(bill.billed_before for bill in self.bills.values()), self.billed][1:]
         for (period, bill), billed_after in zip(self.bills.items(), ends, strict=True):
-            add(period, None, SPARE, billed_after - bill.billed_before - bill.expired, bill.expired_fixed_spare)
-            if bill.expired:
-                add(period, "expired", EXPIRED, bill.expired, bill.expired_fixed)
-        lines = [CostLine(*key, minutes, fixed_sums[key], key[1] in too_short) for key, minutes in sums.items()]
-        lines.sort(key=lambda line: (line.period_at, line.job is None, -line.machine_minutes))
-        return Cost(lines, round(math.fsum(sums.values()), 6), round(math.fsum(fixed_sums.values()), 6))
+            add(period, None, SPARE, None, billed_after - bill.billed_before - bill.expired, bill.expired_fixed_spare)
+            for owner, (minutes, fixed) in _expired_by_owner(bill).items():
+                if minutes:
+                    add(period, "expired", EXPIRED, owner, minutes, fixed)
+        return [
+            CostLine(*key[:3], minutes, fixed_sums[key], key[1] in too_short, key[3]) for key, minutes in sums.items()
+        ]
+
+
+def _expired_by_owner(bill: BillRecord) -> dict[str, tuple[float, float]]:
+    return bill.expired_by_owner or {OPERATOR_NAME: (bill.expired, bill.expired_fixed)}
+
+
+def _summed_by_owner(lines: Iterable[CostLine]) -> list[CostLine]:
+    groups: dict[tuple[float, str | None], list[CostLine]] = defaultdict(list)
+    for line in lines:
+        groups[line.period_at, line.owner].append(line)
+    summed = []
+    for (period, owner), group in groups.items():
+        minutes = sum(line.machine_minutes for line in group)
+        fixed = sum(line.fixed_machine_minutes for line in group)
+        too_short = sum(line.machine_minutes for line in group if line.is_too_short)
+        summed.append(CostLine(period, None, owner or SPARE, minutes, fixed, 0 < minutes <= 2 * too_short, owner))
+    return summed

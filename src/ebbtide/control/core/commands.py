@@ -1,4 +1,4 @@
-"""The operator's requests.
+"""Users' requests.
 
 Each command checks everything before it changes anything. It carries an idempotency key, which is recorded in the same
 atomic write as its effect, or with its refusal. So a request has one outcome, however often it is repeated.
@@ -17,12 +17,13 @@ from ebbtide.autoscale.registry import make_policy
 from ebbtide.cloud.hosts.messages import host_name
 from ebbtide.control.archive.formats import Entry
 from ebbtide.control.core import views
-from ebbtide.control.core.callers import NO_OWNER, OPERATOR, Caller
+from ebbtide.control.core.callers import OPERATOR, Caller, Owned, Right
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.hosts import Hosts
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.keys import SUBMIT
-from ebbtide.control.core.records import CLUSTER, CordonRecord, KeyRecord, SpecRecord, Start
+from ebbtide.control.core.records import CLUSTER, CordonRecord, KeyRecord, SpecRecord, Start, UserRecord
+from ebbtide.control.core.users import user_name
 from ebbtide.job.environment import check_environment
 from ebbtide.job.params import same_params
 from ebbtide.job.spec import MAX_BLOCKS, MAX_WORKERS, CheckpointRef, JobSpec, Limits
@@ -34,14 +35,22 @@ from ebbtide.protocol.api import (
     JobStatus,
     LimitsChange,
     MachineView,
+    NewUser,
     PoolChange,
+    Price,
     Resume,
     ScaleStatus,
+    Share,
+    UserChange,
     job_id,
+    plain_key,
 )
 from ebbtide.scheduler.ledger_records import State
 
 MAX_MACHINES = 1_000_000
+MAX_SHARES = 100  # users, for one job
+_MOST_CORES = _MOST_PRICE = 10**9
+_CURRENCY_CHARS = 10
 _EXACT_TIMES = 8  # the exact form of a parameter may take so many times the bytes that its JSON may
 MAX_NAME_CHARS = 100
 LEAST_REFERENCE_S, MOST_REFERENCE_S, MOST_REFERENCE_ITERATIONS = 0.001, 10**9, 10**12
@@ -65,6 +74,18 @@ class InvalidError(Refusal):
     """The request is malformed, or asks for something impossible."""
 
     status = 400
+
+
+class TokenError(Refusal):
+    """The request has no token that holds."""
+
+    status = 401
+
+
+class ForbiddenError(Refusal):
+    """The caller lacks the right."""
+
+    status = 403
 
 
 class UnknownError(Refusal):
@@ -99,23 +120,34 @@ class DeletedError(UnknownError):
         self.answer = answer  # that the request had then
 
 
-_RECORDED = {kind.status: kind for kind in (InvalidError, UnknownError, ConflictError)}
+RECORDED_REFUSALS = (InvalidError, ForbiddenError, UnknownError, ConflictError)
+_RECORDED = {kind.status: kind for kind in RECORDED_REFUSALS}
 
 
 class Commands:
     """Checks each request, and passes it to the job or the machines. A request that is refused raises `Refusal`."""
 
-    def __init__(self, core: Controller, caller: Caller = OPERATOR) -> None:
-        self._core, self._caller = core, caller
+    def __init__(self, core: Controller, caller: Caller = OPERATOR, right: Right = Right.OPERATE) -> None:
+        """The caller needs `right` on any job that a request names."""
+        self._core, self._caller, self._right = core, caller, right
 
     def find(self, name: str) -> Job:
         """The job with this id, or else the caller's newest with this name."""
         jobs, named = self._core.jobs, reversed(self._core.named.get(name, {}).values())
-        own = (job for job in named if self._caller.owns(job.submitted.owner))
+        own = (job for job in named if self._caller.owns(job.owner))
         job = jobs.get(name) or max(own, key=lambda job: job.submitted.submitted_at, default=None)
         if job is None:
-            raise UnknownError(f"there is no job with the id or name {name!r}; a name finds only your own jobs")
+            raise no_such_job(name)
+        self.check(name, job)
         return job
+
+    def check(self, name: str, job: Owned) -> None:
+        """Refuses a caller who lacks the right. A job that they may not even see is answered like a missing one."""
+        if not self._caller.may(Right.SEE, job):
+            raise no_such_job(name)
+        if not self._caller.may(self._right, job):
+            can = "can" if self._right is Right.SHARE else "can allow that with `ebbtide share`"
+            raise ForbiddenError(f"{self._caller.name} may not {self._right.value}; its owner, {job.owner}, {can}")
 
     def vet(
         self, key: str, spec: JobSpec, code_checksum: str, start: Start | None = None, environment: Environment = _EMPTY
@@ -125,9 +157,9 @@ class Commands:
         if job := core.jobs.get(job_id(key)):
             known = job.submitted
             same = (known.key, _as_json(known.spec), known.code_checksum) == (key, _as_json(spec), code_checksum)
-            same = same and self._may_repeat(known.owner) and _chooses_alike(known.environment, environment)
+            same = same and _chooses_alike(known.environment, environment)
             if not (same and same_params(known.spec, spec) and _starts_alike(known, start)):
-                raise DifferentJobError(f"the key {key!r} was used for a different job, {job.id}")
+                raise DifferentJobError(f"the key {plain_key(key)!r} was used for a different job, {job.id}")
             return job
         if (other := core.keys.known.get(key)) and other.action != SUBMIT:
             raise _reused(key, other.action)
@@ -280,6 +312,8 @@ class Commands:
         """Deletes an ended job for good, and returns its id. If `name` means an archived job, pass its entry."""
 
         def carry_out(record: KeyRecord) -> None:
+            if archived:
+                self.check(name, archived.summary)
             job = archived or self._writable(name)
             if isinstance(job, Job) and not job.ended:
                 raise ConflictError(f"job {job.id} has not ended: it is {job.record.state}. Cancel it first")
@@ -289,6 +323,62 @@ class Commands:
                 self._core.keys.add(key, record, job.id)
 
         return self._once(now, key, f"delete {name}", carry_out).job or ""
+
+    def share(self, now: float, key: str, name: str, share: Share) -> Job:
+        def carry_out(record: KeyRecord) -> None:
+            job, user = self._writable(name), self._known_user(share.user)
+            if user == job.owner:
+                raise InvalidError(f"{user} owns job {job.id}")
+            if share.allow and len({user, *job.shared_with}) > MAX_SHARES:
+                raise ConflictError(f"a job can be shared with at most {MAX_SHARES} users")
+            with self._carrying_out(key, record, job):
+                job.share(now, user, share.allow)
+
+        return self._job_of(self._once(now, key, f"share {name} {share}", carry_out))
+
+    def add_user(self, now: float, key: str, new: NewUser) -> tuple[str, UserRecord]:
+        """A revoked name may be added again. It gets a new token, and owns the jobs that it had."""
+        users = self._core.users
+
+        def added(name: str) -> UserRecord:
+            if name in users.records and users.records[name].serial:
+                raise ConflictError(f"{name} is a user already; `ebbtide users renew {name}` replaces a lost token")
+            return UserRecord(new.role, users.new_serial(), _checked_quota(new.max_cores))
+
+        return self._write_user(now, key, f"add {new}", new.name, added)
+
+    def change_user(self, now: float, key: str, user: str, change: UserChange) -> tuple[str, UserRecord]:
+        def changed(name: str) -> UserRecord:
+            old = self._core.users.records[self._known_user(name)]
+            max_cores = old.max_cores if change.max_cores is None else _checked_quota(change.max_cores)
+            return UserRecord(change.role or old.role, old.serial, max_cores)
+
+        return self._write_user(now, key, f"change {user} {change}", user, changed)
+
+    def replace_token(self, now: float, key: str, user: str, renew: bool) -> tuple[str, UserRecord]:
+        """Ends the user's token, and with `renew` makes another. Their jobs run on."""
+        users = self._core.users
+
+        def replaced(name: str) -> UserRecord:
+            old = users.records[self._known_user(name)]
+            if renew and old.serial is None:
+                raise ConflictError(f"{name} has been revoked; `ebbtide users add {name}` lets them in again")
+            return structs.replace(old, serial=users.new_serial() if renew else None)
+
+        return self._write_user(now, key, f"{'renew' if renew else 'revoke'} {user}", user, replaced)
+
+    def set_price(self, now: float, key: str, price: Price) -> None:
+        def carry_out(record: KeyRecord) -> None:
+            self._check_backlog(CLUSTER)
+            if not 0 <= price.machine_hour <= _MOST_PRICE:
+                raise InvalidError(f"a price must be from 0 to {_MOST_PRICE:,}, not {price.machine_hour}")
+            if len(price.currency) > _CURRENCY_CHARS or not price.currency.isprintable():
+                raise InvalidError(f"a currency has at most {_CURRENCY_CHARS} printable characters, as in USD")
+            with self._core.outbox.all_or_nothing():
+                self._core.accounts.set_price(price if price.machine_hour else None)
+                self._core.keys.add(key, record, CLUSTER)
+
+        self._once(now, key, f"price {price}", carry_out)
 
     def drain(self, now: float, key: str, machine: str) -> MachineView:
         core = self._core
@@ -395,9 +485,26 @@ class Commands:
         if now < self._core.machines.closed_until:
             raise ConflictError("the cluster is being taken down; try again after the next `ebbtide up`")
 
-    def _may_repeat(self, owner: str) -> bool:
-        """Whether a known key can be the caller's own. Two people may choose the same one for different jobs."""
-        return owner in (NO_OWNER, self._caller.name)
+    def _known_user(self, text: str) -> str:
+        if (name := _checked_user(text)) not in self._core.users.records:
+            raise UnknownError(f"there is no user {name!r}")
+        return name
+
+    def _write_user(
+        self, now: float, key: str, action: str, user: str, make: Callable[[str], UserRecord]
+    ) -> tuple[str, UserRecord]:
+        """Returns the user's name, and their record as this request left it. So a repeat never gets a later token."""
+        core, name = self._core, _checked_user(user)
+
+        def carry_out(record: KeyRecord) -> None:
+            self._check_backlog(CLUSTER)
+            record.answer = msgspec.msgpack.encode(made := make(name))
+            with core.outbox.all_or_nothing():
+                core.users.write(name, made)
+                core.keys.add(key, record, CLUSTER)
+                core.planner.request_pass()
+
+        return name, msgspec.msgpack.decode(self._once(now, key, f"user {action}", carry_out).answer, type=UserRecord)
 
     def _once(self, now: float, key: str, action: str, carry_out: Callable[[KeyRecord], None]) -> KeyRecord:
         """Gives a request its one outcome. `carry_out` either adds the record with its effect, or raises a refusal.
@@ -410,12 +517,10 @@ class Commands:
             raise _reused(key, SUBMIT)
         if record is None:
             try:
-                carry_out(record := KeyRecord(action, now, owner=self._caller.name))
-            except (InvalidError, UnknownError, ConflictError) as refusal:
+                carry_out(record := KeyRecord(action, now))
+            except RECORDED_REFUSALS as refusal:
                 core.keys.add(key, KeyRecord(action, now, refusal=_abridged(str(refusal)), status=refusal.status))
                 raise
-        elif not self._may_repeat(record.owner):
-            raise _reused(key, f"one of {record.owner}'s")
         elif record.action != action:
             raise _reused(key, record.action)
         else:
@@ -427,6 +532,7 @@ class Commands:
     def _job_of(self, record: KeyRecord) -> Job:
         job = self._core.jobs.get(record.job or "")
         if job and job.submitted.incarnation == record.incarnation:
+            self.check(job.id, job)
             return job
         if not record.answer:  # as in format 1
             raise UnknownError(f"the request was carried out, and job {record.job} has been deleted since")
@@ -477,9 +583,11 @@ class Commands:
             return f"the job has ended ({job.record.state})"
         if not limits.min_workers <= workers <= limits.max_workers:
             return f"{workers} is outside the job's limits of {limits.min_workers} to {limits.max_workers}"
-        return self._misfit(workers)
+        return self._misfit(workers, job.owner)
 
-    def _misfit(self, workers: int) -> str | None:
+    def _misfit(self, workers: int, owner: str) -> str | None:
+        if (quota := self._core.users.quota(owner)) and workers > quota.cores:
+            return f"{workers} workers cannot fit in {quota}"
         cap, slots = self._core.machines.limits.max_machines, self._core.setup.pool.slots_per_machine
         # A cap of 0 only holds the pool shut for a while, so work may queue behind it. Larger hosts may yet join.
         if cap and workers > cap * slots and not self._core.setup.pool.own_hosts:
@@ -491,8 +599,28 @@ class Commands:
             raise ConflictError(f"there are {count} unfinished jobs already, which is the limit")
 
     def _check_fits(self, workers: int) -> None:
-        if misfit := self._misfit(workers):
+        if misfit := self._misfit(workers, self._caller.name):
             raise InvalidError(misfit)
+
+
+def no_such_job(name: str) -> UnknownError:
+    return UnknownError(
+        f"there is no job with the id or name {name!r}; a name finds only your own jobs, "
+        "and an id also those that are shared with you"
+    )
+
+
+def _checked_user(text: str) -> str:
+    try:
+        return user_name(text)
+    except ValueError as error:
+        raise InvalidError(str(error)) from None
+
+
+def _checked_quota(max_cores: int | None) -> int | None:
+    if not 0 <= (max_cores or 0) <= _MOST_CORES:
+        raise InvalidError(f"max_cores must be from 1 to {_MOST_CORES:,}, or 0 for no quota, not {max_cores}")
+    return max_cores or None
 
 
 def _starts_alike(known: SpecRecord, start: Start | None) -> bool:
@@ -520,7 +648,7 @@ def _check_environment(environment: Environment) -> None:
 
 
 def _reused(key: str, action: str) -> ConflictError:
-    return ConflictError(f"the key {key!r} was used for a different request: {action}")
+    return ConflictError(f"the key {plain_key(key)!r} was used for a different request: {action}")
 
 
 def _abridged(text: str) -> str:

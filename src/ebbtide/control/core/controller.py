@@ -54,6 +54,7 @@ from ebbtide.control.core.storage import Storage, margin_bytes, tightest
 from ebbtide.control.core.store_reach import ProbeStore, StoreReach
 from ebbtide.control.core.store_room import StoreRoom
 from ebbtide.control.core.uploads import Uploads
+from ebbtide.control.core.users import Users
 from ebbtide.control.settings import PoolSettings, Tuning
 from ebbtide.directory.shared_folder import SharedFolder
 from ebbtide.job.spec import CheckpointRef
@@ -101,6 +102,7 @@ class Controller:
         self.sizes = MachineSizes(ledger)
         ages = Ages(outbox, cluster, now, loaded.one(CLOCK, stored.ClockRecord).at)
         self.keys = Keys(outbox, tuning, ages, loaded.folder("keys", stored.KeyRecord))
+        self.users = Users(outbox, stem, loaded.folder("users", stored.UserRecord))
         specs = loaded.folder("specs", stored.SpecRecord)
         claimed = {submitted.upload for submitted in specs.values()}
         self.uploads = Uploads(outbox, stem, loaded.folder("uploads", stored.UploadRecord), claimed)
@@ -112,12 +114,13 @@ class Controller:
             ledger,
             cluster,
             loaded.folder("bill", stored.BillRecord),
+            loaded.one(stored.PRICE, stored.PriceRecord).price,
         )
         self.jobs: dict[str, Job] = {}  # all but those that are archived
         self.named: dict[str, dict[str, Job]] = {}  # the same, by name and then by id
         self.active: dict[str, Job] = {}  # those that have not ended
         self._runtimes: dict[str, Runtime] = {}  # of the active jobs
-        self.planner = Planner(self.active, self.machines, outbox, self.detector, speed, self.tick_s)
+        self.planner = Planner(self.active, self.machines, self.users, outbox, self.detector, speed, self.tick_s)
         self.fleet_series = loaded.one(FLEET_SERIES, stored.FleetSeriesRecord).series
         if self.fleet_series.samples:  # after a crash of this leader, the stored series would have a hole
             outbox.write(FLEET_SERIES, FLEET_SERIES, None)

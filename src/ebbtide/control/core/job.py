@@ -38,7 +38,7 @@ from ebbtide.job.spec import CheckpointRef, Ending, Limits
 from ebbtide.model.lateness import Times, cautious_slack_s, lateness
 from ebbtide.model.load import Load
 from ebbtide.model.reference import with_reference
-from ebbtide.protocol.api import ENDED, Resize, Sample, StopCause
+from ebbtide.protocol.api import ENDED, Permission, Resize, Sample, StopCause
 from ebbtide.protocol.control import Blame, Broken, Change, CopyRef, Loss, Phase, TaskStatus
 from ebbtide.scheduler.plan import Demand, Grant, Stage, Wait, demand_of
 from ebbtide.store.chunks import with_parity
@@ -833,6 +833,19 @@ class Job:
     def unpin(self, now: float) -> None:
         self.record.pinned = self.record.granted_pin = None
         self.log.decision(now, "request", "unpinned: its policy chooses its size again")
+
+    @property
+    def owner(self) -> str:
+        return self.submitted.owner
+
+    @property
+    def shared_with(self) -> dict[str, Permission]:
+        return self.record.shared_with
+
+    def share(self, now: float, user: str, allow: Permission | None) -> None:
+        others = {name: permission for name, permission in self.shared_with.items() if name != user}
+        self.record.shared_with = others | {user: allow} if allow else others
+        self.log.decision(now, "share", f"{user} may {allow} it" if allow else f"it is no longer shared with {user}")
 
     def set_limits(self, now: float, limits: Limits) -> None:
         self.record.limits = limits

@@ -14,7 +14,7 @@ from ebbtide.control.core.job import Job
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import KeyRecord
 from ebbtide.control.settings import Tuning
-from ebbtide.protocol.api import JobStatus, JobSummary, ScaleStatus
+from ebbtide.protocol.api import JobStatus, JobSummary, ScaleStatus, plain_key
 
 KEPT_S = 7 * 86400.0  # or `retain_s`, if that is shorter. A submission's key counts for as long as its job exists
 SUBMIT = "submit"  # the action of every submission. Its job holds the rest of the request
@@ -107,7 +107,7 @@ class Keys:
             del self.known[key]
             if record.scale and record.scale.state == "queued":
                 record.at, self.known[key] = now, record
-            elif record.action == SUBMIT and kept_s == KEPT_S and not _DRAWN.fullmatch(key):
+            elif record.action == SUBMIT and kept_s == KEPT_S and not _DRAWN.fullmatch(plain_key(key)):
                 self._submitted[key] = None
             else:
                 self._outbox.write_last(f"keys/{key}", None)

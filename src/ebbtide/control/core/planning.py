@@ -1,6 +1,7 @@
 """When the allocator makes a pass, which jobs it sees, and how its plan is carried out."""
 
 import math
+from collections import Counter
 from collections.abc import Iterable, Mapping
 
 from msgspec import structs
@@ -10,8 +11,10 @@ from ebbtide.control.core.failure_detector import FailureDetector
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.machines import Machines
 from ebbtide.control.core.outbox import Outbox
+from ebbtide.control.core.users import Users
+from ebbtide.scheduler.admit import beyond_owner_quota
 from ebbtide.scheduler.allocator import Allocator
-from ebbtide.scheduler.plan import Cause, Plan, Wait
+from ebbtide.scheduler.plan import Cause, Demand, Plan, Wait
 
 _HOSTS_ARE_THE_QUOTA = "the quota counts only usable hosts, which `ebbtide hosts` lists"
 _LOOKAHEAD = 400  # queued jobs that a pass sees, beyond those that the last pass admitted
@@ -28,6 +31,7 @@ class Planner:
         self,
         jobs: Mapping[str, Job],
         machines: Machines,
+        users: Users,
         outbox: Outbox,
         detector: FailureDetector,
         speed: float,
@@ -39,6 +43,7 @@ class Planner:
         self._pace_s = 0.0  # the least time between passes that are not urgent
         self._jobs = jobs
         self._machines = machines
+        self._users = users
         self._outbox = outbox
         self._detector = detector
         self._speed = speed
@@ -77,12 +82,15 @@ class Planner:
         self.passes += 1
         plan = None
         queued = [job for job in self._jobs.values() if job.record.state == "queued"]
-        unseen = set(sorted(queued, key=lambda job: job.submitted.submitted_at)[self._queue_depth :])
-        seen = [job for job in self._jobs.values() if job not in unseen]
-        self._front = seen if unseen else None
+        queued.sort(key=lambda job: job.submitted.submitted_at)
+        held = yield from self._hold_for_owners(now, queued)
+        queued = [job for job in queued if job not in held]
+        unseen = set(queued[self._queue_depth :])
+        seen = [job for job in self._jobs.values() if job not in unseen and job not in held]
+        self._front = seen if unseen or held else None
         # One job's error stops the whole pass, since a pass that overlooked a job's tasks would give their slots away.
         with self._outbox.containing("the allocator"):
-            demands = yield from each(lambda job: job.demand(now), seen)
+            demands = yield from each(lambda job: self._demand(now, job), seen)
             ledger, at = self._machines.ledger, now * self._speed
             plan = yield from self._allocator.planning(at, ledger, list(filter(None, demands)))
         if plan is not None:
@@ -91,10 +99,39 @@ class Planner:
             self._is_hurried = plan.is_urgent
             self._owed |= plan.is_urgent or bool(unseen and not blocked)
             yield from self._carry_out(now, plan, seen)
-            for job in [job for job in unseen if job.sizing.wait is None] if blocked else ():
+            for job in [job for job in unseen if _lacks_reason(job)] if blocked else ():
                 reason = f"the quota is reserved, and over {blocked - 1} older jobs wait"
                 job.set_wait(now, Wait(job.id, Cause.ADMISSION, job.record.limits.workers, reason))
                 yield
+
+    def _demand(self, now: float, job: Job) -> Demand | None:
+        if demand := job.demand(now):
+            demand.owner_quota = self._users.quota(job.owner)
+        return demand
+
+    def _hold_for_owners(self, now: float, queued: list[Job]) -> Work[set[Job]]:
+        """The queued jobs that their owners' quotas could not admit even if nothing ran. Each is told so.
+
+        The pass leaves them out, so one owner's long queue neither slows it nor hides the jobs behind that queue.
+        """
+        held, ahead = set(), Counter[str]()
+        for job in queued:
+            if (quota := self._users.quota(job.owner)) is None:
+                continue
+            need, last = job.record.limits.workers, job.sizing.wait
+            if need > quota.cores:
+                wait = beyond_owner_quota(job.id, need, quota)
+            elif ahead[job.owner] >= quota.cores:
+                wait = Wait(job.id, Cause.OWNER_ADMISSION, need, f"older jobs wait for all of {quota}")
+            else:
+                is_passed_over = (last and last.refused) or job.room_wait or job.work.owes_search
+                ahead[job.owner] += 0 if is_passed_over else need
+                continue
+            held.add(job)
+            if wait != last:
+                job.set_wait(now, wait)
+            yield
+        return held
 
     def _carry_out(self, now: float, plan: Plan, seen: list[Job]) -> Work[None]:
         cuts = {name: claim for name, claim in plan.claims.items() if self._is_cut(name, claim)}
@@ -128,3 +165,8 @@ class Planner:
         for name, claim in claims.items():
             self._jobs[name].set_claim(now, claim)
             yield
+
+
+def _lacks_reason(job: Job) -> bool:
+    """For a job that no pass sees, and that its owner's quota does not hold, or holds no longer."""
+    return job.sizing.wait is None or job.sizing.wait.cause in (Cause.OWNER_ADMISSION, Cause.OWNER_QUOTA)

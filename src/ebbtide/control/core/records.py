@@ -10,7 +10,9 @@ resizes/<job>/<page>  its resizes, until it is archived
 uploads/<name>        a code bundle that is being stored, until its job is recorded
 agents/<machine>      the incarnation that may be given orders
 cordons/<host>        a host that the operator keeps jobs off
-keys/<key>            an idempotency key, and what came of its request
+users/<name>          a user's role, quota and present token
+price                 what a machine costs
+keys/<key>            an idempotency key (see `api.scoped_key`), and what came of its request
 bill/<period>         the bill at the start of each period
 cluster               the operator's limits
 clock                 the time of the last commit, from which the next leader's clock goes on
@@ -31,25 +33,29 @@ import msgspec
 from msgspec import Struct
 
 from ebbtide.base.job_ids import full_id
-from ebbtide.control.core.callers import NO_OWNER
 from ebbtide.control.core.time_series import TimeSeries
 from ebbtide.job.spec import CheckpointRef, JobSpec, Limits
 from ebbtide.protocol.api import (
+    OPERATOR_NAME,
     Decision,
     Environment,
     FleetSample,
     JobState,
     LogLine,
+    Permission,
+    Price,
     Resize,
     Sample,
     ScaleStatus,
     StopCause,
+    UserRole,
 )
 from ebbtide.protocol.control import Assignment, Blame, CopyRef, Role
 
 FORMAT = 3  # earlier formats lack some fields, and are read with their defaults
 CLUSTER = "cluster"  # the write group, and the record, of whatever concerns no job
 CLOCK = "clock"
+PRICE = "price"
 FLEET_SERIES = "fleet-series"
 _PLAIN_BYTES = 2048
 _ZLIB_HEADER = b"\x78"  # no MessagePack map begins with it
@@ -85,7 +91,7 @@ class SpecRecord(Record):
     start: Start | None = None  # with `from_job`, except in format 1
     from_spec: JobSpec | None = None  # that of `from_job`, if its parameters differ
     has_same_code: bool = False  # as `from_job`
-    owner: str = NO_OWNER
+    owner: str = OPERATOR_NAME
     environment: Environment | None = None  # None up to release 0.5.0
 
 
@@ -96,6 +102,7 @@ class UploadRecord(Record):
     at: float
     given_up: bool = False  # some of its objects may have been deleted, so no job may be made from it
     incarnation: str = ""  # that the job will have
+    owner: str = OPERATOR_NAME
 
     @property
     def full_id(self) -> str:
@@ -154,6 +161,7 @@ class JobRecord(Record):
     late: str | None = None  # why it is later than promised; never a forecast
     arithmetic: str = ""  # the fingerprint of the machines that computed its checkpoints; if empty, it adopts the next
     memory_floor: int = 0  # the fewest workers whose memory holds its state
+    shared_with: dict[str, Permission] = {}  # by user
 
     @classmethod
     def new(cls, submitted: SpecRecord, arithmetic: str = "") -> Self:
@@ -251,7 +259,6 @@ class KeyRecord(Record):
     status: int = 409  # of the refusal
     incarnation: str = ""  # of `job`
     answer: bytes = b""  # as MessagePack, for a repeat that comes once its job or machine is gone
-    owner: str = NO_OWNER  # who made the request
 
 
 class BillRecord(Record):
@@ -262,6 +269,22 @@ class BillRecord(Record):
     expired_fixed: float = 0.0  # what they would have used at fixed size
     expired_fixed_spare: float = 0.0  # and the rest of the bill for the machines that they would have held
     until: int | None = None  # the period's end, unless another begins before that. Format 1 lacks it
+    # By owner: their parts of `expired` and `expired_fixed`. If it is empty, all is the operator's.
+    expired_by_owner: dict[str, tuple[float, float]] = {}
+
+
+class PriceRecord(Record):
+    """What the operator says that machines cost."""
+
+    price: Price | None = None
+
+
+class UserRecord(Record):
+    """Somebody who has, or had, a token."""
+
+    role: UserRole
+    serial: str | None  # of the one token that holds; None once it is revoked
+    max_cores: int | None = None
 
 
 class ClusterRecord(Record):

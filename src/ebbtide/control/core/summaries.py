@@ -17,7 +17,8 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
     summary = api.JobSummary(
         id=job.id,
         name=job.spec.name,
-        owner=job.submitted.owner,
+        owner=job.owner,
+        shared_with=job.shared_with,
         state=record.state,
         reason=_reason(job),
         policy=job.spec.policy,
@@ -83,15 +84,18 @@ def _unsavable(job: Job) -> str | None:
 
 
 def _reason(job: Job) -> str:
-    record, advice = job.record, job.sizing.recommendation
     if job.ended:
-        lines = (record.error or "").strip().splitlines()
+        lines = (job.record.error or "").strip().splitlines()
         # A traceback begins with the place and ends with the cause.
         return " ".join(line[:150] for line in (lines[0], lines[-1])) if len(lines) > 1 else "".join(lines)[:300]
-    if waiting := obstacle(job):
-        return waiting
-    if job.stale_files:
-        return job.stale_files
+    return obstacle(job) or job.stale_files or size_reason(job)
+
+
+def size_reason(job: Job) -> str:
+    """The words of the allocator or the policy, which hold nothing that the job has said or touched."""
+    record, advice = job.record, job.sizing.recommendation
+    if job.sizing.wait:
+        return job.sizing.wait.reason
     if record.pinned:
         return f"pinned at {record.pinned} workers"
     return advice.reason if advice else job.tasks.record.reason

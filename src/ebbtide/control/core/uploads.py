@@ -12,6 +12,7 @@ from msgspec import structs
 
 from ebbtide.control.core.outbox import Discard, Outbox
 from ebbtide.control.core.records import UploadRecord, code_key
+from ebbtide.protocol.api import OPERATOR_NAME
 
 ABANDONED_S = 3600.0
 RENEW_S = 2.0  # how often the record of an upload that is under way is rewritten
@@ -31,17 +32,17 @@ class Uploads:
             self.claim(name)
         self._discarding: dict[str, UploadRecord] = {}
 
-    def begin(self, now: float, job: str) -> str:
+    def begin(self, now: float, job: str, owner: str = OPERATOR_NAME) -> str:
         """Returns the upload's name. Store nothing in the folder of `full_id(job, name)` until this is committed."""
         name = f"{self._stem}-{self._outbox.serial()}"
-        self._open[name] = UploadRecord(job, now, incarnation=name)
+        self._open[name] = UploadRecord(job, now, incarnation=name, owner=owner)
         self._outbox.write_last(f"uploads/{name}", self._open[name])
         return name
 
-    def renew(self, now: float, name: str) -> str | None:
-        """Notes that the upload is still under way. Returns its job's full id, or None if it was given up."""
+    def renew(self, now: float, name: str, owner: str = OPERATOR_NAME) -> str | None:
+        """Notes that the upload is still under way. Returns its job's full id, or None if `owner` has no such one."""
         record = self._open.get(name)
-        if record is None or record.given_up:
+        if record is None or record.given_up or record.owner != owner:
             return None
         if now - record.at >= RENEW_S:
             del self._open[name]  # so that the oldest stays first
@@ -57,9 +58,9 @@ class Uploads:
         """Those of the open uploads, by name."""
         return self._open
 
-    def abandon(self, name: str) -> None:
+    def abandon(self, name: str, owner: str = OPERATOR_NAME) -> None:
         """Its client has given up, so the upload can be deleted at once."""
-        if name in self._open:
+        if name in self._open and self._open[name].owner == owner:
             self._discard(name)
 
     def abandon_all(self, job: str) -> None:

@@ -4,8 +4,9 @@ A view is a copy, so a response can wait for its commit while the core moves on.
 """
 
 import math
-from collections import Counter
-from typing import Literal
+from collections import Counter, defaultdict
+from collections.abc import Mapping
+from typing import Literal, TypeVar
 
 from msgspec import structs
 
@@ -14,17 +15,37 @@ from ebbtide.base.job_ids import plain_id
 from ebbtide.base.work import Work, each
 from ebbtide.control.core import summaries
 from ebbtide.control.core.archiver import LINGER_S
+from ebbtide.control.core.callers import OPERATOR, Caller, Right
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
+from ebbtide.control.core.records import UserRecord
+from ebbtide.job.spec import JobSpec
 from ebbtide.model.lateness import SHORTEST_JUDGED_S
 from ebbtide.protocol import api
 from ebbtide.scheduler.ledger_records import Machine, State
 
 TaskState = Literal["joining", "member", "leaving", "lost"]
+S = TypeVar("S", bound=api.JobSummary)
 
 
 def summary(core: Controller, now: float, job: Job) -> api.JobSummary:
     return summaries.summary(core.accounts, core.storage, now, job)
+
+
+def shown_to(core: Controller, caller: Caller, job: S) -> S:
+    """A job's summary or status. If the caller may only see the job, all that could quote its code or data is cut."""
+    if caller.may(Right.READ, job):
+        return job
+    live = core.active.get(job.id)
+    reason = summaries.size_reason(live) if live and not live.is_stopped else ""
+    cut: dict[str, object] = {"reason": reason, "late": job.late and "late", "how_to_resume": None, "unsavable": None}
+    if isinstance(job, api.JobStatus):
+        cut |= {"spec": outline(job.spec), "error": None, "save_trouble": None, "request": None}
+    return structs.replace(job, is_outline=True, **cut)
+
+
+def outline(spec: JobSpec) -> JobSpec:
+    return JobSpec(spec.name, "", {}, spec.blocks, spec.limits, spec.policy)
 
 
 def status(core: Controller, now: float, job: Job) -> api.JobStatus:
@@ -51,9 +72,10 @@ def status(core: Controller, now: float, job: Job) -> api.JobStatus:
     )
 
 
-def scale_status(job: Job, request: api.ScaleStatus) -> api.ScaleStatus:
+def scale_status(job: Job | None, request: api.ScaleStatus) -> api.ScaleStatus:
     """The status of a scaling request. For a queued one, the reason is whatever holds it up now."""
-    if request.state != "queued":
+    request = structs.replace(request, key=api.plain_key(request.key))
+    if job is None or request.state != "queued":
         return request
     return structs.replace(request, reason=summaries.obstacle(job) or "waiting for the allocator's next pass")
 
@@ -131,12 +153,24 @@ def machines(core: Controller) -> Work[list[api.MachineView]]:
     return [view for view in views if view.state != State.GONE]
 
 
+def users(core: Controller, records: Mapping[str, UserRecord]) -> list[api.User]:
+    cores = defaultdict[str, list[float]](list)
+    for job in core.active.values():
+        cores[job.owner].append(job.tasks.slots)
+    return [
+        api.User(name, record.role, record.max_cores, record.serial is None, len(cores[name]), math.fsum(cores[name]))
+        for name, record in sorted(records.items())
+    ]
+
+
 def machines_left(core: Controller) -> list[str]:
     return [*core.ledger.machines, *map(api.unanswered_launch, core.ledger.launches)]
 
 
-def fleet(core: Controller, now: float, limit: int | None = None, text: str = "") -> Work[api.Fleet]:
-    """Each list has at most `limit` jobs, of those whose name, id or state contains the lower-case `text`."""
+def fleet(
+    core: Controller, now: float, limit: int | None = None, text: str = "", caller: Caller = OPERATOR
+) -> Work[api.Fleet]:
+    """Each list has at most `limit` jobs, of those whose name, id, state or owner contains the lower-case `text`."""
     ledger, by_state, at = core.ledger, core.ledger.by_state, now * core.setup.speed
 
     def rank(job: Job) -> tuple[float, bool]:
@@ -147,12 +181,20 @@ def fleet(core: Controller, now: float, limit: int | None = None, text: str = ""
 
     active = list(core.active.values())
     running, waiting = sum(job.record.state == "running" for job in active), sum(map(waits, active))
-    found = [job for job in active if not text or text in f"{job.spec.name} {job.id} {job.record.state}".lower()]
+    found = [job for job in active if caller.may(Right.SEE, job)]
+    if text:
+        found = [job for job in found if text in f"{job.spec.name} {job.id} {job.record.state} {job.owner}".lower()]
     yield
     queue, jobs = list(filter(waits, found)), sorted(found, key=rank)
     omitted = len(queue[limit:] + jobs[limit:]) if limit is not None else 0
     queue, jobs = queue[:limit], jobs[:limit]
-    shown = dict((yield from each(lambda job: (job, summary(core, now, job)), dict.fromkeys(jobs + queue))))
+    shown = dict(
+        (
+            yield from each(
+                lambda job: (job, shown_to(core, caller, summary(core, now, job))), dict.fromkeys(jobs + queue)
+            )
+        )
+    )
     return api.Fleet(
         **structs.asdict(core.fleet_sample(now)),
         speed=core.setup.speed,

@@ -10,21 +10,18 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 from typing import TypeVar
-from urllib.parse import unquote
 
 import msgspec
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from msgspec import Struct, structs
 
-from ebbtide.base.users import user_name
 from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.archive.formats import Entry, Query, View
 from ebbtide.control.core import views
 from ebbtide.control.core.archiver import Restored
-from ebbtide.control.core.callers import Caller
+from ebbtide.control.core.callers import Caller, Right
 from ebbtide.control.core.commands import (
-    MAX_NAME_CHARS,
     BusyError,
     Commands,
     ConflictError,
@@ -35,7 +32,7 @@ from ebbtide.control.core.commands import (
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
 from ebbtide.control.shell.leader import LeaderTerm
-from ebbtide.protocol.api import KEY_HEADER, MAX_KEY_CHARS, MAX_WAIT_S, USER_HEADER, JobStatus
+from ebbtide.protocol.api import KEY_HEADER, MAX_KEY_CHARS, MAX_WAIT_S, JobStatus, JobSummary, scoped_key
 from ebbtide.store.blobs import BlobsError, MissingBlobError, StoreFullError
 from ebbtide.store.redundancy import DamagedError
 
@@ -84,6 +81,8 @@ class Call:
 
     request: web.Request
     leader: LeaderTerm
+    caller: Caller
+    right: Right  # that the caller needs on any job that is looked up
     found: Job | None = None  # the job in the path of a GET, looked up before its route runs
 
     @property
@@ -96,15 +95,8 @@ class Call:
         return min(self.leader.now(), self.leader.stepping_at)
 
     @property
-    def caller(self) -> Caller:
-        name = unquote(self.request.headers.get(USER_HEADER, "")) or user_name()
-        if len(name) > MAX_NAME_CHARS or not name.isprintable():
-            raise InvalidError(f"a user's name is 1 to {MAX_NAME_CHARS} printable characters, unlike {name!a:.200}")
-        return Caller(name, is_operator=name == user_name())
-
-    @property
     def commands(self) -> Commands:
-        return Commands(self.core, self.caller)
+        return Commands(self.core, self.caller, self.right)
 
     @property
     def name(self) -> str:
@@ -117,18 +109,21 @@ class Call:
 
     @property
     def key(self) -> str:
-        """The request's idempotency key."""
+        """The request's idempotency key, as it is recorded."""
         key = self.request.headers.get(KEY_HEADER, "")
         if not _KEY.fullmatch(key):
             raise InvalidError(f"{KEY_HEADER} must be 1 to {MAX_KEY_CHARS} letters, digits or _.:@+=-")
-        return key
+        return scoped_key(self.caller.name, key)
 
     @property
     def wait_s(self) -> float:
         return min(self.number("wait", 0.0), MAX_WAIT_S)
 
     def status(self, job: Job) -> JobStatus:
-        return views.status(self.core, self.now, job)
+        return views.shown_to(self.core, self.caller, views.status(self.core, self.now, job))
+
+    def summary(self, job: Job) -> JobSummary:
+        return views.shown_to(self.core, self.caller, views.summary(self.core, self.now, job))
 
     def number(self, name: str, default: T) -> float | T:
         text = self.request.query.get(name)

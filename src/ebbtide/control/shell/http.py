@@ -4,7 +4,6 @@ The wrapper holds each response until the state that it shows has been committed
 never sees something that a crash of the controller could undo.
 """
 
-import hmac
 import os
 from collections.abc import Awaitable, Callable
 
@@ -14,34 +13,46 @@ from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from ebbtide.control.core import views
-from ebbtide.control.core.commands import BusyError, ConflictError, InvalidError, Refusal, UnknownError
+from ebbtide.control.core.commands import RECORDED_REFUSALS, BusyError, Refusal, TokenError
 from ebbtide.control.settings import Settings
 from ebbtide.control.shell import metrics
-from ebbtide.control.shell.call import Call
+from ebbtide.control.shell.gate import run_if_allowed
 from ebbtide.control.shell.health import Health
 from ebbtide.control.shell.leader import LeaderTerm
 from ebbtide.control.shell.routes import ROUTES, Route
 from ebbtide.control.shell.slicing import in_slices
+from ebbtide.control.shell.tokens import CLUSTERS_OWN, Token, read_token
 from ebbtide.protocol import api
 from ebbtide.transport import handshake
+from ebbtide.transport.authority import Authority
 from ebbtide.web import routes as page
 
 _Handle = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
+_FINAL_REFUSALS = (*RECORDED_REFUSALS, TokenError)
 
 
 def application(
-    settings: Settings, health: Health, timings: metrics.Timings, current_leader: Callable[[], LeaderTerm | None]
+    settings: Settings,
+    authority: Authority,
+    health: Health,
+    timings: metrics.Timings,
+    current_leader: Callable[[], LeaderTerm | None],
 ) -> web.Application:
     """`current_leader` returns None while this controller is a standby."""
 
+    def token_of(request: web.Request) -> Token:
+        return read_token(request.headers.get("Authorization", ""), settings.token, authority)
+
+    def certain_leader() -> LeaderTerm:
+        if (leader := current_leader()) is None:
+            raise BusyError(health.why_not_leading())
+        return leader
+
     @web.middleware
     async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
-        is_open = request.path == "/health" or request.path in page.PUBLIC_PATHS
-        if not is_open and not _has_token(request, settings.token):
-            response = _problem(401, "the token is missing or wrong: send `Authorization: Bearer TOKEN`")
-            response.headers["WWW-Authenticate"] = "Bearer"
-            return response
         try:
+            if request.path != "/health" and request.path not in page.PUBLIC_PATHS:
+                token_of(request)
             return await handler(request)
         except Refusal as refusal:
             if request.writer.output_size and request.transport:  # a partly streamed response must not look complete
@@ -61,6 +72,8 @@ def application(
         return _json(api.Health(settings.name, leader is not None, number, *facts))
 
     async def get_metrics(request: web.Request) -> web.Response:
+        if (token := token_of(request)) != CLUSTERS_OWN:  # a standby cannot know whether it has been revoked
+            token.holder(certain_leader().core.users)
         leader = current_leader()
         shown = (
             (leader.core, await in_slices(views.started_fleet(leader.core, leader.now())), leader.connections.reports)
@@ -71,16 +84,11 @@ def application(
 
     def as_leader(route: Route) -> Handler:
         async def handle(request: web.Request) -> web.StreamResponse:
-            leader = current_leader()
-            if leader is None:
-                raise BusyError(health.why_not_leading())
+            leader = certain_leader()
             try:
-                call = Call(request, leader)
-                if request.method != "POST" and "job" in request.match_info:
-                    call = Call(request, leader, await call.find(call.name))
-                answer = await route(call)
-            except (InvalidError, UnknownError, ConflictError):
-                await leader.committed()  # these refusals reveal state, and are recorded with their keys
+                answer = await run_if_allowed(route, request, leader, token_of(request))
+            except _FINAL_REFUSALS:
+                await leader.committed()  # these refusals reveal state, and most are recorded with their keys
                 raise
             response = answer if isinstance(answer, web.StreamResponse) else _json(answer)
             if not response.prepared:  # a route that streams has waited for the commit itself
@@ -92,7 +100,7 @@ def application(
         return handle
 
     app = web.Application(middlewares=[guard])
-    app.add_routes([web.route(method, f"/v1{path}", as_leader(route)) for method, path, route in ROUTES])
+    app.add_routes([web.route(route.method, f"/v1{route.path}", as_leader(route)) for route in ROUTES])
     app.add_routes([web.get("/health", get_health), web.get("/metrics", get_metrics)])
     page.add_routes(app)
     return app
@@ -109,14 +117,12 @@ def refusing_odd_expectations(handle: _Handle) -> _Handle:
     return checked
 
 
-def _has_token(request: web.Request, token: str | None) -> bool:
-    given = request.headers.get("Authorization", "").encode(errors="replace")
-    return token is None or hmac.compare_digest(given, f"Bearer {token}".encode())
-
-
 def _json(body: object, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(body), status=status, content_type="application/json")
 
 
 def _problem(status: int, text: str, code: str | None = None) -> web.Response:
-    return _json(api.Problem(text.encode(errors="replace").decode(), code), status)
+    response = _json(api.Problem(text.encode(errors="replace").decode(), code), status)
+    if status == TokenError.status:
+        response.headers["WWW-Authenticate"] = "Bearer"
+    return response

@@ -73,6 +73,7 @@ class LeaderTerm:
         self.copies = ThreadPoolExecutor(_COPIES_AT_ONCE, "origin")
         self.upload_sizes = UploadSizes(resources.blobs)
         self.submitting: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()  # by job id
+        self.open_calls: set[Callable[[Any], None]] = set()  # for each user's request under way, its check; see `gate`
         self._woken = asyncio.Event()
         self._inbox = Inbox(self.now)
         self.connections = PeerConnections(self.core, self.now, self._woken.set, self._inbox.post)
@@ -106,6 +107,7 @@ class LeaderTerm:
             raise
         finally:
             self._over = True
+            self.check_open_calls()
             self.upload_sizes.close()
             for task in tasks:
                 task.cancel()
@@ -138,6 +140,11 @@ class LeaderTerm:
             return await future
         finally:
             self._applying.remove(future)
+
+    def check_open_calls(self, cause: object = None) -> None:
+        """Ends the requests that have lost their rights. `cause` is the request that has just changed some."""
+        for check in self.open_calls:
+            check(cause)
 
     def turned_away(self, why: str) -> None:
         self._inbox.post(lambda: self.core.machines.turned_away(self.now(), why))
@@ -227,6 +234,8 @@ class LeaderTerm:
         """Tells the failure detector that the process is running, so that a long step is not taken for a pause."""
         while True:
             await asyncio.sleep(TICK_S)
+            if not self.is_certain:
+                self.check_open_calls()
             self.core.detector.awake(self.now())
             if self.resources.handshake_queue.crowded:
                 self.core.detector.crowded(self.now())

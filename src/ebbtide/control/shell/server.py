@@ -97,7 +97,7 @@ async def serve(
             on_other_release=lambda why: candidate.leader.turned_away(why) if candidate.leader else None,
         )
         stack.callback(links.close)
-        app = application(settings, health, timings, candidate.certain_leader)
+        app = application(settings, authority, health, timings, candidate.certain_leader)
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=1.0, handler_cancellation=True)
         await runner.setup()
         stack.push_async_callback(runner.cleanup)

@@ -50,7 +50,7 @@ function askForToken() {
     useToken(field.value.trim());
   };
   const refused = sessionStorage.getItem(TOKEN) ? "That token was refused. " : "";
-  const advice = h("p", {}, refused, "Open the address that ", h("code", {}, "ebbtide dashboard"), " prints, or paste the token from the cluster's client.json.");
+  const advice = h("p", {}, refused, "Open the address that ", h("code", {}, "ebbtide dashboard"), " prints, or paste the token from your client file.");
   const form = h("form", { submit }, field, h("button", {}, "Open"));
   showView(h("div", { class: "gate" }, card("This page needs the cluster's token", "", advice, form)));
 }

@@ -28,10 +28,10 @@ class FleetView {
     this.spend = new Chart({ label: "Machine-minutes over time", height: 170 });
     this.cells = h("div", { class: "machines" });
     this.noCells = h("p", { class: "empty" }, "No machine is held, so nothing is being billed.");
-    this.queue = jobTable(["job", "state", "workers", "fixed", "reason"], "");
-    this.running = jobTable(["job", "state", "workers", "cores", "fixed", "iteration", "load", "slack", "cost", "stored", "reason"], "");
-    this.ended = jobTable(["job", "state", "fixed", "iteration", "time", "resizes", "cost", "stored", "reason"], "No ended job to show.");
-    this.filter = h("input", { type: "search", placeholder: "Filter by name, id or state", "aria-label": "Filter jobs", value: filter, maxlength: 200, input: () => this.filtered() });
+    this.queue = jobTable(["job", "state", "workers", "fixed", "owner", "reason"], "");
+    this.running = jobTable(["job", "state", "workers", "cores", "fixed", "iteration", "load", "slack", "cost", "stored", "owner", "reason"], "");
+    this.ended = jobTable(["job", "state", "fixed", "iteration", "time", "resizes", "cost", "stored", "owner", "reason"], "No ended job to show.");
+    this.filter = h("input", { type: "search", placeholder: "Filter by name, id, state or owner", "aria-label": "Filter jobs", value: filter, maxlength: 200, input: () => this.filtered() });
     this.more = h("button", { hidden: "", click: () => { this.rows *= 10; this.showJobs(); } });
     const key = Object.entries(MACHINE_KINDS).map(([kind, label]) => h("span", { class: "key" }, h("i", { class: `machine ${kind}` }), label));
     this.queueCard = fill(card("Queue", "waiting to start or to grow", this.queue.node), { hidden: "" }, []);
@@ -158,7 +158,7 @@ class FleetView {
   showJobs() {
     if (!this.fleet) return;
     const { words, found } = this;
-    const matching = (jobs) => jobs.filter((job) => `${job.name} ${job.id} ${job.state}`.toLowerCase().includes(words));
+    const matching = (jobs) => jobs.filter((job) => `${job.name} ${job.id} ${job.state} ${job.owner}`.toLowerCase().includes(words));
     const [queue, running] = [matching(this.fleet.queue), matching(this.fleet.jobs)];
     const ended = matching(found.jobs.filter((job) => ENDED.has(job.state) && !this.unfinished.has(job.id))).sort((a, b) => b.finished_at - a.finished_at);
     const short = this.rows / 5;

@@ -26,10 +26,11 @@ class JobView {
       ],
       "Nothing has been decided yet.",
     );
+    this.eventsCard = card("Decisions", "newest first", this.events.node);
     this.log = h("pre", { class: "log" });
     this.logCard = fill(card("Log", `the last ${LOG_LINES} lines`, this.log), { hidden: "" }, []);
     this.clocks = h("p", { class: "note" });
-    this.missing = h("div", { class: "gate", hidden: "" }, card("No such job", "", h("p", {}, h("code", {}, id), " has been deleted, has expired, or was never on this cluster.")));
+    this.missing = h("div", { class: "gate", hidden: "" }, card("No such job", "", h("p", {}, h("code", {}, id), " has been deleted, has expired, is not shared with you, or was never on this cluster.")));
     this.details = h(
       "div", { class: "stack" },
       this.heading,
@@ -45,7 +46,7 @@ class JobView {
         card("Saves and rollbacks", "iterations; a red line marks a rollback", this.saves.node),
       ),
       card("Why this size", "", this.why),
-      card("Decisions", "newest first", this.events.node),
+      this.eventsCard,
       this.logCard,
     );
     this.node = h("div", {}, this.missing, this.details);
@@ -59,7 +60,8 @@ class JobView {
       [this.shown, this.logAfter, this.logCard.hidden] = [`${id} ${submitted_at}`, 0, true];
       this.log.replaceChildren();
     }
-    return Promise.all([why, this.api("series", id), this.api(`logs?after=${this.logAfter}`, id)]);
+    const logs = why.job.is_outline ? { lines: [], next: 0 } : this.api(`logs?after=${this.logAfter}`, id);
+    return Promise.all([why, this.api("series", id), logs]);
   }
 
   async refresh() {
@@ -76,7 +78,9 @@ class JobView {
     this.title = job.name;
     const { program, entry, blocks } = job.spec;
     const code = program ? program.command.join(" ") : entry;
-    const about = `${job.id} · ${code} · ${count(blocks, program ? "rank" : "block")} · ${job.policy} policy`;
+    const what = job.is_outline ? "its code, decisions and log are not shared with you" : `${code} · ${count(blocks, program ? "rank" : "block")}`;
+    const about = `${job.id} · ${what} · ${job.policy} policy · owned by ${job.owner}`;
+    this.eventsCard.hidden = job.is_outline;
     redraw(this.heading, [job.state, about], () => [h("h1", {}, job.name), statePill(job), h("span", { class: "note" }, about)]);
     const problem = [job.error, job.save_trouble && `Saving is delayed: ${job.save_trouble}`, job.late].filter(Boolean).join("\n");
     this.problem.hidden = !problem;
@@ -84,7 +88,7 @@ class JobView {
     const resume = job.how_to_resume && joined(!job.error && job.reason, job.how_to_resume);
     this.resume.hidden = !resume;
     redraw(this.resume, resume, () => resume ?? "");
-    const answers = [["Size", why.size], ["Growing", why.not_growing], ["Shrinking", why.not_shrinking]];
+    const answers = [["Size", why.size], ["Growing", why.not_growing], ["Shrinking", why.not_shrinking]].filter(([, text]) => text);
     redraw(this.why, answers, () => answers.flatMap(([term, text]) => [h("dt", {}, term), h("dd", {}, text)]));
     this.showTiles(job);
     this.showCharts(job, series.samples);

@@ -34,6 +34,7 @@ function loadGauge(job) {
 
 const JOB_COLUMNS = {
   job: ["Job", "name", jobLink],
+  owner: ["Owner", "owner", (job) => job.owner],
   state: ["State", "state", statePill],
   workers: ["Workers", "number", sizeText],
   cores: ["Cores", "number", coresText],

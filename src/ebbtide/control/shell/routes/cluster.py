@@ -57,9 +57,15 @@ async def change_pool(call: Call) -> api.PoolLimits:
     return call.core.machines.limits
 
 
+async def set_price(call: Call) -> api.Price:
+    key, price = call.key, await call.body(api.Price)
+    await call.leader.apply(lambda now: call.commands.set_price(now, key, price))
+    return price
+
+
 async def fleet(call: Call) -> api.Fleet:
     limit, text = call.number("limit", None), call.request.query.get("match", "").lower()
-    return await in_slices(views.fleet(call.core, call.now, None if limit is None else int(limit), text))
+    return await in_slices(views.fleet(call.core, call.now, None if limit is None else int(limit), text, call.caller))
 
 
 async def fleet_series(call: Call) -> list[api.FleetSample]:

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from ebbtide.control.core import views
+from ebbtide.control.core.callers import Right
 from ebbtide.control.core.commands import DeletedError, UnknownError
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.job_log import LogSnapshot, lines_after
@@ -42,13 +43,16 @@ async def logs(call: Call) -> api.Logs:
 
 async def explain(call: Call) -> api.Explanation:
     job = call.job
+    if not call.caller.may(Right.READ, job):
+        return api.Explanation(outline := call.status(job), outline.reason, "", "", [])
     decisions = (await _whole_log(call, job)).decisions
     return views.explanation(call.core, call.now, job, decisions)
 
 
 async def series(call: Call) -> api.Series:
     job = call.job
-    return api.Series(job.spec, call.core.setup.speed, (await _whole_log(call, job)).samples)
+    spec = job.spec if call.caller.may(Right.READ, job) else views.outline(job.spec)
+    return api.Series(spec, call.core.setup.speed, (await _whole_log(call, job)).samples)
 
 
 async def resizes(call: Call) -> list[api.Resize]:
@@ -66,7 +70,7 @@ async def scale(call: Call) -> api.ScaleStatus:
 
 
 async def scale_status(call: Call) -> api.ScaleStatus:
-    return await _scale_status(call, call.request.match_info["key"], call.wait_s)
+    return await _scale_status(call, api.scoped_key(call.caller.name, call.request.match_info["key"]), call.wait_s)
 
 
 async def limits(call: Call) -> api.JobStatus:
@@ -94,6 +98,17 @@ async def unpin(call: Call) -> api.JobStatus:
 
 async def suspend(call: Call) -> api.JobStatus:
     return await _changed(call, lambda now: call.commands.suspend(now, call.key, call.name))
+
+
+async def share(call: Call) -> api.JobStatus:
+    key, asked = call.key, await call.body(api.Share)
+
+    def carry_out(now: float) -> Job:
+        job = call.commands.share(now, key, call.name, asked)
+        call.leader.check_open_calls(call.request)
+        return job
+
+    return await _changed(call, carry_out)
 
 
 async def delete(call: Call) -> api.Deletion:
@@ -130,7 +145,7 @@ async def _scale_status(call: Call, key: str, wait_s: float) -> api.ScaleStatus:
     if record is None or record.scale is None:
         raise UnknownError(f"there is no scaling request with the key {key!r:.200}")
     if record.scale.state != "queued":  # its job may have been deleted since
-        return record.scale
+        return views.scale_status(None, record.scale)
     job = await call.find(record.job or "")
     await call.leader.until(job.id, lambda: record.scale is None or record.scale.state != "queued", wait_s)
     return views.scale_status(job, record.scale)

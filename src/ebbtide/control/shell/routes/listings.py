@@ -11,7 +11,9 @@ from aiohttp import web
 
 from ebbtide.base.work import each
 from ebbtide.control.archive.catalogue import Catalogue
+from ebbtide.control.archive.formats import Entry
 from ebbtide.control.core import views
+from ebbtide.control.core.callers import Right
 from ebbtide.control.core.commands import InvalidError
 from ebbtide.control.core.storage import tightest
 from ebbtide.control.core.summaries import archived_summary
@@ -30,20 +32,21 @@ async def jobs(call: Call) -> list[api.JobSummary] | web.StreamResponse:
     states = frozenset(query["state"].split(",")) if "state" in query else _STATES
     if not states <= _STATES:
         raise InvalidError(f"state must be some of {', '.join(get_args(api.JobState))}, joined by commas")
-    view, wanted = core.archiver.view(), [job for job in core.jobs.values() if job.record.state in states]
-    summaries = await in_slices(each(lambda job: views.summary(core, call.now, job), wanted))
+    view = core.archiver.view()
+    wanted = [job for job in core.jobs.values() if job.record.state in states and call.caller.may(Right.SEE, job)]
+    summaries = await in_slices(each(call.summary, wanted))
     newest_first = limit is not None
     text = query.get("match", "").lower()
 
     def matches(job: api.JobSummary) -> bool:
-        return job.state in states and text in f"{job.name} {job.id} {job.state}".lower()
+        return job.state in states and text in f"{job.name} {job.id} {job.state} {job.owner}".lower()
 
     here = [job for job in summaries if api.list_position(job) < before and matches(job)]
     here.sort(key=api.list_position, reverse=newest_first)
 
     def merged(catalogue: Catalogue) -> Iterator[api.JobSummary]:
         entries = catalogue.by_submission(view, before, backwards=newest_first)
-        archived = (archived_summary(entry.summary) for entry in entries if matches(entry.summary))
+        archived = _shown(call, (entry for entry in entries if matches(entry.summary)))
         return heapq.merge(here, archived, key=api.list_position, reverse=newest_first)
 
     if not any(getattr(core.archiver.record.totals, state) for state in states & api.ENDED):
@@ -71,11 +74,14 @@ async def cost(call: Call) -> web.Response:
     core, finest_s = call.core, call.core.setup.tuning.cost_period_s
     if period_s % finest_s:
         raise InvalidError(f"period must be a multiple of {finest_s} seconds, not {period_s:g}")
+    if (by := call.request.query.get("by", "job")) not in ("job", "owner"):
+        raise InvalidError(f"by must be job or owner, not {by!r:.50}")
+    only = None if call.caller.sees_all else call.caller.name
     view, statement = core.archiver.view(), core.accounts.statement(call.now, core.jobs.values())
 
     def report(catalogue: Catalogue) -> bytes:
         archived = catalogue.spending(view, statement.start_for(since))
-        return msgspec.json.encode(statement.cost(since, until, int(period_s), archived))
+        return msgspec.json.encode(statement.cost(since, until, int(period_s), archived, only, by == "owner"))
 
     return web.Response(body=await call.archived(view, report), content_type="application/json")
 
@@ -89,17 +95,17 @@ async def storage(call: Call) -> api.StoreUse:
 
 
 async def store_use(call: Call, count: int) -> api.StoreUse:
-    """How full the checkpoint store is, and the `count` ended jobs that store the most."""
+    """How full the checkpoint store is, and the `count` ended jobs that store the most, of those the caller sees."""
     core, view = call.core, call.core.archiver.view()
     reported = await call.stored(call.leader.resources.blobs.space)
     used = core.stored_bytes()
     space = tightest(reported, core.setup.tuning.store_capacity_gib, used)
     largest = []
     if count:
-        ended = sorted(core.archiver.ended.values(), key=lambda job: -(core.storage.bytes_of(job) or 0))
-        largest = [views.summary(core, call.now, job) for job in ended[:count]]
-        entries = await call.archived(view, lambda catalogue: list(islice(catalogue.largest_first(view), count)))
-        largest += [archived_summary(entry.summary) for entry in entries]
+        seen = (job for job in core.archiver.ended.values() if call.caller.may(Right.SEE, job))
+        ended = sorted(seen, key=lambda job: -(core.storage.bytes_of(job) or 0))
+        largest = [call.summary(job) for job in ended[:count]]
+        largest += await call.archived(view, lambda found: list(islice(_shown(call, found.largest_first(view)), count)))
     return api.StoreUse(
         used_bytes=used,
         unfinished_bytes=reported.draft_bytes if reported else 0,
@@ -107,6 +113,12 @@ async def store_use(call: Call, count: int) -> api.StoreUse:
         reserved_bytes=core.storage.reserve_bytes(space.total_bytes if space else 0),
         largest=sorted(largest, key=lambda job: -(job.stored_bytes or 0))[:count],
     )
+
+
+def _shown(call: Call, entries: Iterator[Entry]) -> Iterator[api.JobSummary]:
+    """What the caller may see of these archived jobs."""
+    seen = (entry.summary for entry in entries if call.caller.may(Right.SEE, entry.summary))
+    return (views.shown_to(call.core, call.caller, archived_summary(job)) for job in seen)
 
 
 def _count(call: Call, name: str) -> int | None:

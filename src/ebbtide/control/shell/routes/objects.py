@@ -6,12 +6,16 @@ chunk at once, which bounds the controller's memory.
 
 import os
 import re
+from collections.abc import Mapping
 from contextlib import suppress
 
 import msgspec
 from aiohttp import web
 
-from ebbtide.control.core.commands import BusyError, ConflictError, InvalidError, UnknownError
+from ebbtide.base.job_ids import plain_id
+from ebbtide.control.archive.formats import Entry
+from ebbtide.control.core.callers import Right
+from ebbtide.control.core.commands import BusyError, ConflictError, InvalidError, UnknownError, no_such_job
 from ebbtide.control.core.job import Job
 from ebbtide.control.shell.call import Call
 from ebbtide.control.shell.routes.transfers import SMALL_BYTES, slot, while_moving
@@ -129,6 +133,8 @@ async def read_object(call: Call) -> web.StreamResponse:
         raise UnknownError(f"{key} is not part of a checkpoint")
     if not 0 <= length <= CHUNK_BYTES or offset > _MOST_OFFSET:
         raise InvalidError(f"give an offset within the object, and a length of at most {CHUNK_BYTES} bytes")
+    if not call.caller.has(Right.OPERATE):  # an operator may read any job, and is spared the lookup
+        await _check_folder(call, key.split("/")[1])
 
     resources = call.leader.resources
 
@@ -156,10 +162,23 @@ async def read_object(call: Call) -> web.StreamResponse:
         return response
 
 
+async def _check_folder(call: Call, full_id: str) -> None:
+    """Refuses a caller who may not read the job that has this folder. Of an archived job it reads only the entry."""
+    id = plain_id(full_id)
+
+    def check(_: float, archived: Mapping[str, Entry]) -> None:
+        job = archived.get(id) or call.commands.find(id)
+        call.commands.check(id, job.summary if isinstance(job, Entry) else job)
+        if job.full_id != full_id:  # the id has been found as the name of another job, or has passed to one
+            raise no_such_job(id)
+
+    await call.resolve([id], check)
+
+
 def store_folder(call: Call) -> str | None:
-    """The checkpoint store's path if it is a folder, so that a client on the same host can use it directly."""
+    """The checkpoint store's path if it is a folder, so that an operator on the same host can use it directly."""
     spec = call.leader.resources.settings.blobs
-    return os.path.abspath(spec.path) if isinstance(spec, DirectorySpec) else None
+    return os.path.abspath(spec.path) if isinstance(spec, DirectorySpec) and call.caller.has(Right.OPERATE) else None
 
 
 def checked_key(key: str) -> str:

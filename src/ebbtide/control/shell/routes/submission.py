@@ -4,6 +4,7 @@ import asyncio
 import mmap
 import secrets
 from contextlib import suppress
+from dataclasses import replace
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
@@ -11,6 +12,7 @@ from aiohttp.http import HttpProcessingError
 from ebbtide.base.job_ids import full_id, plain_id
 from ebbtide.base.text import size_text
 from ebbtide.control.core import records
+from ebbtide.control.core.callers import Right
 from ebbtide.control.core.commands import MAX_NAME_CHARS, ConflictError, InvalidError, UnknownError
 from ebbtide.control.core.job import Job
 from ebbtide.control.shell.call import Call, TooLargeError
@@ -54,12 +56,12 @@ async def _submit(call: Call, id: str, submission: api.Submission) -> api.JobSta
     def vet(now: float) -> api.JobStatus | None:
         job = commands.vet(key, spec, checksum, start, submission.environment)
         if job and submission.upload:
-            call.core.uploads.abandon(submission.upload)  # which does nothing if it is the job's own
+            call.core.uploads.abandon(submission.upload, call.caller.name)  # which does nothing if it is the job's own
         return call.status(job) if job else None
 
     if repeated := await call.apply([id], vet):
         return repeated
-    source = None if submission.from_job is None else await call.find(submission.from_job)
+    source = None if submission.from_job is None else await replace(call, right=Right.READ).find(submission.from_job)
     if source:
         commands.vet_source(spec, source)
     await _check_room(call, 2 * len(submission.code) + (await _origin_bytes(call, source) if source else 0))
@@ -99,7 +101,7 @@ async def begin_upload(call: Call) -> Upload:
         return job in call.core.jobs or (now < waits_until and call.core.uploads.is_under_way(now, job))
 
     def begin(now: float) -> str | None:
-        return None if must_wait(now) else call.core.uploads.begin(now, job)
+        return None if must_wait(now) else call.core.uploads.begin(now, job, call.caller.name)
 
     waits_until = call.now + api.COPY_S / 2
     while True:
@@ -134,7 +136,7 @@ async def write_object(call: Call) -> None:
 
 
 async def abandon_upload(call: Call) -> None:
-    await call.leader.apply(lambda _: call.core.uploads.abandon(call.request.match_info["upload"]))
+    await call.leader.apply(lambda _: call.core.uploads.abandon(call.request.match_info["upload"], call.caller.name))
 
 
 async def _receive(request: web.Request, buffer: mmap.mmap) -> int:
@@ -154,7 +156,7 @@ async def _upload_for(call: Call, submission: api.Submission) -> tuple[str, str]
     """The upload that holds the submission's large files, or else a new one; and the full id that its job will have."""
     job = job_id(call.key)
     if submission.upload is None:
-        upload = await call.leader.apply(lambda now: call.core.uploads.begin(now, job))
+        upload = await call.leader.apply(lambda now: call.core.uploads.begin(now, job, call.caller.name))
         return upload, full_id(job, upload)
     if plain_id(owner := await _keep_open(call, submission.upload)) != job:
         raise InvalidError(f"upload {submission.upload} was begun with another {api.KEY_HEADER}")
@@ -163,7 +165,7 @@ async def _upload_for(call: Call, submission: api.Submission) -> tuple[str, str]
 
 async def _keep_open(call: Call, upload: str) -> str:
     """Renews the upload, and returns the full id of the job that it is for."""
-    job = await call.leader.apply(lambda now: call.core.uploads.renew(now, upload))
+    job = await call.leader.apply(lambda now: call.core.uploads.renew(now, upload, call.caller.name))
     if job is None:
         raise UnknownError(
             f"there is no upload {upload!r:.100}: it was idle for an hour, or an earlier job with this submission id "
