@@ -114,3 +114,33 @@ def test_computing_counts_as_work_and_waiting_does_not():
         assert sender.work_s - before[0].work_s == pytest.approx(0.3, abs=0.1)
         assert receiver.work_s - before[1].work_s < 0.1
         assert receiver.clock_s >= before[0].clock_s + 0.299
+
+
+def test_a_sleep_reaches_other_ranks_clocks_as_far_as_the_worker_has_allowed_for_it():
+    with Puppets(2) as ranks:
+        ranks.place([0, 0])
+        ranks.deliver(0, 1, "start")
+        gains_s = []
+        for allowed_s in 0.0, 0.2:
+            before = [port.counters() for port in ranks.ports]
+            ranks.ports[0].allow_work(before[0].work_s + allowed_s)
+            ranks.ask(0, "time.sleep(0.5), world.send(0, 1)")
+            ranks.ask(1, "world.recv()")
+            gains_s.append(ranks.ports[0].counters().clock_s - before[0].clock_s)
+            assert ranks.ports[1].counters().clock_s >= before[0].clock_s + allowed_s
+        assert gains_s == pytest.approx([0.0, 0.2], abs=0.1)
+
+
+def test_only_the_start_of_the_work_after_each_wait_is_put_down_to_cold_caches():
+    with Puppets(2) as ranks:
+        ranks.place([0, 0], fixed_size=FixedSize(cold_percent=100))
+        ranks.deliver(0, 1, "start")
+        before = ranks.ports[1].counters()
+        for _ in range(10):
+            ranks.tell(1, "world.recv(), compute(0.02), world.send(0, 0)")
+            ranks.wait_until(lambda: ranks.ports[1].counters().idle_s)
+            ranks.ask(0, "world.send(0, 1), world.recv()")
+            ranks.answer(1)
+        after = ranks.ports[1].counters()
+        assert after.library_s - before.library_s > 10 * 150e-6
+        assert after.work_s - before.work_s > 0.19

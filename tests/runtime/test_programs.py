@@ -150,3 +150,4 @@ def test_a_shrink_shows_as_slower_iterations_and_not_as_less_work():
     steps = stage.members[0].ranks.here.popitem()[1].step
     assert grown.baseline_s == pytest.approx(0.1 * steps, rel=0.1)
     assert grown.wall_s == pytest.approx(stage.kernel.now, abs=4)
+    assert grown.doubt_s < 0.01 * grown.baseline_s
