@@ -37,3 +37,11 @@ async def test_a_machine_that_stands_still_earns_no_slack(machine):  # noqa: F81
         await asyncio.sleep(wait_s)
     await machine.result("paused")
     assert over_truth(job) < 1.15
+
+
+async def test_blocks_that_would_share_a_rank_count_their_imports_once(machine):  # noqa: F811
+    await machine.boot(1)
+    slow = "import time; until = time.thread_time() + 0.5\nwhile time.thread_time() < until: pass"
+    job = machine.submit("imports", 1, None, target=machine.write_probe("imports", "pass", slow, 4), blocks=4)
+    await machine.until(lambda: job.load.setup_s)
+    assert 0.45 < job.load.setup_s < 1.5

@@ -162,6 +162,7 @@ class Rank:
         from mpi4py import MPI  # no sooner, since the job may set `mpi4py.rc`
 
         self._end_if_forked(None)
+        self._fabric.ebbtide_count_loading()
         self._job, self._block = job, RankBlock(MPI.COMM_WORLD, self._hook, self._channel)
         if job.blocks != self._block.count:
             raise JobError(f"the job has {job.blocks} blocks, but was submitted with {self._block.count}")

@@ -174,3 +174,13 @@ EXPORT void ebbtide_add_work(int64_t nanoseconds) {
     if (nanoseconds > 0) count_work((struct lap){nanoseconds, nanoseconds}, 0);
     unlock();
 }
+
+/* For Python jobs, once loaded. One rank under mpiexec would do the imports for all of its core's blocks, so the time
+ * since the last call is no turn on that core. */
+EXPORT void ebbtide_count_loading(void) {
+    lock();
+    int64_t work_ns = end_lap(PROGRAM).cpu_ns;
+    own->counters.work_ns += work_ns;
+    own->counters.clock_ns += work_ns;
+    unlock();
+}
