@@ -1,11 +1,14 @@
 """One real machine with real jobs on it, and the test in the controller's place, so that it can set their claims."""
 
+import asyncio
 import itertools
+import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
 
+from ebbtide.base import linux
 from ebbtide.job import values
 from ebbtide.job.spec import CheckpointRef, JobSpec, Limits
 from ebbtide.lab.audit.checks import new_checks
@@ -28,6 +31,7 @@ class Running:
     workers: list[int]
     claim: float | None
     lag_s: float
+    assignment: int = 1
     saved: CheckpointRef | None = None
     report: JobReport = field(default_factory=lambda: JobReport("", 1, 0, 0, "waiting"))
 
@@ -80,6 +84,19 @@ class SharedMachine(Rig):
         """Submits a job with one rank on each worker, which runs `act`."""
         target = self.write_probe(name, act, on_import, workers)
         return self.submit(name, workers, None, target=target, blocks=workers, **options)
+
+    def move(self, name, workers):
+        """Gives the job so many new workers in place of its own."""
+        job = self.jobs[name]
+        job.workers, job.assignment = list(itertools.islice(self._numbers, workers)), job.assignment + 1
+        self._order([TaskOrder(name, 1, task, "worker") for task in job.workers])
+
+    async def cores_used(self, job, seconds):
+        """The processors that the job's workers and ranks use, on average, over the next seconds."""
+        pids = [self.task(task).pid for task in job.workers]
+        began, before_s = time.monotonic(), sum(map(linux.tree_cpu_s, pids))
+        await asyncio.sleep(seconds)
+        return (sum(map(linux.tree_cpu_s, pids)) - before_s) / (time.monotonic() - began)
 
     def cancel(self, name):
         self.tasks = [order for order in self.tasks if order.job != name]
@@ -134,7 +151,7 @@ class SharedMachine(Rig):
             term=1,
             founder=job.coordinator,
             restore=None,
-            assignment=Assignment(1, dict.fromkeys(job.workers, "m-1"), job.coordinator),
+            assignment=Assignment(job.assignment, dict.fromkeys(job.workers, "m-1"), job.coordinator),
             addresses={task.task: f"127.0.0.1:{task.port}" for task in tasks if task.port},
             lost=[task.task for task in tasks if task.ended],
             saved=job.saved,

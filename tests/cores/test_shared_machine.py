@@ -87,6 +87,16 @@ async def test_a_claim_holds_against_a_neighbour_with_a_nearer_deadline(machine,
     machine.audit_cores()
 
 
+async def test_a_claim_holds_against_a_neighbour_with_many_more_ranks_that_really_compute(machine):
+    """The two are compared, since a busy host takes from both. Left to the kernel, the hog would get eight ninths."""
+    hog = machine.submit("hog", 2, 0.5, {"blocks": 16, "slow_from": 1, "slow_s": 1e3})
+    job = machine.submit("job", 2, 1.5, {"blocks": 2, "block_s": 0.05}, RELAXED)
+    await machine.advance(hog, 1)
+    await machine.advance(job, 5)
+    of_hog, of_job = await asyncio.gather(machine.cores_used(hog, 4), machine.cores_used(job, 4))
+    assert of_hog < max(0.6 * of_job, 0.6)
+
+
 async def test_a_suspended_replay_sleeps_its_whole_cost_on_a_core_and_is_no_stall(machine):
     spec = {"name": "r", "kind": "sweep", "submit_s": 0, "workers": 2, "min_workers": 1, "max_workers": 2, "blocks": 2}
     spec |= {"iterations": 3, "block_bytes": 64, "work_s": [[0, 0.4]], "serial_s": 0}
