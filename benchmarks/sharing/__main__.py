@@ -80,7 +80,7 @@ def main() -> None:
     parser.add_argument("--built", type=Path, default=Path("build/programs"), help="keeps builds")
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--runs", type=int, default=3)
-    parser.add_argument("--dedicated", action="store_true", help="real-time priorities, on CPUs that nobody else needs")
+    parser.add_argument("--dedicated", action="store_true", help="weighs ranks by their nice values")
     given = parser.parse_args()
 
     def make(name: str, size: int, seconds: float) -> Job:

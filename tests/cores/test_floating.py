@@ -2,9 +2,8 @@
 
 import pytest
 
-from ebbtide.base import real_time
 from ebbtide.base.history import History
-from ebbtide.launcher.cores.floating import SHORT_FOR_S, Floating, Reading
+from ebbtide.launcher.cores.floating import SHORT_FOR_S, STALE_S, Floating, Reading
 from ebbtide.launcher.cores.table import WHOLE, Cores, CoreTable
 
 CPUS = [10, 11, 12]
@@ -37,7 +36,7 @@ def keep_whole(cores):
 
 @pytest.fixture
 def dedicated():
-    return Cores.create(len(CPUS), CPUS, is_real_time=True)
+    return Cores.create(len(CPUS), CPUS, weighs_ranks=True)
 
 
 @pytest.fixture
@@ -45,35 +44,48 @@ def fair():
     return Cores.create(len(CPUS), CPUS)
 
 
-def test_priorities_follow_the_claim_then_the_slack_and_the_busiest_rank(dedicated):
-    workers = [
-        worker(dedicated, 1, slack_s=2, ranks=[(0.1, 0)]),
-        worker(dedicated, 2, slack_s=22, ranks=[(1.0, 0)]),
-        worker(dedicated, 3, slack_s=20, ranks=[(0.3, 0)] * 3),
-        worker(dedicated, 4, slack_s=1e9),
-        worker(dedicated, 5, slack_s=-50, share=0.2, ranks=[(1.0, 0)]),
-    ]
-    priorities = [one.placing(NOW).priority for one in workers]
-    assert priorities == sorted(set(priorities), reverse=True)
+def nice(floating):
+    return list(floating.niceness(NOW).values())
 
 
-def test_ranks_that_are_about_as_urgent_have_few_priorities_among_them(dedicated):
-    assert len({worker(dedicated, job, slack_s=30 + job).placing(NOW).priority for job in range(10)}) <= 2
+def test_a_rank_is_the_nicer_the_less_it_computes(dedicated):
+    serial, *others = nice(worker(dedicated, 1, ranks=[(0.7, 0), (0.05, 0), (0.05, 0)]))
+    assert serial + 2 < min(others) == max(others)
 
 
-@pytest.mark.parametrize("slack_s", [WHOLE, -120, 0, 1e30])
-@pytest.mark.parametrize("share", [0.01, 1.0])
-def test_every_rank_is_in_real_time_and_below_what_serves_it(dedicated, slack_s, share):
-    priority = worker(dedicated, 1, slack_s, share).placing(NOW).priority
-    assert real_time.ORDINARY < priority < real_time.HELD_RANK < real_time.WORKER
+def test_more_ranks_give_a_job_no_more_weight(dedicated):
+    one, eight = worker(dedicated, 1, ranks=[(1.0, 0)]), worker(dedicated, 2, ranks=[(1 / 8, 0)] * 8)
+    assert sum(1.25**-steps for steps in nice(eight)) == pytest.approx(1.25 ** -nice(one)[0], rel=0.15)
 
 
-def test_floating_ranks_keep_off_whole_cores_and_never_take_them_by_priority(dedicated):
-    floating = worker(dedicated, 1)
-    first = keep_whole(dedicated)
-    assert floating.placing(NOW).cpus == set(CPUS) - {first}
-    keep_whole(dedicated), keep_whole(dedicated)
-    assert floating.placing(NOW) == (set(CPUS), real_time.ORDINARY)
+@pytest.mark.parametrize("slacks_s", [(-1, 0, 1), (10, 20, 40), (1000, 2000, 4000)])
+def test_a_job_is_the_nicer_the_more_slack_it_has_beside_the_others(dedicated, slacks_s):
+    workers = [worker(dedicated, job, slack_s) for job, slack_s in enumerate(slacks_s)]
+    (urgent,), (usual,), (relaxed,) = map(nice, workers)
+    assert 0 <= urgent < usual - 2 < relaxed - 4 <= 15
+
+
+def test_a_job_is_nicer_beyond_its_claim(dedicated):
+    within, beyond = worker(dedicated, 1, share=0.51), worker(dedicated, 2, share=0.49)
+    assert nice(within)[0] + 2 < nice(beyond)[0]
+
+
+def test_a_worker_that_has_stopped_looking_no_longer_counts(dedicated):
+    relaxed = worker(dedicated, 1, slack_s=100, share=0.5)
+    alone = nice(relaxed)
+    worker(dedicated, 2)
+    assert nice(relaxed) > alone
+    relaxed.observe(NOW + STALE_S, {0: Reading(0.5 + 0.49 * STALE_S, 0)})
+    assert list(relaxed.niceness(NOW + STALE_S).values()) == alone
+
+
+def test_no_rank_is_made_nicer_where_that_cannot_be_undone(fair):
+    assert not nice(worker(fair, 1))
+
+
+def test_a_whole_core_is_not_shared(fair):
+    kept = keep_whole(fair)
+    assert CoreTable(fair, History("worker")).shared_cpus() == set(CPUS) - {kept}
 
 
 def test_a_wait_is_what_a_core_of_the_workers_own_would_have_spared(fair):

@@ -27,7 +27,6 @@ def main() -> None:
     # These are imported only now, so that NumPy loads once, and under that environment.
     from ebbtide.agent.children import fork_first_base
     from ebbtide.agent.service import serve
-    from ebbtide.base import real_time
     from ebbtide.base.linux import raise_file_limit
     from ebbtide.base.service import run_service
     from ebbtide.protocol.agent_settings import Settings
@@ -39,8 +38,6 @@ def main() -> None:
         if settings.cpus:
             for pid in (0, first_base[0]):  # threads and processes that start later inherit it
                 os.sched_setaffinity(pid, settings.cpus)
-                if settings.dedicated:
-                    real_time.set_priority(pid, real_time.AGENT)
         await serve(settings, first_base, lifeline)
 
     run_service(Settings, serve_on_own_cpus)

@@ -20,7 +20,7 @@ from ebbtide.agent.children import Base, Children, remove_in_background, room_fo
 from ebbtide.agent.job_folder import keep_cleaners_out
 from ebbtide.agent.logs import Logs
 from ebbtide.arithmetic import probes
-from ebbtide.base import real_time
+from ebbtide.base import niceness
 from ebbtide.base.history import History
 from ebbtide.base.linux import file_limit, tree_cpu_s
 from ebbtide.base.task_folders import temporary_folders
@@ -84,8 +84,7 @@ class Agent:
             self._incarnation, settings.slots, settings.timeouts, time.monotonic(), age_s, limit, self._memory_bytes
         )
         self._history = History("agent", settings.history, machine=settings.machine, incarnation=self._incarnation)
-        is_real_time = settings.dedicated and os.sched_getparam(0).sched_priority == real_time.AGENT
-        self._cores = Cores.create(settings.slots, settings.cpus, is_real_time)
+        self._cores = Cores.create(settings.slots, settings.cpus, settings.dedicated and niceness.can_undo())
         self._core_table = CoreTable(self._cores, self._history)
         self._children = Children(self, first_base)
         network = pkgutil.resolve_name(settings.network)()

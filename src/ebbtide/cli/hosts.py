@@ -31,7 +31,7 @@ def hosts(client: Client, as_json: bool) -> None:
                 host.address,
                 host.slots,
                 host.memory_bytes and size_text(host.memory_bytes),
-                host.mode and host.mode + ",real-time" * host.real_time,
+                host.mode and host.mode + ",weights" * host.weighs_ranks,
                 host.processor,
                 host.machine,
                 "; ".join(filter(None, [host.cordon, host.obstacle])) or None,

@@ -72,7 +72,7 @@ def _own_address(text: str) -> str:
     show_default=True,
     help="Where jobs' code and files go while they run here.",
 )
-@click.option("--dedicated", is_flag=True, help="Nobody else works on this host, so jobs may use real-time priorities.")
+@click.option("--dedicated", is_flag=True, help="Nobody else works on this host, so urgent jobs can be favoured.")
 @click.option(
     "--notice",
     type=Duration(),
@@ -158,7 +158,7 @@ def _describe(name: str, traits: Traits, dedicated: bool) -> None:
             ("Offers", f"{output.count(traits.slots, 'slot')} and {size_text(traits.memory_bytes)}"),
             ("Mode", traits.mode),
             ("Processor", traits.processor),
-            ("Priorities", "real-time" if traits.real_time else ordinary),
+            ("Priorities", "by urgency" if traits.weighs_ranks else ordinary),
             ("Release", traits.release),
         ]
     )

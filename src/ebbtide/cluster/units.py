@@ -4,7 +4,7 @@ import os
 import pwd
 from collections.abc import Sequence
 
-from ebbtide.base import real_time
+from ebbtide.base import niceness
 
 STOP_S = 30.0
 
@@ -25,7 +25,7 @@ KillMode=mixed
 OOMPolicy=continue
 TimeoutStopSec={stop_s:.0f}
 LimitNOFILE=1048576
-LimitRTPRIO={priority}
+LimitNICE={priority}
 UMask=0077
 NoNewPrivileges=yes
 
@@ -45,7 +45,7 @@ def unit_file(name: str, command: Sequence[str], stop_s: float = STOP_S, for_use
         user="" if for_user else f"User={user}\n",
         command=" ".join(map(_quote, command)),
         stop_s=stop_s,
-        priority=real_time.AGENT,
+        priority=niceness.NEEDED_LIMIT,
         target="default" if for_user else "multi-user",
     )
 

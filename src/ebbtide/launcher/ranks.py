@@ -1,7 +1,7 @@
 """One worker's ranks as real processes: the implementation of `interface.Ranks`."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -33,7 +33,7 @@ from ebbtide.store.trees import SavedTree
 
 # For how long a waiting rank polls before it sleeps: on a core of the job's own, on one that others may want, and when
 # the job's costs are sleeps, so that its ranks far outnumber the real processors.
-OWN_SPIN_S, SHARED_SPIN_S, REPLAY_SPIN_S = 0.02, 0.0002, 0.0
+OWN_SPIN_S, SHARED_SPIN_S, REPLAY_SPIN_S = 0.02, 0.0001, 0.0
 
 
 class ProcessRanks:
@@ -152,9 +152,14 @@ class ProcessRanks:
     def readings(self) -> dict[int, Reading]:
         return self._meter.readings()
 
-    def follow_placing(self) -> None:
+    def pin(self, cpus: frozenset[int]) -> None:
         for resident in self._residents.values():
-            resident.follow_placing()
+            if resident.process:
+                resident.process.pin(cpus)
+
+    def weigh(self, niceness: Mapping[int, int]) -> None:
+        for rank, resident in self._residents.items():
+            resident.weigh(niceness.get(rank, 0))
 
     def follow_pause(self) -> None:
         for resident in self._residents.values():

@@ -12,7 +12,7 @@ from time import perf_counter
 import msgspec
 from msgspec import Struct
 
-from ebbtide.base import linux, real_time
+from ebbtide.base import linux
 from ebbtide.directory.noting import CONSTRUCTING
 from ebbtide.directory.rank_files import RankFiles
 from ebbtide.directory.shipped import SHIPPED_AT
@@ -101,7 +101,7 @@ class Resident:
         self._is_dismissed = self._is_attached = False
         self._active_s = 0.0
         self.final_clocks: list[tuple[int, float]] = []  # of processes that have exited, until the meter counts them
-        self._cpus = frozenset[int]()
+        self._own_nice = self._nicer_by = 0
         self._active_since: float | None = None
         self._files: RankFiles | None = None
         self._mpi_pid: int | None = None
@@ -236,15 +236,17 @@ class Resident:
                 hooks.order(messages.Exit())
             await self._has_ended.wait()
 
-    def follow_placing(self) -> None:
-        cpus, priority = self._household.core.placing
-        if self.process and cpus != self._cpus:
-            self._cpus = cpus
-            self.process.pin(cpus)
-        if self.process and self._household.settings.cores.is_real_time:
-            for thread in self.process.threads():
-                is_keeper = priority and linux.thread_name(thread) == KEEPER
-                real_time.set_priority(thread, real_time.HELD_RANK if is_keeper else priority)
+    def weigh(self, steps: int) -> None:
+        """Makes the rank's threads this much nicer than its first thread was when left alone."""
+        if self.process and self.is_alive and steps != self._nicer_by:
+            with suppress(OSError):  # the rank has ended, or has given up its own right
+                if self._nicer_by == 0:
+                    self._own_nice = os.getpriority(os.PRIO_PROCESS, self.process.pid)
+                self._nicer_by = steps
+                for thread in self.process.threads():
+                    with suppress(ProcessLookupError):
+                        nice = self._own_nice + steps * (linux.thread_name(thread) != KEEPER)
+                        os.setpriority(os.PRIO_PROCESS, thread, nice)
 
     async def follow_pause(self) -> None:
         """Stands still for as long as the worker's core is paused."""
@@ -315,8 +317,7 @@ class Resident:
             watcher=_Except(str(settings.shared_arrays), files),
             borrowed=frozenset(files.shipped.lent),
             stand_in=StandIn(names, str(files.cwd), str(settings.code)) if names else None,
-            cores=self._household.core.placing.cpus,
-            is_real_time=settings.cores.is_real_time,
+            cores=self._household.core.cpus,
             count_received=self._count_received,
             on_process_end=self._on_process_end,
             before_process_end=self._before_process_end,
@@ -326,7 +327,7 @@ class Resident:
 
     def _adopt(self, process: Rank) -> None:
         self.process = process
-        self.follow_placing()
+        process.pin(self._household.core.cpus)
         self._household.background.run(self._see_out(process))
 
     def _tell_directory(self, iteration: int) -> None:

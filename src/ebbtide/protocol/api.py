@@ -425,7 +425,7 @@ class HostView(Struct, frozen=True):
     memory_bytes: int | None = None
     mode: str | None = None  # "namespaces", "plain" or "untraced"
     processor: str | None = None  # a rank moves only between hosts that agree in this
-    real_time: bool = False  # whether jobs there have real-time priorities
+    weighs_ranks: bool = False  # whether urgent jobs are favoured there, by their ranks' nice values
     release: str | None = None
 
 

@@ -256,9 +256,7 @@ class Capture:
 
     def _thread(self, task: Task) -> Thread:
         registers, rseq = task.registers(), task.rseq()
-        if (policy := os.sched_getscheduler(task.tid)) == os.SCHED_RR and self._tree.setup.is_real_time:
-            policy = os.SCHED_OTHER
-        if policy not in (os.SCHED_OTHER, os.SCHED_BATCH, os.SCHED_IDLE):
+        if (policy := os.sched_getscheduler(task.tid)) not in (os.SCHED_OTHER, os.SCHED_BATCH, os.SCHED_IDLE):
             raise Unsavable(cause=Refusal.SCHEDULING)
         if rseq[0] and (section := task.read_words(rseq[0] + 8, 1)[0]):
             _, start, length, abort = task.read_words(section, 4)

@@ -47,9 +47,7 @@ def _save_and_restore_an_empty_rank(mode: Mode) -> None:
         os.mkdir(f"{folder}/job")
         for descriptor in (pipe := os.pipe()):
             stack.callback(os.close, descriptor)
-        home, job = f"{folder}/home", f"{folder}/job"
-        # The empty rank runs no code, so any real-time priority of its is inherited.
-        setup = Setup(number=0, mode=mode, home=home, job_folder=job, given={0: pipe[0]}, is_real_time=True)
+        setup = Setup(number=0, mode=mode, home=f"{folder}/home", job_folder=f"{folder}/job", given={0: pipe[0]})
         first, second, images = Tree(setup), Tree(setup), []
         capture = Capture(first)
 

@@ -15,7 +15,7 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
-from ebbtide.base import linux, real_time
+from ebbtide.base import linux
 from ebbtide.snapshot import file_calls, fitness
 from ebbtide.snapshot.buffer import Buffer
 from ebbtide.snapshot.capture import Capture
@@ -59,8 +59,6 @@ class Rank:
         rank = await cls._begun(Tracer(tree, lambda: launch(tree, command, template), _teller(setup)))
         if template:
             rank.pin(setup.cores or os.sched_getaffinity(0))
-        for thread in rank.threads() if setup.is_real_time else ():  # it has inherited its worker's priority
-            real_time.set_priority(thread, real_time.ORDINARY)
         rank.thaw()
         return rank
 

@@ -35,7 +35,6 @@ class Setup(Struct, frozen=True, kw_only=True):
     borrowed: frozenset[tuple[int, int]] = frozenset()  # the device and inode of files that are to show one link
     stand_in: StandIn | None = None  # it costs a stop at every call that names a path, and needs a tracer
     cores: frozenset[int] | None = None  # by default, the worker's
-    is_real_time: bool = False  # any real-time priority is its worker's doing, and is not saved
     count_received: Callable[[], int] | None = None  # the messages that it has had from other ranks
     on_process_end: Callable[[int, int], None] | None = None  # in the event loop, with the host's id and the status
     before_process_end: Callable[[int], None] | None = None  # in the tracer's thread, when a process calls `exit`

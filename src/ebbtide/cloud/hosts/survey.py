@@ -8,7 +8,7 @@ from contextlib import suppress
 from importlib import metadata
 from pathlib import Path
 
-from ebbtide.base import real_time
+from ebbtide.base import niceness
 from ebbtide.base.linux import file_limit
 from ebbtide.cloud.hosts.messages import MOST_SLOTS, Outline, Traits
 from ebbtide.snapshot.host import this_host
@@ -32,7 +32,7 @@ def measure(slots: int | None, memory_bytes: int | None, dedicated: bool) -> Tra
         memory_bytes=memory_bytes or int(memory * min(slots / cores, 1)),
         mode=host.mode.value,
         processor=f"{host.processor.split()[0]}-{hashlib.sha256(host.processor.encode()).hexdigest()[:6]}",
-        real_time=dedicated and real_time.is_allowed() and own_cpus(slots, dedicated) is not None,
+        weighs_ranks=dedicated and niceness.can_undo(),
         release=metadata.version("ebbtide"),
         link_version=handshake.VERSION,
     )
@@ -69,8 +69,8 @@ def shortcomings(traits: Traits, dedicated: bool, cluster: Outline | None) -> It
         yield f"No rank can move between this host and most others, whose processor is {cluster.processor}."
     if traits.slots > (cpus := len(os.sched_getaffinity(0))):
         yield f"Its {traits.slots} slots share {cpus} CPUs, so jobs here are slow."
-    elif dedicated and not traits.real_time:
-        yield f"It may not use real-time priorities, which need `ulimit -r {real_time.AGENT}`."
+    elif dedicated and not traits.weighs_ranks:
+        yield f"It may not favour urgent jobs, which needs `ulimit -e {niceness.NEEDED_LIMIT}`."
     if file_limit() < LEAST_OPEN_FILES:
         yield f"It can run few ranks, since `ulimit -Hn` is {file_limit()}; raise that to {LEAST_OPEN_FILES} or more."
 

@@ -65,7 +65,7 @@ class Hosts:
             memory_bytes=traits.memory_bytes,
             mode=traits.mode,
             processor=traits.processor,
-            real_time=traits.real_time,
+            weighs_ranks=traits.weighs_ranks,
             release=traits.release,
         )
 

@@ -14,6 +14,7 @@ enum {
     TESTS_A_YIELD = 8,
     MPI_POLLS_DUE = 64, /* after MPI has done anything, since it may take several polls to do what follows from that */
     SHORTEST_NAP = 100 * MICROSECOND,
+    SHORTEST_CROWDED_NAP = 5 * MILLISECOND, /* each waking takes the core and its cache from another rank */
     SHORTEST_NAP_WITHOUT_MPI = 50 * MILLISECOND, /* a message ends any nap, so short ones serve only MPI's own work */
     LONGEST_NAP = 100 * MILLISECOND,
     LONGEST_THREADED_NAP = MILLISECOND, /* MPICH holds its lock over a poll, so a nap stalls the other threads */
@@ -92,7 +93,8 @@ static bool rest(bool is_in_mpi) {
     if (!has_spun) return (settings.crowded || wait.polls % POLLS_A_YIELD == 0) && yield();
     if ((is_in_mpi || wait.polls_at_nap) && wait.polls - wait.polls_at_nap < POLLS_BEFORE_NAP) return false;
     wait.polls_at_nap = wait.polls;
-    int64_t nap_ns = larger(wait.lasted_ns / 4, is_in_mpi ? SHORTEST_NAP : SHORTEST_NAP_WITHOUT_MPI);
+    int64_t in_mpi_ns = settings.crowded ? SHORTEST_CROWDED_NAP : SHORTEST_NAP;
+    int64_t nap_ns = larger(wait.lasted_ns / 4, is_in_mpi ? in_mpi_ns : SHORTEST_NAP_WITHOUT_MPI);
     if (nap(smaller(nap_ns, is_threaded ? LONGEST_THREADED_NAP : LONGEST_NAP))) return true;
     if (!is_in_mpi) mpi_polls_due = 1;
     skips_yield = false; /* a thread that has not called us yet may be waiting for MPICH's lock */

@@ -32,7 +32,7 @@ REVIEW_GAP_S = 0.005  # however many workers wait, the table is reviewed no more
 NOBODY = 0  # places are numbered from 1
 WHOLE = -1e12  # the deadline of a worker that keeps a whole core
 INELIGIBLE_S = 1e9  # added to the deadline of a worker whose job has used up its claim
-_COLUMNS = 14
+_COLUMNS = 16
 _WAITER_COLUMNS = [0, 1, 2, 6, 7, 9]  # those that order the waiters
 
 
@@ -43,17 +43,17 @@ class Cores(Struct, frozen=True):
     count: int
     cpus: list[int] | None  # one or more for each core, if they are this machine's alone
     floating_cpus: list[int] = []  # one for each core: the first of `cpus`, or else some of the host's
-    is_real_time: bool = False
+    weighs_ranks: bool = False  # by their nice values; among strangers, a nicer rank would lose to those too
 
     @classmethod
-    def create(cls, count: int, cpus: list[int] | None, is_real_time: bool = False) -> "Cores":
+    def create(cls, count: int, cpus: list[int] | None, weighs_ranks: bool = False) -> "Cores":
         """The table lasts as long as this process."""
         file = linux.memfd_create("ebbtide-cores")
         os.ftruncate(file, LOCK_BYTES + 8 * _COLUMNS * (count * WORKERS_PER_CORE + 1))
         SharedLock(memoryview(mmap.mmap(file, 0))).initialise()
         own, allowed = cpus if cpus and len(cpus) >= count else None, list(os.sched_getaffinity(0))
         floating = list(islice(cycle(own or random.sample(allowed, len(allowed))), count))
-        return cls(f"/proc/{os.getpid()}/fd/{file}", count, own, floating, is_real_time)
+        return cls(f"/proc/{os.getpid()}/fd/{file}", count, own, floating, weighs_ranks)
 
 
 class CoreTable:
@@ -65,7 +65,7 @@ class CoreTable:
 
     def __init__(self, cores: Cores, history: History) -> None:
         self.cpus, self._history = cores.cpus, history
-        self.floating_cpus, self.is_real_time = cores.floating_cpus, cores.is_real_time
+        self.floating_cpus, self.weighs_ranks = cores.floating_cpus, cores.weighs_ranks
         with open(cores.path, "r+b", buffering=0) as file:
             memory = memoryview(mmap.mmap(file.fileno(), 0))
         self._lock, words = SharedLock(memory), np.frombuffer(memory[LOCK_BYTES:], np.float64).reshape(_COLUMNS, -1)
@@ -76,7 +76,7 @@ class CoreTable:
         self.charged_until, self.share, self.charged_at = columns[2:5]
         self.turn_ends_at = columns[5]  # from then on its core may be taken
         self.progress = columns[6]  # orders the workers of one job: the iteration, and then the time computed in it
-        self.short_until = columns[13]  # see `floating.py`
+        self.log_slack, self.floats_until, self.short_until = columns[13:]  # see `floating.py`
         # These change only under the lock.
         self.waiting, self.pid, self.job, self.socket_name = columns[7:11]
         self.holder = columns[11][: cores.count]  # by core

@@ -7,15 +7,15 @@ sleeping   its job is a replay, whose sleeps pass only while the worker has a co
 
 import asyncio
 import os
-from contextlib import suppress
+from collections.abc import Mapping
 from time import perf_counter
 from typing import NamedTuple, Protocol
 
 from ebbtide.autoscale.priority import Priority
-from ebbtide.base import linux, real_time
-from ebbtide.launcher.cores.floating import LOOK_EVERY_S, Floating, Placing, Reading
+from ebbtide.base import linux
+from ebbtide.launcher.cores.floating import Floating, Reading
 from ebbtide.launcher.cores.sleeps import Sleeps
-from ebbtide.launcher.cores.table import TURN_S, WHOLE, CoreTable
+from ebbtide.launcher.cores.table import TURN_S, CoreTable
 from ebbtide.launcher.cores.turns import Turns
 
 TIMER_S = 0.001  # the event loop runs a shorter timer at once
@@ -31,8 +31,10 @@ class Tenants(Protocol):
     def readings(self) -> dict[int, Reading]:
         """By rank."""
 
-    def follow_placing(self) -> None:
-        """`WorkerCore.placing` is to be applied."""
+    def pin(self, cpus: frozenset[int]) -> None: ...
+
+    def weigh(self, niceness: Mapping[int, int]) -> None:
+        """Makes each rank that much nicer than usual, and any other as usual."""
 
     def follow_pause(self) -> None:
         """`WorkerCore.is_paused` has changed."""
@@ -60,7 +62,7 @@ class WorkerCore:
         self._turns = Turns(table, job, speed, self._review)
         self._floating, self._sleeps = Floating(table, self._turns.place), Sleeps()
         self.only_sleeps = False  # the job's costs are sleeps, so its arithmetic needs no turn
-        self.placing = Placing(frozenset(os.sched_getaffinity(0)))
+        self.cpus = frozenset(os.sched_getaffinity(0))  # on which the ranks may run
         self.is_paused = False  # the ranks must stand still, since their job is beyond its claim
         self._paused_s = self._paused_at = 0.0  # the pauses that have ended, and when the last one began
         self._queued_s = 0.0  # what floating ranks have lost in the kernel's queues
@@ -69,8 +71,6 @@ class WorkerCore:
         self._timer: asyncio.TimerHandle | None = None
         self._borrowed_s = self._slept_s = self._cpu_s = self._hindered_at_round_s = 0.0
         self._borrows_from_s: float | None = 0.0  # the ranks' processor time when the worker's last turn ended
-        self._own_cpus = frozenset[int]()
-        self._place_worker()
 
     @property
     def is_whole(self) -> bool:
@@ -82,7 +82,7 @@ class WorkerCore:
 
     def prioritise(self, priority: Priority | None, share: float) -> None:
         self._turns.prioritise(priority, share)
-        self._floating.slack_s = priority.due_s if priority else WHOLE
+        self._floating.slack_s = priority.due_s if priority else 0.0
         self._review()
 
     def follow(self, is_running: bool, is_member: bool, is_held: bool) -> None:
@@ -113,7 +113,6 @@ class WorkerCore:
         elif not self._table.cpus and cpu_s - self._cpu_s < CROWDED_SHARE * held_s:
             # Simulated machines may share their host's processors. The kernel wakes the worker itself on an idle one.
             self._pin(linux.current_cpu())
-        self._place_worker()
         waited_s += hindered_s - self._hindered_at_round_s
         self._cpu_s, self._borrowed_s, self._hindered_at_round_s = cpu_s, 0.0, hindered_s
         slept_s, self._slept_s = self._slept_s, 0.0
@@ -149,9 +148,11 @@ class WorkerCore:
                 self._floating.begin(now, self._tenants.readings())
                 self._look()
             return
+        if floated:
+            self._tenants.weigh({})
         if self._table.cpus and turns.core is not None:
             self._pin(self._table.cpus[turns.core])
-        elif floated or (holds and len(self.placing.cpus) > 1):
+        elif floated or (holds and len(self.cpus) > 1):
             self._pin(linux.current_cpu())
         self._pause(False)
         gap_s = None  # a worker that waits for a core is woken by `Turns`
@@ -162,11 +163,10 @@ class WorkerCore:
     def _look(self) -> None:
         now = perf_counter()
         self._queued_s += self._floating.observe(now, self._tenants.readings())
-        placing = self._floating.placing(now)
-        self._place_worker()
-        self._place(placing._replace(priority=real_time.HELD_RANK) if self._is_held else placing)
+        self._pin(*self._table.shared_cpus() or self._table.floating_cpus)  # whole cores may fill a machine for a while
+        self._tenants.weigh({} if self._is_held else self._floating.niceness(now))  # or it would be in their images
         self._pause(not self._is_held and self._floating.must_pause(now))  # a paused rank could not drain
-        self._set_timer(1.5 * LOOK_EVERY_S - (now + LOOK_EVERY_S / 2) % LOOK_EVERY_S)  # all workers look together
+        self._set_timer(self._floating.next_look_s(now))
 
     def _set_timer(self, gap_s: float | None) -> None:
         if self._timer:
@@ -198,23 +198,7 @@ class WorkerCore:
                 self._paused_s += now - self._paused_at
             self._tenants.follow_pause()
 
-    def _pin(self, cpu: int) -> None:
-        self._place(Placing(frozenset([cpu])))
-
-    def _place(self, placing: Placing) -> None:
-        if placing != self.placing:
-            self.placing = placing
-            self._tenants.follow_placing()
-
-    def _place_worker(self) -> None:
-        """In real time the worker's own threads would go before other workers' ranks, so they keep off whole cores."""
-        table, core = self._table, self._turns.core
-        if not table.is_real_time:
-            return
-        cpus = table.shared_cpus().union([] if core is None else [table.floating_cpus[core]])
-        if cpus and cpus != self._own_cpus:
-            self._own_cpus = cpus
-            for thread in linux.threads(os.getpid()):
-                real_time.set_priority(thread, real_time.WORKER)
-                with suppress(ProcessLookupError):
-                    os.sched_setaffinity(thread, cpus)
+    def _pin(self, *cpus: int) -> None:
+        if self.cpus != set(cpus):
+            self.cpus = frozenset(cpus)
+            self._tenants.pin(self.cpus)

@@ -1,0 +1,58 @@
+"""Real jobs on a machine that weighs their ranks."""
+
+import os
+
+import pytest
+
+from ebbtide.base import linux, niceness
+from ebbtide.launcher.resident import KEEPER
+from tests.cores.rig import SharedMachine
+
+CPUS = sorted(os.sched_getaffinity(0))[:2]
+
+
+@pytest.fixture
+async def machine(tmp_path):
+    machine = SharedMachine(tmp_path)
+    await machine.boot(2, cpus=CPUS, dedicated=True)
+    yield machine
+    machine.close()
+
+
+def ranks_of(machine, job):
+    family = (pid for task in job.workers for pid in linux.with_descendants(machine.task(task).pid))
+    return [pid for pid in family if KEEPER in map(linux.thread_name, linux.threads(pid))]
+
+
+def nice(thread):
+    return os.getpriority(os.PRIO_PROCESS, thread)
+
+
+@pytest.mark.skipif(not niceness.can_undo(), reason="it needs root, or `ulimit -e 20`")
+async def test_ranks_are_nicer_than_what_serves_them_and_a_move_takes_none_of_that_along(machine):
+    job = machine.submit("job", 2, 1.0, {"blocks": 4})
+    await machine.advance(job, 5)
+    await machine.until(lambda: min(map(nice, ranks_of(machine, job))) > nice(0))
+    threads = [thread for rank in ranks_of(machine, job) for thread in linux.threads(rank)]
+    serving = [thread for thread in threads if linux.thread_name(thread) == KEEPER]
+    serving += linux.threads(machine.task(job.workers[0]).pid)
+    assert set(map(nice, serving)) == {nice(0)}
+    machine.move("job", 2)
+    await machine.until(lambda: job.report.settled == 2)
+    assert (job.report.declined, sorted(job.report.members)) == (None, job.workers)
+    job.claim = None
+    await machine.until(lambda: list(map(nice, ranks_of(machine, job))) == [nice(0)] * 4)
+    await machine.advance(job, 5)
+
+
+async def test_floating_ranks_leave_a_whole_core_alone_and_return_to_it(machine):
+    def cpus_of(job):
+        return {frozenset(os.sched_getaffinity(pid)) for pid in ranks_of(machine, job)}
+
+    hog = machine.submit("hog", 1, 1.0, {"blocks": 3, "slow_from": 1, "slow_s": 1e3})
+    await machine.advance(hog, 1)
+    await machine.advance(whole := machine.submit("whole", 1, None, {"blocks": 1}), 5)
+    (own,) = cpus_of(whole)
+    await machine.until(lambda: cpus_of(hog) == {frozenset(CPUS) - own})
+    machine.cancel("whole")
+    await machine.until(lambda: cpus_of(hog) == {frozenset(CPUS)})
