@@ -6,6 +6,7 @@ baseline          the estimate of the fixed-size time beside `mpiexec`, at other
 resize            what resizes, iterations and checkpoints cost, on one host or across slow links
 messages          the ranks' message library beside `mpiexec`
 programs          public MPI programs under faults; `programs.timing` times them beside `mpiexec`
+sharing           the bill and the stretch of real jobs on one machine's shared cores, against `mpiexec`
 small_job         what a job that computes nothing costs
 policies          the policies' bills and lateness, simulated
 recovery          how long recovery takes after each kind of fault

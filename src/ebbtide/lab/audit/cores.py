@@ -1,5 +1,8 @@
 """Promise 5: blocks compute only on a core, and a machine's workers never hold more cores than it has.
 
+This covers whole cores and a replay's sleeps. Floating ranks hold no core, and their work is left out: the kernel keeps
+them to as many CPUs as the machine has cores.
+
 Times here are readings of one machine's monotonic clock, so no two clocks are compared.
 """
 

@@ -1,7 +1,10 @@
 """A machine's core scheduler: a table in shared memory of who holds each core and who waits for one.
 
+Workers hold cores in order to keep them whole, or for a replay's sleeps. Ranks that really compute on shared cores hold
+none, and their workers only post a few figures here; see `floating.py`.
+
 There is no scheduler process. Whoever changes the table then hands the free cores to the best waiters, in the order
-that `autoscale.priority` defines. If a better worker still waits, a holder is woken, and pauses its ranks. Holders also
+that `autoscale.priority` defines. If a better worker still waits, a holder is woken, and gives way. Holders also
 look at the table unasked. One that has not looked for `TURN_S`, because it is stopped or dead, loses its core. See
 journal/core-scheduler.md.
 
