@@ -13,11 +13,13 @@ bytes out, and a restore puts them back.
 """
 
 import time
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import compress
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import xxhash
@@ -253,7 +255,7 @@ def runs_of(numbers: NDArray[np.integer]) -> Iterable[tuple[int, int]]:
 def _gathered(pages: memoryview, slots: Numbers) -> list[memoryview]:
     """These pages, end to end. Copying them is quicker than storing many short runs, if it takes little memory."""
     if len(slots) * PAGE_BYTES <= CHUNK_BYTES // 2:
-        return [np.frombuffer(pages, np.uint8).reshape(-1, PAGE_BYTES).take(slots, axis=0).ravel().data]
+        return [_as_pages(pages).take(slots, axis=0).ravel().data]
     return [pages[first * PAGE_BYTES : end * PAGE_BYTES] for first, end in runs_of(slots)]
 
 
@@ -280,14 +282,27 @@ class StoredImage:
 
     def read(self) -> Image:
         """The paths of its files are those of the host that saved it. `copy_file` gives any that this host lacks."""
+        return self.read_together([self])[0]
+
+    @staticmethod
+    def read_together(images: Sequence["StoredImage"]) -> list[Image]:
+        """Images of one checkpoint. What several of them need, such as the base, is fetched once."""
+        tables = [image._index.rows for image in images]
+        flats = [fresh_bytes(len(rows) * PAGE_BYTES) for rows in tables]
+        needs = defaultdict[tuple[Span, int], list[_Need]](list)  # by stream and chunk
+        for image, rows, flat in zip(images, tables, flats, strict=True):
+            for number, stream in enumerate(image._index.streams):
+                for chunk, slots in _by_chunk(rows, number):
+                    needs[stream, chunk].append(_Need(flat, slots, rows["page"][slots]))
+        parts = [_covering(stream, group) for (stream, _), group in needs.items()]
+        contents = in_background(partial(images[0]._reader.chunks.read, part) for part in parts)
+        for part, group, data in zip(parts, needs.values(), contents, strict=True):
+            for flat, slots, places in group:
+                _as_pages(flat)[slots] = _as_pages(data)[places - part.offset // PAGE_BYTES]
+        return [image._complete(flat) for image, flat in zip(images, flats, strict=True)]
+
+    def _complete(self, flat: memoryview) -> Image:
         index, rows = self._index, self._index.rows
-        flat = fresh_bytes(len(rows) * PAGE_BYTES)
-        pages = np.frombuffer(flat, np.uint8).reshape(-1, PAGE_BYTES)
-        reads = [read for number, span in enumerate(index.streams) for read in _reads(span, rows, number)]
-        contents = in_background(partial(self._reader.chunks.read, part) for part, _ in reads)
-        for (part, targets), data in zip(reads, contents, strict=True):
-            stored = np.frombuffer(data, np.uint8).reshape(-1, PAGE_BYTES)
-            pages[targets] = stored[rows["page"][targets] - part.offset // PAGE_BYTES]
         if index.from_state:
             self._put_back_state(flat)
         (known := KnownHashes(len(rows))).halves.view(HASH)[:, 0] = rows["hash"]
@@ -311,11 +326,26 @@ class StoredImage:
             file.writelines(self._reader.chunks.stream(_files_of([self._index])[sha256]))
 
 
-def _reads(stream: Span, rows: NDArray[np.void], number: int) -> Iterator[tuple[Span, NDArray[np.intp]]]:
-    """The parts of stream `number` to read, one in each chunk at most, each with the image's pages that it holds."""
-    targets = np.flatnonzero(rows["stream"] == number)
-    targets = targets[np.argsort(rows["page"][targets], kind="stable")]
-    in_chunk = rows["page"][targets] // (CHUNK_BYTES // PAGE_BYTES)
-    for group in np.split(targets, np.flatnonzero(np.diff(in_chunk)) + 1):
-        first, last = rows["page"][group[[0, -1]]].tolist()
-        yield stream.part(first * PAGE_BYTES, (last + 1 - first) * PAGE_BYTES), group
+class _Need(NamedTuple):
+    """The pages that one image takes from one chunk of a stream."""
+
+    flat: memoryview
+    slots: Numbers  # in the image
+    places: Numbers  # in the stream, in rising order
+
+
+def _by_chunk(rows: _Rows, stream: int) -> Iterator[tuple[int, Numbers]]:
+    """Each chunk of the stream that an image uses, with the slots of the pages that it holds."""
+    slots = np.flatnonzero(rows["stream"] == stream)
+    slots = slots[np.argsort(rows["page"][slots], kind="stable")]
+    chunks, firsts = np.unique(rows["page"][slots] // (CHUNK_BYTES // PAGE_BYTES), return_index=True)
+    return zip(chunks.tolist(), np.split(slots, firsts[1:]), strict=True)
+
+
+def _covering(stream: Span, needs: Sequence[_Need]) -> Span:
+    first, last = int(min(need.places[0] for need in needs)), int(max(need.places[-1] for need in needs))
+    return stream.part(first * PAGE_BYTES, (last + 1 - first) * PAGE_BYTES)
+
+
+def _as_pages(data: memoryview) -> NDArray[np.uint8]:
+    return np.frombuffer(data, np.uint8).reshape(-1, PAGE_BYTES)

@@ -4,7 +4,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Collection
 from dataclasses import replace
-from functools import reduce
+from functools import partial, reduce
 from pathlib import Path
 
 import msgspec
@@ -18,8 +18,9 @@ from ebbtide.protocol import peer
 from ebbtide.protocol.control import TaskOrder
 from ebbtide.runtime.actions import FetchRanks, StorePart
 from ebbtide.runtime.worker.copies import Given, give_to_keepers, read_kept
+from ebbtide.snapshot.image import Image
 from ebbtide.store.checkpoint import CheckpointReader, CheckpointStore, Extent, KeptRank, Piece
-from ebbtide.store.chunks import ChunkReader
+from ebbtide.store.chunks import ChunkReader, in_background
 from ebbtide.store.image_index import decode_index
 from ebbtide.store.images import ImageWriter, SavedRank, StoredImage
 from ebbtide.store.mapped_files import store_for_all_jobs
@@ -120,7 +121,8 @@ def fetch(
         kept = (_read_kept(reader, keepers, go, rank, retry) for rank in go.kept)
         copies = [replace(copy, constant=data.get(("constant", copy.rank))) for copy in kept]
     elif wanted.uses_images:
-        copies = [_read_whole(StoredImage(reader, by_rank[rank], rank), rank, retry) for rank in wanted.ranks]
+        stored = list(in_background(partial(StoredImage, reader, by_rank[rank], rank) for rank in wanted.ranks))
+        copies = list(map(partial(_whole_copy, retry), wanted.ranks, stored, StoredImage.read_together(stored)))
     else:
         copies = [
             RankCopy(rank, None, data["state", rank], data.get(("variables", rank)), data.get(("constant", rank)))
@@ -130,11 +132,11 @@ def fetch(
     return Restore(copies, go.trees, go.new_constants, go.shares_files), positions
 
 
-def _read_whole(stored: StoredImage, rank: int, retry: Retry) -> RankCopy:
+def _whole_copy(retry: Retry, rank: int, stored: StoredImage, image: Image) -> RankCopy:
     def copy_file(sha256: str, destination: Path) -> None:
         retry(lambda: stored.copy_file(sha256, destination))
 
-    return RankCopy(rank, SavedRank(stored.read(), record=stored.record), copy_file=copy_file)
+    return RankCopy(rank, SavedRank(image, record=stored.record), copy_file=copy_file)
 
 
 def _read_kept(reader: CheckpointReader, keepers: Keepers, go: peer.Go, kept: KeptRank, retry: Retry) -> RankCopy:
