@@ -85,7 +85,7 @@ class Adaptive:
     def _recommend(self, load: Load, situation: Situation, slack_s: float) -> Recommendation:
         fixed = situation.limits.workers
         # While more cores boot, the job goes on losing slack with those that it has.
-        wait_s, safe = situation.boot_s + LEAD_S, SAFE_PART * fixed
+        wait_s, safe = situation.boot_s + LEAD_S, fixed * (1.0 if self._together else SAFE_PART)
         losing = max(1 - (situation.claim or situation.size) / max(self._recent.used, 1e-9), 0.0)
         reserve_s = wait_s * losing
 
@@ -98,11 +98,13 @@ class Adaptive:
             # However much slack it has, it claims its use: cores that it gives up may never be had again.
             pace = 1 + max((target_s - slack_s) / FEEDBACK_S, BAND)
             most = min(max(safe, needed * catching_up), MOST_CORES * fixed)
-            return max(min(needed * pace, most), SAFE_PART * least_workers(slack_s), 1e-3)
+            return max(min(needed * pace, most), safe / fixed * least_workers(slack_s), 1e-3)
 
         may_share, used = self._may_share(load, situation, slack_s), self._trend.used
+        # Whole cores beyond the fixed size are scattered over others' machines, and sharing soon makes them needless.
+        may_grow = not self.lend or situation.now < self._whole_until
         self._overheads.measure(load, situation, self._mode, self._recent)
-        model = CostModel(load, situation, self._overheads, self._trend, may_share)
+        model = CostModel(load, situation, self._overheads, self._trend, may_share, may_grow)
         if self._claim and self._mode is Mode.WHOLE:  # a new controller knows only that the job shares
             self._mode = model.better_shared_mode(situation.asked, _most_load(slack_s))
         config = Configuration(situation.asked, self._mode)
@@ -150,7 +152,8 @@ class Adaptive:
 
     def _may_share(self, load: Load, situation: Situation, slack_s: float) -> bool:
         """Whether the job may share cores. It may not for a while, if waits for cores have used up its slack."""
-        lost_s = self._covered.wall_s - self._covered.allowed_s
+        # Whole cores would be no faster than the ones that it has, so what it loses to slow machines does not count.
+        lost_s = self._covered.wall_s - self._covered.allowed_s * self._covered.slowness
         if min(lost_s, self._covered.core_wait_s) <= max(slack_s, LEAST_LOSS_S):
             self._losing_since = situation.now
         elif situation.now - self._losing_since >= SMOOTH_S / 2:  # one long wait is soon made up for

@@ -30,12 +30,16 @@ WORKER_WASTE = 0.005  # each worker adds a process and memory, besides its measu
 QUEUE_WASTE = 0.01  # idle cores that keep waits short, which grow as the load nears 1
 FILLER_GAIN = 0.06  # a job that is spread also fills cores that others leave idle
 LEAST_WAIT = 0.05  # of its allowed time, which even the most urgent job spends waiting for shared cores
-WAKE_S = 0.0002  # of each wait is no use to other jobs: the rank polls, sleeps and must be woken
+POLL_S, WAKE_S = 0.0002, 0.00002  # of each wait: the start is no use to other jobs, and the end comes late
+# A job is spread or grown only if crossing the network at each wait takes less than this part of its time. More workers
+# cannot make up for more: at each wait, the job also queues for a core on the fullest of its machines.
+MOST_CROSSING = 0.012
 NETWORK_BYTES_PER_S = 3e8  # what one core can encrypt and send, and receive and decrypt
 LATENESS_PRICE = 4.0  # to a job that is behind, 1% of time is worth this many percent of its fixed size
 SETTLED = 8  # samples at a size, before its overhead is believed
 RETRY_S = 1200.0  # a kind of configuration that proved slow is tried again after this long
 MOST_CORES = 1.25  # times its fixed size
+MOST_WIDTH = 2.25  # the same, for workers that share
 
 
 class Rates:
@@ -44,6 +48,7 @@ class Rates:
     def __init__(self, memory_s: float) -> None:
         self._memory_s = memory_s
         self.wall_s = self.allowed_s = self.used_s = self.computed_s = self.core_wait_s = 0.0
+        self.nominal_s = 0.0  # `computed_s`, at the speed for which the baseline is estimated
         self.work_s = self.waits = 0.0  # of an iteration: its parallel work, and how often a worker waits for others
 
     def add(self, before: Load, load: Load, stretch: float) -> None:
@@ -52,7 +57,10 @@ class Rates:
         self.wall_s = kept * self.wall_s + wall_s
         self.allowed_s = kept * self.allowed_s + stretch * max(load.baseline_s - before.baseline_s, 0.0)
         self.used_s = kept * self.used_s + load.used_s - before.used_s
-        self.computed_s = kept * self.computed_s + (load.busy_s - before.busy_s) * load.size
+        is_steady = load.size == before.size  # or else it is not known how many workers `busy_s` stands for
+        computed_s = (load.busy_s - before.busy_s) * load.size if is_steady else load.used_s - before.used_s
+        self.computed_s = kept * self.computed_s + computed_s
+        self.nominal_s = kept * self.nominal_s + (load.iterations - before.iterations) * (load.work_s + load.serial_s)
         self.core_wait_s = kept * self.core_wait_s + load.core_wait_s - before.core_wait_s
         self.work_s += (load.work_s - self.work_s) * wall_s / self.wall_s
         if load.turn_s and load.size:
@@ -62,6 +70,11 @@ class Rates:
     def used(self) -> float:
         """The cores that the job uses, at the pace that it must keep."""
         return self.used_s / self.allowed_s
+
+    @property
+    def slowness(self) -> float:
+        """Of the job's machines, beside those of its baseline."""
+        return max(self.computed_s / self.nominal_s, 1.0) if self.nominal_s > 0 else 1.0
 
     @property
     def unproductive(self) -> float:
@@ -129,7 +142,10 @@ class Overheads:
 class CostModel:
     """The load and cost of every configuration, as arrays with a row for each mode and a column for each size."""
 
-    def __init__(self, load: Load, situation: Situation, overheads: Overheads, trend: Rates, lend: bool):
+    def __init__(
+        self, load: Load, situation: Situation, overheads: Overheads, trend: Rates, lend: bool, may_grow: bool
+    ):
+        """`lend` allows the shared modes, and `may_grow` more whole cores than the fixed size."""
         limits, work_s = situation.limits, trend.work_s
         self.workers = workers = np.frombuffer(load.curve.sizes, "<u2").astype(np.float64)
         shares = np.frombuffer(load.curve.shares, "<f4") * load.miss
@@ -143,10 +159,10 @@ class CostModel:
             loads, used = computing + seconds / allowed_s, trend.used - present.cores + cores
             waste = WORKER_WASTE * workers / limits.workers + QUEUE_WASTE / np.maximum(1 - loads, QUEUE_WASTE)
             waste -= FILLER_GAIN * (mode is Mode.SPREAD)
-            return loads + LEAST_WAIT, np.maximum(used * (1 + waste), tied_up)
+            return loads + LEAST_WAIT * (mode is Mode.SPREAD), np.maximum(used * (1 + waste), tied_up)
 
         crossing_s, waking_s = trend.waits * situation.round_trip_s / 2, trend.waits * WAKE_S
-        polling, sending_s = workers * waking_s / allowed_s, load.sent_bytes / NETWORK_BYTES_PER_S
+        polling, sending_s = workers * trend.waits * POLL_S / allowed_s, load.sent_bytes / NETWORK_BYTES_PER_S
         whole_s, _ = overheads.predict(Mode.WHOLE, workers, present, (0.0, 0.0))
         grown_s, _ = overheads.predict("grown", workers, present, (crossing_s, 0.0))
         whole = computing + np.where(workers > limits.workers, grown_s, whole_s) / allowed_s
@@ -156,7 +172,11 @@ class CostModel:
         self.costs: Floats = np.stack([costs for _, costs in rows])
         least = situation.memory_floor(load)
         fits = (workers >= least) & (workers <= limits.max_workers)
-        most = max(math.ceil(MOST_CORES * limits.workers), least), limits.max_workers * lend, limits.workers * lend
+        # Its rate of waits may hover round the limit, so a job that has grown keeps its size for twice as many.
+        may_cross = crossing_s <= MOST_CROSSING * allowed_s * (1 + (situation.asked > limits.workers))
+        most_whole = math.ceil(MOST_CORES * limits.workers) if may_grow and may_cross else limits.workers
+        most_spread = max(MOST_WIDTH * limits.workers, least) if lend and may_cross else 0
+        most = max(most_whole, least), most_spread, limits.workers * lend
         self.possible = np.stack([fits & (workers <= size) for size in most])
         self._fixed = self.at(Configuration(limits.workers, Mode.WHOLE))
 
