@@ -8,7 +8,7 @@ whether or not it has changed. See journal/small-messages.md.
 import ctypes
 
 HUGE_PAGE_BYTES = 2 << 20
-WORTHWHILE_BYTES = 4 << 20
+WORTHWHILE_BYTES = 4 << 20  # of growth, with the padding
 _PADDING_BYTES = HUGE_PAGE_BYTES  # unused room at the heap's end, so that its last arrays lie in a whole huge page
 _M_TOP_PAD, _MADV_HUGEPAGE, _MADV_COLLAPSE = -2, 14, 25
 
@@ -22,12 +22,12 @@ class HugeHeap:
 
     def __init__(self) -> None:
         _libc.mallopt(_M_TOP_PAD, _PADDING_BYTES)
-        self._start = self._advised_to = _heap_end()
+        self._start, self._advised_to = _libc.sbrk(0), _last_boundary()
 
     def follow_growth(self) -> None:
         """A kernel that lacks either advice refuses it, and the job runs on as it was."""
-        end = _heap_end()
-        if end <= self._advised_to or end - self._start < WORTHWHILE_BYTES + _PADDING_BYTES:
+        end = _last_boundary()
+        if end <= self._advised_to or _libc.sbrk(0) - self._start < WORTHWHILE_BYTES:
             return
         _libc.madvise(self._advised_to, end - self._advised_to, _MADV_HUGEPAGE)  # which a restore repeats
         for page in range(self._advised_to, end, HUGE_PAGE_BYTES):  # one call would stop at the first refusal
@@ -35,5 +35,5 @@ class HugeHeap:
         self._advised_to = end
 
 
-def _heap_end() -> int:
+def _last_boundary() -> int:
     return int(_libc.sbrk(0)) // HUGE_PAGE_BYTES * HUGE_PAGE_BYTES

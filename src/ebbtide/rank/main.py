@@ -51,6 +51,7 @@ class Rank:
 
     _job: Job
     _block: RankBlock
+    _heap: HugeHeap
 
     def __init__(self, descriptor: int) -> None:
         self._channel = Channel(descriptor)
@@ -62,7 +63,6 @@ class Rank:
         self._hook = Hook(int(os.environ["PMI_RANK"]), self._fail, library_ns, self._fabric.ebbtide_add_work)
         self._channel.on_spent = self._hook.count_as_work
         self._inputs, self._imports = RelayedInputs(), ImportWatch()
-        self._heap = HugeHeap()
         self._state: Any = None
         self._find_refusal: Callable[[], JobError | None] = lambda: None  # only `ebbtide.run` has any
         self._variables: Variables | None = None
@@ -166,6 +166,7 @@ class Rank:
         self._job, self._block = job, RankBlock(MPI.COMM_WORLD, self._hook, self._channel)
         if job.blocks != self._block.count:
             raise JobError(f"the job has {job.blocks} blocks, but was submitted with {self._block.count}")
+        self._heap = HugeHeap()  # no sooner, since what MPI and the imports have allocated hardly changes
         return messages.Started(job.state_only is True)
 
     def _build(self, doing: str, make_constant: Callable[[], Any]) -> None:
