@@ -8,14 +8,16 @@ import statistics
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
+from itertools import accumulate, count, takewhile
 from pathlib import Path
 
 import msgspec
 import numpy as np
 from msgspec import Struct
 
-from benchmarks.fleet.jobs import WORKERS
+from benchmarks.fleet.jobs import JOBS, WORKERS
 from ebbtide.job.process.environment import ENVIRONMENT
 
 HERE = Path(__file__).parent
@@ -39,6 +41,16 @@ class MpiRun(Struct):
     seconds: list[float] = []
     computing_s: list[float] = []  # core-seconds
     answers: list[float] = []
+
+
+class Turn(Struct):
+    """One minute's worth of a job's iterations, on one machine. Only the first minute counts the launch."""
+
+    job: str
+    minute: int
+    hardware: Hardware
+    seconds: float
+    computing_s: float
 
 
 class Reference(Struct):
@@ -73,25 +85,58 @@ def probe() -> Hardware:
     return Hardware(cpu.expand(r"\3, family \1, model \2") if cpu else os.uname().machine, *rates)
 
 
-def run_mpi(job: str, minutes: int, path: Path) -> None:
-    """Runs the job alone on this machine, with a rank bound to each core. The file is rewritten as it goes."""
+def _mpiexec(job: str, minutes: int, first: int = 0) -> Iterator[tuple[float, float, float, float]]:
+    """Runs alone on this machine, with a rank bound to each core. Yields the lines of on_mpi.py."""
     cores = sorted(os.sched_getaffinity(0))[:WORKERS]
     if len(cores) < WORKERS:
         sys.exit(f"{WORKERS} ranks need a core each, and there are {len(cores)}")
     binding = "user:" + ",".join(map(str, cores))
     command = [str(Path(sys.executable).with_name("mpiexec")), "-n", str(WORKERS), "-bind-to", binding]
-    command += [sys.executable, str(HERE / "on_mpi.py"), job, str(minutes)]
-    run, launched_at = MpiRun(job, probe()), time.time()
+    command += [sys.executable, str(HERE / "on_mpi.py"), job, str(minutes), str(JOBS[job].tiles), str(first)]
     with subprocess.Popen(command, env=os.environ | ENVIRONMENT, stdout=subprocess.PIPE) as mpiexec:
-        for line in mpiexec.stdout:
-            at, computing_s, answer = json.loads(line)
-            run.seconds.append(round(at - launched_at, 1))
-            run.computing_s.append(round(computing_s))
-            run.answers.append(answer)
-            path.write_bytes(msgspec.json.encode(run) + b"\n")
-            print(f"{job}: minute {len(run.seconds)} of {minutes} at {run.seconds[-1]} s", flush=True)
+        yield from map(json.loads, mpiexec.stdout)
     if mpiexec.returncode:
         sys.exit(f"mpiexec ended with status {mpiexec.returncode}")
+
+
+def run_mpi(job: str, minutes: int, path: Path) -> None:
+    """One whole run. The file is rewritten as it goes."""
+    run, launched_at = MpiRun(job, probe()), time.time()
+    for at, computing_s, _, answer in _mpiexec(job, minutes):
+        run.seconds.append(round(at - launched_at, 1))
+        run.computing_s.append(round(computing_s))
+        run.answers.append(answer)
+        path.write_bytes(msgspec.json.encode(run) + b"\n")
+        print(f"{job}: minute {len(run.seconds)} of {minutes} at {run.seconds[-1]} s", flush=True)
+
+
+def run_turns(minutes: dict[str, int], machine: int, machines: int, path: Path) -> None:
+    """Runs this machine's share of all jobs' minutes, which are dealt so that every job visits every machine.
+
+    Machines differ by more than the 10% that a job may lose, so a job is held to the mean of the pool.
+    """
+    hardware = probe()
+    with path.open("wb", buffering=0) as file:
+        for minute in range(max(minutes.values())):
+            for number, job in enumerate(minutes):
+                if minute < minutes[job] and (number + minute) % machines == machine:
+                    launched_at = time.time()
+                    ((at, computing_s, seconds, _),) = _mpiexec(job, 1, minute)
+                    turn = Turn(job, minute, hardware, seconds if minute else at - launched_at, computing_s)
+                    file.write(msgspec.json.encode(turn) + b"\n")
+
+
+def join_turns(paths: list[Path], out: Path) -> None:
+    """Adds up all machines' turns into one run for each job. The answers are those of the committed whole runs."""
+    turns = [turn for path in paths for turn in msgspec.json.Decoder(Turn).decode_lines(path.read_bytes())]
+    whole = msgspec.json.Decoder(MpiRun).decode_lines((HERE / "references.jsonl").read_bytes())
+    answers, by_minute, runs = {run.job: run.answers for run in whole}, {(t.job, t.minute): t for t in turns}, []
+    for job in answers:
+        if own := list(takewhile(bool, (by_minute.get((job, minute)) for minute in count()))):
+            seconds = [round(total, 1) for total in accumulate(turn.seconds for turn in own)]
+            computing_s = [round(total) for total in accumulate(turn.computing_s for turn in own)]
+            runs.append(MpiRun(job, own[0].hardware, seconds, computing_s, answers[job][: len(own)]))
+    out.write_bytes(msgspec.json.Encoder().encode_lines(runs))
 
 
 def read_references(path: Path, minutes: dict[str, int]) -> dict[str, Reference]:

@@ -61,5 +61,5 @@ class Solver:
         return Reference(time.monotonic() - began, [json.loads(printed)[1] / self.size] * self.size, [printed])
 
     def faults(self, right: Reference, printed: list[bytes], result: float) -> list[str]:
-        answer = json.loads(right.printed[0])[2]
+        answer = json.loads(right.printed[0])[-1]
         return [] if math.isclose(result, answer, rel_tol=TOLERANCE) else [f"{result} for {answer}"]

@@ -10,9 +10,14 @@ import numpy as np
 from ebbtide.autoscale.policy import Recommendation, Situation
 from ebbtide.autoscale.registry import make_policy
 from ebbtide.job.spec import Limits
+from ebbtide.lab.simulate.job import Charges
 from ebbtide.model.performance import PerformanceModel, Usage
 
 BOOT_S = 90.0
+# Ranks that cost nothing to start, save or move, beyond their state.
+LIGHT_RANKS = Charges(
+    rank_bytes=0, start_s=0, start_rank_s=0, pause_s=0.008, move_rank_s=0, checkpoint_s=0.005, copy_rank_s=0
+)
 
 
 def tasks(size, per_machine=8):

@@ -16,7 +16,7 @@ from ebbtide.lab.simulate.run import simulate
 from ebbtide.lab.workload.format import Cloud, Fault, Job, Noise, Workload
 from ebbtide.lab.workload.generate import generate
 from ebbtide.scheduler.plan import Stage, demand_of
-from tests.autoscale.rig import BOOT_S, Solver, Steered
+from tests.autoscale.rig import BOOT_S, LIGHT_RANKS, Solver, Steered
 
 
 def job(name, work_s=((0, 12.0),), serial_s=0.4, iterations=600, most=32):
@@ -67,7 +67,10 @@ def test_in_a_drought_a_hopelessly_late_job_takes_from_its_neighbours_only_what_
     first = replace(job("first", [(0, 3.0), (1500, 3.0), (1501, 150.0)], 0.6, 1900, most=96), workers=48)
     jobs = [first, *(job(f"j{n}", iterations=2500) for n in range(4))]
     dry, plenty = fleet(*jobs, capacity=[(0, 60), (150, 0)]), fleet(*jobs)
-    pressed, served = stretches(dry, simulate(dry, processes=1)), stretches(plenty, run(plenty))
+    run(plenty)
+    # With light ranks, the first job earns the slack to give up the machines that it will need.
+    pressed, served = (stretches(one, simulate(one, processes=1, charges=LIGHT_RANKS)) for one in (dry, plenty))
+    assert max(served.values()) <= 1.10
     assert pressed.pop("first") > 1.10
     # Their claims cover their use, so they keep at least the slack that they had: over 4% of their time.
     assert max(pressed.values()) < 1.06
@@ -135,6 +138,19 @@ def test_a_job_that_never_has_slack_shares_once_it_has_run_long_enough_to_repay_
     while not (recommendation := advised.step()).sharing:
         assert advised.solver.now < 400 + DWELL_S
     assert recommendation.slack_s < 0 and advised.solver.now >= 400
+
+
+def test_a_job_on_slow_machines_goes_on_sharing_and_one_that_is_crowded_out_stops():
+    def shares_throughout(slowness):
+        advised = Advised()
+        solver = advised.solver
+        solver.computes = True
+        advised.run(60)
+        solver.slow = {f"m{number:02}": slowness for number in range(12)}
+        solver.core_wait_s = lambda _: 1.3 - 0.75 * slowness
+        return all(recommendation.sharing for recommendation in advised.run(300))
+
+    assert shares_throughout(1.45) and not shares_throughout(1.0)
 
 
 def test_a_job_that_falls_behind_claims_more():

@@ -9,10 +9,12 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from benchmarks.fleet import references
 from benchmarks.fleet.__main__ import report
 from benchmarks.fleet.jobs import JOBS
-from benchmarks.fleet.references import HERE, TOLERANCE, Hardware, MpiRun
+from benchmarks.fleet.references import HERE, TOLERANCE, Hardware, MpiRun, join_turns, read_references, run_turns
 from benchmarks.fleet.run import FleetRun, JobRun
+from benchmarks.fleet.simulated import simulate_fleet
 from ebbtide.job.process.environment import ENVIRONMENT
 
 # Runs a script of the fleet's after making every job small.
@@ -48,3 +50,22 @@ def test_a_job_is_held_to_the_median_mpi_run_of_its_length(tmp_path, capsys, tim
     job = JobRun("shield", minutes, "completed", result, time_s, 100, 1.1, 480, [8], 0, 0)
     assert report(FleetRun("fixed", 2, 0, 0, 0, 1, 0, [job]), path) == (verdict == "ok")
     assert f"| {verdict} |" in capsys.readouterr().out
+
+
+def test_turns_hold_each_job_to_the_mean_of_unlike_machines(tmp_path, monkeypatch):
+    minutes, paths = {"shield": 4, "burner": 2}, [tmp_path / "fast", tmp_path / "slow"]
+    monkeypatch.setattr(references, "probe", lambda: Hardware("", 1, 1))
+    for machine, took_s in enumerate((40, 80)):
+        monkeypatch.setattr(references, "_mpiexec", lambda *_, s=took_s: [(references.time.time() + s, 5 * s, s, 0.0)])
+        run_turns(minutes, machine, 2, paths[machine])
+    join_turns(paths, tmp_path / "joined")
+    joined, whole = (read_references(path, minutes) for path in (tmp_path / "joined", HERE / "references.jsonl"))
+    for name, length in minutes.items():
+        assert joined[name].seconds == pytest.approx([60 * length], abs=5) and whole[name].agrees(joined[name].answer)
+
+
+def test_a_simulated_job_of_the_fleet_takes_about_its_mpi_time_at_fixed_size():
+    minutes = {"shield": 3, "groundwater": 3}
+    mpi = read_references(HERE / "references.jsonl", minutes)
+    for job in simulate_fleet(HERE / "references.jsonl", minutes, "fixed", 0, 0.001).jobs:
+        assert 0.98 < (job.finished_s - job.started_s) / mpi[job.name].seconds[1] < 1.07

@@ -13,6 +13,7 @@ from ebbtide.lab.simulate.job import Charges, VirtualJob
 from ebbtide.lab.simulate.run import simulate
 from ebbtide.lab.workload.format import Cloud, Fault, Job, Workload, load
 from ebbtide.lab.workload.report import WorkloadReport
+from tests.autoscale.rig import LIGHT_RANKS
 from tests.simulate.alone import Alone
 
 WORKLOADS = Path(__file__).parents[2] / "workloads"
@@ -36,12 +37,17 @@ def steady(*faults: Fault, submit_s: float = 0, capacity: list[tuple[float, int]
 
 
 def test_a_fixed_run_takes_its_stated_time_and_pays_started_minutes() -> None:
-    report = simulate(steady(submit_s=1e6), "fixed")
+    report = simulate(steady(submit_s=1e6), "fixed", charges=LIGHT_RANKS)
     (job,) = report.jobs
     assert job.started_s == 1e6 + 40 + 1  # a grant reaches the workers in the next second
     assert job.finished_s == pytest.approx(1e6 + 340, abs=3)
     assert (report.machine_minutes, report.machines_left, job.resizes) == (12, 0, [])
     assert sum(report.details["minutes"].values()) == pytest.approx(12, abs=0.05)
+
+
+def test_starting_and_saving_ranks_costs_a_fixed_run_a_few_percent() -> None:
+    light, usual = (simulate(steady(), "fixed", charges=charges).jobs[0] for charges in (LIGHT_RANKS, None))
+    assert 0.005 * 300 < usual.finished_s - light.finished_s < 0.03 * 300
 
 
 def test_rough_hosts_cost_time_and_the_same_on_any_number_of_processes() -> None:

@@ -35,6 +35,9 @@ DWELL_S = 200.0  # between two such changes, or a quarter of it if the job needs
 LARGE_GAIN = 0.1
 LEAST_LOSS_S = 4.0  # to waits for cores, before a job stops sharing: a slow move can cost a second
 SHARING_MOVES = 4  # widening a job and spreading it over machines takes about this many moves
+# A job that cannot be widened wins no lost time back, and with less slack than this part of the wait for a machine, it
+# must claim nearly its fixed size anyway. So it does not begin to share until then.
+RIGID_SLACK = 0.06
 AMORTISED = 30.0  # a job with too little slack for those moves may share once it has run this many times their cost
 SPREAD = 0.25  # of a machine's cores: a job that takes more at once waits longer for them
 
@@ -171,6 +174,8 @@ class Adaptive:
 def _can_afford_sharing(load: Load, situation: Situation, slack_s: float) -> bool:
     """Whether the job can pay for the moves that sharing begins with. Between them they restart most ranks."""
     cost_s = max(load.start_s, SHARING_MOVES * load.pause_s)
+    if situation.limits.max_workers <= situation.limits.workers:
+        cost_s += RIGID_SLACK * (situation.boot_s + LEAD_S)
     return slack_s >= cost_s or situation.elapsed_s >= AMORTISED * cost_s
 
 

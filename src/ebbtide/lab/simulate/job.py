@@ -9,7 +9,7 @@ import copy
 import random
 from collections import deque
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
@@ -23,7 +23,13 @@ from ebbtide.lab.workload.report import Resize
 from ebbtide.lab.workload.synthetic import EXCHANGES, ROWS, partners_of
 from ebbtide.model.performance import PerformanceModel, Usage
 from ebbtide.protocol.control import SAVE_EVERY_S
-from ebbtide.runtime.coordinator.checkpointer import COPY_SHARE
+from ebbtide.runtime.coordinator.checkpointer import (
+    COPY_SHARE,
+    IMAGES_SHARE,
+    STORE_SHARE,
+    THRIFTY_INTERVALS,
+    WANTED_SHARE,
+)
 
 LEAD_S = 2.0  # of iterations are scheduled beyond the one under way, so that `Cores` never waits for the next
 SLOT_MEMORY_BYTES = 2 << 30
@@ -32,18 +38,25 @@ LINK_BYTES_PER_S = 10e9 / 8
 
 @dataclass(frozen=True)
 class Charges:
-    """What the live runtime costs a job. journal/measurements.md says how these were measured."""
+    """What the live runtime costs a job. See journal/measurements.md and journal/fleet-of-processes.md."""
 
     iteration_s: float = 0.0031  # of each worker's core in an iteration, with the next two
-    block_s: float = 0.00012  # for each of its blocks
-    exchange_s: float = 0.00005  # for each exchange of each of those blocks
+    block_s: float = 0.00012  # for each of its ranks
+    exchange_s: float = 0.00005  # for each exchange of each of those ranks
     worker_s: float = 0.0001  # of an iteration's latency, for each worker
-    pause_s: float = 0.008  # of a change, plus the most that one worker sends or receives at the next rate
-    move_bytes_per_s: float = 4e9
-    checkpoint_s: float = 0.005  # plus a worker's state at the next rate
+    exchanges: Mapping[str, int] = field(default_factory=EXCHANGES.copy)  # in an iteration, by the kind of job
+    round_trip_s: float = 0.0001  # between machines. A job that is on several loses half of it at each wait.
+    rank_bytes: int = 13 << 20  # of each rank's image, beside its state
+    start_s: float = 0.4  # from the grant to the first iteration, plus the next for each of a worker's ranks
+    start_rank_s: float = 0.06
+    pause_s: float = 0.03  # of a change, plus the next two for the ranks of the worker that sends or receives most
+    move_rank_s: float = 0.04
+    move_bytes_per_s: float = 1e9
+    checkpoint_s: float = 0.02  # plus the next for each of a worker's ranks, and their state at the rate after that
+    copy_rank_s: float = 0.015
     copy_bytes_per_s: float = 2e9
-    restore_s: float = 0.48  # from the grant to the first iteration, plus a worker's state at the next rate
-    restore_bytes_per_s: float = 5e8
+    restore_bytes_per_s: float = 5e8  # of a worker's images, which a start after a crash takes besides
+    store_bytes_per_s: float = 3e8  # at which a job's state is saved
     save_every_s: float = SAVE_EVERY_S
     # On rough hosts the overheads and pauses above are medians, and these are the deviations of their logarithms.
     machine_sigma: float = 0.0  # for life: a job feels its worst machine
@@ -65,7 +78,7 @@ class Placed:
         self.ranks = by_number[np.searchsorted(order[by_number], owners)]
         self.blocks = np.bincount(self.ranks, minlength=len(order))
         by_machine = {machine: job.roughness(machine) for machine in set(self.machines)}
-        block_s = charges.block_s + charges.exchange_s * EXCHANGES[spec.kind]
+        block_s = (charges.block_s + charges.exchange_s * job.exchanges) * job.ranks_per_block
         self.own_s = (charges.iteration_s + self.blocks * block_s) * [by_machine[m] for m in self.machines]
         self.roughness = max(by_machine.values())
         self.workers = np.zeros(len(order), WORKER)
@@ -75,6 +88,7 @@ class Placed:
         crossing = self.workers["machine"][sender] != self.workers["machine"][receiver]
         self.workers["link_s"] = np.bincount(sender, crossing, len(order)) * edge_bytes / LINK_BYTES_PER_S
         self.link_s = float(self.workers["link_s"].max())
+        self.latency_s = (job.exchanges + 1) * charges.round_trip_s / 2 * (len(by_machine) > 1)
         self.sent_bytes = int((sender != receiver).sum() * edge_bytes)
 
 
@@ -94,6 +108,9 @@ class VirtualJob:
 
     def __init__(self, job: Job, seed: int, policy: Policy, charges: Charges | None = None, number: int = 0) -> None:
         self.job, self.charges = job, charges or Charges()
+        self.exchanges = self.charges.exchanges[job.kind]
+        self.ranks_per_block = job.ranks() / job.blocks  # as in a replay, ranks are paid for and blocks are not
+        self._empty_bytes = round(self.charges.rank_bytes * self.ranks_per_block)  # for each block
         self.iteration = 0  # whole iterations done
         self.started_s: float | None = None
         self.finished_s: float | None = None
@@ -122,7 +139,8 @@ class VirtualJob:
         self._settled_at = 0  # the controller hears that its assignment is carried out once this many are done
         self.model = PerformanceModel(self.job.blocks, self.job.limits, saved)
         self.model.configure(self.job.limits, self.policy.rebalances)
-        self.model.describe(self._partners, dict.fromkeys(range(self.job.blocks), self.job.block_bytes))
+        sizes = dict.fromkeys(range(self.job.blocks), self.job.block_bytes + self._empty_bytes)
+        self.model.describe(self._partners, sizes, self._empty_bytes)
 
     @property
     def changing(self) -> bool:
@@ -167,7 +185,7 @@ class VirtualJob:
         if one.saves:
             self._saved = (self.iteration, self.model.snapshot())
         wait_s = max(wall_s - one.alone_s, 0.0) if shared else 0.0
-        usage = Usage(one.used_s, wait_s, self.size * (EXCHANGES[self.job.kind] + 1), placed.sent_bytes)
+        usage = Usage(one.used_s, wait_s, self.size * (self.exchanges + 1), placed.sent_bytes)
         self.model.observe(wall_s, one.timings, one.saves or placed is not before, usage=usage)
         self.started_s = began_s if self.started_s is None else self.started_s
         self.iteration += 1
@@ -180,8 +198,9 @@ class VirtualJob:
 
     def decide(self, now: float, asked: int, boot_s: float, claim: float | None) -> Recommendation:
         elapsed_s = 0.0 if self.started_s is None else now - self.started_s
-        limits, load = self.job.limits, self.model.load()
-        situation = Situation(now, elapsed_s, limits, self.size or asked, asked, boot_s, SLOT_MEMORY_BYTES, claim)
+        limits, load, size = self.job.limits, self.model.load(), self.size or asked
+        pool = boot_s, SLOT_MEMORY_BYTES, claim, self.charges.round_trip_s
+        situation = Situation(now, elapsed_s, limits, size, asked, *pool)
         self._deadline = now - elapsed_s + limits.stretch * load.baseline_s
         return self.policy.decide(load, situation)
 
@@ -208,18 +227,25 @@ class VirtualJob:
         assert placed is not None
         self._newest, self._next, size = placed, None, len(placed.machines)
         worker_bytes, pause_s, extra_s = job.blocks * job.block_bytes / size, 0.0, 0.0
+        ranks, image_bytes = job.ranks() / size, job.block_bytes + self._empty_bytes
         if before is None:
             self._save_at_s = now + charges.save_every_s
-            extra_s = charges.restore_s + worker_bytes / charges.restore_bytes_per_s if self.rollbacks else 0.0
+            extra_s = charges.start_s + ranks * charges.start_rank_s
+            self.model.started(extra_s)
+            extra_s += job.blocks / size * image_bytes / charges.restore_bytes_per_s if self.rollbacks else 0.0
         elif placed is not before:
             moved = placed.owners != before.owners
             most = np.unique(np.concatenate([before.owners[moved], placed.owners[moved]]), return_counts=True)[1]
-            pause_s = charges.pause_s + int(most.max(initial=0)) * job.block_bytes / charges.move_bytes_per_s
+            block_s = charges.move_rank_s * self.ranks_per_block + image_bytes / charges.move_bytes_per_s
+            pause_s = charges.pause_s + int(most.max(initial=0)) * block_s
             extra_s = pause_s = pause_s * placed.roughness * self._noise.lognormvariate(0, charges.pause_sigma)
         if saves := now >= self._save_at_s:
             copy_s = worker_bytes / charges.copy_bytes_per_s
-            self._save_at_s = now + max(charges.save_every_s, copy_s / COPY_SHARE)
-            extra_s += charges.checkpoint_s + copy_s
+            images_s, store_s = copy_s + ranks * charges.copy_rank_s, worker_bytes * size / charges.store_bytes_per_s
+            gaps_s = charges.save_every_s, copy_s / COPY_SHARE, images_s / IMAGES_SHARE, store_s / STORE_SHARE
+            thrifty_s = min(images_s / WANTED_SHARE, THRIFTY_INTERVALS * charges.save_every_s)
+            self._save_at_s = now + max(*gaps_s, thrifty_s)
+            extra_s += charges.checkpoint_s + images_s
 
         timings = np.zeros((2, job.blocks), dtype=np.float32)
         timings[0] = self._costs.blocks(self.iteration + len(self._scheduled))
