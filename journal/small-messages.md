@@ -1,7 +1,7 @@
 # Small messages between ranks that share a core
 
 With eight blocks a core, `krylov` took about twice as long as on 0.5.0's greenlets. The aim was to be no slower than those, and within 1.5 of `mpiexec`.
-**Both are still missed.** This entry says where the time goes, and which cures were tried.
+**Both were missed.** This entry says where the time went, and which cures were tried. [A later one](cold-caches.md) found others.
 
 A *step* here is one block's step of CG: 18,432 cells, four `Isend`, four `Irecv`, their waits and two `allreduce`. The host is a busy AMD EPYC virtual machine, on which
 one core may be twice as fast as the next. Figures from separate runs misled us twice, so the variants below took turns every 24 steps within one run.

@@ -2,7 +2,7 @@
 
 The kernel's own time slice is about 3 ms. It takes the core from a rank whose arrays have just come into the cache, and
 gives it to a neighbour whose arrays have not. That made solvers up to a fifth slower. Linux honours a request for
-another slice from 6.12 on. See journal/small-messages.md.
+another slice from 6.12 on. See journal/cold-caches.md.
 """
 
 import os

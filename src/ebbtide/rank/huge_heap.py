@@ -2,7 +2,7 @@
 
 NumPy asks for them only for an array of 4 MiB. So a solver that has them under `mpiexec` would lose them when it is cut
 into blocks, which made some a fifth slower. A small heap keeps its small pages, since a checkpoint copies a huge page
-whether or not it has changed. See journal/small-messages.md.
+whether or not it has changed. See journal/cold-caches.md.
 """
 
 import ctypes

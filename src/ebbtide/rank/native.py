@@ -2,7 +2,7 @@
 
 A rank that shares its core runs each call with cold caches, and Python then takes several times as long as the message.
 So C makes the calls that are *plain*. It leaves every other call, and every error, to the Python.
-See journal/small-messages.md.
+See journal/cold-caches.md.
 """
 
 import ctypes

@@ -2,7 +2,7 @@
 
 Offers go up a tree that the blocks' numbers fix, since it decides the order of a sum. The answer comes down a tree that
 follows the placement. Otherwise a block could be waiting for its core, behind a neighbour that already computes again,
-while it holds the answer for blocks whose own core is idle. See journal/small-messages.md.
+while it holds the answer for blocks whose own core is idle. See journal/cold-caches.md.
 """
 
 from array import array

@@ -1,5 +1,5 @@
 /* direct.h documents these. A rank that shares its core wakes with cold caches, and a call then costs by the memory
- * that it touches. So a block's messages go round mpi4py and MPI. See journal/small-messages.md. */
+ * that it touches. So a block's messages go round mpi4py and MPI. See journal/cold-caches.md. */
 #include "fabric.h"
 #include "libfabric_abi.h"
 

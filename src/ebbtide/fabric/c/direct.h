@@ -9,7 +9,8 @@
 EXPORT bool ebbtide_send(int to, uint64_t tag, char* bytes, int64_t size, bool copies);
 EXPORT void ebbtide_flush(int to);
 
-/* Gives a message its room, and returns whether all rooms are full. If not, `ebbtide_await` must follow. */
+/* Gives a message its room, and reads what has come if it `polls`. Returns whether all rooms are full. If not,
+ * `ebbtide_await` must follow. */
 EXPORT bool ebbtide_expect(int from, uint64_t tag, char* room, int64_t size, bool polls);
 EXPORT void ebbtide_await(void);
 EXPORT void ebbtide_put_back(int from, uint64_t tag, char* bytes, int64_t size); /* for the next receive */

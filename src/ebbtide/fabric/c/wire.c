@@ -237,7 +237,8 @@ static struct operand combine(enum reduction reduction, struct operand left, str
 FUNCTION(offer_float) {
     const struct route* route = route_of(self);
     bool is_float64 = is_a(arguments[0], shared->float64);
-    if (shared->thread != pthread_self() || !(is_float64 || is_a(arguments[0], shared->real))) return PyBool_FromLong(false);
+    bool is_float = is_float64 || is_a(arguments[0], shared->real);
+    if (!is_float || shared->thread != pthread_self()) return PyBool_FromLong(false);
     struct bytes name = bytes_of(arguments[1]);
     struct operand level[RADIX] = {operand_of(PyFloat_AsDouble(arguments[0]), is_float64)}, taken[MOST_CHILDREN];
     struct address children[MOST_CHILDREN];
