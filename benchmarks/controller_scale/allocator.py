@@ -15,7 +15,7 @@ from ebbtide.job.spec import Limits
 from ebbtide.scheduler.allocator import Allocator
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import Sighting
-from ebbtide.scheduler.plan import Demand, Plan, Stage
+from ebbtide.scheduler.plan import Demand, OwnerQuota, Plan, Stage
 from ebbtide.scheduler.settings import PoolSettings
 
 SLOTS = 16
@@ -23,6 +23,7 @@ NOW = 1000.0
 REPEATS = 5
 SETTLING_PASSES = 6
 SPREAD = 0.4
+QUOTA_A_JOB = 50  # cores; the average job has 38
 
 
 def scaled(demand: Demand, workers: float, cores: float) -> Demand:
@@ -30,10 +31,17 @@ def scaled(demand: Demand, workers: float, cores: float) -> Demand:
     return replace(demand, size=int(workers * demand.size), sharing=sharing)
 
 
+def tripled_under_quota(demand: Demand, jobs_an_owner: int) -> Demand:
+    quota = OwnerQuota(f"owner {int(demand.job[1:]) // jobs_an_owner}", QUOTA_A_JOB * jobs_an_owner)
+    return replace(scaled(demand, 3, 3), owner_quota=quota)
+
+
 SITUATIONS: dict[str, Callable[[Demand], Demand]] = {
     "nothing changes": lambda d: d,
     "all start": lambda d: Demand(d.job, d.limits, Stage.NEW, 0.0, d.limits.workers),
     "all want to triple": lambda d: scaled(d, 3, 3),
+    "all want to triple, with a quota for each 13 jobs": lambda d: tripled_under_quota(d, 13),
+    "all want to triple, with a quota for each 2 jobs": lambda d: tripled_under_quota(d, 2),
     "all claims triple": lambda d: replace(d, claim=d.claim and d.claim / 3),
     "all claims want to double": lambda d: scaled(d, 1, 2),
     "all begin to share": lambda d: replace(d, size=3 * d.size // 2, sharing=Sharing(0.7 * d.size, spread=0.25)),

@@ -70,7 +70,10 @@ def test_a_lowered_quota_shrinks_nothing_even_through_a_crash(world: World) -> N
     large, small = submit(world, "alice", 8), submit(world, "alice", 2)
     set_quota(world, "alice", 2)
     world.run(5)
-    world.kill_task(job, world.tasks(job)[0])
+    for machine in list(world.cloud.live):
+        world.kill_machine(machine)
+    world.until(lambda: not world.core.jobs[job].has_tasks)
+    world.take_over()  # which forgets the size that the job had
     world.until(lambda: world.status(job).rollbacks and states(world, [job]) == ["running"])
     assert world.status(job).workers == 8
     world.commands.cancel(world.now, world.key(), job)

@@ -119,6 +119,8 @@ def assert_all_is_there(stored, client):
         (name, job["status"]["id"]) for name, job in stored.jobs.items()
     ]
     cost = {line.name: line.machine_minutes for line in client.cost().lines}
+    assert {job.owner for job in client.jobs()} == {"operator"}
+    assert [line.owner for line in client.cost(by="owner").lines] == ["operator", None]
     fixed = {line.name: line.fixed_machine_minutes for line in client.cost().lines}
     listed = {job.name: (job.how_to_resume, job.slack_s) for job in client.jobs()}
     for name in stored.ended:

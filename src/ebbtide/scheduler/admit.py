@@ -82,14 +82,18 @@ def owners_caps(demands: Sequence[Demand]) -> Work[dict[str, float]]:
             by_owner[demand.owner_quota].append(demand)
     caps: dict[str, float] = {}
     for quota, own in by_owner.items():
-        allowed, _ = within_quota(own, [d.granted for d in own], quota.cores, {})
-        caps |= {d.job: cores for d, cores in zip(own, allowed, strict=True) if cores < d.cores - ROUNDING}
+        not_yet_freed = sum(max(d.granted - max(d.cores, d.reserved), 0) for d in own)
+        allowed, _ = within_quota(own, [d.granted for d in own], quota.cores - not_yet_freed, {})
+        for demand, cores in zip(own, allowed, strict=True):
+            # A job keeps the right to its fixed size, though the quota has been lowered since it was admitted.
+            if (cap := max(cores, demand.reserved)) < demand.cores - ROUNDING:
+                caps[demand.job] = cap
         yield
     return caps
 
 
 def within_quota(
-    demands: Sequence[Demand], has: Sequence[float], quota_slots: int, caps: Mapping[str, float]
+    demands: Sequence[Demand], has: Sequence[float], quota_slots: float, caps: Mapping[str, float]
 ) -> tuple[list[float], float]:
     """The cores that each job may have, if all are to be able to return to its fixed size; and those kept for pins.
 
@@ -155,7 +159,7 @@ def _usable(demand: Demand, share: float, wanted: float, slots: int) -> float:
 
 
 def _fill(
-    demands: Sequence[Demand], least: list[float], most: list[float], weights: Sequence[float], total: int
+    demands: Sequence[Demand], least: list[float], most: list[float], weights: Sequence[float], total: float
 ) -> list[float]:
     """Raises all shares in proportion to their weights, each within its bounds, until `total` is handed out."""
     whole, bounds, scale = np.array([d.sharing is None for d in demands]), np.array([least, most]), np.array(weights)
