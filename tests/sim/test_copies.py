@@ -213,11 +213,20 @@ def test_the_end_does_not_wait_for_a_copy_that_is_being_saved(tell):
     story.world.finish()
 
 
-def test_the_policy_keeps_slack_for_storing_the_end(tell):
+def test_the_policy_keeps_slack_for_storing_the_states_but_never_all_of_it(tell):
     story = tell(upload_s=20)
     story.await_copies(3)
     job = story.world.records.holder.core.jobs[story.job]
-    assert 20 <= job.slack_s(0) - job.sizing.recommendation.slack_s < 25
+
+    def kept_s():
+        return job.slack_s(0) - job.sizing.recommendation.slack_s
+
+    share_of_states = job.sizing.load.state_bytes / story.record.checkpoints[-1].size_bytes
+    assert kept_s() == pytest.approx(20 * share_of_states, rel=0.2)
+    coordinator = next(task for task in story.world.tasks() if task.order.role == "coordinator")
+    coordinator.core.attempt.checkpointer._best_bytes_per_s = 1e-3
+    story.world.run(5)
+    assert kept_s() == pytest.approx(0.05 * job.sizing.load.baseline_s)
 
 
 def test_a_full_store_does_not_cost_the_output_in_the_copy_that_an_attempt_began_from(tell):

@@ -50,6 +50,8 @@ _REF_CHARS = 1000
 _HOLDERS_CHARS = 100_000
 # A program's rounds end by the clock, so even a hung one ends a few more in each attempt. Those are no progress.
 _IDLE_ROUNDS = 10
+# At most this share of the time that a job may lose is kept for storing its end, or a young job would seem far behind.
+_ENDING_SHARE = 0.5
 _HIDDEN_STATE = "hidden state: "  # begins the error of a job that release 0.3.0 failed for keeping variables
 
 
@@ -601,6 +603,7 @@ class Job:
 
     def _run_policy(self, now: float, load: Load) -> None:
         record, context, before = self.record, self.context, self.wanted
+        allowed_s = (record.limits.stretch - 1) * load.baseline_s
         situation = Situation(
             now=now * context.speed,
             elapsed_s=self.time_s(now) * context.speed,
@@ -611,7 +614,7 @@ class Job:
             slot_memory_bytes=context.sizes.slot_memory_bytes,
             claim=self.tasks.record.claim,
             round_trip_s=context.agents.round_trip_s * context.speed,
-            ending_s=self.sizing.ending_s * context.speed,
+            ending_s=min(self.sizing.ending_s * context.speed, _ENDING_SHARE * allowed_s),
         )
         if situation.claim is not None:
             self.tasks.charge_borrowed(now, load.used_s / context.speed)

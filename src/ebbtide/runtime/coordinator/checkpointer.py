@@ -109,6 +109,7 @@ class Checkpointer:
         self._postponed_at = self._move_over_at = -math.inf
         self._attempt, self._speed = attempt, speed
         self._keep_from = 0  # as in the directive
+        self._best_bytes_per_s = 0.0  # at which the store has taken any checkpoint
         self._to_restore: list[Piece] = []  # the pieces of a small checkpoint, until the workers are sent them
         self._room_made_at: int | None = None  # the directive's `keep_from` when the store was last found full
         self._save: _Save | None = None
@@ -302,6 +303,10 @@ class Checkpointer:
         told, save.priority, save.priority_since = save.priority, priority, now
         return [] if told == priority else [Send(sorted(save.unstored), PaceUpload(priority))]
 
+    def ending_s(self, state_bytes: int) -> float:
+        """How long storing the final states may take. It is not paced, so the quickest save so far is the guide."""
+        return state_bytes / self._best_bytes_per_s if self._best_bytes_per_s and self.copies.is_wanted else 0.0
+
     def has_stored(self, iteration: int) -> bool:
         return self.newest is not None and self.newest.iteration == iteration
 
@@ -402,7 +407,9 @@ class Checkpointer:
         assert save
         # After an outage the time taken says nothing about the store's load, and much work is unsaved.
         # Nor does the time for new files count: a longer gap would only bring more of them.
-        store_s = 0.0 if self.trouble else now - save.began - save.crawled_s - save.files_s
+        store_s = 0.0 if self.trouble else max(now - save.began - save.crawled_s - save.files_s, 0.0)
+        if store_s:
+            self._best_bytes_per_s = max(self._best_bytes_per_s, ref.size_bytes / store_s)
         self._gap_s = max(self.interval_s, save.paid_off_s, store_s / STORE_SHARE)
         self.due_at, self.copied_at, self.store_s = save.began + self._gap_s, save.began, store_s
         self._save, self.base, self.trouble, self.has_final_states = None, manifest, None, ref.stopped

@@ -106,7 +106,7 @@ class Reporter:
             lacks_upload=attempt.lacks_upload,
             wants_copies=checkpointer.copies.is_wanted,
             copy=checkpointer.copies.offer,
-            ending_s=checkpointer.store_s if checkpointer.copies.is_wanted and not attempt.is_program else 0.0,
+            ending_s=checkpointer.ending_s(self._load.state_bytes) if self._load and not attempt.is_program else 0.0,
         )
         if changed and broken:
             return [Note("broken", {"cause": broken.cause}), SendReport(report)]
