@@ -64,11 +64,11 @@ def test_a_hot_spot_on_one_machine_is_still_work():
     assert solver.run(100).baseline_s == pytest.approx(solver.fixed_s, rel=0.001)
 
 
-def test_neighbours_that_slow_every_machine_earn_no_slack():
+def test_neighbours_that_slow_every_machine_earn_no_more_than_machines_wander():
     solver = spread(noise=0.03)
     solver.run(20)
     solver.slow = dict.fromkeys(SLOWNESS, 1.6)
-    assert baseline_over_truth(solver) == pytest.approx(1, rel=0.02)
+    assert baseline_over_truth(solver) == pytest.approx(WANDER, rel=0.02)
 
 
 def started(**settings):
@@ -88,12 +88,19 @@ def test_neighbours_that_were_on_a_machine_before_the_job_earn_no_slack():
 
 
 @pytest.mark.parametrize(
-    ("has_neighbours", "slowness", "believed"), [(False, 1.08, 1.08), (False, 1.6, WANDER), (True, 1.08, 1)]
+    ("has_neighbours", "slowness", "believed"), [(False, 1.08, 1.08), (False, 1.6, 1.6), (True, 1.08, 1)]
 )
 def test_a_machine_wanders_as_it_would_under_mpiexec_only_while_it_has_no_other_job(has_neighbours, slowness, believed):
     solver = started()
     solver.slow, solver.has_neighbours = {"m00": slowness}, has_neighbours
     assert baseline_over_truth(solver) == pytest.approx(believed, rel=0.005)
+
+
+def test_a_job_that_began_on_a_fast_machine_is_not_held_to_it():
+    solver = started()
+    solver.slow = {f"usual{number}": 1.5 for number in range(4)}
+    solver.move_to({task: f"usual{task // 4}" for task in range(16)})
+    assert baseline_over_truth(solver) == pytest.approx(1.5 / 1.14, rel=0.01)
 
 
 def test_a_busy_memory_bus_takes_little_from_a_job_that_stays_in_its_cache():

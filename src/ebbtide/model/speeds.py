@@ -1,15 +1,15 @@
 """How fast a job's machines are running, from a small fixed computation that its workers time now and then.
 
 Block timings cannot tell heavy work from a slow machine, unless the difference is large and sudden. The probe can,
-since its work never changes. The baseline is estimated for the speed that the probe showed while the job had machines
-to itself, at its fixed size, or for the present speed if that is higher. So whatever neighbours cost comes out of the
-job's slack. See journal/baseline-with-neighbours.md and journal/fixed-size-clock.md.
+since its work never changes. A job that has machines to itself, at its fixed size, runs at `mpiexec`'s speed. Anywhere
+else, as much of any slowdown as neighbours can cause comes out of its slack. The rest is the luck of its machines,
+unless they have slowed under it by more than they wander. See journal/fixed-size-clock.md.
 """
 
 import math
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from statistics import fmean, median
 
 import numpy as np
@@ -19,6 +19,7 @@ MEMORY = 32  # readings over which a machine's speed is averaged
 RECENT = 6  # the same for the job's median machine, which has more probes to a reading
 FIRST_READINGS = 8  # these give the job's usual speed, even if it is never alone
 WANDER = 1.1  # rented machines slow down this much by themselves, and would do so under `mpiexec` too
+NEIGHBOURS_CORE, NEIGHBOURS_MEMORY = 1.12, 1.6  # what a machine full of other jobs does to the probe's two times
 CORE_WANDER = 1.5  # if a worker's time has changed by this factor more than the median worker's, its work has changed
 CACHE_BYTES = 2 << 20  # a worker whose state is smaller than this cannot feel the memory bus
 STREAMING_BYTES_PER_S = 2e8  # a worker that goes through a larger state faster than this is memory-bound
@@ -48,8 +49,8 @@ class Speeds:
     """The probed speed of each of a job's machines, and the speed for which its baseline is estimated."""
 
     machines: dict[str, Speed] = field(default_factory=dict)  # empty if the job sleeps instead of computing
-    # Of the job's median machine: at the start, whenever the job has run as under `mpiexec`, and lately.
-    first: Speed = field(default_factory=Speed)
+    arrivals: dict[str, Speed] = field(default_factory=dict)  # each machine's first readings
+    # Of the job's median machine: whenever the job has run as under `mpiexec`, and lately.
     usual: Speed = field(default_factory=Speed)
     recent: Speed = field(default_factory=Speed)
     slowdown: float = 1.0  # how much slower that machine is than the one for which the baseline is estimated
@@ -69,19 +70,22 @@ class Speeds:
         for name, readings in logs.items():
             core, memory = map(fmean, zip(*readings, strict=True))
             self.machines.setdefault(name, Speed()).add(core, memory, MEMORY)
+            if self.machines[name].readings <= FIRST_READINGS or name not in self.arrivals:
+                self.arrivals[name] = replace(self.machines[name])
             means.append((core, memory))
         self.machines = {name: self.machines[name] for name in machines.values() if name in self.machines}
+        self.arrivals = {name: self.arrivals.get(name, speed) for name, speed in self.machines.items()}
 
         (core, memory), weight = map(median, zip(*means, strict=True)), len(probes_s) / len(machines)
         self.recent.add(core, memory, RECENT, weight)
-        if is_new := self.first.readings < FIRST_READINGS:
-            self.first.add(core, memory, MEMORY, weight)
-        believed = self._felt(self.first) + math.log(WANDER)
-        if is_new or is_alone:
+        if is_alone or self.usual.readings < FIRST_READINGS:
             self.usual.add(core, memory, MEMORY, weight)
-        else:
-            believed = min(believed, self._felt(self.usual))
-        self.slowdown = max(math.exp(self._felt(self.recent) - believed), 1.0)
+            self.slowdown = 1.0
+            return
+        most = self._felt(Speed(math.log(NEIGHBOURS_CORE), math.log(NEIGHBOURS_MEMORY)))
+        neighbours = min(max(self._felt(self.recent) - self._felt(self.usual), 0.0), most)
+        since = median(self._felt(speed) - self._felt(self.arrivals[name]) for name, speed in self.machines.items())
+        self.slowdown = math.exp(max(neighbours, since - math.log(WANDER)))
 
     def describe(self, bytes_a_worker: float, bytes_per_s: float) -> None:
         """Takes a worker's state at fixed size, and how fast the worker goes through it."""
@@ -103,8 +107,9 @@ class Speeds:
         self.machines, self.slowdown = {}, 1.0
 
     def probed_shift(self, name: str) -> float:
-        """The logarithm of a machine's slowness, beside the job's first speed or the fastest machine's."""
-        return self._felt(self.machines[name]) - min(map(self._felt, (self.first, *self.machines.values())))
+        """The logarithm of a machine's slowness, beside its own first speed or the fastest machine's."""
+        speed = self.machines[name]
+        return self._felt(speed) - min(map(self._felt, (self.arrivals.get(name, speed), *self.machines.values())))
 
     def relative(self, names: Sequence[str]) -> NDArray[np.float64]:
         """Each machine's slowness beside the job's median machine. It is 1 for one that has not been timed."""

@@ -14,8 +14,8 @@ MUTANTS = [
     mutant(
         "neighbours-believed",
         "Neighbours that slow every machine earn no slack",
-        SHARED + "neighbours_that_slow_every_machine_earn_no_slack",
-        ("model/speeds.py", "believed = min(believed, self._felt(self.usual))", "pass"),
+        SHARED + "neighbours_that_were_on_a_machine_before_the_job_earn_no_slack",
+        ("model/speeds.py", "math.exp(max(neighbours, since", "math.exp(max(0.0, since"),
     ),
     mutant(
         "light-block-stands-in",
