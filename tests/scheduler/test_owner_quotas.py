@@ -33,6 +33,6 @@ class OwnersStorm(Storm):
                 assert sum(max(d.limits.workers, d.cores, d.granted) for d in own) > quota.cores, wait
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [*range(12), 32, 72])
 def test_owners_stay_within_their_quotas_and_wait_only_if_they_must(seed: int) -> None:
     OwnersStorm(seed).play()

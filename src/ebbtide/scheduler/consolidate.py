@@ -126,6 +126,8 @@ def _can_be_emptied(
     for tenant in tenants:
         for machine in shares.keys() & tenant.workers.keys():
             shares[machine] += [tenant.wants] * tenant.workers[machine]
+            if machine == tenant.sharing.serial_machine:  # its serial phases go along with one of them
+                shares[machine][-1] = min(tenant.wants * (1 + tenant.serial), 1.0)
     planned = occupancy.planned.copy()
     cores = {machine.id: machine.slots for machine in supply.usable() if machine.id not in supply.slow}
     by_kind = {

@@ -301,7 +301,7 @@ class Placement:
         occupancy = self._occupancy
         if self._supply.is_full and not self._effort.is_used_up:
             self._effort.spent += len(self._tenants)
-            if GapJoiner(occupancy, tenant, self._tenants).make_room(count):
+            if GapJoiner(occupancy, tenant, self._tenants, self._closed).make_room(count):
                 return
         # The balancer then moves those that can afford it.
         emptiest = chain.from_iterable(occupancy.vacancies(tenant.demand.arithmetic).groups(0.0))

@@ -3,7 +3,7 @@
 Workers of jobs that share are moved, whatever their slack and however that crowds them. No size or claim changes.
 """
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from itertools import chain, islice
 
 from ebbtide.scheduler.occupancy import Occupancy
@@ -16,8 +16,9 @@ SPARE_MACHINES = 12  # that are tried, beyond one for each worker that waits
 class GapJoiner:
     """Makes room for one tenant's workers."""
 
-    def __init__(self, occupancy: Occupancy, waiting: Tenant, tenants: Sequence[Tenant]) -> None:
-        self._occupancy, self._waiting = occupancy, waiting
+    def __init__(self, occupancy: Occupancy, waiting: Tenant, tenants: Sequence[Tenant], closed: Container[str]):
+        """No running job is moved to a `closed` machine, though one that recovers may be offered it."""
+        self._occupancy, self._waiting, self._closed = occupancy, waiting, closed
         ready = (t for t in tenants if t.demand.stage is Stage.RUNNING and not t.demand.busy)
         sharers = (t for t in ready if not t.whole and t.demand is not waiting.demand)
         self._movable = sorted(sharers, key=lambda tenant: -tenant.wants)
@@ -63,7 +64,7 @@ class GapJoiner:
         groups = list(self._occupancy.candidates(tenant, wanted=True))
         # A worker that went back to where its serial phases last ran would weigh more there than is counted here.
         unfit = (source, tenant.demand.barred, None if tenant.serial else tenant.sharing.serial_machine)
-        fullest = (machine for machine in chain.from_iterable(reversed(groups)) if machine not in unfit)
+        fullest = (m for m in chain.from_iterable(reversed(groups)) if m not in unfit and m not in self._closed)
         return next((machine for machine in fullest if self._occupancy.room(tenant, machine)), None)
 
     def _move(self, tenant: Tenant, source: str, target: str) -> None:
