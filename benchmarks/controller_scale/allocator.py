@@ -15,7 +15,7 @@ from ebbtide.job.spec import Limits
 from ebbtide.scheduler.allocator import Allocator
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import Sighting
-from ebbtide.scheduler.plan import Demand, OwnerQuota, Plan, Stage
+from ebbtide.scheduler.plan import Demand, OwnerQuota, Plan, Stage, Turn
 from ebbtide.scheduler.settings import PoolSettings
 
 SLOTS = 16
@@ -23,6 +23,7 @@ NOW = 1000.0
 REPEATS = 5
 SETTLING_PASSES = 6
 SPREAD = 0.4
+WAITING = 10_000
 QUOTA_A_JOB = 50  # cores; the average job has 38
 
 
@@ -73,15 +74,27 @@ def running_pool(jobs: int, machines: int, share: bool) -> tuple[Ledger, list[De
     return ledger, list(new.values())
 
 
+def with_queue(running: list[Demand], yields_to: int | None) -> list[Demand]:
+    """Adds 10,000 jobs of a higher priority. A controller shows the allocator only the first few hundred."""
+    sizes = [8 + number % 61 for number in range(WAITING)]
+    waiting = [
+        Demand(f"w{n}", Limits(size, 4, 200), Stage.NEW, 0.0, size, turn=Turn(place=n, priority=1, limit_s=60.0 * size))
+        for n, size in enumerate(sizes)
+    ]
+    return waiting + [replace(d, turn=Turn(place=WAITING + n, yields_to=yields_to)) for n, d in enumerate(running)]
+
+
 def run(times: float) -> None:
     for share in (False, True):
         ledger, running = running_pool(round(400 * times), round(1000 * times), share)
         spread = statistics.mean(len(demand.members) for demand in running)
         print(f"{'shared' if share else 'whole'} cores, {spread:.1f} machines a job")
-        for name, change in SITUATIONS.items():
+        situations = {name: list(map(change, running)) for name, change in SITUATIONS.items()}
+        situations |= {"10,000 wait": with_queue(running, None), "10,000 wait, and preempt": with_queue(running, 1)}
+        for name, demands in situations.items():
             if ("begin" if share else "claims") in name:
                 continue
-            demands, times_ms = [change(demand) for demand in running], []
+            times_ms = []
             for _ in range(REPEATS):
                 began = time.process_time()
                 plan = Allocator().plan(NOW, ledger, demands)

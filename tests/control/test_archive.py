@@ -346,7 +346,7 @@ def test_retain_s_deletes_a_job_and_its_keys_but_not_its_spending(store_is_full)
     world.take_over()
     world.run(40)
     assert objects(world, job) == []
-    assert {key.partition("/")[0] for key in world.store} - {"archive"} == {"bill", "cluster", "pool", "pulse"}
+    assert {key.partition("/")[0] for key in world.store} - {"archive"} == {"bill", "cluster", "pool", "pulse", "use"}
     with pytest.raises(UnknownError):
         world.status(job)
     assert world.cost() == pytest.approx({"(expired jobs)": spent, "(spare)": 1 - spent})

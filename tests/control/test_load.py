@@ -82,7 +82,9 @@ def test_a_pass_sees_only_the_front_of_a_long_queue_which_still_moves_up_in_orde
     monkeypatch.setattr(Job, "demand", lambda job, now: asked.add(job.id) or demand(job, now))
     world.run(3)
     assert asked == set(jobs[:7])
-    assert all("older jobs wait" in world.status(job).reason for job in jobs[5:])
+    assert all("waiting job" in world.status(job).reason for job in jobs[6:])
+    assert "reserved 20" in world.status(jobs[5]).reason
+    assert [world.status(job).place.number for job in jobs[5:]] == list(range(1, 16))
     for job in jobs:
         world.until(lambda job=job: world.status(job).state == "running")
         world.commands.cancel(world.now, world.key(), job)

@@ -78,12 +78,15 @@ def test_admission_is_oldest_first_while_fixed_sizes_fit() -> None:
     pool = Pool(quota=4)
     first = pool.start("first", 24)
     first.wants = 4
-    large, _ = pool.submit("large", 16), pool.tick()
+    large, _ = pool.submit("large", 31), pool.tick()
     small, huge = pool.submit("small", 2), pool.submit("huge", 33)
     pool.run(200)
     assert [cause(pool, job) for job in (large, small, huge)] == [Cause.ADMISSION, Cause.ADMISSION, Cause.TOO_LARGE]
     del pool.jobs["first"]
-    pool.until(lambda: large.size == 16 and small.size == 2)
+    pool.until(lambda: large.size == 31)
+    assert cause(pool, small) is Cause.ADMISSION
+    del pool.jobs["large"]
+    pool.until(lambda: small.size == 2)
 
 
 @pytest.mark.parametrize("seed", range(3))

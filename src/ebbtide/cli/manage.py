@@ -15,6 +15,7 @@ from ebbtide.cli.options import (
     json_option,
     max_cost_option,
     max_time_option,
+    priority_option,
     reference_iterations_option,
     reference_time_option,
     with_client,
@@ -85,10 +86,11 @@ def unpin(client: Client, job: str) -> None:
 @reference_iterations_option
 @max_time_option
 @max_cost_option
+@priority_option
 @json_option
 @with_client
 def limits(client: Client, job: str, as_json: bool, **given: Any) -> None:
-    """Show or change the limits of a job, even while it runs."""
+    """Show or change the limits and the priority of a job, even while it runs."""
     changes = any(value is not None for value in given.values())
     found = client.set_limits(job, **given) if changes else client.job(job)
     now = found.limits
@@ -98,6 +100,8 @@ def limits(client: Client, job: str, as_json: bool, **given: Any) -> None:
         f"{found.id} may have {now.min_workers} to {now.max_workers} workers, "
         f"and take {now.stretch:.2f} times as long as with {now.workers}."
     )
+    if now.priority or given["priority"] is not None:
+        click.echo(f"Its priority is {now.priority}.")
     if reference := output.reference(now):
         click.echo(f"Its reference time is {reference}.")
     if now.max_time_s is not None:

@@ -17,6 +17,7 @@ import click
 from ebbtide.client import Client, UnreachableError
 from ebbtide.client.access import CLUSTER_VARIABLE, find_cluster
 from ebbtide.client.calls import PATIENCE_S
+from ebbtide.job.spec import MAX_PRIORITY
 
 Command = Callable[..., None]
 
@@ -200,6 +201,11 @@ reference_iterations_option = click.option(
     type=click.IntRange(1, 10**12),
     metavar="COUNT",
     help="How many of a Python job's iterations take the reference time. [default: the whole job]",
+)
+priority_option = click.option(
+    "--priority",
+    type=click.IntRange(-MAX_PRIORITY, MAX_PRIORITY),
+    help="The highest starts first. Only an operator may go above 0, which is the default.",
 )
 max_cost_option = click.option(
     "--max-cost", type=Number(min=0), help="Suspend it once it has used this many machine-minutes. 0 sets no limit."

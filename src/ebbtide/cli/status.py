@@ -95,11 +95,36 @@ def _print_jobs(jobs: list[api.JobSummary]) -> None:
                 output.number(job.machine_minutes, 1),
                 size_text(job.stored_bytes),
                 job.owner,
-                "; ".join(filter(None, [job.late, job.reason, job.how_to_resume])),
+                "; ".join(filter(None, [_short_place(job), job.late, job.reason, job.how_to_resume])),
             ]
             for job in jobs
         ),
     )
+
+
+def _short_place(job: api.JobSummary) -> str | None:
+    if job.place is None:
+        return None
+    priority = f", priority {job.limits.priority}" if job.limits.priority else ""
+    return f"place {job.place.number}{priority}" + ", was preempted" * bool(job.preemptions)
+
+
+def _place(job: api.JobSummary) -> str | None:
+    if (place := job.place) is None:
+        return None
+    ahead = {
+        "of higher priority": place.higher,
+        "of other owners, by fair share": place.number - 1 - place.higher - place.own,
+        f"that {job.owner} submitted earlier": place.own,
+    }
+    behind = "".join(f"; behind {output.count(count, 'job')} {why}" for why, count in ahead.items() if count)
+    return f"{place.number} of {place.of} in the queue{behind}; {job.owner}'s recent use is {place.use:.2f} cores"
+
+
+def _priority(job: api.JobSummary) -> str | None:
+    if job.limits.preemptible:
+        return f"{job.limits.priority}, preemptible ({output.count(job.preemptions, 'preemption')} so far)"
+    return str(job.limits.priority) if job.limits.priority or job.place else None
 
 
 def _cores(job: api.JobSummary) -> str | None:
@@ -136,6 +161,8 @@ def _print_status(job: api.JobStatus) -> None:
             ("Shared with", ", ".join(f"{user} ({allow})" for user, allow in job.shared_with.items())),
             ("State", job.state),
             ("Reason", job.reason),
+            ("Place", _place(job)),
+            ("Priority", _priority(job)),
             ("To resume", job.how_to_resume),
             ("Code", "not shared with you" if job.is_outline else code),
             ("Parameters", _parameters(job.spec)[:300]),

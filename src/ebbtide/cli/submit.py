@@ -22,6 +22,7 @@ from ebbtide.cli.options import (
     max_time_option,
     params_option,
     policy_options_option,
+    priority_option,
     reference_iterations_option,
     reference_time_option,
     with_client,
@@ -54,6 +55,12 @@ _JOB_OPTIONS = [
     click.option("--stall-s", type=POSITIVE, help="An iteration that takes longer counts as hung. [default: 600]"),
     max_time_option,
     max_cost_option,
+    priority_option,
+    click.option(
+        "--preemptible/--no-preemptible",
+        default=None,
+        help="Let it start on any free cores, be suspended for a job that is ahead of it, and resume by itself.",
+    ),
     env_option,
     click.option("--submission-id", help="Any name for this submission. Repeating it makes no second job."),
 ]

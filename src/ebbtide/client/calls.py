@@ -89,6 +89,8 @@ class Client(DataCalls):
         stall_s: float | None = None,
         max_time_s: float | None = None,
         max_cost: float | None = None,
+        priority: int = 0,
+        preemptible: bool = False,
         from_job: str | None = None,
         keep_iterating: bool | None = None,
         include: Sequence[str] = (),
@@ -114,6 +116,8 @@ class Client(DataCalls):
             stall_s=stall_s,
             max_time_s=max_time_s,
             max_cost=max_cost,
+            priority=priority,
+            preemptible=preemptible,
             from_job=from_job,
             keep_iterating=keep_iterating,
             variables=variables,
@@ -278,10 +282,11 @@ class Client(DataCalls):
         reference_iterations: int | None = None,
         max_time_s: float | None = None,
         max_cost: float | None = None,
+        priority: int | None = None,
     ) -> api.JobStatus:
         """None leaves a limit as it is, and 0 removes the limit on time or cost, or the reference time."""
         change = api.LimitsChange(
-            min_workers, max_workers, stretch, max_time_s, max_cost, reference_s, reference_iterations
+            min_workers, max_workers, stretch, max_time_s, max_cost, reference_s, reference_iterations, priority
         )
         return self._post(job_path(job, "limits"), api.JobStatus, change)
 

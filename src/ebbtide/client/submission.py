@@ -23,7 +23,7 @@ from ebbtide.job.loading import first_build
 from ebbtide.job.loading.program import PACKAGE_MARK, split_target
 from ebbtide.job.loading.project import outside_imports
 from ebbtide.job.params import pack, same
-from ebbtide.job.spec import MAX_RANKS, MAX_WORKERS, JobSpec, Limits, Variables
+from ebbtide.job.spec import MAX_PRIORITY, MAX_RANKS, MAX_WORKERS, JobSpec, Limits, Variables
 from ebbtide.protocol import api
 
 DEFAULT_WORKERS = 8
@@ -49,6 +49,8 @@ class JobConfig(Struct, frozen=True):
     stall_s: Annotated[float, Meta(gt=0)] | None = None
     max_time_s: Annotated[float, Meta(ge=0)] | None = None  # it is suspended once it has run for this long
     max_cost: Annotated[float, Meta(ge=0)] | None = None  # or has used this many machine-minutes
+    priority: Annotated[int, Meta(ge=-MAX_PRIORITY, le=MAX_PRIORITY)] = 0
+    preemptible: bool = False
     from_job: str | None = None  # start from this job's saved state
     keep_iterating: bool | None = None  # with `from_job`; False computes only the result
     variables: str | None = None  # with `from_job`: "new" starts even if that job kept more than its state
@@ -222,4 +224,5 @@ def _limits(config: JobConfig, blocks: int) -> Limits:
         raise ConfigError(f"`workers` ({workers}) must lie from `min_workers` ({least}) to `max_workers` ({most})")
     limits = Limits(workers, least, most, max_time_s=config.max_time_s or None, max_cost=config.max_cost or None)
     limits = structs.replace(limits, reference_s=config.reference_s, reference_iterations=config.reference_iterations)
+    limits = structs.replace(limits, priority=config.priority, preemptible=config.preemptible)
     return structs.replace(limits, stretch=config.stretch or limits.stretch)

@@ -35,6 +35,8 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     max_keys: int = 100_000  # idempotency keys; beyond this the oldest are dropped early
     cost_period_s: int = 3600  # the finest period of the cost report
     cost_retain_s: float = 400 * 86400.0
+    use_half_life_s: float = 86400.0  # fair share counts an owner's use by half after this long
+    turn_s: float = 1800.0  # a preemptible job that started in its turn runs this long before fair share preempts it
 
     def __post_init__(self) -> None:
         for name in self.__struct_fields__:

@@ -6,6 +6,7 @@ from typing import Any, Literal
 from msgspec import Struct
 
 MAX_BLOCKS = 65_536
+MAX_PRIORITY = 1000  # and its negative is the least
 MAX_WORKERS = 2048  # of one job, so that the record of its tasks fits one write
 MAX_RANKS = 2048  # of a job whose blocks are processes
 ORIGIN_TERM = 0  # a job's own attempts are numbered from 1
@@ -26,6 +27,8 @@ class Limits(Struct, frozen=True):
     max_cost: float | None = None  # or once it has used this many machine-minutes
     reference_s: float | None = None  # its fixed-size time as its owner has measured it, in real seconds
     reference_iterations: int | None = None  # how many iterations took that long; by default, the whole job
+    priority: int = 0  # the highest starts first
+    preemptible: bool = False  # it may be suspended for a job that is ahead of it, and then resumes by itself
 
 
 class Interpreter(Struct, frozen=True):

@@ -81,7 +81,7 @@ JobState = Literal[
 ]
 UNSAVABLE_S = 10.0  # a suspension or a shutdown gives up on a job whose ranks have been refused for this long
 ENDED: frozenset[JobState] = frozenset({"completed", "failed", "cancelled"})
-StopCause = Literal["request", "limit", "shutdown", "full_store", "cancel"]
+StopCause = Literal["request", "limit", "shutdown", "full_store", "cancel", "preempt"]
 UserRole = Literal["viewer", "user", "operator"]
 Permission = Literal["read", "steer", "delete"]  # on another's job. Each includes those before it
 
@@ -112,6 +112,16 @@ class Submission(Struct, frozen=True):
     upload: str | None = None  # holds the job's large files; see `ebbtide.protocol.data`
     from_as_given: str | None = None  # what the user wrote, if the client has looked that up to get `from_job`
     environment: Environment = field(default_factory=Environment)
+
+
+class Place(Struct, frozen=True, gc=False):
+    """Where a queued job stands, and why."""
+
+    number: int  # 1 is next
+    of: int
+    higher: int  # of the jobs ahead of it, those with a higher priority
+    own: int  # and its owner's older ones. The rest are other owners', and are ahead by fair share
+    use: float  # its owner's recent use, in cores
 
 
 class JobSummary(Struct, frozen=True, kw_only=True):
@@ -149,6 +159,8 @@ class JobSummary(Struct, frozen=True, kw_only=True):
     unsavable: str | None = None  # while its ranks cannot be saved: why, and what a stop would lose
     owner: str = OPERATOR_NAME  # who submitted it
     shared_with: dict[str, Permission] = {}
+    place: Place | None = None  # while it is queued, from the first pass of the allocator
+    preemptions: int = 0
     is_outline: bool = False  # the caller may not read the job, so its code, parameters and errors are left out
 
     @property
@@ -382,6 +394,7 @@ class LimitsChange(Struct, frozen=True, forbid_unknown_fields=True):
     max_cost: float | None = None
     reference_s: float | None = None
     reference_iterations: int | None = None  # a new `reference_s` without this is for the whole job
+    priority: int | None = None
 
 
 class Resume(Struct, frozen=True, forbid_unknown_fields=True):

@@ -9,36 +9,29 @@ from msgspec import structs
 from numpy.typing import NDArray
 
 from ebbtide.base.work import Work
+from ebbtide.scheduler.admit_queue import Queue
 from ebbtide.scheduler.plan import ROUNDING, Cause, Demand, OwnerQuota, Stage, Wait
 
 
-def admit(demands: Sequence[Demand], quota_slots: int) -> tuple[list[Demand], list[Wait]]:
+def admit(demands: Sequence[Demand], quota_slots: int) -> tuple[Queue, list[Wait]]:
     """The jobs that may run: those that have started, and then new ones in order while all reservations fit.
 
-    A job that waits for its owner's quota holds up only that owner's later jobs.
+    A job that waits for its owner's quota holds up only that owner's later jobs. `Queue` says who may pass a job that
+    waits for the pool's.
     """
-    admitted = [d for d in demands if d.stage is not Stage.NEW]
-    waits = []
-    promised = math.ceil(sum(d.reserved for d in admitted) - ROUNDING)
-    ahead, owners = 0, _OwnersRoom(admitted)
-    for asked in sorted((d for d in demands if d.stage is Stage.NEW), key=lambda d: d.submitted_at):
+    started = [d for d in demands if d.stage is not Stage.NEW]
+    queue, owners, waits = Queue(started, quota_slots), _OwnersRoom(started), []
+    for asked in sorted((d for d in demands if d.stage is Stage.NEW), key=lambda d: (d.turn.place, d.submitted_at)):
         demand = asked
-        if 0 < asked.size_before_pin < asked.size and asked.reserved > min(quota_slots - promised, owners.left(asked)):
+        if 0 < asked.size_before_pin < asked.size and asked.reserved > min(queue.free, owners.left(asked)):
             demand = structs.replace(asked, size=asked.size_before_pin, reason="its pin does not fit the quota yet")
         need = math.ceil(demand.reserved)
         if need > quota_slots:
             reason = f"it needs {need} slots, and the whole quota has {quota_slots}"
             waits.append(Wait(demand.job, Cause.TOO_LARGE, need, reason))
-        elif wait := owners.reserve(demand, need):
+        elif wait := owners.reserve(demand, need) or queue.offer(demand, need):
             waits.append(wait)
-        elif ahead or promised + need > quota_slots:
-            reason = f"it needs {need} slots; running jobs have reserved {promised} of the quota's {quota_slots}"
-            waits.append(Wait(demand.job, Cause.ADMISSION, need, f"{reason}, and {ahead} older jobs wait"))
-            ahead += 1
-        else:
-            promised += need
-            admitted.append(demand)
-    return admitted, waits
+    return queue, waits
 
 
 class _OwnersRoom:

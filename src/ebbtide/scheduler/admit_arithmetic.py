@@ -15,6 +15,7 @@ from msgspec import structs
 
 from ebbtide.arithmetic.fingerprint import Fingerprint, difference, without
 from ebbtide.scheduler.admit import admit
+from ebbtide.scheduler.admit_queue import Queue
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import Machine, State
 from ebbtide.scheduler.plan import Cause, Demand, Stage, Wait
@@ -32,6 +33,7 @@ class Match:
 
     jobs: list[Demand]  # admitted, each with an arithmetic, and cut to the size that it can hope for
     waits: list[Wait]
+    queue: Queue
     mixed: bool = False
     missing: float = 0  # slots to launch, since the idle ones are of another arithmetic
     unobtainable: float = 0  # slots needed to evacuate draining machines that do not count towards launches
@@ -79,12 +81,14 @@ class Matching:
         self._known = set(up)
         unplaceable = [d for d in demands if d.job in self._unplaceable]
         others = [d for d in demands if d.job not in self._unplaceable]
-        jobs, waits = admit(others, sizes.quota_slots)
+        queue, waits = admit(others, sizes.quota_slots)
+        jobs = queue.admitted
         kinds = {machine.arithmetic for machine in up.values()} | {d.arithmetic for d in jobs if d.arithmetic}
         if len(kinds) <= 1 and not self._searches and not unplaceable:
             only = next(iter(kinds), "")
-            return Match([d if d.arithmetic == only else structs.replace(d, arithmetic=only) for d in jobs], waits)
-        mixed = _MixedPass(now, ledger, sizes, arrived, self._searches, Match([], waits, mixed=True))
+            alike = [d if d.arithmetic == only else structs.replace(d, arithmetic=only) for d in jobs]
+            return Match(alike, waits, queue)
+        mixed = _MixedPass(now, ledger, sizes, arrived, self._searches, Match([], waits, queue, mixed=True))
         fitted = mixed.run([*jobs, *unplaceable])
         # A job that is no longer unplaceable goes through admission in the next pass.
         mixed.match.jobs = [fitted[d.job] for d in jobs if d.job in fitted]

@@ -1,6 +1,6 @@
 """The allocator: one pass decides where each job's workers go, what it may claim, and which machines to hold.
 
- admit        which jobs run, on which arithmetic, and with how many cores      admit, admit_arithmetic
+ admit        which jobs run, on which arithmetic, and with how many cores      admit, admit_*
  consolidate  which machines are to be emptied                                  consolidate
  place        where workers go, and which of them move                          place, place_*
  claim        how far claims can rise                                           claim
@@ -16,6 +16,7 @@ from collections.abc import Container, Sequence
 from ebbtide.base.work import Work, finish
 from ebbtide.scheduler.admit import owners_caps, within_capacity, within_quota
 from ebbtide.scheduler.admit_arithmetic import Matching
+from ebbtide.scheduler.admit_queue import backfill_caps
 from ebbtide.scheduler.claim import SHORT_PART, claim_of, raise_claims, with_few_cuts
 from ebbtide.scheduler.consolidate import Consolidator, HandoffHistory
 from ebbtide.scheduler.effort import Effort
@@ -61,7 +62,7 @@ class Allocator:
         slow = self._slow.update(now, match.jobs, ledger.by_state[State.UP])
         supply = Supply(now, ledger, sizes, match.jobs, slow, freeing)
         has = [demand.granted for demand in match.jobs]
-        caps = yield from owners_caps(match.jobs)
+        caps = (yield from owners_caps(match.jobs)) | backfill_caps(match.jobs)
         allowed, gathering = within_quota(match.jobs, has, supply.quota_slots, caps)
         fair = allowed
         if supply.short:
@@ -87,6 +88,7 @@ class Allocator:
         placement = Placement(supply, occupancy, closed, tenants)
         may_balance = yield from placement.run()
         plan = Plan(waits=match.waits + self._all_waits(placement, tenants), is_urgent=placement.is_urgent)
+        plan.backfilled, plan.preempted = match.queue.backfilled, match.queue.preempted
         is_due = now - self._balanced_at >= BALANCE_EVERY_S or any(t.reasons and not t.whole for t in tenants)
         if may_balance and is_due:
             self._balanced_at = now
@@ -102,7 +104,7 @@ class Allocator:
                 self._note_shortfall(plan, tenant, claim, supply)
             yield
 
-        _blame_owners_quotas(plan, tenants, caps)
+        _blame_caps(plan, tenants, caps)
         used = occupancy.occupied.union(*(grant.workers for grant in plan.grants))
         empty = {machine: why for machine, why in closed.items() if machine not in used}
         queued, stranded = placement.queued, placement.stranded
@@ -172,11 +174,16 @@ class Allocator:
         return is_settled and len(tenant.workers) > 1.5 * math.ceil(tenant.size / supply.slots)
 
 
-def _blame_owners_quotas(plan: Plan, tenants: Sequence[Tenant], caps: dict[str, float]) -> None:
-    """Names the true cause for each waiting job that runs, and is allowed all that its owner's quota leaves it."""
+def _blame_caps(plan: Plan, tenants: Sequence[Tenant], caps: dict[str, float]) -> None:
+    """Names the true cause for each waiting job that runs, and is allowed all that its cap leaves it."""
     capped = {t.demand.job: t.demand for t in tenants if t.cores >= caps.get(t.demand.job, math.inf) - ROUNDING}
     for place, wait in enumerate(plan.waits):
-        if (demand := capped.get(wait.job)) and demand.stage is Stage.RUNNING:
+        if (demand := capped.get(wait.job)) is None or demand.stage is not Stage.RUNNING:
+            continue
+        if demand.turn.is_backfilled:
+            reason = "it started ahead of its turn, and gets no more cores until the jobs ahead of it have started"
+            plan.waits[place] = Wait(wait.job, Cause.QUOTA, wait.size, reason)
+        else:
             reason = f"{demand.owner_quota} leaves it {caps[wait.job]:.4g} of the {demand.cores:.4g} that it wants"
             plan.waits[place] = Wait(wait.job, Cause.OWNER_QUOTA, wait.size, reason)
 

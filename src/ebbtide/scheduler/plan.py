@@ -33,6 +33,32 @@ class OwnerQuota(Struct, frozen=True):
         return f"{self.owner}'s quota of {self.cores} core{'s' * (self.cores != 1)}"
 
 
+class Ground(StrEnum):
+    """Why a job may start ahead of others that wait. `admit_queue` explains each."""
+
+    SPARE = "spare"
+    TIME_LIMIT = "time limit"
+    PREEMPTIBLE = "preemptible"
+
+
+class Turn(Struct, frozen=True, kw_only=True):
+    """Where a job stands among all that hold or want cores, and what is sure about when it gives its own up."""
+
+    place: int = 0  # the lowest goes first, and among equals the oldest
+    priority: int = 0
+    limit_s: float = math.inf  # what is left of its time limit
+    stopping_s: float = 0.0  # how long it may then take to save
+    is_preemptible: bool = False
+    may_borrow: bool = False  # it may start on cores that it would have to give back
+    yields_to: int | None = None  # the least priority of a job ahead of it for which it may be preempted now
+    is_stopping: bool = False
+    is_backfilled: bool = False  # it has started ahead of jobs that still wait
+
+    @property
+    def keeps_cores(self) -> bool:
+        return not (self.is_preemptible or self.is_stopping)
+
+
 class Demand(Struct):
     """One unfinished job, stated afresh for each pass. `demand_of` builds it.
 
@@ -72,6 +98,7 @@ class Demand(Struct):
     awaits_store: bool = False  # its attempt has broken, and it can use no new machine until the store is back
     kept_quota: float = 0.0  # the cores that stay reserved for it while it wants no workers
     owner_quota: OwnerQuota | None = None
+    turn: Turn = Turn()
 
     @property
     def cores(self) -> float:
@@ -128,7 +155,7 @@ class Cause(StrEnum):
 
     BOOTING = "booting"  # machines are on their way
     CLOUD_QUEUE = "cloud-queue"  # machines are asked for, and wait in the cloud's queue
-    ADMISSION = "admission"  # the fixed sizes of older jobs fill the quota
+    ADMISSION = "admission"  # the fixed sizes of the jobs ahead of it fill the quota
     OWNER_ADMISSION = "owner-admission"  # its owner's other jobs fill that owner's quota
     OWNER_QUOTA = "owner-quota"  # refused: its owner's quota has no room for this size
     QUOTA = "quota"  # refused: the quota is used up
@@ -158,6 +185,8 @@ class Plan(Struct):
     grants: list[Grant] = []
     claims: dict[str, float | None] = {}  # new claims of jobs whose workers stay where they are
     waits: list[Wait] = []  # every job that waits now; one that was granted part of its growth is in both lists
+    backfilled: dict[str, Ground] = {}  # new jobs that are admitted ahead of their turn
+    preempted: dict[str, str] = {}  # jobs to suspend, each with the job that it makes room for
     is_urgent: bool = False  # jobs that have to leave a machine were left to the next pass, which should come soon
     launch: int = 0  # machines to ask for, beyond those on their way
     launch_reason: str = ""

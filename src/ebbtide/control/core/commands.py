@@ -26,7 +26,7 @@ from ebbtide.control.core.records import CLUSTER, CordonRecord, KeyRecord, SpecR
 from ebbtide.control.core.users import user_name
 from ebbtide.job.environment import check_environment
 from ebbtide.job.params import same_params
-from ebbtide.job.spec import MAX_BLOCKS, MAX_WORKERS, CheckpointRef, JobSpec, Limits
+from ebbtide.job.spec import MAX_BLOCKS, MAX_PRIORITY, MAX_WORKERS, CheckpointRef, JobSpec, Limits
 from ebbtide.protocol.api import (
     DIFFERENT_JOB,
     MAX_SPEC_BYTES,
@@ -46,6 +46,7 @@ from ebbtide.protocol.api import (
     plain_key,
 )
 from ebbtide.scheduler.ledger_records import State
+from ebbtide.scheduler.plan import Ground
 
 MAX_MACHINES = 1_000_000
 MAX_SHARES = 100  # users, for one job
@@ -172,6 +173,7 @@ class Commands:
         _check_spec(spec)
         _check_environment(environment)
         self._check_fits(spec.limits.workers)
+        self._check_priority(spec.limits.priority)
         self._check_room_for_a_job()
         return None
 
@@ -257,6 +259,7 @@ class Commands:
             limits, pinned = _changed_limits(job, change), job.record.pinned
             if pinned is not None and not limits.min_workers <= pinned <= limits.max_workers:
                 raise ConflictError(f"the job is pinned at {pinned} workers, outside these limits; unpin it first")
+            self._check_priority(limits.priority, job.record.limits.priority)
             with self._carrying_out(key, record, job):
                 job.set_limits(now, limits)
 
@@ -598,6 +601,13 @@ class Commands:
         if (count := len(self._core.active)) >= self._core.setup.tuning.max_jobs:
             raise ConflictError(f"there are {count} unfinished jobs already, which is the limit")
 
+    def _check_priority(self, priority: int, before: int = 0) -> None:
+        """If anybody could go above the default, everybody would, and fair share would count for nothing."""
+        if priority > (most := max(before, 0)) and not self._caller.has(Right.OPERATE):
+            raise ForbiddenError(
+                f"only an operator may raise a priority above {most}; to put a job ahead of your others, lower theirs"
+            )
+
     def _check_fits(self, workers: int) -> None:
         if misfit := self._misfit(workers, self._caller.name):
             raise InvalidError(misfit)
@@ -692,6 +702,12 @@ def _changed_limits(job: Job, change: LimitsChange) -> Limits:
         given["reference_iterations"] = None
     limits = structs.replace(job.record.limits, **given)
     _check_limits(limits, job.spec)
+    is_longer = (limits.max_time_s or math.inf) > (job.record.limits.max_time_s or math.inf)
+    if is_longer and job.record.backfill is Ground.TIME_LIMIT:
+        raise ConflictError(
+            f"its time limit let job {job.id} start ahead of jobs that still wait; "
+            "suspend it, and resume it with the higher limit"
+        )
     return limits
 
 
@@ -706,6 +722,8 @@ def _check_limits(limits: Limits, spec: JobSpec) -> None:
         raise InvalidError(
             f"max_workers ({limits.max_workers}) may be at most the number of blocks ({blocks}), and {MAX_WORKERS}"
         )
+    if abs(limits.priority) > MAX_PRIORITY:
+        raise InvalidError(f"priority must be from {-MAX_PRIORITY} to {MAX_PRIORITY}, not {limits.priority}")
     if not 1 <= limits.stretch <= 100:
         raise InvalidError(f"stretch must be from 1 to 100, not {limits.stretch}")
     for field in _OPTIONAL_LIMITS:

@@ -45,6 +45,7 @@ from ebbtide.control.core.machines import Machines
 from ebbtide.control.core.outages import PULSE_S, Outages
 from ebbtide.control.core.outbox import PULSE, Adopt, Batch, Discard, Outbox, StoreRequest
 from ebbtide.control.core.planning import Planner
+from ebbtide.control.core.queue_order import RecentUse
 from ebbtide.control.core.records import CLOCK, CLUSTER, FLEET_SERIES
 from ebbtide.control.core.retention import Retention
 from ebbtide.control.core.rollcall import RollCalls
@@ -120,7 +121,10 @@ class Controller:
         self.named: dict[str, dict[str, Job]] = {}  # the same, by name and then by id
         self.active: dict[str, Job] = {}  # those that have not ended
         self._runtimes: dict[str, Runtime] = {}  # of the active jobs
-        self.planner = Planner(self.active, self.machines, self.users, outbox, self.detector, speed, self.tick_s)
+        use = RecentUse(outbox, loaded.one(stored.USE, stored.UseRecord), tuning.use_half_life_s)
+        self.planner = Planner(
+            self.active, self.machines, self.users, use, outbox, self.detector, speed, self.tick_s, self._changing
+        )
         self.fleet_series = loaded.one(FLEET_SERIES, stored.FleetSeriesRecord).series
         if self.fleet_series.samples:  # after a crash of this leader, the stored series would have a hole
             outbox.write(FLEET_SERIES, FLEET_SERIES, None)

@@ -38,9 +38,9 @@ from ebbtide.job.spec import CheckpointRef, Ending, Limits
 from ebbtide.model.lateness import Times, cautious_slack_s, lateness
 from ebbtide.model.load import Load
 from ebbtide.model.reference import with_reference
-from ebbtide.protocol.api import ENDED, Permission, Resize, Sample, StopCause
+from ebbtide.protocol.api import ENDED, Permission, Place, Resize, Sample, StopCause
 from ebbtide.protocol.control import Blame, Broken, Change, CopyRef, Loss, Phase, TaskStatus
-from ebbtide.scheduler.plan import Demand, Grant, Stage, Wait, demand_of
+from ebbtide.scheduler.plan import Demand, Grant, Ground, Stage, Wait, demand_of
 from ebbtide.store.chunks import with_parity
 
 # What a job's own code can put in its record is bounded, so that the record always fits one write.
@@ -53,6 +53,11 @@ _IDLE_ROUNDS = 10
 # At most this share of the time that a job may lose is kept for storing its end, or a young job would seem far behind.
 _ENDING_SHARE = 0.5
 _HIDDEN_STATE = "hidden state: "  # begins the error of a job that release 0.3.0 failed for keeping variables
+_GROUNDS = {
+    Ground.SPARE: "the jobs ahead of it will not need its cores",
+    Ground.TIME_LIMIT: "its time limit ends before those that the next job waits for",
+    Ground.PREEMPTIBLE: "it is preempted when a job ahead of it can use its cores",
+}
 
 
 @dataclass(frozen=True)
@@ -109,6 +114,7 @@ class Job:
         self._retry_at = 0.0  # the restart back-off: the job asks for no machines until then
         self._run_s_before_attempt = tasks.run_s
         self.room_wait: str | None = None  # why the checkpoint store's room keeps it queued
+        self.place: Place | None = None  # in the queue, as of the last pass
         self._ignores_room = False  # its owner has ended that wait
         self._inherited_attempt = record.term if record.term_began_at is not None else None  # from an earlier leader
         self._saved_while_stopping = False  # but it had run past that checkpoint
@@ -312,7 +318,7 @@ class Job:
             demand.unused_libraries = self.work.unused_libraries
         return demand.backing_off() if now < self._retry_at or self.awaits_code else demand
 
-    def grant(self, now: float, grant: Grant) -> None:
+    def grant(self, now: float, grant: Grant, backfill: Ground | None = None) -> None:
         """Assigns tasks for a grant. For a job with tasks that begins a resize, and for one with none an attempt."""
         record, had_tasks, before, claim_facts = self.record, self.has_tasks, self.size, self._claim_facts(now)
         assignment = self.tasks.assign(now, record.term, grant)
@@ -339,6 +345,9 @@ class Job:
             self.log.decision(now, "grant", grant.reason)
             return
         self._move(Event.GRANT)
+        if backfill:
+            record.backfill = backfill
+            self.log.decision(now, "backfill", f"it starts ahead of its turn, since {_GROUNDS[backfill]}")
         self._expect_report(now + self.context.tuning.start_s)
         self.search.begin_attempt()
         self._run_s_before_attempt = self.tasks.record.run_s
@@ -349,6 +358,16 @@ class Job:
             begins = f"the fast copy of iteration {record.restore_copy.ref.iteration}"
         record.copy = record.restore_copy  # a released one belongs to a history that this attempt replaces
         self.log.event(now, "start", f"attempt {record.term} begins from {begins} on {grant.size} workers")
+
+    def end_backfill(self) -> None:
+        """No job waits ahead of this one any more."""
+        self.record.backfill = None
+        self.save()
+
+    def preempt(self, now: float, other: str) -> None:
+        """Saves the job and puts it back in the queue. If it cannot be saved, it runs on."""
+        self.log.event(now, "preempt", f"it is preemptible, and {other} is ahead of it and needs its cores")
+        self.stop(now, "preempt")
 
     def set_claim(self, now: float, claim: float | None) -> None:
         """Changes the cores that the job is guaranteed, and leaves its workers where they are."""
@@ -759,6 +778,8 @@ class Job:
     def _try_again(self, now: float, cause: str) -> None:
         record = self.record
         self.log.event(now, "rollback", f"attempt {record.term} broke near iteration {record.iteration}: {cause}")
+        if record.stop_cause == "preempt":  # a suspension would give up its fast copy
+            self._call_off_stop(now, "the preemption is called off until it has recovered")
         if record.state == "suspending":
             self._finish_stop(now, cause)
         else:
@@ -857,14 +878,18 @@ class Job:
         text = f"{limits.min_workers} to {limits.max_workers} workers, and a stretch of {limits.stretch:g}"
         text += "" if limits.max_time_s is None else f"; at most {limits.max_time_s:g} s"
         text += "" if limits.max_cost is None else f"; at most {limits.max_cost:g} machine-minutes"
+        text += f"; priority {limits.priority}" if limits.priority else ""
         self.log.decision(now, "request", f"its limits are now {text}")
 
     def stop(self, now: float, cause: StopCause, save: bool = True) -> None:
-        """Suspends or cancels the job, once it has saved. A stop under way keeps its cause, unless this one cancels."""
+        """Suspends or cancels the job, once it has saved.
+
+        A stop under way keeps its cause, unless that one is a preemption or this one cancels.
+        """
         record = self.record
         if self._stopping.merge_with_shutdown(cause):
             self.save()
-        if record.state not in ("suspending", "suspended") or cause == "cancel":
+        if record.state not in ("suspending", "suspended") or cause == "cancel" or record.stop_cause == "preempt":
             record.stop_cause = cause
         elif record.state == "suspended" or save:
             return
@@ -900,7 +925,7 @@ class Job:
             self._next_attempt(now, Event.REOPEN, why)
             record.furthest = record.iteration
             self.log.event(now, "resume", why)
-        elif record.state in ("suspending", "suspended"):
+        elif record.state in ("suspending", "suspended") and record.stop_cause != "preempt":
             self._call_off_stop(now, why)
 
     def needs_tick(self, now: float) -> bool:
@@ -962,7 +987,10 @@ class Job:
             has_saved=self._saved_while_stopping,
         )
         skips_search = record.stop_cause == "cancel" and (search.found_store_down or search.is_slow(now))
-        match self._stopping.judge(now, progress):
+        verdict = self._stopping.judge(now, progress)
+        if record.stop_cause == "preempt" and verdict in (Verdict.UNSAVABLE, Verdict.NOTHING_SAVED):
+            record.spared_until = now + self.context.tuning.turn_s
+        match verdict:
             case Verdict.SAVED:
                 self._finish_stop(now, "suspended")
             case Verdict.UNSAVABLE:
@@ -992,6 +1020,11 @@ class Job:
         self._next_attempt(now, Event.SUSPEND, cause)
         record.suspended_at = record.suspended_at or now
         self.log.event(now, "suspend", f"suspended at iteration {record.iteration}")
+        if record.stop_cause == "preempt" and self.limit_reached(now):
+            record.stop_cause = "limit"
+        elif record.stop_cause == "preempt":  # in the same write, so that no leader has to remember to resume it
+            record.preemptions, record.preempted_at = record.preemptions + 1, now
+            self._move(Event.RESUME)
         self.log.save()
 
     # Transitions
@@ -1003,8 +1036,9 @@ class Job:
         record.state = lifecycle.next_state(record.state, event)
         if was_stopping != (record.state == "suspending"):
             self._outbox.note("stopping", job=self.id, begins=not was_stopping)
-        self.room_wait = None
+        self.room_wait = self.place = None
         if self.is_stopped:
+            record.backfill = None
             self.work.release_copy()
         if record.state == "queued":  # it is admitted as a new job is, and not by what its policy last wished for
             self.sizing.recommendation = self.sizing.resize_reason = None

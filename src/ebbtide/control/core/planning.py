@@ -2,7 +2,9 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import AbstractContextManager
+from itertools import takewhile
 
 from msgspec import structs
 
@@ -11,6 +13,7 @@ from ebbtide.control.core.failure_detector import FailureDetector
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.machines import Machines
 from ebbtide.control.core.outbox import Outbox
+from ebbtide.control.core.queue_order import RecentUse, awaits_cores, in_order, tell_places, turn_of
 from ebbtide.control.core.users import Users
 from ebbtide.scheduler.admit import beyond_owner_quota
 from ebbtide.scheduler.allocator import Allocator
@@ -32,11 +35,14 @@ class Planner:
         jobs: Mapping[str, Job],
         machines: Machines,
         users: Users,
+        use: RecentUse,
         outbox: Outbox,
         detector: FailureDetector,
         speed: float,
         tick_s: float,
+        changing: Callable[[float, Job], AbstractContextManager[None]],
     ) -> None:
+        """`changing` surrounds a change to a job that the rest of the core must follow."""
         self.passes = 0
         self.pending = True  # a pass has been requested since the last step
         self._is_urgent = True  # a recovery waits for the next pass
@@ -44,6 +50,8 @@ class Planner:
         self._jobs = jobs
         self._machines = machines
         self._users = users
+        self._use = use
+        self._changing = changing
         self._outbox = outbox
         self._detector = detector
         self._speed = speed
@@ -81,8 +89,15 @@ class Planner:
         self._planned_at, self._owed, self._is_urgent = now, False, False
         self.passes += 1
         plan = None
-        queued = [job for job in self._jobs.values() if job.record.state == "queued"]
-        queued.sort(key=lambda job: job.submitted.submitted_at)
+        self._use.update(now, self.front())
+        order = yield from in_order(self._jobs.values(), self._use.cores)
+        places = {job: place for place, job in enumerate(order)}
+        queued = [job for job in order if job.record.state == "queued"]
+        yield
+        tell_places(queued, self._use.cores)
+        for job in takewhile(lambda job: not awaits_cores(job), order):
+            if job.record.backfill:
+                job.end_backfill()
         held = yield from self._hold_for_owners(now, queued)
         queued = [job for job in queued if job not in held]
         unseen = set(queued[self._queue_depth :])
@@ -90,7 +105,7 @@ class Planner:
         self._front = seen if unseen or held else None
         # One job's error stops the whole pass, since a pass that overlooked a job's tasks would give their slots away.
         with self._outbox.containing("the allocator"):
-            demands = yield from each(lambda job: self._demand(now, job), seen)
+            demands = yield from each(lambda job: self._demand(now, job, places), seen)
             ledger, at = self._machines.ledger, now * self._speed
             plan = yield from self._allocator.planning(at, ledger, list(filter(None, demands)))
         if plan is not None:
@@ -100,13 +115,14 @@ class Planner:
             self._owed |= plan.is_urgent or bool(unseen and not blocked)
             yield from self._carry_out(now, plan, seen)
             for job in [job for job in unseen if _lacks_reason(job)] if blocked else ():
-                reason = f"the quota is reserved, and over {blocked - 1} older jobs wait"
+                reason = f"the quota is reserved, and it is behind over {blocked - 1} waiting jobs"
                 job.set_wait(now, Wait(job.id, Cause.ADMISSION, job.record.limits.workers, reason))
                 yield
 
-    def _demand(self, now: float, job: Job) -> Demand | None:
+    def _demand(self, now: float, job: Job, places: Mapping[Job, int]) -> Demand | None:
         if demand := job.demand(now):
             demand.owner_quota = self._users.quota(job.owner)
+            demand.turn = turn_of(now, job, places[job])
         return demand
 
     def _hold_for_owners(self, now: float, queued: list[Job]) -> Work[set[Job]]:
@@ -122,7 +138,7 @@ class Planner:
             if need > quota.cores:
                 wait = beyond_owner_quota(job.id, need, quota)
             elif ahead[job.owner] >= quota.cores:
-                wait = Wait(job.id, Cause.OWNER_ADMISSION, need, f"older jobs wait for all of {quota}")
+                wait = Wait(job.id, Cause.OWNER_ADMISSION, need, f"jobs ahead of it wait for all of {quota}")
             else:
                 is_passed_over = (last and last.refused) or job.room_wait or job.work.owes_search
                 ahead[job.owner] += 0 if is_passed_over else need
@@ -145,7 +161,11 @@ class Planner:
         for grant in plan.grants:
             job = self._jobs[grant.job]
             with self._outbox.containing(f"job {job.id}"), job.transaction(now):
-                job.grant(now, grant)
+                job.grant(now, grant, plan.backfilled.get(job.id))
+            yield
+        for name, other in plan.preempted.items():
+            with self._changing(now, self._jobs[name]):
+                self._jobs[name].preempt(now, other)
             yield
         yield from self._set_claims(now, {name: claim for name, claim in plan.claims.items() if name not in cuts})
         waits: dict[str, Wait] = {wait.job: wait for wait in reversed(plan.waits)}
@@ -169,4 +189,4 @@ class Planner:
 
 def _lacks_reason(job: Job) -> bool:
     """For a job that no pass sees, and that its owner's quota does not hold, or holds no longer."""
-    return job.sizing.wait is None or job.sizing.wait.cause in (Cause.OWNER_ADMISSION, Cause.OWNER_QUOTA)
+    return job.sizing.wait is None or job.sizing.wait.cause not in (Cause.ADMISSION, Cause.TOO_LARGE)

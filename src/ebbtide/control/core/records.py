@@ -11,6 +11,7 @@ uploads/<name>        a code bundle that is being stored, until its job is recor
 agents/<machine>      the incarnation that may be given orders
 cordons/<host>        a host that the operator keeps jobs off
 users/<name>          a user's role, quota and present token
+use                   each owner's recent use, for fair share
 price                 what a machine costs
 keys/<key>            an idempotency key (see `api.scoped_key`), and what came of its request
 bill/<period>         the bill at the start of each period
@@ -51,11 +52,13 @@ from ebbtide.protocol.api import (
     UserRole,
 )
 from ebbtide.protocol.control import Assignment, Blame, CopyRef, Role
+from ebbtide.scheduler.plan import Ground
 
 FORMAT = 3  # earlier formats lack some fields, and are read with their defaults
 CLUSTER = "cluster"  # the write group, and the record, of whatever concerns no job
 CLOCK = "clock"
 PRICE = "price"
+USE = "use"
 FLEET_SERIES = "fleet-series"
 _PLAIN_BYTES = 2048
 _ZLIB_HEADER = b"\x78"  # no MessagePack map begins with it
@@ -162,6 +165,10 @@ class JobRecord(Record):
     arithmetic: str = ""  # the fingerprint of the machines that computed its checkpoints; if empty, it adopts the next
     memory_floor: int = 0  # the fewest workers whose memory holds its state
     shared_with: dict[str, Permission] = {}  # by user
+    backfill: Ground | None = None  # why it could start ahead of its turn, until that turn comes
+    preemptions: int = 0
+    preempted_at: float | None = None  # when it last went back to the queue for another job
+    spared_until: float = 0.0  # a preemption was called off, and no other is tried until then
 
     @classmethod
     def new(cls, submitted: SpecRecord, arithmetic: str = "") -> Self:
@@ -277,6 +284,13 @@ class PriceRecord(Record):
     """What the operator says that machines cost."""
 
     price: Price | None = None
+
+
+class UseRecord(Record):
+    """Only `queue_order.RecentUse` changes it."""
+
+    at: float = 0.0
+    cores: dict[str, float] = {}  # by owner
 
 
 class UserRecord(Record):

@@ -18,6 +18,7 @@ PURPOSES: dict[StopCause, str] = {
     "shutdown": "because the cluster is shutting down",
     "full_store": "because the checkpoint store is full",
     "cancel": "in order to be cancelled",
+    "preempt": "in order to make room, and to resume by itself",
 }
 
 
@@ -52,7 +53,8 @@ class Stopping:
 
     @property
     def is_on_request(self) -> bool:
-        return self._record.stop_cause in (None, "request")
+        """Whether the job is to save all its work, or else run on. That holds for a preemption too."""
+        return self._record.stop_cause in (None, "request", "preempt")
 
     def merge_with_shutdown(self, cause: StopCause) -> bool:
         """A request replaces a shutdown as the cause, since `resume --all` is for the shutdown's jobs."""
@@ -82,7 +84,8 @@ class Stopping:
             return Verdict.UNSAVABLE if may_call_off and waited_s > UNSAVABLE_S else Verdict.WAIT
         if waited_s <= self._patience_s * (_STORING_FACTOR if progress.is_storing else 1):
             return Verdict.WAIT
-        return Verdict.NOTHING_SAVED if may_call_off and not progress.has_saved else Verdict.TIME_IS_UP
+        has_saved_enough = progress.has_saved and record.stop_cause != "preempt"
+        return Verdict.NOTHING_SAVED if may_call_off and not has_saved_enough else Verdict.TIME_IS_UP
 
     def _has_nothing_to_save(self, progress: Progress, is_soon: bool) -> bool:
         record = self._record

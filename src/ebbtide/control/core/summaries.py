@@ -47,6 +47,8 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
         how_to_resume=None if job.work.exit_status else how,
         exit_status=job.work.exit_status,
         unsavable=_unsavable(job),
+        place=job.place,
+        preemptions=record.preemptions,
     )
     if job.broken and job.awaits_store(now) and record.state != "suspending":  # the rollback is not recorded yet
         reason = f"attempt {record.term} has broken ({job.broken.cause:.300}), and waits for the checkpoint store"
@@ -145,7 +147,8 @@ def _stop_reason(job: Job) -> str | None:
     if record.state == "suspending":
         trouble = f": {cause}" if (cause := job.save_trouble or _unsavable(job)) else ""
         doing = "it waits for the checkpoint store" if job.search.is_under_way else "saving"
-        return f"{doing} before it {'is cancelled' if record.stop_cause == 'cancel' else 'suspends'}{trouble}"
+        ends = {"cancel": "is cancelled", "preempt": "is preempted"}.get(record.stop_cause or "", "suspends")
+        return f"{doing} before it {ends}{trouble}"
     if record.state != "suspended":
         return None
     where = f"suspended at iteration {record.iteration}"

@@ -16,7 +16,7 @@ from ebbtide.lab.workload.report import JobOutcome
 from ebbtide.scheduler.allocator import Allocator
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import State
-from ebbtide.scheduler.plan import Demand, Grant, Stage, assign_tasks, demand_of
+from ebbtide.scheduler.plan import Demand, Grant, Plan, Stage, Turn, assign_tasks, demand_of
 from ebbtide.scheduler.settings import PoolSettings
 
 TICK_S = 1.0
@@ -31,6 +31,7 @@ class Run(Struct):
     limits: Limits
     outcome: JobOutcome
     stage: Stage = Stage.NEW
+    turn: Turn = Turn()
     members: dict[int, str] = {}
     target: dict[int, str] | None = None  # an assignment in flight
     coordinator: str | None = None
@@ -152,6 +153,7 @@ class World:
         plan = self._allocator.plan(now, ledger, [self._demand(run) for run in self.runs.values()])
         for grant in plan.grants:
             self._grant(grant)
+        self._follow_backfill(plan)
         for job, claim in plan.claims.items():
             self._set_claim(self.runs[job], claim)
         ledger.carry_out(now, plan)
@@ -204,7 +206,17 @@ class World:
             )
             if run.target is not None:
                 run.demand.fallback = _slots_of(run.members)
+        run.demand.turn = run.turn
         return run.demand
+
+    def _follow_backfill(self, plan: Plan) -> None:
+        """A workload has one owner and one priority, so its queue is in the order of submission."""
+        is_behind = False
+        for name, run in self.runs.items():
+            has_passed = name in plan.backfilled or run.turn.is_backfilled
+            if has_passed and run.stage is not Stage.NEW:
+                run.turn = Turn(is_backfilled=is_behind)
+            is_behind |= run.stage is Stage.NEW
 
     def _grant(self, grant: Grant) -> None:
         run = self.runs[grant.job]
