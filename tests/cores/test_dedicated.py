@@ -36,7 +36,7 @@ async def test_ranks_are_nicer_than_what_serves_them_and_a_move_takes_none_of_th
     threads = [thread for rank in ranks_of(machine, job) for thread in linux.threads(rank)]
     serving = [thread for thread in threads if linux.thread_name(thread) == KEEPER]
     serving += linux.threads(machine.task(job.workers[0]).pid)
-    assert set(map(nice, serving)) == {nice(0)}
+    await machine.until(lambda: set(map(nice, serving)) == {nice(0)})
     machine.move("job", 2)
     await machine.until(lambda: job.report.settled == 2)
     assert (job.report.declined, sorted(job.report.members)) == (None, job.workers)

@@ -97,6 +97,12 @@ async def test_a_claim_holds_against_a_neighbour_with_many_more_ranks_that_reall
     assert of_hog < max(0.6 * of_job, 0.6)
 
 
+async def test_a_job_that_is_paused_after_its_last_step_still_gives_its_result(machine):
+    await machine.advance(machine.submit("whole", 2, None, {"helper": "sleep", "block_s": 0.1}), 1)
+    machine.submit("job", 1, 0.02, {"blocks": 1, "iterations": 3, "block_s": 0.05})
+    assert await machine.result("job") == ebbtide.run(Busy(1, 3, 0)).result
+
+
 async def test_a_suspended_replay_sleeps_its_whole_cost_on_a_core_and_is_no_stall(machine):
     spec = {"name": "r", "kind": "sweep", "submit_s": 0, "workers": 2, "min_workers": 1, "max_workers": 2, "blocks": 2}
     spec |= {"iterations": 3, "block_bytes": 64, "work_s": [[0, 0.4]], "serial_s": 0}

@@ -163,7 +163,7 @@ class ProcessRanks:
 
     def follow_pause(self) -> None:
         for resident in self._residents.values():
-            resident.then(resident.follow_pause)
+            resident.follow_pause()
 
     def wake(self, rank: int, held_s: float) -> None:
         if hooks := self._residents[rank].hooks:

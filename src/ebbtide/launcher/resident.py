@@ -102,6 +102,7 @@ class Resident:
         self._active_s = 0.0
         self.final_clocks: list[tuple[int, float]] = []  # of processes that have exited, until the meter counts them
         self._own_nice = self._nicer_by = 0
+        self._weighed_mpi_pid: int | None = None
         self._active_since: float | None = None
         self._files: RankFiles | None = None
         self._mpi_pid: int | None = None
@@ -237,23 +238,31 @@ class Resident:
             await self._has_ended.wait()
 
     def weigh(self, steps: int) -> None:
-        """Makes the rank's threads this much nicer than its first thread was when left alone."""
-        if self.process and self.is_alive and steps != self._nicer_by:
-            with suppress(OSError):  # the rank has ended, or has given up its own right
-                if self._nicer_by == 0:
-                    self._own_nice = os.getpriority(os.PRIO_PROCESS, self.process.pid)
-                self._nicer_by = steps
-                for thread in self.process.threads():
-                    with suppress(ProcessLookupError):
-                        nice = self._own_nice + steps * (linux.thread_name(thread) != KEEPER)
-                        os.setpriority(os.PRIO_PROCESS, thread, nice)
+        """Makes the rank's threads, but for its keeper, this much nicer than its first thread was when left alone."""
+        has_new_keeper = steps and self._mpi_pid != self._weighed_mpi_pid  # which has inherited the rank's nice value
+        if not (self.process and self.is_alive and (steps != self._nicer_by or has_new_keeper)):
+            return
+        with suppress(OSError):  # the rank has ended, or has given up its own right
+            if self._nicer_by == 0:
+                self._own_nice = os.getpriority(os.PRIO_PROCESS, self.process.pid)
+            self._nicer_by = steps
+            for thread in self.process.threads():
+                if is_keeper := linux.thread_name(thread) == KEEPER:
+                    self._weighed_mpi_pid = self._mpi_pid
+                with suppress(ProcessLookupError):
+                    os.setpriority(os.PRIO_PROCESS, thread, self._own_nice + (0 if is_keeper else steps))
 
-    async def follow_pause(self) -> None:
-        """Stands still for as long as the worker's core is paused."""
+    def follow_pause(self) -> None:
+        """Stands still while the worker's core is paused. The thaw skips the queue, where an operation may await it."""
+
+        async def pause() -> None:
+            if self._household.core.is_paused and self.process:
+                with suppress(SnapshotError):  # the kernel then shares the core out
+                    await self.process.freeze()
+
         self.active_s()
-        if self._household.core.is_paused and self.process:
-            with suppress(SnapshotError):  # the kernel then shares the core out
-                await self.process.freeze()
+        if self._household.core.is_paused:
+            self.then(pause)
         self._thaw_if_free()
 
     async def freeze(self) -> None:

@@ -30,8 +30,8 @@ class Turns:
         self._review: asyncio.TimerHandle | None = None
         self._busy_since = 0.0  # when the present span began, or 0
         self._spans: list[tuple[float, float]] = []
-        self.used_s = 0.0  # of cores, in the last round
-        self._waited_s = 0.0
+        self.floated_s = 0.0  # the processor time of its floating ranks in the last round
+        self._held_s = self._waited_s = 0.0
         self._turns, self._slice_s = 0, SHORTEST_SLICE_S
         self._loop.add_reader(table.socket.fileno(), self._on_wake_up)
         self.prioritise(None, 1.0)
@@ -45,13 +45,13 @@ class Turns:
         """Sets the job's priority. `share` is the job's claim divided among its workers.
 
         The coordinator charges an iteration only when it ends. Until then a worker may use twice what it used in the
-        last one, or `BURST_S` of its share if that is less. Beyond that it is eligible only for its share.
+        last one, though turns count only up to `BURST_S` of its share. Beyond that it is eligible only for its share.
         """
         table, place, now = self._table, self.place, perf_counter()
         self.whole = priority is None
         table.due_at[place] = now + priority.due_s if priority else WHOLE
         table.eligible_at[place] = now + priority.eligible_s if priority else 0.0
-        saved_s = min(2 * self.used_s / share, self._burst_s)
+        saved_s = min(2 * self._held_s / share, self._burst_s) + 2 * self.floated_s / share
         table.share[place] = share
         if not self.queued_since:  # for a waiter it is the time of its grant, which another process writes
             table.charged_at[place] = now
@@ -119,9 +119,9 @@ class Turns:
         now, busy = perf_counter(), self._busy_since
         self._end_span(now)
         self._busy_since = busy and now
-        self.used_s = sum(end - start for start, end in self._spans)
-        counts = self.used_s, self._waited_s, max(self._turns, 1), self._spans
-        self._slice_s = max(self.used_s / counts[2] / SLICES, SHORTEST_SLICE_S)
+        self._held_s = sum(end - start for start, end in self._spans)
+        counts = self._held_s, self._waited_s, max(self._turns, 1), self._spans
+        self._slice_s = max(self._held_s / counts[2] / SLICES, SHORTEST_SLICE_S)
         self._table.progress[self.place] = (iteration + 1) * ITERATION_S
         self._waited_s, self._turns, self._spans = 0.0, 0, []
         return counts

@@ -108,9 +108,8 @@ class WorkerCore:
         if self._borrows_from_s is not None:
             borrowed_s += cpu_s - self._borrows_from_s
             self._borrows_from_s = cpu_s
-        if self._floats:
-            self._turns.used_s += borrowed_s
-        elif not self._table.cpus and cpu_s - self._cpu_s < CROWDED_SHARE * held_s:
+        self._turns.floated_s = borrowed_s * self._floats
+        if not (self._floats or self._table.cpus) and cpu_s - self._cpu_s < CROWDED_SHARE * held_s:
             # Simulated machines may share their host's processors. The kernel wakes the worker itself on an idle one.
             self._pin(linux.current_cpu())
         waited_s += hindered_s - self._hindered_at_round_s
