@@ -23,6 +23,7 @@ A round lasts a second at any size. Six model ranks ran for 30 s on 6 workers, 3
 In the first, a shrink looks like a third of the work. The second was our plan. It mends the rates, but spoils the sums on which slack
 and lateness rest. The third keeps both, since a round is shared out among units without remainder. The model itself did not change.
 A program has one phase, so ranks that are busy in turn look busy at once. That errs towards too many cores.
+A unit has since become [a second of the fixed-size run](fixed-size-clock.md).
 
 ## A hang must not look like progress
 

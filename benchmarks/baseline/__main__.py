@@ -90,7 +90,8 @@ def under_mpiexec(subject: Subject) -> float:
     with tempfile.TemporaryDirectory() as top, open(subject.stdin or os.devnull) as stdin:
         copy, began = shutil.copytree(subject.folder, Path(top, "copy")), time.monotonic()
         variables = os.environ | ENVIRONMENT | outcomes.VARIABLES
-        subprocess.run(command, cwd=copy, env=variables, stdin=stdin, stdout=subprocess.DEVNULL, check=True)
+        done = subprocess.run(command, cwd=copy, env=variables, stdin=stdin, capture_output=True)
+        assert not done.returncode, done.stderr.decode()
         return time.monotonic() - began
 
 

@@ -15,11 +15,10 @@ model's input is the same in both cases. So memory-bound jobs, which feel such n
 Ebbtide never runs the large blocks, so two solvers with the same timings can have any two MPI times. No estimate from a run can mend that.
 With one block a worker the error was -10% to +5%.
 
-Three more parts were seen after ranks became processes. They have no tests of their own.
+[One clock for the fixed size](../fixed-size-clock.md) has since mended a sleeping program that was called late, and a program that earned no slack. Two parts remain,
+with no tests of their own:
 
-- With eight blocks a core, `krylov`'s baseline was 61 to 194% too high, which hides lateness.
-- An MPI program that mostly sleeps is called late.
-- An MPI program [had not begun to share cores after 140 s](../real-clusters-after-the-switch.md#why-so-few-jobs-shared-cores), in one run. It gained 3 s of slack in 100 s, where
-  its stretch allows 10. We do not know whether its baseline was too low, or overhead took the rest.
+- With eight blocks a core, `krylov`'s baseline is still 43% too high, and other solvers' up to 15%.
+- Beside a process that streams through memory on the same cores, two programs' baselines were 22% and 31% too high.
 
 **Tests.** `tests/autoscale/test_real_cores.py`, and for the open parts `tests/known_issues/test_pool.py`.
