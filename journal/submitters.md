@@ -9,7 +9,7 @@ on 1.17 unremarked. One person's `delete nap` deleted another's job.
 | Where they are kept | Beside the job's spec, in its record | In the spec: `status` and the page show that. In the code bundle: a retry from another shell would be another job. |
 | Search paths | The submitter's folders, then the machine's | Either alone loses the submitter's modules, or the machine's Python. |
 | Packages that differ | A warning, and a line in the log | A refusal: an import may be optional, and an empty pool has no machine to ask. |
-| Who owns older jobs | The user that runs the controller | Everybody: the wrong deletion would remain. |
+| Who owns older jobs | The user that runs the controller, now [the operator](people.md) | Everybody: the wrong deletion would remain. |
 
 Credentials are told by their look, which can err both ways. So each that is left out is named, and `--env` passes it.
 

@@ -55,6 +55,8 @@ def test_commands_and_their_options_exist(page):
     for line in command_lines(page):
         if found := re.search(r"(?:^|[ /(])ebbtide ([a-z]+)\b([^#|;)]*)", line):
             command = cli.get_command(click.Context(cli), found[1])
+            if isinstance(command, click.Group) and (words := found[2].split()):
+                command = command.commands[words[0]]
             known = {"--help", *(name for param in command.params for name in param.opts)}
             assert set(re.findall(r"(?<= )--?[A-Za-z][\w-]*", found[2])) <= known, line
 

@@ -141,7 +141,7 @@ MUTANTS = [
         "refusal-forgotten",
         "A request that the job's state forbade stays refused",
         ARCHIVE + "a_late_copy_of_a_refused_deletion_deletes_nothing",
-        (COMMANDS, "except (InvalidError, UnknownError, ConflictError) as refusal:", "except () as refusal:"),
+        (COMMANDS, "except RECORDED_REFUSALS as refusal:", "except () as refusal:"),
     ),
     mutant(
         "body-unchecked",

@@ -31,7 +31,7 @@ class FleetView {
     this.queue = jobTable(["job", "state", "workers", "fixed", "owner", "reason"], "");
     this.running = jobTable(["job", "state", "workers", "cores", "fixed", "iteration", "load", "slack", "cost", "stored", "owner", "reason"], "");
     this.ended = jobTable(["job", "state", "fixed", "iteration", "time", "resizes", "cost", "stored", "owner", "reason"], "No ended job to show.");
-    this.filter = h("input", { type: "search", placeholder: "Filter by name, id, state or owner", "aria-label": "Filter jobs", value: filter, maxlength: 200, input: () => this.filtered() });
+    this.filter = h("input", { type: "search", placeholder: "Name, id, state or owner", "aria-label": "Filter jobs", value: filter, maxlength: 200, input: () => this.filtered() });
     this.more = h("button", { hidden: "", click: () => { this.rows *= 10; this.showJobs(); } });
     const key = Object.entries(MACHINE_KINDS).map(([kind, label]) => h("span", { class: "key" }, h("i", { class: `machine ${kind}` }), label));
     this.queueCard = fill(card("Queue", "waiting to start or to grow", this.queue.node), { hidden: "" }, []);
