@@ -2,5 +2,74 @@
 
 ## The problem
 
-16,000 workers of 256 MiB are 4 TiB, and each of Garage's three nodes takes every byte. By a model from measured rates, a job
-saved every 66 minutes, and a crash lost 55 minutes of work.
+16,000 workers of 256 MiB are 4 TiB, and each of Garage's three nodes takes every byte. A prototype measured 107 to 150 MiB/s on five shared cores,
+which would be about 1 GiB/s on three hosts of their own. From that it modelled a fleet of jobs of an hour:
+
+| design | interval | a crash loses | a job's time, with no fault |
+| --- | --- | --- | --- |
+| Garage | 66 min | 55 min | 1.37 |
+| a store of 10 GiB/s | 407 s | 339 s | 1.04 |
+| unlimited S3, at 225 GiB/s and 29,000 requests a second | 20 s | 14 s | 1.00 |
+| copies on other machines, at 10 Gbit/s | 20 s | 13 s | 1.00 |
+
+## The design
+
+As in LLNL's SCR, every periodic checkpoint of a large job is first a copy, and a save is one of those sent on to the store.
+The rejected options were weighed on paper, unless they have a figure.
+
+| choice | taken | rejected |
+| --- | --- | --- |
+| Redundancy | A whole copy on a partner. | XOR among eight machines takes 1.14 times the state where this takes 2, but as many bytes cross the network. A rebuild reads seven machines, ranks differ in size, and every move changes the groups. |
+| Where | Memory, marked `MADV_FREE`. Two copies on two machines take 1 GiB of a slot's 4. | A disk would have to take 330 MiB/s on a machine of 16 slots. It would outlast a restart of the agent, which the partner covers, and would bring old disks back. |
+| Who holds it | Threads of the agent, with a port for each job. The cipher and the sockets release the GIL: another thread waited 5 ms at most while 1,000 MiB were encrypted. | Workers end with their attempt. A process for each job and machine would be up to twenty more a machine. |
+| Which copy counts | The one that the controller has recorded. | Asking the keepers after a crash adds a round of timeouts to every recovery, and leaves the audit nothing exact to check. |
+| Output, files and the manifest | In the store, as for any checkpoint, but read by nobody until a save follows. The undo journal needed no change. | With the ranks. Each copy would have to carry all output and files since the last save, including those of a save in flight and of workers that have left. |
+| A copy that cannot be read | The attempt ends, and the next begins from the store. | Falling back within the attempt, where some workers have restored already. |
+| Only one machine has taken a rank | The copy does not count. | Counting it would drop an older copy that can outlast a machine. |
+| A holder is drained or released | The next copy comes sooner. | Holding the machine costs money. Sending its old pages on costs as much as a new copy. |
+
+## Intervals
+
+Both are Young's, the root of twice the cost times the time between failures. For a copy of 0.4 s and a failure a day that is 263 s, so it is
+the limit on lost work, 25 s, that decides, until a job has been rolled back about five times in an hour. For a save of 0.6 s and a lost copy a day it is 322 s.
+
+## What a copy costs
+
+Processor milliseconds for 256 MiB, of the worker and its keepers together, without the capture. Each is the range of five copies on two cores of a busy host.
+The partner's stream is encrypted. Each row adds to the one above.
+
+| change | all has changed: own keeper | partner | both | 1% has changed: both |
+| --- | --- | --- | --- | --- |
+| whole ranks, with Python's TLS | | 444-549 | 564-664 | 100-137 |
+| records of 256 KiB, encrypted in place | 128-188 | 188-264 | 273-324 | 116-164 |
+| pages known by their hashes | 195-228 | 152-212 | 325-384 | 80-87 |
+| small socket buffers within a host | 132-164 | 184-287 | 359-441 | 100-118 |
+
+The last change does not touch the partner, whose figures rose with the host's load. By itself it took a loopback transfer from 132-149 ms to 87-112.
+The first two copies take up to 0.7 s more, for fresh pages, so they do not count towards the interval.
+
+**The target of 1% is missed when every core is busy and all state changes.** One run lost 2.0%. At 25 s, 1% is 250 ms. The capture takes 40, hashing 35, a plain
+copy 35, and the partner about 150 at best, so even a perfect local copy would only just reach it. Copies every 50 s would, and would double the work lost.
+
+## What failed
+
+- **Keepers first held each rank whole,** and were sent the pages that differed from the last copy at the same offset. On two real machines, two jobs with 400 MB of state
+  filled 7.7 GiB in each agent, and the machines sent 8 and 15 GB in under four minutes. One job had 72 ranks, each with its own interpreter. Knowing pages by their
+  hashes stores those once. It costs about 50 ms more when everything changes.
+- **`vmsplice`** was to save a copy on the way to the own keeper. It took 116-216 ms, where a plain socket took 132-149.
+- **A save first duplicated its ranks' memory,** so that the next capture could not overwrite it. Now the capture takes new memory, and only if the save is still under way.
+- **Slack for the end** was first the time of the last save. With ten jobs storing their first images at once that was 43 s, so young jobs seemed far behind. It is now
+  the states over the best rate seen, and at most half of what the job may lose.
+- **A new leader dismissed keepers** that held a copy which it had not yet heard of. The simulation found that in its first 300 seeds.
+
+## How it was checked
+
+700 further seeds of `python -m tests.sim --copying`, with 4,586 faults, found nothing in the product. One showed that the judge's new rule had overlooked a cut between
+a reader and the last holder. With the thresholds lowered by hand, the corpus's 73 jobs that write files each went back to an unsaved copy, and ended as plain processes do.
+
+## What it does not do
+
+- A copy needs the store for its manifest, and a controller to record it. A job that rewrites large files is only as quick as the store.
+- Copies are not paced, so on a slow link a job's messages share it with them for up to a third of the time.
+- A job's end still goes to the store. 400 ends an hour at full size need all that three Garage nodes can take.
+- `simulate` knows nothing of copies.
