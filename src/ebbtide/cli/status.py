@@ -221,6 +221,8 @@ def explain(client: Client, job: str, as_json: bool) -> None:
     if as_json:
         return output.print_json(why)
     _print_status(why.job)
+    if why.job.is_outline:
+        return None
     click.echo()
     output.print_fields([("Size", why.size), ("Growing", why.not_growing), ("Shrinking", why.not_shrinking)])
     click.echo()
