@@ -31,7 +31,7 @@ The rejected options were weighed on paper, unless they have a figure.
 ## Intervals
 
 Both are Young's, the root of twice the cost times the time between failures. For a copy of 0.4 s and a failure a day that is 263 s, so it is
-the limit on lost work, 25 s, that decides, until a job has been rolled back about five times in an hour. For a save of 0.6 s and a lost copy a day it is 322 s.
+the limit on lost work, 25 s, that decides, until a job has been rolled back about nine times in its first hour. For a save of 0.6 s and a lost copy a day it is 322 s.
 
 ## What a copy costs
 
@@ -50,6 +50,12 @@ The first two copies take up to 0.7 s more, for fresh pages, so they do not coun
 
 **The target of 1% is missed when every core is busy and all state changes.** One run lost 2.0%. At 25 s, 1% is 250 ms. The capture takes 40, hashing 35, a plain
 copy 35, and the partner about 150 at best, so even a perfect local copy would only just reach it. Copies every 50 s would, and would double the work lost.
+
+## The rate
+
+Each machine receives what it sends, so links limit a machine and not the fleet. With 66 MiB a worker and links of 200 Mbit/s, 2 machines copied 44 MiB/s and 8 copied 144,
+which is 3.3 times. That is one run each, with all eight busy ranks on two cores. Three runs of 6 and 24 machines on one rented VM were cut off at 280 s, before they had printed
+anything, so 8 against 32 has not been measured.
 
 ## What failed
 
