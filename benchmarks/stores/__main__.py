@@ -2,6 +2,7 @@
 
 records  commits to SQLite and to etcd
 blobs    writes and reads of a folder and of Garage
+spread   the bytes and CPU time of each Garage node, for several numbers of nodes
 bulk     a large array on its way into a job and out of one
 """
 
@@ -16,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from benchmarks.common import make_parser, show
-from benchmarks.stores import bulk
+from benchmarks.stores import bulk, spread
 from ebbtide.store import directory, sqlite
 from ebbtide.store.backends import open_blobs, open_records
 from ebbtide.store.blobs import BlobsSpec
@@ -71,7 +72,8 @@ def transfers(name: str, spec: BlobsSpec) -> None:
 
 def main() -> None:
     parser = make_parser("stores", __doc__)
-    parser.add_argument("part", choices=["records", "blobs", "bulk"])
+    parser.add_argument("part", choices=["records", "blobs", "spread", "bulk"])
+    parser.add_argument("--nodes", type=int, nargs="+", default=[3, 6], help="for spread")
     group = parser.add_argument_group("bulk", bulk.__doc__)
     group.add_argument("--gib", type=float, default=10)
     group.add_argument("--workers", type=int, default=8)
@@ -89,6 +91,8 @@ def main() -> None:
             with running(folder / "garage", "garage") as rig:
                 transfers("garage", rig.stores.blobs)
             transfers("directory", directory.create(folder / "blobs"))
+        elif options.part == "spread":
+            spread.run(folder, options.nodes)
         else:
             bulk.run(folder, options)
 

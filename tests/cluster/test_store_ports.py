@@ -35,10 +35,13 @@ def test_up_replaces_the_stores_taken_ports_and_loses_nothing(start_cluster):
     shutil.rmtree(cluster.service("etcd-0").folder / "data")
     with taking(*every - {first, second}), up(cluster.config) as again:
         assert digests(again) == [job]
+    with taking(*(peer["peer_port"] for peer in plan_of(cluster)["etcd"])), up(cluster.config) as again:
+        assert digests(again) == [job]
 
 
-def test_ports_that_etcd_cannot_give_up_are_named(tmp_path):
+def test_ports_that_an_earlier_releases_etcd_cannot_give_up_are_named(tmp_path):
     cluster = configure(ClusterConfig(str(tmp_path / "cluster"), replicated=True))
+    (cluster.service("etcd-0").folder / "data/member").mkdir(parents=True)
     first, second, _ = (peer["peer_port"] for peer in plan_of(cluster)["etcd"])
     with taking(first, second), pytest.raises(ClusterError, match=f"{first}, {second}"):
         up(cluster.config)

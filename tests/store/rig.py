@@ -43,16 +43,20 @@ def wait_until_ready(stores: Stores, timeout_s: float = 60.0, members: Sequence[
 
 
 class Rig:
-    """The three members of one kind, by number."""
+    """The members of one kind, by number."""
 
     def __init__(self, folder: Path, kind: str, hosts: tuple[str, ...] = LOOPBACK, **settings: Any) -> None:
-        self.stores = plan_stores(folder, hosts, programs=TOOLS if TOOLS.exists() else None)
-        self.members = [member for member in self.stores.members if member.name.startswith(kind)]
+        self._folder, self._kind = folder, kind
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.plan(hosts)
         for member in self.members:
             member.settings.write_bytes(
                 msgspec.json.encode(msgspec.json.decode(member.settings.read_bytes()) | settings)
             )
+
+    def plan(self, hosts: tuple[str, ...]) -> None:
+        self.stores = plan_stores(self._folder, hosts, programs=TOOLS if TOOLS.exists() else None)
+        self.members = [member for member in self.stores.members if member.name.startswith(self._kind)]
 
     def start(self, *numbers: int, flags: tuple[str, ...] = (), without: str = "") -> None:
         """`without` is Python that runs first, to take a safety rule out."""
@@ -63,7 +67,7 @@ class Rig:
             self.processes[number] = subprocess.Popen([*command, *flags], start_new_session=True)
 
     def ready(self, *numbers: int) -> None:
-        wait_until_ready(self.stores, PATIENCE_S, [self.members[number] for number in numbers or range(3)])
+        wait_until_ready(self.stores, PATIENCE_S, [self.members[number] for number in numbers] or self.members)
 
     def detail(self, number: int) -> str:
         return member_status(self.stores, self.members[number]).detail
@@ -110,7 +114,7 @@ class Rig:
 def running(folder: Path, kind: str, without: str = "", **settings: Any) -> Iterator[Rig]:
     rig = Rig(folder, kind, **settings)
     try:
-        rig.start(0, 1, 2, without=without)
+        rig.start(*range(len(rig.members)), without=without)
         rig.ready()
         yield rig
     finally:

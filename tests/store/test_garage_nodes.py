@@ -14,8 +14,8 @@ import pytest
 
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import Blobs, BlobsError, DeniedError, MissingBlobError, S3Spec, StoreFullError
-from ebbtide.store.servers.garage import disk_state
-from ebbtide.store.servers.garage.admin import ADMIN_SOCKET, Admin
+from ebbtide.store.servers.garage import disk_state, layout
+from ebbtide.store.servers.garage.admin import ADMIN_SOCKET, LAYOUT, Admin
 from ebbtide.store.servers.ready import member_status
 from ebbtide.transport.authority import Authority
 from tests.small_disk import SmallDisk, may_mount
@@ -215,6 +215,12 @@ def test_a_damaged_database_is_set_aside_and_rebuilt(garage):
     garage.start(2)
     garage.ready()
     assert bytes(through(garage, 2).get("job/before-damage")) == b"kept"
+
+
+def test_a_layout_file_that_garage_has_left_mixed_is_written_again(garage):
+    path = garage.members[0].data / LAYOUT
+    path.write_bytes(path.read_bytes() + b"the end of a longer save")
+    eventually(lambda: layout.parse(path.read_bytes()), "the file can be read")
 
 
 def test_a_node_that_has_lost_only_its_blocks_is_filled_again(tmp_path):

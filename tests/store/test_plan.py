@@ -19,7 +19,12 @@ def test_a_plan_is_kept_and_its_secrets_are_private(tmp_path):
 
 @pytest.mark.parametrize(
     ("hosts", "port", "words"),
-    [(["a", "b"], None, "exactly 3"), (["a", "b", "c:80"], None, "without a port"), (["a"] * 3, 65530, "first port")],
+    [
+        (["a", "b"], None, "3 hosts or more"),
+        (["a", "b", "c", "b"], None, "b only once"),
+        (["a", "b", "c:80"], None, "without a port"),
+        (["a"] * 3, 65530, "first port"),
+    ],
 )
 def test_bad_plans_are_refused(tmp_path, hosts, port, words):
     with pytest.raises(ValueError, match=words):

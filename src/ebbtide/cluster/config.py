@@ -16,10 +16,10 @@ from ebbtide.cloud.slurm.spec import SlurmSpec
 from ebbtide.cloud.spec import Ec2Spec, SimulatedSpec
 from ebbtide.control.settings import Tuning
 from ebbtide.store.blobs import check_endpoint
+from ebbtide.store.servers.settings import MEMBERS, why_hosts_are_unfit
 from ebbtide.transport.sockets import is_loopback
 
 LOOPBACK = "127.0.0.1"
-STORE_MEMBERS = 3
 HOST_BOOT_S = 20.0
 
 Count = Annotated[int, Meta(ge=0, le=1_000_000)]
@@ -112,7 +112,7 @@ class ClusterConfig(Struct, frozen=True):
 
     @property
     def store_hosts(self) -> list[str]:
-        return (self.stores.hosts or [LOOPBACK] * STORE_MEMBERS) if self.replicated else []
+        return (self.stores.hosts or [LOOPBACK] * MEMBERS) if self.replicated else []
 
     @property
     def shared_folder(self) -> str | None:
@@ -166,8 +166,10 @@ def check(config: ClusterConfig) -> None:
         raise ConfigError(f"`pool.kernels` has {', '.join(sorted(unknown))}; it takes {', '.join(KERNEL_VARIABLES)}")
     if stores.hosts and not config.replicated:
         raise ConfigError("`stores.hosts` needs `replicated = true` at the top of the file")
-    if stores.hosts and len(stores.hosts) != STORE_MEMBERS:
-        raise ConfigError(f"`stores.hosts` must name {STORE_MEMBERS} hosts, not {len(stores.hosts)}")
+    if stores.hosts and (reason := why_hosts_are_unfit(stores.hosts)):
+        raise ConfigError(f"`stores.hosts` {reason}")
+    if stores.s3 and len(stores.hosts) > MEMBERS:
+        raise ConfigError(f"beside [stores.s3], `stores.hosts` only runs etcd, so it must name {MEMBERS} hosts")
     if stores.checkpoints and (config.replicated or stores.s3):
         raise ConfigError("`stores.checkpoints` is unused beside `replicated` or [stores.s3]; remove one of them")
     if len(config.controller_hosts) < len(config.controllers.hosts):

@@ -100,7 +100,6 @@ def _check_same_shape(old: ClusterConfig, new: ClusterConfig) -> None:
         "cloud.kind": (None, None) if kinds == ("simulated", "hosts") else kinds,  # 0.5.0 ran own hosts as simulated
         "cloud.slots_per_machine": (old.cloud.slots_per_machine, new.cloud.slots_per_machine),
         "controllers.count": (len(old.controller_hosts), len(new.controller_hosts)),
-        "stores.hosts": (old.store_hosts, new.store_hosts),
         "stores.checkpoints": (old.stores.checkpoints, new.stores.checkpoints),
         "stores.s3.bucket": (old.stores.s3 and old.stores.s3.bucket, new.stores.s3 and new.stores.s3.bucket),
     }
@@ -110,6 +109,11 @@ def _check_same_shape(old: ClusterConfig, new: ClusterConfig) -> None:
                 f"`{key}` is {msgspec.json.encode(was).decode()} in the deployment at {old.directory}, and cannot "
                 f"change; use another directory, or start afresh after `{erase_command(old.directory)}`"
             )
+    if new.store_hosts[: len(old.store_hosts)] != old.store_hosts:
+        raise ConfigError(
+            f"`stores.hosts` is {msgspec.json.encode(old.store_hosts).decode()} in the deployment at {old.directory}, "
+            "and cannot change, except by more hosts at its end"
+        )
 
 
 def _check_place(old: Deployment, new: ClusterConfig) -> None:

@@ -29,7 +29,7 @@ from ebbtide.cloud.registry import RegisteredSpec
 from ebbtide.cloud.simulated import settings as simulated
 from ebbtide.cloud.spec import HostsSpec, SimulatedSpec
 from ebbtide.cluster.config import ClusterConfig
-from ebbtide.cluster.deployment import STORE_PORT_OFFSET, Deployment, first_port
+from ebbtide.cluster.deployment import STORE_PORT_OFFSET, Deployment, first_port, read_deployment
 from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.ports import is_free
 from ebbtide.cluster.services import SETTINGS, Kind, Manifest, list_services
@@ -39,7 +39,7 @@ from ebbtide.store import disk, marks, sqlite
 from ebbtide.store.blobs import BlobsError, BlobsSpec, DirectorySpec, S3Spec
 from ebbtide.store.records import EtcdSpec, RecordsError, RecordsSpec, SqliteSpec
 from ebbtide.store.servers.launcher import write_certificates
-from ebbtide.store.servers.plan import Stores, plan_stores, planned_ports, replace_ports
+from ebbtide.store.servers.plan import Stores, check_may_add_hosts, plan_stores, planned_ports, replace_ports
 from ebbtide.transport.authority import Authority
 from ebbtide.transport.sockets import is_loopback, join_address, listen_address
 
@@ -66,6 +66,7 @@ class FolderWriter:
                 sqlite.check_is_local(self._root / RECORDS)
             except RecordsError as error:
                 raise ClusterError(str(error)) from None
+        self._prepare_added_hosts()
         finish_old_records(self._root)
         self._put(self._root / (UNFINISHED if is_new else RECORD), self._deployment)
         if is_new and not self._config.replicated:
@@ -82,6 +83,15 @@ class FolderWriter:
             (self._root / UNFINISHED).rename(self._root / RECORD)
             disk.sync(self._root)
         return self._changed
+
+    def _prepare_added_hosts(self) -> None:
+        old = read_deployment(self._root)
+        if old and old.config.store_hosts != self._config.store_hosts:
+            try:
+                check_may_add_hosts(self._root / SERVICES)
+            except ValueError as error:
+                raise ClusterError(str(error)) from None
+            self._changed |= {service.name for service in list_services(self._root, "garage")}
 
     def _create_stores(self) -> None:
         """A bucket is marked by the first leader, since this host may not reach it."""

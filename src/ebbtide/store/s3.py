@@ -10,6 +10,7 @@ listing by its keys. For any other answer, the same endpoint must then return th
 import asyncio
 import contextlib
 import functools
+import math
 import os
 import random
 import re
@@ -59,6 +60,7 @@ DOWNLOADS_AT_ONCE = 4
 _NO_LIMIT = timedelta(days=1)
 _LOOKS = 30  # at an upload's connections, within the time for which it may be silent
 CONNECT_S = 3.0
+AVOID_S = 300.0  # an endpoint that has failed; if for ever, restarts would herd all clients onto a few
 SLOW_DOWN_PAUSES_S = 0.1, 0.2, 0.4, 0.8, 1.6, 3.2  # the longest; each is drawn from zero up to that
 _LISTED_AT_ONCE = 1000  # keys in one page of a listing
 _METADATA = {"writer": "ebbtide"}
@@ -82,7 +84,7 @@ class S3Blobs:
         self._stores: dict[tuple[str, _Use], S3Store] = {}  # made on first use, as each may load certificates
         self._marked: set[str] = set()  # the endpoints that have shown the mark, and not failed since
         # Shuffled, so that a job's workers spread themselves over the endpoints.
-        self._failed_at = dict.fromkeys(random.SystemRandom().sample(spec.endpoints, len(spec.endpoints)), 0.0)
+        self._failed_at = dict.fromkeys(random.SystemRandom().sample(spec.endpoints, len(spec.endpoints)), -math.inf)
 
     def put(self, key: str, parts: Sequence[Buffer]) -> None:
         check_key(key)
@@ -177,9 +179,10 @@ class S3Blobs:
         return self._anywhere(f"read {key}", fetch)
 
     def _anywhere(self, action: str, request: Callable[[S3Store], T]) -> T:
-        """Try each endpoint once, starting with the one that has gone longest without failing."""
+        """Try each endpoint once, in this client's own order, but those that have failed lately last."""
         errors: dict[str, Exception] = {}
-        for endpoint in sorted(self._failed_at, key=self._failed_at.__getitem__):
+        long_ago = time.monotonic() - AVOID_S
+        for endpoint in sorted(self._failed_at, key=lambda one: max(self._failed_at[one], long_ago)):
             try:
                 return _slowing_down(functools.partial(self._at, endpoint, request))
             except (BaseError, OSError, BlobsError, msgspec.DecodeError) as error:

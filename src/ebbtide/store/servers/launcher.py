@@ -92,7 +92,7 @@ class Launcher(Generic[S]):
         self.set_status("serving", ready=True)
 
     def peer_routes(self) -> Mapping[str, Callable[..., Awaitable[Any]]]:
-        """The requests that this launcher answers for the other two, by path. The query gives their arguments."""
+        """The requests that this launcher answers for the others, by path. The query gives their arguments."""
         raise NotImplementedError
 
     async def run_server_once(self) -> None:
@@ -148,7 +148,7 @@ class Launcher(Generic[S]):
         return self.failed_starts == 3
 
     def set_aside(self, folder: Path) -> None:
-        """Moves unusable data out of the way. What was confirmed is then on the other two members alone."""
+        """Moves unusable data out of the way. What was confirmed is then on the other members alone."""
         if folder.exists():
             is_mount = folder.is_mount()  # which cannot be renamed
             discarded = folder / "old.discarded" if is_mount else folder.with_suffix(".discarded")

@@ -1,17 +1,28 @@
 """The settings of a store member's launcher. Relative paths start at the folder of the settings file."""
 
-from typing import Literal
+from collections.abc import Sequence
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from ebbtide.transport.identity import Identity
 from ebbtide.transport.sockets import join_address
 
-MEMBERS = 3
+MEMBERS = 3  # of etcd, and the fewest of Garage
+SOCKETS_RECORDED = "sockets-recorded"  # in an etcd member's data folder, once etcd's list of members has the sockets
+MOST_HOSTS = 64  # Garage has 768 copies of partitions to hand out, so more nodes would get uneven shares
+
+
+def why_hosts_are_unfit(hosts: Sequence[str]) -> str | None:
+    if not MEMBERS <= len(hosts) <= MOST_HOSTS:
+        return f"must name {MEMBERS} hosts or more, up to {MOST_HOSTS}, not {len(hosts)}"
+    if len(hosts) > MEMBERS and 1 < len(set(hosts)) < len(hosts):  # a trial may have all on one host
+        return f"must name {max(hosts, key=hosts.count)} only once, or it would hold two copies of some objects"
+    return None
 
 
 class Peer(Struct, frozen=True):
-    """The name and addresses of one of a store's three members."""
+    """The name and addresses of one of a store's members."""
 
     name: str
     host: str
@@ -44,8 +55,8 @@ class MemberSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
     format: Literal[1] = 1
     cluster: str  # random; written on each disk, so that another cluster's is never taken for ours
-    index: Literal[0, 1, 2]
-    peers: tuple[Peer, Peer, Peer]  # this member included
+    index: Annotated[int, Meta(ge=0)]
+    peers: Annotated[tuple[Peer, ...], Meta(min_length=MEMBERS)]  # this member included
     identity: Identity
     listen: str  # the address to bind
     data: str = "data"
@@ -67,12 +78,13 @@ class EtcdSettings(MemberSettings, frozen=True, kw_only=True):
     keep_history_s: int = 60  # etcd compacts this often, so it holds up to twice as much
     defragment_above_bytes: int = 64 << 20  # of free space in the file, once that is also half of it
     quota_bytes: int = 8 << 30
+    has_socket: bool = False  # the members' folders lie side by side, so they can also talk through Unix sockets
 
 
 class GarageSettings(MemberSettings, frozen=True, kw_only=True):
     """The settings of one Garage node."""
 
-    node_ids: tuple[str, str, str]  # public keys, in hex
+    node_ids: tuple[str, ...]  # public keys, in hex
     node_seed: str  # this node's private key, so that it is the same node on any disk
     rpc_secret: str
     bucket: str

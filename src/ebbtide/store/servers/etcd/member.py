@@ -18,14 +18,14 @@ import msgspec
 import xxhash
 
 from ebbtide.base.diskspace import lacks_room
-from ebbtide.store import etcd_gateway
+from ebbtide.store import disk, etcd_gateway
 from ebbtide.store.etcd_gateway import Range, Status
 from ebbtide.store.records import RecordsError
 from ebbtide.store.servers.etcd import admission, wal
 from ebbtide.store.servers.etcd.admission import MemberReport, Start, Wait
 from ebbtide.store.servers.launcher import Launcher, copy_to_log
 from ebbtide.store.servers.programs import find_etcd
-from ebbtide.store.servers.settings import EtcdSettings, MemberStatus, Peer
+from ebbtide.store.servers.settings import SOCKETS_RECORDED, EtcdSettings, MemberStatus, Peer
 from ebbtide.transport.sockets import join_address
 
 POLL_S = 0.1
@@ -61,6 +61,7 @@ class EtcdMember(Launcher[EtcdSettings]):
 
     async def run_server_once(self) -> None:
         founded = await self._admission()
+        self._link_sockets()
         self._running = True
         try:
             await self.supervise([self._etcd.server, *self._arguments(founded)], {}, copy_to_log, self._monitor)
@@ -156,10 +157,22 @@ class EtcdMember(Launcher[EtcdSettings]):
 
     async def _record_moved_ports(self) -> None:
         """Brings etcd's own list of its members up to the settings, in which `up` may have replaced a port."""
-        me, urls = self.settings.me, {peer.name: [peer.peer_url] for peer in self.settings.peers}
+        me, urls = self.settings.me, {peer.name: self._peer_urls(peer) for peer in self.settings.peers}
         for member in (await self._call(me, "cluster/member/list", {}, dict))["members"]:
             if (wanted := urls.get(member.get("name"))) and wanted != member["peerURLs"]:
                 await self._call(me, "cluster/member/update", {"ID": member["ID"], "peerURLs": wanted}, dict)
+        if self.settings.has_socket and not (self.data / SOCKETS_RECORDED).exists():
+            disk.replace(self.data / SOCKETS_RECORDED, b"")
+
+    def _peer_urls(self, peer: Peer) -> list[str]:
+        """Only a quorum can record a new port. Nobody can take a socket, so through those a quorum can always form."""
+        return [peer.peer_url, *([f"unixs://{_socket_name(peer)}"] if self.settings.has_socket else [])]
+
+    def _link_sockets(self) -> None:
+        """etcd looks for every member's socket in its own working folder."""
+        for peer in self.settings.others if self.settings.has_socket else ():
+            if not (link := self.folder / _socket_name(peer)).is_symlink():
+                link.symlink_to(Path("..", peer.name, link.name))
 
     async def _differs_from_both_others(self) -> bool | None:
         """Whether this member's file is damaged, or None if that cannot be told. etcd checks no value in its file."""
@@ -230,15 +243,16 @@ class EtcdMember(Launcher[EtcdSettings]):
     def _arguments(self, founded: bool) -> list[str]:
         settings, me = self.settings, self.settings.me
         ca, certificate, key = self.certificates
+        _, *sockets = self._peer_urls(me)
         experimental = "experimental-" if self._etcd.version < (3, 6) else ""  # 3.7 dropped every such flag
         flags: dict[str, object] = {
             "name": me.name,
             "data-dir": self.data,
             "listen-client-urls": f"https://{join_address(settings.listen, me.client_port)}",
-            "listen-peer-urls": f"https://{join_address(settings.listen, me.peer_port)}",
+            "listen-peer-urls": ",".join([f"https://{join_address(settings.listen, me.peer_port)}", *sockets]),
             "advertise-client-urls": me.client_url,
-            "initial-advertise-peer-urls": me.peer_url,
-            "initial-cluster": ",".join(f"{p.name}={p.peer_url}" for p in settings.peers),
+            "initial-advertise-peer-urls": ",".join(self._peer_urls(me)),
+            "initial-cluster": ",".join(f"{p.name}={url}" for p in settings.peers for url in self._peer_urls(p)),
             "initial-cluster-token": settings.cluster,
             "initial-cluster-state": "existing" if founded else "new",  # matters only on an empty disk
             "election-timeout": round(settings.election_s * 1000),
@@ -257,3 +271,8 @@ class EtcdMember(Launcher[EtcdSettings]):
             flags[f"{side}client-cert-auth"] = "true"
             flags |= {f"{side}trusted-ca-file": ca, f"{side}cert-file": certificate, f"{side}key-file": key}
         return [f"--{name}={value}" for name, value in flags.items()]
+
+
+def _socket_name(peer: Peer) -> str:
+    """etcd wants a host and a port, and checks the host against the member's certificate."""
+    return f"{peer.name}:0"

@@ -1,12 +1,14 @@
 """This node's Garage: its configuration, and its admin API."""
 
 import json
+from collections.abc import Mapping
 from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
 from msgspec import Struct
 
+from ebbtide.store.servers.garage.layout import COPIES
 from ebbtide.store.servers.settings import GarageSettings
 from ebbtide.transport.sockets import join_address
 
@@ -85,7 +87,7 @@ def configuration(settings: GarageSettings, data: str, token: str) -> str:
         "metadata_dir": f"{data}/meta",
         "data_dir": f"{data}/blocks",
         "db_engine": "sqlite",
-        "replication_factor": 3,
+        "replication_factor": COPIES,
         "consistency_mode": "consistent",
         "metadata_fsync": True,
         "data_fsync": True,
@@ -129,6 +131,16 @@ class Admin:
 
     async def cluster(self) -> Cluster:
         return msgspec.json.decode(await self.call("GetClusterStatus"), type=Cluster)
+
+    async def acknowledged_layout(self) -> int:
+        """The newest version that all nodes know, and that every write in progress follows."""
+        return int(msgspec.json.decode(await self.call("GetClusterLayoutHistory"))["minAck"])
+
+    async def add_nodes(self, zones: Mapping[str, str], version: int) -> None:
+        """Makes that version of the layout. Nodes get equal shares, and no zone gets two copies of anything."""
+        roles = [{"id": node_id, "zone": zone, "capacity": 1 << 40, "tags": []} for node_id, zone in zones.items()]
+        await self.call("UpdateClusterLayout", {"roles": roles})
+        await self.call("ApplyClusterLayout", {"version": version})
 
     async def workers(self) -> list[Worker]:
         return msgspec.json.decode(await self._here("ListWorkers", {}), type=list[Worker])

@@ -52,10 +52,23 @@ def has_block(data: Path, block: str) -> bool:
 
 
 def has_object(data: Path, key: str) -> bool:
-    """Whether this node's own tables have the whole object. Garage syncs its blocks on two nodes by itself."""
+    """Whether this node's own table has the row of a complete object, or of its deletion."""
+    return _last_write(data, key) is not None
+
+
+def row_with_blocks(data: Path, key: str) -> ObjectRow | None:
+    """None if the object lies in its row, as a small one does, or has been deleted."""
+    last = _last_write(data, key)
+    if last is None or "FirstBlock" not in (contents := last["state"]["Complete"]):
+        return None
+    return ObjectRow(key, last["timestamp"], last["uuid"], contents["FirstBlock"][0]["size"])
+
+
+def has_version(data: Path, version: bytes, size: int) -> bool:
+    """Whether this node's own table lists all of an object's blocks. Garage syncs those on two nodes by itself."""
     with contextlib.suppress(sqlite3.Error), _opened(data, "ro") as database:
-        rows = (_row(database, "object", bucket + key.encode(), _OBJECT_TAG) for bucket in _buckets(database))
-        return any(_is_whole(database, version) for row in rows if row for version in row["versions"])
+        if row := _row(database, "version", version, _VERSION_TAG):
+            return bool(row["deleted"] or sum(block["size"] for _, block in row["blocks"]["vals"]) == size)
     return False
 
 
@@ -71,8 +84,8 @@ def _rows_of(database: sqlite3.Connection, bucket: bytes, prefix: str, start: st
     limits = bucket + start.encode(), bucket + prefix.encode() + b"\xff"  # a byte that UTF-8 never uses
     for (value,) in database.execute("SELECT v FROM tree_object_COLON_table WHERE k >= ? AND k < ? ORDER BY k", limits):
         row = msgspec.msgpack.decode(value.removeprefix(_OBJECT_TAG))
-        if complete := [version for version in row["versions"] if "Complete" in version["state"]]:
-            last, contents = complete[-1], complete[-1]["state"]["Complete"]
+        if last := _last_complete(row):
+            contents = last["state"]["Complete"]
             size = None if contents == "DeleteMarker" else (contents.get("Inline") or contents["FirstBlock"])[0]["size"]
             yield ObjectRow(row["key"], last["timestamp"], last["uuid"], size)
 
@@ -81,14 +94,16 @@ def _buckets(database: sqlite3.Connection) -> list[bytes]:
     return [bucket for (bucket,) in database.execute("SELECT substr(k, 33) FROM tree_bucket_v2_COLON_table")]
 
 
-def _is_whole(database: sqlite3.Connection, version: dict[str, Any]) -> bool:
-    if "Complete" not in version["state"]:
-        return False
-    if "FirstBlock" not in (contents := version["state"]["Complete"]):  # it is in this row, or was deleted meanwhile
-        return True
-    row = _row(database, "version", version["uuid"], _VERSION_TAG)
-    blocks = row["blocks"]["vals"] if row else []
-    return bool(sum(block["size"] for _, block in blocks) == contents["FirstBlock"][0]["size"])
+def _last_write(data: Path, key: str) -> Any:
+    with contextlib.suppress(sqlite3.Error), _opened(data, "ro") as database:
+        for bucket in _buckets(database):
+            if row := _row(database, "object", bucket + key.encode(), _OBJECT_TAG):
+                return _last_complete(row)
+    return None
+
+
+def _last_complete(row: dict[str, Any]) -> Any:
+    return next((version for version in reversed(row["versions"]) if "Complete" in version["state"]), None)
 
 
 def _row(database: sqlite3.Connection, table: str, key: bytes, tag: bytes) -> Any:

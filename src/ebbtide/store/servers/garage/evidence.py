@@ -4,9 +4,9 @@ Garage writes to two nodes of three, and reads from two. A node with an empty or
 that missed a write, can therefore agree that a stored object does not exist. Objects never change, so an object that is
 found is always right; only an absence can be false.
 
-A node is *current* once both others have pushed their tables to it since its Garage process started. An absence is
-passed on to the client only if every node that could have contributed to the answer was current, or if the tables
-of two current nodes bear it out.
+A node is *current* once all the others have pushed their tables to it, since its Garage process started and since the
+layout last changed. An absence is passed on to the client only if every node that could have contributed to the answer
+was current, or if the tables of two nodes that hold the objects' rows bear it out.
 """
 
 import re
@@ -31,8 +31,9 @@ class NodeReport(Struct, frozen=True):
     """What one launcher tells the others about its node."""
 
     incarnation: str = msgspec.field(default="", name="life")  # new at each start of Garage; empty while it is stopped
-    current: bool = False  # both other nodes have pushed their tables to this incarnation
+    current: bool = False  # all other nodes have pushed their tables to this incarnation
     lacks_layout: bool = False  # it has checked, and has no cluster layout
+    layout: int = 0  # the version under which the tables were pushed
 
 
 class DiskReport(Struct, frozen=True):
@@ -42,10 +43,11 @@ class DiskReport(Struct, frozen=True):
     has_served: bool  # on this disk or another
     served_at: float | None  # when it last served on this disk, in Unix time
     accepts_loss: bool
+    nodes: int = 0  # how many its layout has
 
 
 def why_disk_must_wait(me: str, disks: Mapping[str, DiskReport]) -> str | None:
-    """Two empty disks may have lost a write, and three would found a new store. `disks` has those that answered."""
+    """Two empty disks may have lost a write, and all would found a new store. `disks` has those that answered."""
     empty, reports = sorted(name for name, disk in disks.items() if disk.empty), disks.values()
     was_in_use = any(disk.has_served for disk in reports) and not any(disk.accepts_loss for disk in reports)
     if me in empty and len(disks) == 1 and was_in_use:
@@ -58,10 +60,11 @@ def why_disk_must_wait(me: str, disks: Mapping[str, DiskReport]) -> str | None:
     return None
 
 
-def is_outdated(mine: DiskReport, others: Sequence[DiskReport | None]) -> bool:
+def is_outdated(mine: DiskReport, others: Sequence[DiskReport]) -> bool:
     """Whether this disk may hold deleted objects whose tombstones the other nodes have dropped, and would revive."""
-    theirs = [other and not other.empty and other.served_at for other in others]
-    return mine.served_at is not None and all(at and at > mine.served_at + OUTDATED_AFTER_S for at in theirs)
+    if mine.served_at is None or any(other.empty for other in others):
+        return False
+    return sum((other.served_at or 0) > mine.served_at + OUTDATED_AFTER_S for other in others) >= 2
 
 
 @dataclass(frozen=True)
@@ -70,13 +73,15 @@ class NodeState:
 
     report: NodeReport | None  # None if the node's launcher did not answer, and nothing is remembered
     connected: bool  # to the Garage that takes the request
+    layout: int = 0  # the newest version that this Garage knows
 
 
 def why_absence_is_unproven(before: Mapping[str, NodeState], after: Mapping[str, NodeState]) -> str | None:
     """None if an absence that Garage reported between these two observations of the nodes can be trusted."""
     for name, first in before.items():
         last = after[name]
-        confirmed = first.report is not None and first.report.current and first.report == last.report
+        report, layouts = first.report, {first.layout, last.layout}
+        confirmed = report is not None and report.current and report == last.report and layouts == {report.layout}
         away = not any(seen.connected or (seen.report and seen.report.incarnation) for seen in (first, last))
         if not confirmed and not away:
             return f"{name} has not been shown to be up to date, so what seems missing may exist"

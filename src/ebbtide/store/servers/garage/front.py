@@ -20,6 +20,7 @@ from ebbtide.store.servers.garage import evidence, listing
 from ebbtide.store.servers.garage.admin import GarageError
 from ebbtide.store.servers.garage.disk_state import ObjectRow
 from ebbtide.store.servers.garage.evidence import NodeState
+from ebbtide.store.servers.garage.layout import Layout
 
 SILENCE_S = 60.0
 _FAILED_READS = 1000
@@ -27,7 +28,7 @@ _HOP_BY_HOP = {"connection", "keep-alive", "transfer-encoding", "expect"}
 
 
 class NoRoomError(Exception):
-    """This node takes no new objects until its disk has more room."""
+    """This node takes no new objects until there is more room."""
 
 
 class Nodes(Protocol):
@@ -35,7 +36,7 @@ class Nodes(Protocol):
 
     def check_answering(self) -> None: ...
 
-    def check_room(self) -> None:
+    async def check_room(self) -> None:
         """Raises `NoRoomError`."""
 
     async def space(self) -> Space: ...
@@ -46,9 +47,11 @@ class Nodes(Protocol):
         """The next rows of two current nodes, or of as many as answer."""
 
     async def has_lost(self, key: str) -> bool:
-        """Whether all three nodes say that they lack one of the object's blocks."""
+        """Whether all nodes say that they lack one of the object's blocks."""
 
-    async def flush_all(self, key: str | None) -> None: ...
+    def layout(self) -> Layout: ...
+
+    async def flush_all(self, layout: Layout, key: str | None) -> None: ...
 
 
 class S3Proxy:
@@ -71,7 +74,7 @@ class S3Proxy:
         try:
             self._nodes.check_answering()
             if request.method == "PUT" and not _key_of(request).startswith(MARKS):  # deleting needs the mark
-                self._nodes.check_room()
+                await self._nodes.check_room()
             if request.method not in ("GET", "HEAD"):
                 return await self._write(request)
             if "/" in request.path.strip("/"):  # an object; anything else is a listing
@@ -100,13 +103,14 @@ class S3Proxy:
         return response
 
     async def _write(self, request: web.Request) -> web.StreamResponse:
+        layout = self._nodes.layout()
         async with await self._forward(request) as answer:
             body = await answer.read()
         # A part is flushed along with the request that completes its upload.
         creates = "uploadId" in request.query if request.method == "POST" else "partNumber" not in request.query
         deletes = request.method == "DELETE" or "delete" in request.query
         if answer.ok and (creates or deletes):
-            await self._nodes.flush_all(None if deletes else _key_of(request))
+            await self._nodes.flush_all(layout, None if deletes else _key_of(request))
         return web.Response(status=answer.status, headers=_end_to_end(answer.headers), body=body)
 
     async def _read_and_confirm_absence(self, request: web.Request) -> web.StreamResponse:

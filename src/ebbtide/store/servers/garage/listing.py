@@ -1,4 +1,4 @@
-"""Lists objects from the tables of two current nodes, while the third catches up.
+"""Lists objects from the tables of two of the three nodes that hold their rows, while some node catches up.
 
 Garage cannot be told which nodes to ask, and an outdated one would hide stored objects and show deleted ones. Every
 confirmed write is on two nodes of three, so the newer row of any two current nodes is right.

@@ -9,7 +9,7 @@ import os
 import secrets
 import shutil
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -18,12 +18,14 @@ from aiohttp import web
 
 from ebbtide.store import disk
 from ebbtide.store.blobs import Space
-from ebbtide.store.servers.garage import admin, disk_state, evidence
+from ebbtide.store.servers.garage import admin, disk_state, evidence, flushing
 from ebbtide.store.servers.garage.admin import Admin, GarageError
 from ebbtide.store.servers.garage.disconnect import disconnect
 from ebbtide.store.servers.garage.disk_state import ObjectRow
 from ebbtide.store.servers.garage.evidence import TABLES, Connections, DiskReport, NodeReport, NodeState, TableSync
+from ebbtide.store.servers.garage.flushing import Flushed, Flusher
 from ebbtide.store.servers.garage.front import NoRoomError, S3Proxy
+from ebbtide.store.servers.garage.layout import COPIES, NO_LAYOUT, Layout, parse
 from ebbtide.store.servers.launcher import Launcher, copy_to_log
 from ebbtide.store.servers.programs import find_garage
 from ebbtide.store.servers.settings import GarageSettings, Peer
@@ -31,7 +33,6 @@ from ebbtide.transport.identity import server_context
 
 POLL_S = 0.1
 SILENT_S = 3.0  # after this long, this node's Garage or another node's launcher counts as paused
-FLUSH_GRACE_S = 1.0
 FLUSH_S = 20.0
 PUSH_S = 3600.0
 ABANDONED_UPLOAD_S = 3600
@@ -64,8 +65,12 @@ class GarageNode(Launcher[GarageSettings]):
         self._connections = Connections()
         self._unreadable = asyncio.Event()
         self._pushing = asyncio.Lock()
-        self._lagging: set[Peer] = set()
-        self._flushes: set[asyncio.Task[bool]] = set()
+        self._pushes_begun = 0
+        self._last_push = (0, 0)  # the last that succeeded: its number, and its version of the layout
+        self._flusher = Flusher(self._flush_at)
+        self._layout = NO_LAYOUT
+        self._bucket = b""
+        self._full: list[str] = []  # the nodes that had no room when they were last asked
 
     def peer_routes(self) -> Mapping[str, Callable[..., Awaitable[Any]]]:
         async def report() -> NodeReport:
@@ -76,6 +81,9 @@ class GarageNode(Launcher[GarageSettings]):
 
         async def has_block(block: str) -> bool:
             return disk_state.has_block(self.data, block)
+
+        async def layout_file() -> bytes:
+            return self._layout_file()
 
         async def ping() -> bool:
             with contextlib.suppress(GarageError):
@@ -92,7 +100,8 @@ class GarageNode(Launcher[GarageSettings]):
             "look": self._refresh_reports,
             "push": self._push_tables,
             "flush": self._flush,
-            "layout": self._layout,
+            "layout": layout_file,
+            "may-grow": self._may_grow,
         }
 
     def warning(self) -> str | None:
@@ -115,12 +124,12 @@ class GarageNode(Launcher[GarageSettings]):
 
     async def run_server_once(self) -> None:
         settings, meta = self.settings, self.data / "meta"
-        if self.disk_seems_unusable and all(report and report.current for report in await self._reports()):
+        if self.disk_seems_unusable and all(one and one.current for one in await self._reports(self._other_members)):
             self.set_aside(meta)
         await self._admit_disk()
         disk.make_folder(meta)
         for peer in settings.others:  # gossip would bring it too, but up to 10 s later
-            if not await self._layout() and (layout := await self.ask(peer, "layout", bytes, SILENT_S)):
+            if not self.layout().newest.number and (layout := await self.ask(peer, "layout", bytes, SILENT_S)):
                 disk.replace(self.data / admin.LAYOUT, layout)
         disk.replace(meta / "node_key", bytes.fromhex(settings.node_seed + settings.node_ids[settings.index]))
         disk.replace(meta / "node_key.pub", bytes.fromhex(settings.node_ids[settings.index]))
@@ -144,16 +153,24 @@ class GarageNode(Launcher[GarageSettings]):
 
     async def _admit_disk(self) -> None:
         """Sets a useless database aside, and waits for as long as an empty disk must not be filled."""
-        me, others = self.settings.me, self.settings.others
+        me, peers = self.settings.me, self.settings.peers
         if await asyncio.to_thread(disk_state.is_malformed, self.data):
             self.set_aside(self.data / "meta")
         while True:
+            self._layout = NO_LAYOUT  # the disk may be another one by now
             mine = await self._disk_report()
-            theirs = await asyncio.gather(*(self.ask(peer, "disk", DiskReport, SILENT_S) for peer in others))
-            if evidence.is_outdated(mine, theirs):
+            reports = await asyncio.gather(*(self.ask(peer, "disk", DiskReport, SILENT_S) for peer in peers))
+            reports[self.settings.index] = mine
+            # A node that has yet to be added has an empty disk, and has lost nothing.
+            members = peers[: max(COPIES, *(report.nodes for report in reports if report))]
+            disks = {
+                peer.name: report
+                for peer, report in zip(peers, reports, strict=True)
+                if report and (peer in members or report.has_served)
+            }
+            if evidence.is_outdated(mine, [report for name, report in disks.items() if name != me.name]):
                 self.set_aside(self.data / "meta")
                 continue
-            disks = {peer.name: found for peer, found in zip([me, *others], [mine, *theirs], strict=True) if found}
             if not (reason := evidence.why_disk_must_wait(me.name, disks)):
                 break
             self.set_status(reason)
@@ -171,10 +188,43 @@ class GarageNode(Launcher[GarageSettings]):
         with contextlib.suppress(OSError, ValueError):
             served_at = float((self.data / SERVED).read_text())
         empty = not has_tables or disk_state.has_lost_blocks(self.data) or (self.data / REFILLING).exists()
-        return DiskReport(empty, self.has_served, served_at, self.accept_loss)
+        return DiskReport(empty, self.has_served, served_at, self.accept_loss, len(self.layout().newest.nodes))
 
-    async def _reports(self) -> list[NodeReport | None]:
-        return await asyncio.gather(*(self.ask(peer, "report", NodeReport, SILENT_S) for peer in self.settings.others))
+    async def _reports(self, peers: Sequence[Peer]) -> list[NodeReport | None]:
+        return await asyncio.gather(*(self.ask(peer, "report", NodeReport, SILENT_S) for peer in peers))
+
+    @property
+    def _members(self) -> Sequence[Peer]:
+        """The nodes that hold data. The rest wait to be added, in their order."""
+        return self.settings.peers[: len(self.layout().newest.nodes) or None]
+
+    @property
+    def _other_members(self) -> list[Peer]:
+        return [peer for peer in self._members if peer != self.settings.me]
+
+    def _is_connected(self, cluster: admin.Cluster, peers: Sequence[Peer]) -> bool:
+        return all(cluster.connected(self._ids[peer]) for peer in peers)
+
+    def _layout_file(self) -> bytes:
+        try:
+            return (self.data / admin.LAYOUT).read_bytes()
+        except FileNotFoundError:
+            return b""
+
+    async def _cluster(self) -> admin.Cluster:
+        """Garage's view, once its file shows the same layout."""
+        cluster = await self._admin.cluster()
+        if cluster.layout_version != self.layout().newest.number:
+            raise GarageError("the layout is changing")
+        return cluster
+
+    async def _bucket_id(self) -> bytes:
+        if not self._bucket:
+            try:
+                self._bucket = bytes.fromhex((await self._admin.buckets(self.settings.access_key))[0].id)
+            except LookupError:
+                raise GarageError(f"{self.settings.me.name} does not know the bucket yet") from None
+        return self._bucket
 
     def _on_line(self, line: str) -> None:
         self._table_sync.observe(line)
@@ -186,37 +236,61 @@ class GarageNode(Launcher[GarageSettings]):
 
     # The `Nodes` interface, for the S3 proxy.
 
-    def check_room(self) -> None:
+    def layout(self) -> Layout:
+        self._layout = parse(self._layout_file()) or self._layout
+        return self._layout
+
+    async def check_room(self) -> None:
         """Keeps a reserve, since on a full disk Garage cannot even delete, and an etcd member on that disk dies."""
         if warning := self.warning():
             raise NoRoomError(warning)
+        if len(self._full) > 1:
+            await self.space()  # there may be room by now
+        if len(self._full) > 1:  # the store can do without one node
+            raise NoRoomError(f"the disks of {' and '.join(self._full)} are full")
 
     async def space(self) -> Space:
-        """The space of the fullest node that answers, since every node holds every object."""
-        others = await asyncio.gather(*(self.ask(peer, "space", Space, SILENT_S) for peer in self.settings.others))
-        return min([self._own_space(), *filter(None, others)], key=lambda space: space.free_bytes)
+        """How many bytes of objects fit before the first node that answers is full."""
+        version, members = self.layout().newest, self._members
+        answers = await asyncio.gather(*(self.ask(peer, "space", Space, SILENT_S) for peer in members))
+        disks = {peer: space for peer, space in zip(members, answers, strict=True) if space}
+        disks[self.settings.me] = self._own_space()
+        self._full = [peer.name for peer, space in disks.items() if not space.free_bytes]
+        shares = [(space, version.share(self._ids[peer])) for peer, space in disks.items()]
+        free, total = min((space.free_bytes / share, space.total_bytes / share) for space, share in shares)
+        return Space(int(free), int(total), KEEPS_DELETED_S)
 
     def check_answering(self) -> None:
+        me = self.settings.me
         if self._asked_at is not None and time.monotonic() - self._asked_at > SILENT_S:
-            raise GarageError(f"the Garage of {self.settings.me.name} does not answer")
+            raise GarageError(f"the Garage of {me.name} does not answer")
+        self._check_membership()
+
+    def _check_membership(self) -> None:
+        name, nodes = self.settings.me.name, len(self.layout().newest.nodes)
+        if nodes <= self.settings.index:
+            raise GarageError(f"{name} is not part of the store yet")
+        if nodes > len(self.settings.peers):
+            raise GarageError(f"the store has {nodes} nodes, more than {name} knows; copy its newest settings.json")
 
     async def observe_nodes(self) -> Mapping[str, NodeState]:
-        cluster = await self._admin.cluster()
+        cluster = await self._cluster()
+        self._check_membership()
+        layout, members = cluster.layout_version, self._members
 
         async def observe(peer: Peer) -> NodeState:
             if peer == self.settings.me:
-                return NodeState(self._report, True)
+                return NodeState(self._report, True, layout)
             connection, connected = self._connections.to(self._ids[peer]), cluster.connected(self._ids[peer])
-            if connection.confirmed:
-                return NodeState(connection.confirmed, connected)
+            if connection.confirmed and connection.confirmed.layout == layout:
+                return NodeState(connection.confirmed, connected, layout)
             if not connected:  # not worth a wait
-                return NodeState(await self.ask(peer, "report", NodeReport, 2 * POLL_S), False)
+                return NodeState(await self.ask(peer, "report", NodeReport, 2 * POLL_S), False, layout)
             report = await self.ask(peer, "report", NodeReport, SILENT_S)
             connection.remember(report)
-            return NodeState(report, True)
+            return NodeState(report, True, layout)
 
-        peers = self.settings.peers
-        return dict(zip([peer.name for peer in peers], await asyncio.gather(*map(observe, peers)), strict=True))
+        return dict(zip([peer.name for peer in members], await asyncio.gather(*map(observe, members)), strict=True))
 
     async def current_rows(self, prefix: str, start: str) -> list[list[ObjectRow]]:
         async def read(peer: Peer) -> list[ObjectRow] | None:
@@ -224,7 +298,7 @@ class GarageNode(Launcher[GarageSettings]):
 
         tables = []
         async with asyncio.TaskGroup() as group:
-            reads = [group.create_task(read(peer)) for peer in self.settings.peers]
+            reads = [group.create_task(read(peer)) for peer in self._members]
             for answer in asyncio.as_completed(reads):
                 if (rows := await answer) is not None:
                     tables.append(rows)
@@ -238,47 +312,27 @@ class GarageNode(Launcher[GarageSettings]):
         with contextlib.suppress(LookupError):
             for bucket in await self._admin.buckets(self.settings.access_key):
                 for block in await self._admin.blocks_of(bucket.id, key):
-                    if not disk_state.has_block(self.data, block) and await self._others_lack(block):
+                    if not disk_state.has_block(self.data, block) and await self._all_lack(block):
                         return True
         return False
 
-    async def _others_lack(self, block: str) -> bool:
-        others = self.settings.others
-        return [await self.ask(peer, "has-block", bool, SILENT_S, block=block) for peer in others] == [False, False]
+    async def _all_lack(self, block: str) -> bool:
+        """Each node is asked twice, since the block may be moving to a node that has just answered."""
+        for peer in [*self._members] * 2:
+            if await self.ask(peer, "has-block", bool, SILENT_S, block=block) is not False:
+                return False
+        return True
 
-    async def flush_all(self, key: str | None) -> None:
-        """Syncs the nodes' databases to disk. Even with `metadata_fsync`, Garage confirms a write before that.
+    async def flush_all(self, layout: Layout, key: str | None) -> None:
+        await self._flusher.flush(layout, key, self._bucket_id)
 
-        Garage does not say which two nodes took the write, so this waits for all three, except one that is known to be
-        slow. If only two have synced, each must show that it has the object `key`, if one was written.
-        """
-
-        async def flush(peer: Peer) -> bool:
-            if done := await self._flush_at(peer):
-                self._lagging.discard(peer)
-            return done
-
-        tasks = {asyncio.create_task(flush(peer)): peer for peer in self.settings.peers}
-        for task in tasks:  # the event loop holds only weak references, and the slowest may outlive this call
-            self._flushes.add(task)
-            task.add_done_callback(self._flushes.discard)
-        pending, flushed = set(tasks), 0
-        while flushed < 2:
-            if not pending:
-                raise GarageError("fewer than two nodes could sync the write to disk")
-            done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-            flushed += sum(task.result() for task in done)
-        for task in pending:
-            if tasks[task] not in self._lagging and (await asyncio.wait([task], timeout=FLUSH_GRACE_S))[1]:
-                self._lagging.add(tasks[task])
-        synced = [peer for task, peer in tasks.items() if task.done() and task.result()]
-        if key and len(synced) == 2 and not all(await asyncio.gather(*(self._flush_at(peer, key) for peer in synced))):
-            raise GarageError("only one node has the write on its disk")
-
-    async def _flush_at(self, peer: Peer, key: str = "") -> bool:
-        return bool(
-            await (self._flush(key) if peer == self.settings.me else self.ask(peer, "flush", bool, FLUSH_S, key=key))
-        )
+    async def _flush_at(self, node_id: str, **shown: str) -> Flushed | None:
+        peer = self.settings.peers[self.settings.node_ids.index(node_id)]
+        if peer == self.settings.me:
+            with contextlib.suppress(web.HTTPServiceUnavailable):
+                return await self._flush(**shown)
+            return None
+        return await self.ask(peer, "flush", Flushed, FLUSH_S, **shown)
 
     # What the other launchers ask for.
 
@@ -288,41 +342,64 @@ class GarageNode(Launcher[GarageSettings]):
             await self.observe_nodes()
 
     async def _rows(self, prefix: str, start: str) -> list[ObjectRow]:
+        """Only a node that has held the objects' rows ever since it was current may answer."""
         if (report := self._report).current:
             rows = await asyncio.to_thread(disk_state.object_rows, self.data, prefix, start)
-            if rows is not None and report == self._report:
-                return rows
+            with contextlib.suppress(GarageError):
+                bucket = await self._bucket_id()
+                await self._cluster()
+                holds = self.layout().has_held_since(report.layout, self._ids[self.settings.me], bucket)
+                if holds and rows is not None and report.incarnation == self._report.incarnation:
+                    return rows
         raise web.HTTPServiceUnavailable
 
-    async def _layout(self) -> bytes:
-        path = self.data / admin.LAYOUT
-        return path.read_bytes() if path.exists() else b""
+    async def _flush(self, key: str = "", version: str = "", size: str = "0") -> Flushed:
+        """It succeeds only if this node has the row of the key or the version, which may still be on its way here."""
 
-    async def _flush(self, key: str = "") -> bool:
-        """With a key, it succeeds only if this node has that object, which may still be on its way here."""
-        deadline = time.monotonic() + FLUSH_GRACE_S
-        while key and not await asyncio.to_thread(disk_state.has_object, self.data, key):
+        def has_row() -> bool:
+            if key:
+                return disk_state.has_object(self.data, key)
+            return disk_state.has_version(self.data, bytes.fromhex(version), int(size))
+
+        deadline = time.monotonic() + flushing.GRACE_S
+        while (key or version) and not await asyncio.to_thread(has_row):
             if time.monotonic() > deadline:
-                return False
+                raise web.HTTPServiceUnavailable
             await asyncio.sleep(POLL_S / 2)
+        row = await asyncio.to_thread(disk_state.row_with_blocks, self.data, key) if key else None
         try:
             await asyncio.to_thread(disk.sync, self.data / admin.JOURNAL)
         except OSError:
-            return False
-        return True
+            raise web.HTTPServiceUnavailable from None
+        return Flushed(self.layout().newest.number, row)
 
-    async def _push_tables(self) -> bool:
-        """True once both other nodes have every entry that this one held when it was asked."""
+    async def _may_grow(self, layout: str, nodes: str) -> bool:
+        """Whether this node knows of so many nodes, and has on its disk all that this layout gives it."""
+        with contextlib.suppress(GarageError):
+            if (await self._cluster()).layout_version == int(layout) and len(self.settings.peers) >= int(nodes):
+                is_filled = self.status.ready and self._report.layout == int(layout)
+                return self.settings.me not in self._members or (is_filled and bool(await self._flush()))
+        return False
+
+    async def _push_tables(self, layout: str) -> bool:
+        """True once each entry that this node held when it was asked is on all of its holders in that layout."""
+        earlier, version = self._pushes_begun, int(layout)
         async with self._pushing:
-            try:
+            if self._last_push[0] > earlier and self._last_push[1] == version:  # one push serves all who waited for it
+                return True
+            self._pushes_begun += 1
+            with contextlib.suppress(GarageError, TimeoutError):
                 async with asyncio.timeout(PUSH_S):
-                    return await self._push_once()
-            except (GarageError, TimeoutError):
-                return False
+                    if await self._push_once(version):
+                        self._last_push = self._pushes_begun, version
+                        return True
+        return False
 
-    async def _push_once(self) -> bool:
-        cluster = await self._admin.cluster()
-        if not cluster.layout_version or not all(map(cluster.connected, self.settings.node_ids)):
+    async def _push_once(self, version: int) -> bool:
+        cluster = await self._cluster()
+        if cluster.layout_version != version or not self._is_connected(cluster, self._members):
+            return False
+        if await self._admin.acknowledged_layout() != version:  # a write may still go to the earlier holders alone
             return False
         # A sync compares Merkle trees, which trail the tables.
         trailing = {f"{table} Merkle" for table in TABLES}
@@ -340,31 +417,75 @@ class GarageNode(Launcher[GarageSettings]):
         async with asyncio.TaskGroup() as group:
             group.create_task(self._keep_connected())
             group.create_task(self._keep_reports_fresh())
-            group.create_task(self._count_progress())
-            await self._until(self._lay_out, "waiting for all three nodes, to learn or make the layout")
-            if not self.accept_loss:
-                for peer in self.settings.others:
-                    await self._until(
-                        functools.partial(self.ask, peer, "push", bool, PUSH_S),
-                        f"waiting for {peer.name} to push its tables here, which needs all three nodes",
-                    )
-                self._report = NodeReport(self._report.incarnation, True)
+            group.create_task(self._watch_room())
+            group.create_task(self._keep_layout_saved())
+            await self._until(self._lay_out, "waiting for all nodes, to learn or make the layout")
+            while self.settings.me not in self._members:
+                self.set_status("waiting to be added, once all nodes serve with the new settings", answers=True)
+                await asyncio.sleep(POLL_S)
+            await self._catch_up()
+            for peer in self.settings.others:
+                group.create_task(self._drop_when_silent(peer))
+            group.create_task(self._keep_house())
+            while True:
+                await asyncio.sleep(5 * POLL_S)
+                if self.layout().newest.number != self._report.layout:
+                    await self._catch_up()
+                elif self.settings.index == 0:
+                    with contextlib.suppress(GarageError):
+                        await self._add_next_node()
+
+    async def _catch_up(self) -> None:
+        """Fills this node with all that the layout gives it. The layout cannot change until every node has done so."""
+        async with asyncio.TaskGroup() as group:
+            counting = group.create_task(self._count_progress())
+            version = await self._have_tables_pushed()
+            await self._until(self._lay_out, "syncing the layout")
+            self._report = NodeReport(self._report.incarnation, True, layout=version)
             await self._until(self._make_bucket, "waiting for the bucket")
             await self._until(self._fetch_blocks, "fetching any data that this disk lacks", answers=True)
-            # So that once all three are ready, any one of them may fall silent.
-            await asyncio.gather(*(self.ask(peer, "look", type(None), SILENT_S) for peer in self.settings.peers))
+            # So that once all are ready, any one of them may fall silent.
+            await asyncio.gather(*(self.ask(peer, "look", type(None), SILENT_S) for peer in self._members))
             (self.data / REFILLING).unlink(missing_ok=True)
             self.note_serving()
-            for peer, other in itertools.permutations(self.settings.others):
-                group.create_task(self._drop_when_silent(peer, other))
-            while True:
-                with contextlib.suppress(OSError):
-                    (self.data / SERVED).write_text(str(time.time()))
-                await asyncio.sleep(NOTE_SERVING_S)
-                with contextlib.suppress(GarageError, LookupError):
-                    for bucket in await self._admin.buckets(self.settings.access_key):
-                        abandoned = {"bucketId": bucket.id, "olderThanSecs": ABANDONED_UPLOAD_S}
-                        await self._admin.call("CleanupIncompleteUploads", abandoned)
+            counting.cancel()
+
+    async def _have_tables_pushed(self) -> int:
+        """Returns the version of the layout under which all pushed. An old disk may begin with an earlier one."""
+
+        async def is_over(peer: Peer, version: int) -> bool | None:
+            self._check_membership()
+            is_outdated = self.layout().newest.number != version
+            return is_outdated or await self.ask(peer, "push", bool, PUSH_S, layout=str(version))
+
+        while True:
+            version = self.layout().newest.number
+            if self.accept_loss and not self._report.layout:
+                return version
+            for peer in self._other_members:
+                waiting = f"waiting for {peer.name} to push its tables here, which needs all nodes"
+                await self._until(functools.partial(is_over, peer, version), waiting)
+            if version == self.layout().newest.number:
+                return version
+
+    async def _add_next_node(self) -> None:
+        """One at a time, so that two of each partition's three holders stay. See journal/store-growth.md."""
+        peers, version = self.settings.peers, self.layout().newest
+        if new := next(iter(peers[len(version.nodes) :]), None):
+            question = {"layout": str(version.number), "nodes": str(len(version.nodes) + 1)}
+            answers = await asyncio.gather(*(self.ask(peer, "may-grow", bool, FLUSH_S, **question) for peer in peers))
+            if all(answers) and self._is_connected(await self._cluster(), peers):
+                await self._admin.add_nodes({self._ids[new]: new.name}, version.number + 1)
+                log.info("%s is added to the store", new.name)
+
+    async def _keep_house(self) -> None:
+        while True:
+            with contextlib.suppress(OSError):
+                (self.data / SERVED).write_text(str(time.time()))
+            await asyncio.sleep(NOTE_SERVING_S)
+            with contextlib.suppress(GarageError, LookupError):
+                abandoned = {"bucketId": (await self._bucket_id()).hex(), "olderThanSecs": ABANDONED_UPLOAD_S}
+                await self._admin.call("CleanupIncompleteUploads", abandoned)
 
     async def _until(self, step: Callable[[], Awaitable[bool | None]], waiting: str, answers: bool = False) -> None:
         self.set_status(waiting, answers=answers)
@@ -396,7 +517,7 @@ class GarageNode(Launcher[GarageSettings]):
                             dialling[peer] = group.create_task(dial(peer))
                 await asyncio.sleep(1.0 if self.status.ready else 2 * POLL_S)
 
-    async def _drop_when_silent(self, peer: Peer, other: Peer) -> None:
+    async def _drop_when_silent(self, peer: Peer) -> None:
         """Garage would keep asking a silent node for over a minute, and wait `rpc_timeout_s` each time."""
         patience_s = self.settings.rpc_timeout_s
         while True:
@@ -405,12 +526,13 @@ class GarageNode(Launcher[GarageSettings]):
                 await asyncio.wait_for(self.ask(peer, "ping", bool, 2 * patience_s), patience_s)
             except TimeoutError:
                 with contextlib.suppress(GarageError):
-                    if await self.ask(other, "ping", bool, SILENT_S):
+                    pings = [self.ask(other, "ping", bool, SILENT_S) for other in self._other_members if other != peer]
+                    if all(await asyncio.gather(*pings)):
                         await self._drop(peer)
 
     async def _drop(self, peer: Peer) -> None:
         """Keeps a quorum, and a Garage whose launcher alone is silent. `_keep_connected` dials the node again."""
-        if all(map((await self._admin.cluster()).connected, self.settings.node_ids)):
+        if self._is_connected(await self._admin.cluster(), self._members):
             try:
                 if await asyncio.to_thread(disconnect, self.server_pid, peer.peer_port, self.settings.rpc_timeout_s):
                     log.warning("%s is silent, so the connection to it is closed", peer.name)
@@ -422,10 +544,29 @@ class GarageNode(Launcher[GarageSettings]):
             await asyncio.sleep(1.0)
             await self._refresh_reports()
 
+    async def _keep_layout_saved(self) -> None:
+        """Two of Garage's saves can overlap, and leave its file old or mixed. Any change makes it save again."""
+        wrong_looks = 0
+        while True:
+            await asyncio.sleep(1.0)
+            with contextlib.suppress(GarageError, OSError):
+                version = (await self._admin.cluster()).layout_version
+                saved = parse(self._layout_file()) or NO_LAYOUT
+                wrong_looks = wrong_looks + 1 if saved.newest.number < version else 0
+                if wrong_looks > 1:
+                    await self._admin.call("RevertClusterLayout", {})  # drops only staged changes
+
+    async def _watch_room(self) -> None:
+        while True:
+            await asyncio.sleep(1.0)
+            with contextlib.suppress(GarageError, OSError):
+                self._check_membership()
+                await self.space()
+
     async def _count_progress(self) -> None:
         """A large store takes long to check. Only new states count, so work that goes round in circles does not."""
         seen = set()
-        while not self.status.ready:
+        while True:
             await asyncio.sleep(1.0)
             with contextlib.suppress(GarageError):
                 for worker in await self._admin.workers():
@@ -439,17 +580,15 @@ class GarageNode(Launcher[GarageSettings]):
 
         A second layout would differ from the first, and Garage cannot merge the two.
         """
-        cluster = await self._admin.cluster()
+        cluster = await self._cluster()
         self._report = msgspec.structs.replace(self._report, lacks_layout=not cluster.layout_version)
         if cluster.layout_version:
             for unsynced in (admin.LAYOUT, disk_state.BLOCKS_LAYOUT, "meta", disk_state.BLOCKS_MARKER, "blocks", "."):
                 await asyncio.to_thread(disk.sync, self.data / unsynced)
             return True
-        founder = self.settings.index == 0 and all(map(cluster.connected, self.settings.node_ids))
-        if founder and all(report and report.lacks_layout for report in await self._reports()):
-            roles = [{"id": self._ids[p], "zone": p.name, "capacity": 1 << 40, "tags": []} for p in self.settings.peers]
-            await self._admin.call("UpdateClusterLayout", {"roles": roles})
-            await self._admin.call("ApplyClusterLayout", {"version": 1})
+        founder = self.settings.index == 0 and self._is_connected(cluster, self.settings.peers)
+        if founder and all(report and report.lacks_layout for report in await self._reports(self.settings.others)):
+            await self._admin.add_nodes({node_id: peer.name for peer, node_id in self._ids.items()}, 1)
         return False
 
     async def _make_bucket(self) -> bool:
@@ -460,6 +599,7 @@ class GarageNode(Launcher[GarageSettings]):
         except LookupError:
             buckets = None
         if buckets:
+            self._bucket = bytes.fromhex(buckets[0].id)
             return True
         if settings.index != 0:
             return False
@@ -485,7 +625,7 @@ class GarageNode(Launcher[GarageSettings]):
             quiet_polls = quiet_polls + 1 if all(worker.state in ("idle", "done") for worker in workers) else 0
         missing = await self._admin.missing_blocks()
         for block in missing:
-            if not await self._others_lack(block):
+            if not await self._all_lack(block):
                 return False
         if missing:  # waiting would keep every other object out of reach too
             log.warning("no node has %d blocks, so the objects that hold them are lost", len(missing))
