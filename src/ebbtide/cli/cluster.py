@@ -88,7 +88,7 @@ def up(file: Path | None, replicated: bool, speed: float | None, place: Path | N
         [
             ("Directory", str(cluster.directory)),
             ("Controllers", ", ".join(service.address or "" for service in cluster.services("controller"))),
-            ("Records", "etcd, three members" if config.replicated else "SQLite"),
+            ("Records", "etcd, three members" if config.replicated else "SQLite" if config.uses_sqlite else "etcd"),
             ("Cloud", source),
         ]
     )

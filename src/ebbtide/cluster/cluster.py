@@ -126,7 +126,7 @@ class Cluster(Handle):
                 f"{elsewhere[0].name} belongs on {elsewhere[0].manifest.host}. The settings are in {self.directory}: "
                 "copy each service's folder to its host, and run `ebbtide serve NAME` there"
             )
-        if not self.config.replicated:
+        if self.config.uses_sqlite:
             try:
                 sqlite.check_folder(self.directory / RECORDS)
             except RecordsError as error:

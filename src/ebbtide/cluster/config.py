@@ -80,13 +80,24 @@ class BucketConfig(Struct, frozen=True):
     metadata_url: Annotated[str, Meta(pattern="^http://")] | None = None  # in place of keys, for each host's own role
 
 
+class EtcdConfig(Struct, frozen=True):
+    """The `[stores.etcd]` table. The files are read on each controller's host."""
+
+    endpoints: Annotated[list[str], Meta(min_length=1)]
+    ca_file: str
+    cert_file: str
+    key_file: str
+    prefix: str = "ebbtide/"  # the deployment's name follows it, so that clusters can share one etcd
+
+
 class StoresConfig(Struct, frozen=True):
     """The `[stores]` table."""
 
-    hosts: list[str] = []  # one etcd member and one Garage node on each of three
+    hosts: list[str] = []  # a Garage node on each, and an etcd member on each of the first three
     checkpoints: str | None = None  # a folder that every machine sees, for a cluster that is not replicated
     s3: BucketConfig | None = None  # an existing bucket for checkpoints, in place of the folder or of Garage
     shared: str | None = None  # a folder that all machines and controllers see, for jobs' directories; "" for none
+    etcd: EtcdConfig | None = None  # an existing etcd for the records, in place of SQLite
 
 
 class ClusterConfig(Struct, frozen=True):
@@ -113,6 +124,10 @@ class ClusterConfig(Struct, frozen=True):
     @property
     def store_hosts(self) -> list[str]:
         return (self.stores.hosts or [LOOPBACK] * MEMBERS) if self.replicated else []
+
+    @property
+    def uses_sqlite(self) -> bool:
+        return not (self.replicated or self.stores.etcd)
 
     @property
     def shared_folder(self) -> str | None:
@@ -143,11 +158,14 @@ def anchored(config: ClusterConfig, base: Path) -> ClusterConfig:
 
     checkpoints = config.stores.checkpoints and absolute_folder("stores.checkpoints", config.stores.checkpoints, base)
     shared = config.stores.shared and absolute_folder("stores.shared", config.stores.shared, base)
+    if etcd := config.stores.etcd:
+        files = {key: str(base / Path(getattr(etcd, key)).expanduser()) for key in ("ca_file", "cert_file", "key_file")}
+        etcd = structs.replace(etcd, **files)
     return structs.replace(
         config,
         directory=absolute_folder("directory", config.directory, base),
         history=config.history and absolute_folder("history", config.history, base),
-        stores=structs.replace(config.stores, checkpoints=checkpoints, shared=shared),
+        stores=structs.replace(config.stores, checkpoints=checkpoints, shared=shared, etcd=etcd),
     )
 
 
@@ -174,12 +192,24 @@ def check(config: ClusterConfig) -> None:
         raise ConfigError("`stores.checkpoints` is unused beside `replicated` or [stores.s3]; remove one of them")
     if len(config.controller_hosts) < len(config.controllers.hosts):
         raise ConfigError("`controllers.count` is below the number of `controllers.hosts`; remove it")
-    if len(set(config.controller_hosts)) > 1 and not config.replicated:
+    if len(set(config.controller_hosts)) > 1 and config.uses_sqlite:
         raise ConfigError("controllers on several hosts cannot share SQLite; set `replicated = true`")
     _check_hosts(config)
     _check_provider(config)
     if stores.s3:
         _check_bucket(stores.s3)
+    if stores.etcd:
+        _check_etcd(config, stores.etcd)
+
+
+def _check_etcd(config: ClusterConfig, etcd: EtcdConfig) -> None:
+    if config.replicated:
+        raise ConfigError("`replicated` runs an etcd of its own; remove it, or [stores.etcd]")
+    if len(set(config.controller_hosts)) > 1 and not (config.stores.s3 or config.stores.checkpoints):
+        raise ConfigError("controllers on several hosts need [stores.s3], or a shared folder in `stores.checkpoints`")
+    for endpoint in etcd.endpoints:
+        if not re.fullmatch(r"https://[\w.:\[\]-]+/?", endpoint, re.A):
+            raise ConfigError(f"`stores.etcd.endpoints` has {endpoint!r}; write each as https://HOST:PORT")
 
 
 def _check_bucket(s3: BucketConfig) -> None:

@@ -16,7 +16,7 @@ from msgspec import Struct, structs
 from ebbtide.base.cluster_files import CHECKPOINTS, OURS, RECORD, UNFINISHED
 from ebbtide.base.folders import make_writable
 from ebbtide.base.tomlfile import ConfigError
-from ebbtide.cluster.config import ClusterConfig
+from ebbtide.cluster.config import ClusterConfig, EtcdConfig
 from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.ports import choose_ports
 from ebbtide.cluster.services import list_services
@@ -101,6 +101,7 @@ def _check_same_shape(old: ClusterConfig, new: ClusterConfig) -> None:
         "cloud.slots_per_machine": (old.cloud.slots_per_machine, new.cloud.slots_per_machine),
         "controllers.count": (len(old.controller_hosts), len(new.controller_hosts)),
         "stores.checkpoints": (old.stores.checkpoints, new.stores.checkpoints),
+        "stores.etcd.prefix": (old.stores.etcd and old.stores.etcd.prefix, new.stores.etcd and new.stores.etcd.prefix),
         "stores.s3.bucket": (old.stores.s3 and old.stores.s3.bucket, new.stores.s3 and new.stores.s3.bucket),
     }
     for key, (was, now) in kept.items():
@@ -154,6 +155,10 @@ def is_erased(directory: Path) -> bool:
     return not any((directory / name).exists() for name in (RECORD, UNFINISHED))
 
 
+def records_prefix(deployment: Deployment, etcd: EtcdConfig) -> str:
+    return f"{etcd.prefix}{deployment.name}/"
+
+
 def stored_elsewhere(deployment: Deployment) -> list[str]:
     """The places that hold the deployment's data, and that erasing it leaves alone."""
     stores, directory = deployment.config.stores, deployment.directory
@@ -164,6 +169,8 @@ def stored_elsewhere(deployment: Deployment) -> list[str]:
         places.append(f"the bucket {stores.s3.bucket}")
     elif stores.checkpoints and not any(Path(stores.checkpoints).is_relative_to(directory / name) for name in OURS):
         places.append(stores.checkpoints)
+    if stores.etcd:
+        places.append(f"the keys under {records_prefix(deployment, stores.etcd)} in etcd")
     if slurm := deployment.config.cloud.slurm:
         places.append(str(Path(slurm.folder, deployment.name).expanduser()))
     return places

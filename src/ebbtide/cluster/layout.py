@@ -29,7 +29,7 @@ from ebbtide.cloud.registry import RegisteredSpec
 from ebbtide.cloud.simulated import settings as simulated
 from ebbtide.cloud.spec import HostsSpec, SimulatedSpec
 from ebbtide.cluster.config import ClusterConfig
-from ebbtide.cluster.deployment import STORE_PORT_OFFSET, Deployment, first_port, read_deployment
+from ebbtide.cluster.deployment import STORE_PORT_OFFSET, Deployment, first_port, read_deployment, records_prefix
 from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.ports import is_free
 from ebbtide.cluster.services import SETTINGS, Kind, Manifest, list_services
@@ -37,6 +37,7 @@ from ebbtide.cluster.units import unit_file
 from ebbtide.control import settings as control
 from ebbtide.store import disk, marks, sqlite
 from ebbtide.store.blobs import BlobsError, BlobsSpec, DirectorySpec, S3Spec
+from ebbtide.store.directory import create as create_folder_store
 from ebbtide.store.records import EtcdSpec, RecordsError, RecordsSpec, SqliteSpec
 from ebbtide.store.servers.launcher import write_certificates
 from ebbtide.store.servers.plan import Stores, check_may_add_hosts, plan_stores, planned_ports, replace_ports
@@ -61,7 +62,7 @@ class FolderWriter:
     def write(self) -> set[str]:
         """Safe to repeat. Returns the services whose settings it has changed."""
         is_new = not (self._root / RECORD).exists()
-        if is_new and not self._config.replicated:
+        if is_new and self._config.uses_sqlite:
             try:
                 sqlite.check_is_local(self._root / RECORDS)
             except RecordsError as error:
@@ -94,11 +95,18 @@ class FolderWriter:
             self._changed |= {service.name for service in list_services(self._root, "garage")}
 
     def _create_stores(self) -> None:
-        """A bucket is marked by the first leader, since this host may not reach it."""
-        sqlite.create(self._root / RECORDS)
+        """The first leader marks a bucket, which this host may not reach.
+
+        With etcd it marks a folder too, since an empty etcd beside a marked store counts as one that has lost its data.
+        """
+        config = self._config
+        if config.uses_sqlite:
+            sqlite.create(self._root / RECORDS)
         try:
-            if not self._config.stores.s3:
-                marks.mark_regardless(DirectorySpec(str(self._checkpoints)), self._deployment.name)
+            if not config.stores.s3:
+                spec = create_folder_store(self._checkpoints)
+                if config.uses_sqlite:
+                    marks.mark_regardless(spec, self._deployment.name)
         except (OSError, BlobsError) as error:
             raise ClusterError(f"cannot make the checkpoint store in {self._checkpoints}: {error}") from None
 
@@ -119,6 +127,9 @@ class FolderWriter:
         if members:
             files = map(str, write_certificates(folder / "etcd", members.identity))
             records, blobs = EtcdSpec(members.records.endpoints, next(files), next(files), next(files)), members.blobs
+        if etcd := config.stores.etcd:
+            endpoints, prefix = [url.rstrip("/") for url in etcd.endpoints], records_prefix(self._deployment, etcd)
+            records = EtcdSpec(endpoints, etcd.ca_file, etcd.cert_file, etcd.key_file, prefix)
         if bucket := config.stores.s3:
             blobs = S3Spec(bucket.endpoints, bucket.bucket, bucket.access_key, bucket.secret_key, bucket.region)
             blobs = structs.replace(blobs, session_token=bucket.session_token, metadata_url=bucket.metadata_url)

@@ -172,6 +172,7 @@ def _read_settings(directory: Path, peer: Peer, kind: type[S]) -> S:
 
 
 def _write_settings(directory: Path, member: MemberSettings) -> None:
+    member = structs.replace(member, format=2)
     disk.make_folder(directory / member.me.name)
     disk.replace(directory / member.me.name / "settings.json", msgspec.json.format(msgspec.json.encode(member)))
 

@@ -53,7 +53,7 @@ class Peer(Struct, frozen=True):
 class MemberSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The settings that etcd and Garage members have in common."""
 
-    format: Literal[1] = 1
+    format: Literal[1, 2] = 2
     cluster: str  # random; written on each disk, so that another cluster's is never taken for ours
     index: Annotated[int, Meta(ge=0)]
     peers: Annotated[tuple[Peer, ...], Meta(min_length=MEMBERS)]  # this member included
