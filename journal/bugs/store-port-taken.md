@@ -1,6 +1,6 @@
 # A replicated cluster did not start while a store's port was taken
 
-Status: partly fixed
+Status: fixed
 
 **Cause.** The stores' 18 ports were planned once. One taken port locked users out of their jobs, since no etcd member starts until it has heard from both others.
 
@@ -12,7 +12,8 @@ We moved the first, the second and the third member in their order of starting, 
 **Rejected, by reasoning.** Founding the cluster anew from one member would move all three. But `--force-new-cluster` drops the entries that this member does not know to be committed, and a restore from its
 database drops those that it has not applied. Either may be a confirmed write.
 
-**Left.** Two taken peer ports are refused by name. So two moves need a quorum between them: if the first `up` is cut short and a second peer port is then taken, the members may not find each other. That case has no test.
+**Later.** Two taken peer ports were still refused. etcd lets a member have several peer addresses, so on one host each member now has a Unix socket too, which no other program can take.
+The quorum forms through those, and records all three new ports. A cluster of an earlier release gains the sockets at its first start, and until then can move only one port.
 Ports that the operator has fixed, and those of a cluster on several hosts, do not move.
 
-**Test.** `tests/cluster/test_store_ports.py`, and `tests/known_issues/test_store_ports.py` for two peer ports.
+**Test.** `tests/cluster/test_store_ports.py`.
