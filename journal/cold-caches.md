@@ -75,8 +75,29 @@ A job with whole cores is still pinned. Letting it float over its own cores was 
 | Huge pages for the interpreter's own objects too | 3 to 7% with no messages, for over 10 MiB a rank. |
 | A shorter boundary | A worker needs 2 ms between its last reply and its last order, and the job loses 5 to 6 ms an iteration. With one spare core it loses 10 to 15, since all workers wake on that core. |
 | One copy for large messages | At one rank a core, `transpose` took 0.99 on four cores and 1.10 on three, and `stencil` 1.04. MPICH's one copy needs the peer's pid. Pipes with `vmsplice` would do without, but add a path that drains must know. |
-| Faster links | OpenSSL 3.0 encrypts 4.5 GB/s here, and plain TCP carries 6. A sender does both, so the limit is about 2.6, and we had 1.8 to 2.4. AES-128 and ChaCha20 were no faster. |
+| Faster links | OpenSSL 3.0 encrypts 4.5 GB/s here, and plain TCP carries 6. A sender does both, so the limit is about 2.6, and we had 1.8 to 2.4. AES-128 and ChaCha20 were no faster. OpenSSL 3.6 gave 2.7 to 3.8 against 1.6 to 1.8, so shipping a libcrypto would pay on links above 10 Gbit/s. |
 | A program's small `Allreduce` | 2.2 µs against 0.8 on four cores. It is two rounds of messages, because its bits must not depend on the placement. Nothing was tried. |
+
+## Whole jobs
+
+[The manual](../docs/performance.md#real-solvers-beside-mpiexec) has today's figures, on four workers. These are the medians from before, on eight, so the two are not a pair. No quiet machine has compared them.
+
+| | unchanged | 1 block a core | 8 blocks |
+| --- | --- | --- | --- |
+| `krylov` | 1.04 | 1.18 | 2.94 |
+| `transpose` | 1.14 | 1.18 | 1.41 |
+| `stencil` | 1.13 | 1.12 | 1.19 |
+| `sweep` | 1.05 | 1.05 | 1.38 |
+
+One run each of 0.5.0 and of today's code, with eight blocks on each of four cores, gave these seconds an iteration. `mpiexec`'s own are in brackets.
+
+| | 0.5.0 | now |
+| --- | --- | --- |
+| `krylov` | 1.43 (0.41) | 1.42 (0.35) |
+| `stencil` | 0.83 (1.29) | 1.03 (1.13) |
+| `sweep` | 0.72 (0.58) | 0.68 (0.59) |
+
+`sweep` loses as much on greenlets, while `pendulums`, the same solver with equal tiles on both sides, loses nothing. So we put its loss down to eight times as many calls of NumPy, on shorter arrays.
 
 ## Wrong guesses
 

@@ -71,7 +71,7 @@ Quantum ESPRESSO had once taken 23 s against `mpiexec`'s 11. With a core for eac
 
 ## Beside 0.5.0
 
-[The manual](../docs/performance.md#real-solvers-beside-mpiexec) has the new runtime's figures. These are 0.5.0's, from runs that alternated with them, as an iteration's time over `mpiexec`'s.
+[A later entry](cold-caches.md#whole-jobs) has the new runtime's figures of that time. These are 0.5.0's, from runs that alternated with them, as an iteration's time over `mpiexec`'s.
 Fewer other solvers ran on the machine meanwhile, which favours them.
 
 | solver | 1 block a core | 8 blocks |
