@@ -23,6 +23,8 @@ mapped that from a file of the machine, which would have gone with it to the nex
 
 ## Ranks that really compute
 
+These [now float](cores-through-the-kernel.md). This section gives the design that they had first.
+
 The kernel schedules them, and the worker cannot see a wait begin or end.
 
 | option | verdict |
