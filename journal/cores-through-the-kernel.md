@@ -58,6 +58,16 @@ So the table lost. By windows, on three droplets and CoMD:
 
 In a shorter run, making light ranks `SCHED_IDLE` gave 1.00 against 1.05 for nice values, and polling for 20 ms gave 0.87.
 
+Weights matter most to a serial phase. These are times over the jobs' own baselines, for Python solvers with nine ranks a worker, on cores that were 89% busy. One run each, with no check of the answers.
+
+| | thruster 4, which is mostly serial | burner 4 | wildfire 2 |
+| --- | --- | --- | --- |
+| **nice values** | 1.17 | 0.79 | 0.83 |
+| with more steps for use, and fewer for slack | 1.45 | 0.82 | 0.85 |
+| the fair share | 1.58 | 0.83 | 0.86 |
+
+So slack may deserve still more steps than it has. That was not tried.
+
 **Naps mattered as much as the mechanism.** A wait in MPI slept for 0.1 ms, and then for a quarter of its length so far. So it woke about 18 times
 in 10 ms, and displaced a neighbour each time. A first nap of 5 ms gained 11% with weights, and in the shorter run 9% in real time and 1% under the fair share. A message still ends a nap at once.
 

@@ -2,7 +2,8 @@
  *
  * An iteration is a parallel phase on every worker, then a serial phase on one, then a fixed latency. A worker computes
  * only while it has a core, and gives way between blocks to a better priority, as `ebbtide.autoscale.priority` defines it,
- * or to a worker of its own job that has twice as much work left.
+ * or to a worker of its own job that has twice as much work left. That is how a replay's sleeps take turns. Ranks that
+ * really compute share by weights, which favour an urgent job less; see journal/cores-through-the-kernel.md.
  */
 #include <math.h>
 #include <stdint.h>
