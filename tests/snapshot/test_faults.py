@@ -42,11 +42,11 @@ async def count_descriptors(rank):
     return count
 
 
-async def moves_under_fire(states, rounds, seed=0):
+async def moves_under_fire(states, rounds, seed=0, kind=Run):
     """Each round moves the rank, and hits one of its processes at some moment of that. A failed move rolls back."""
     chance, outcomes = random.Random(seed), Counter()
     case = "children" if this_host().mode is Mode.NAMESPACES else "threads"
-    async with Run(states, case) as run:
+    async with kind(states, case) as run:
         await run.until_printed()
         saved, began = await run.checkpoint(), time.monotonic()
         await run.move()

@@ -17,7 +17,7 @@ from ebbtide.snapshot.rank import Rank, make_mould
 from ebbtide.snapshot.sample import Sample
 from ebbtide.snapshot.write_watch import OLDEST_KERNEL
 from tests.snapshot.rig import Run, copy_folder
-from tests.snapshot.test_faults import own_descendants
+from tests.snapshot.test_faults import moves_under_fire, own_descendants
 from tests.snapshot.test_table import CASES, verdicts
 
 # At each signal it changes some pages in each of the ways that a process can, and checks them all against a model.
@@ -215,6 +215,23 @@ async def test_memory_that_has_huge_pages_asks_for_them_again_after_each_move():
                 one for one in procfs.detailed_areas(run.rank.pid) if one.start <= int(run.output.split()[0]) < one.end
             )
             assert "hg" in area.flags or not had_some
+
+
+class RunWithNewMoulds(QuickRun):
+    async def save(self):
+        if self.mould and (sample := await self.rank.sample()):
+            self.mould.close()
+            self.mould = await asyncio.to_thread(make_mould, Sample(sample), None)
+        return await super().save()
+
+
+async def moulded_moves_under_fire(states, rounds, seed=0):
+    return await moves_under_fire(states, rounds, seed, RunWithNewMoulds)
+
+
+def test_a_kill_or_a_stop_of_a_rank_or_its_mould_at_any_moment_costs_at_most_a_rollback(host, states):
+    outcomes = host.run(moulded_moves_under_fire, states, 50)
+    assert outcomes["SIGKILL", "gone"] and outcomes.total() == 50
 
 
 async def quick_verdicts(states, names):

@@ -1,0 +1,49 @@
+# Restoring ranks from a mould
+
+## The problem
+
+Each small rank that a worker took held its job for 60 to 80 ms. Its 25 MiB were copied to a fresh buffer, sent, received into a second and written to a third, and it then shared
+no page with its neighbours. Yet ranks that come of templates have the same libraries at the same addresses, and three quarters of their pages are equal.
+
+## The options
+
+| option | for | against |
+| --- | --- | --- |
+| Copy each mover early, and build its process | The pause brings only written pages: 3 MiB of a small rank, where a mould needs 6. | Every rank crosses the network whole, and 16 workers that take 8 each would need 30 s at 1 Gbit/s, beyond the time for preparing. No help after a crash. Not built. |
+| Map the early copy from a file | No writing at all | `MADV_DONTNEED` would then bring back the file's bytes, and not zeros. Not built. |
+| **One process for each new owner, which every arriving rank is forked from** | One early copy a worker. It serves restores too, and the ranks share memory. | Three forks of a large process for each rank. Chosen. |
+
+The early copy, or *sample*, is read from a running rank, so it may be torn, and it is soon stale. That does no harm: the new owner hashes what it received, and a page is left out only
+where the frozen rank's hash is the same, at the same address. A mould that has been killed costs only time, since its worker keeps the sample.
+
+A rank's mapping is inherited only if it lies wholly within one of the mould's. Adding the missing part would leave two mappings, since the kernel does not merge across a fork, and `mremap`
+fails across two. So the mould maps its plain memory 16 MiB wider. In a test job, 406 of 409 mappings were inherited.
+
+## What it gained
+
+On four cores of a host with a load of 50 to 90, one run each.
+
+| | before | after |
+| --- | --- | --- |
+| Pages that a small mover sends and that its restore writes | 6,590 | 740 to 1,540; 2,060 with a heap of huge pages |
+| The tracer's time for a mover's memory, ms | 31 | 10 |
+| The pause of a growth in which one worker takes nine ranks, ms | 687 | 514 |
+| Fetching three ranks from Garage, once they are read together, ms | 1,056 | 534 |
+
+BENCH
+
+## What is left
+
+A mover still costs its new owner about 45 ms on that host, on one core: 14 for the kernel's forks and mounts, 6 for pages, and the rest in some 300 calls of `ptrace` and the Python between them. The roofline, with
+namespaces and process 1 made before the pause, is about 10. That needs a rank's folders, ports and filter before its final image says what they hold, and is not built. Before a rank's first
+checkpoint its old owner also hashes it in the pause, which takes 18 ms and not 2.
+
+## Huge pages were lost at a move
+
+A restore asked for huge pages only for dense mappings of over 16 MiB, since `smaps` is too slow to read each time. A solver with a smaller heap ran on small pages once it had moved, which
+[can cost a fifth](small-messages.md). Stopping each `madvise` would tax every large temporary of NumPy's. So a capture asks `PAGEMAP_SCAN` about each large mapping, and reads `smaps` on kernels before 6.7.
+
+## Starts and ends
+
+These were profiled and not changed. With 32 ranks on three workers, a start was 30% Python in the ranks and templates, 26% their kernel time, and 19% the tracers, mostly for the job's own imports.
+An end was a checkpoint, and then Python's own ending, in which a quarter of all time went on page faults. No one part is worth a shortcut in a job of many minutes.
