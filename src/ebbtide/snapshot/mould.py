@@ -78,8 +78,12 @@ class Mould:
             self._pid = 0
 
     def _build(self, channel: socket.socket) -> int:
-        task, sample = enclosure.spawn_empty(Stops(), channel), self.sample
-        self._closing.callback(_end, linux.pidfd_open(task.tid))
+        stops, sample = Stops(), self.sample
+        try:
+            task = enclosure.spawn_empty(stops, channel)
+        finally:  # one that is killed before it is traced must be waited for too
+            for pid in stops.living:
+                self._closing.callback(_end, linux.pidfd_open(pid))
         task.set_mask(ALL_SIGNALS)
         limits.lift(task.tid)
         stub.plant(task)
