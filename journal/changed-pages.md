@@ -6,6 +6,7 @@ A checkpoint cost a small Python rank 30 to 39 ms of processor time, and a coupl
 Such a rank has 6,590 pages of its own, and writes about 720 between two checkpoints. All 6,590 were copied and hashed.
 
 Unless a table says otherwise, figures are from four cores of an AMD EPYC virtual machine with Linux 7.3 and a load of 50 to 90, and are medians over the ranks of one run.
+For the later ones, a forgotten test cluster shared those cores.
 
 ## The roofline
 

@@ -30,7 +30,19 @@ On four cores of a host with a load of 50 to 90, one run each.
 | The pause of a growth in which one worker takes nine ranks, ms | 687 | 514 |
 | Fetching three ranks from Garage, once they are read together, ms | 1,056 | 534 |
 
-BENCH
+## On 120 workers
+
+`python -m benchmarks.resize few small --iterations 30 --quiet 3 --peer-runs 0`, on quiet VMs of 32 cores. The first two commits took turns on one. Each cell has three runs' longest pauses, and then their totals, in seconds.
+
+| | fdb34b6a | b4e9cbc7 | 31659a3c |
+| --- | --- | --- | --- |
+| 120 ranks, growth | 0.59, 0.34, 0.40; 1.56, 0.36, 0.45 | 0.29, 0.25, 0.27; 0.34, 0.41, 0.29 | 0.34, 0.35, 0.39; 0.83, 0.41, 0.52 |
+| shrink | 0.58, 0.37, 0.47; 0.68, 0.38, 0.49 | 0.31, 0.30, 0.31; 0.39, 0.37, 0.39 | 0.38, 0.37, 0.40; 0.74, 0.38, 0.46 |
+| 960 ranks, growth | 3.1, 2.0, 1.8; 7.1, 3.4, 3.0 | 1.0, 1.3, 1.1; 1.7, 2.4, 1.8 | out of memory, one rollback, out of memory |
+| shrink | 4.9, 1.9, 1.7; 7.0, 3.3, 3.0 | 1.3, 1.2, 1.6; 2.2, 2.2, 2.9 | |
+
+Between the last two commits, heaps that imports had grown began to get huge pages. That makes ranks larger, and may have switched fast copies on, whose eight keepers shared one host's memory.
+4fecf11a counts only the job's own heap. Neither the cause nor that cure has been confirmed.
 
 ## What is left
 
