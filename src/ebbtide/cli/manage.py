@@ -3,7 +3,7 @@
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
+from typing import Any, get_args
 
 import click
 
@@ -189,6 +189,8 @@ def cancel(client: Client, jobs: tuple[str, ...]) -> None:
     """End jobs, and free their workers.
 
     A running job saves first, for 15 s at most. It keeps its checkpoints, and `ebbtide resume` continues it.
+    A pattern, such as 'case-*', means all your unfinished jobs whose names match.
     """
-    for found in _each(jobs, client.cancel):
+    unfinished = set(get_args(api.JobState)) - api.ENDED
+    for found in _each(client.select(*jobs, states=unfinished, older=True), client.cancel):
         _print_state(found)

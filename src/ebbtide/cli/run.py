@@ -17,7 +17,7 @@ from ebbtide.cli.options import WORKERS, json_option, with_client
 from ebbtide.cli.outages import UNKNOWN_END, following
 from ebbtide.cli.relay import Relay, say
 from ebbtide.cli.standard_input import Forwarder, may_never_end, standard_input
-from ebbtide.cli.submit import job_options, running_user_code
+from ebbtide.cli.submit import job_options, running_user_code, submit_array
 from ebbtide.client import Client, ClientError, RefusedError
 from ebbtide.protocol import api
 
@@ -48,12 +48,16 @@ def run(client: Client, submission_id: str | None, parsable: bool, as_json: bool
 
     The current directory goes with it, less what .ebbtideignore lists, and the files that it writes come back.
     Standard input goes to rank 0. The exit status is the program's. Ctrl-C cancels the job.
+    With --array it only submits the jobs, and reads no input.
     """
     from ebbtide.client.bring_back import ShippedFolder
     from ebbtide.client.submission import JobConfig, prepare, with_streamed_input
 
     if parsable and as_json:
         raise click.UsageError("give --parsable or --json, not both")
+    given = {name: value for name, value in given.items() if value is not None}
+    if "array" in given:
+        return submit_array(client, JobConfig(**given), submission_id, wait=False, parsable=parsable, as_json=as_json)
     key = submission_id or secrets.token_hex(12)  # so that the job has an id even if the reply never comes
     for number in _STOP_SIGNALS:
         if signal.getsignal(number) != signal.SIG_IGN:  # as under `nohup`
@@ -62,7 +66,7 @@ def run(client: Client, submission_id: str | None, parsable: bool, as_json: bool
     try:
         streams_input = not parsable and may_never_end()
         with nullcontext() if streams_input else standard_input() as stdin, running_user_code():
-            config = JobConfig(stdin=stdin, **{name: value for name, value in given.items() if value is not None})
+            config = JobConfig(stdin=stdin, **given)
             folder = None if parsable else ShippedFolder(include=config.include)
             submission = prepare(config)
             job = client.send(with_streamed_input(submission) if streams_input else submission, key)

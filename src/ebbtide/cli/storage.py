@@ -45,11 +45,21 @@ def storage(client: Client, largest: int, as_json: bool) -> None:
 
 @click.command()
 @click.argument("jobs", metavar="JOB...", nargs=-1, required=True)
+@click.option("-y", "--yes", is_flag=True, help="Do not ask before deleting the jobs that a pattern matches.")
 @with_client
-def delete(client: Client, jobs: tuple[str, ...]) -> None:
-    """Delete ended jobs for good, with their results, checkpoints and logs."""
+def delete(client: Client, jobs: tuple[str, ...], yes: bool) -> None:
+    """Delete ended jobs for good, with their results, checkpoints and logs.
+
+    A pattern, such as 'case-*', means all your ended jobs whose names match.
+    """
+    chosen = client.select(*jobs, states=api.ENDED, older=True)
+    if not yes and set(chosen) != set(jobs):
+        amount = output.count(len(chosen), "job")
+        if not sys.stdin.isatty():
+            raise click.UsageError(f"that would delete {amount} for good; add --yes")
+        click.confirm(f"Delete {amount} for good?", abort=True, err=True)
     refused = False
-    for job in dict.fromkeys(jobs):
+    for job in chosen:
         try:
             (deletion,) = client.delete(job)
         except RefusedError as error:

@@ -4,7 +4,7 @@ import contextlib
 import sys
 import threading
 from collections.abc import Iterator
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import click
 from msgspec import structs
@@ -16,7 +16,6 @@ from ebbtide.cli.options import (
     Command,
     Number,
     env_option,
-    job_argument,
     json_option,
     max_cost_option,
     max_time_option,
@@ -33,6 +32,9 @@ from ebbtide.cli.results import remark_on_files, show_short_result
 from ebbtide.cli.status import size
 from ebbtide.client import Client, ClientError
 from ebbtide.protocol import api
+
+if TYPE_CHECKING:
+    from ebbtide.client.submission import JobConfig
 
 LAST_LOGS_S = 2.0
 RESULT_LINES = 20
@@ -61,6 +63,13 @@ _JOB_OPTIONS = [
         default=None,
         help="Let it start on any free cores, be suspended for a job that is ahead of it, and resume by itself.",
     ),
+    click.option(
+        "--after",
+        multiple=True,
+        metavar="JOB",
+        help="Start once this job has completed, or all that match a pattern. Repeatable.",
+    ),
+    click.option("--array", metavar="0-19", help="Submit a job for each of these numbers, which replaces {index}."),
     env_option,
     click.option("--submission-id", help="Any name for this submission. Repeating it makes no second job."),
 ]
@@ -121,9 +130,12 @@ def submit(
         raise click.UsageError("give --parsable or --json, not both")
     config = load_job_config(target)
     given["include"] = [*config.include, *given["include"]]
+    given["after"] = [*config.after, *given["after"]]
     for table in ("params", "policy_options", "env"):
         given[table] = getattr(config, table) | given[table]
     config = structs.replace(config, **{key: value for key, value in given.items() if value is not None})
+    if config.array is not None:
+        return submit_array(client, config, submission_id, wait=wait, parsable=parsable, as_json=as_json)
     with running_user_code():
         job = client.submit_config(config, submission_id)
     if parsable:
@@ -149,14 +161,48 @@ def submit(
         output.print_json(job)
 
 
+def submit_array(
+    client: Client, config: "JobConfig", submission_id: str | None, *, wait: bool, parsable: bool, as_json: bool
+) -> None:
+    with running_user_code():
+        jobs = client.submit_array(config, submission_id)
+    for job in () if as_json else jobs:
+        click.echo(job.id if parsable else f"Submitted {job.id} ({output.one_line(job.name)}).")
+    if wait:
+        _finish_all(client, [job.id for job in jobs], as_json)
+    elif as_json:
+        output.print_json(jobs)
+
+
 @click.command()
-@job_argument
+@click.argument("jobs", metavar="JOB...", nargs=-1, required=True)
 @json_option
 @with_client
-def wait(client: Client, job: str, as_json: bool) -> None:
-    """Follow a job to its end, and exit with 0 only if it completed."""
-    with following(client, job) as (_, status):
+def wait(client: Client, jobs: tuple[str, ...], as_json: bool) -> None:
+    """Follow a job to its end, and exit with 0 only if it completed.
+
+    For several jobs, or a pattern such as 'case-*', it prints a line for each, and all must complete.
+    """
+    chosen = client.select(*jobs)
+    if len(jobs) > 1 or chosen != list(jobs):
+        return _finish_all(client, [client.job(job).id for job in chosen], as_json)
+    with following(client, jobs[0]) as (_, status):
         finish(client, status, as_json=as_json, show_result=True)
+
+
+def _finish_all(client: Client, ids: list[str], as_json: bool) -> None:
+    jobs = []
+    for id in ids:
+        with following(client, id) as (patient, _):
+            jobs.append(job := patient.wait(id))
+        cause = f": {job.reason}" if job.reason else "."
+        output.remark(output.one_line(f"{job.id} ({job.name}) {job.state}{cause}"))
+    if as_json:
+        output.print_json(jobs)
+    completed = sum(job.state == "completed" for job in jobs)
+    output.remark(f"{completed} of {output.count(len(jobs), 'job')} completed.")
+    if completed < len(jobs):
+        sys.exit(1)
 
 
 def finish(client: Client, job: api.JobStatus, *, as_json: bool, show_result: bool) -> None:

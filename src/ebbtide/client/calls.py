@@ -7,6 +7,7 @@ import re
 import secrets
 import time
 from collections.abc import Collection, Iterator, Mapping, Sequence
+from fnmatch import fnmatchcase
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar
@@ -91,6 +92,7 @@ class Client(DataCalls):
         max_cost: float | None = None,
         priority: int = 0,
         preemptible: bool = False,
+        after: Sequence[str] = (),
         from_job: str | None = None,
         keep_iterating: bool | None = None,
         include: Sequence[str] = (),
@@ -118,6 +120,7 @@ class Client(DataCalls):
             max_cost=max_cost,
             priority=priority,
             preemptible=preemptible,
+            after=[after] if isinstance(after, str) else list(after),
             from_job=from_job,
             keep_iterating=keep_iterating,
             variables=variables,
@@ -165,12 +168,56 @@ class Client(DataCalls):
             log.warning("%s", comparison)
         return job
 
+    def submit_array(self, config: "JobConfig", submission_id: str | None = None) -> list[api.JobStatus]:
+        """Submits a job for each index of `config.array`. A repeat with the same id adds only the missing ones."""
+        from ebbtide.client.arrays import INDEX, elements
+        from ebbtide.client.submission import default_name
+
+        key = _checked_key(submission_id)
+        name = default_name(config) if config.name is None else config.name
+        config = structs.replace(config, name=name if INDEX in name else f"{name}-{INDEX}")
+        common = [word for word in config.after if INDEX not in word]  # a pattern must not take in the array itself
+        after = [*self.select(*common), *(word for word in config.after if INDEX in word)]
+        jobs: list[api.JobStatus] = []
+        try:
+            for index, element in elements(structs.replace(config, after=after)).items():
+                jobs.append(self.submit_config(element, f"{key}-{index}"))
+        except BaseException:
+            if jobs:
+                log.warning(
+                    "The array stops at %s. Repeat it with --submission-id %s to add the rest", jobs[-1].name, key
+                )
+            raise
+        return jobs
+
+    def select(self, *jobs: str, states: Collection[str] | None = None, older: bool = False) -> list[str]:
+        """Replaces each pattern, such as "case-*", by the ids of your own jobs whose names match it, oldest first.
+
+        A pattern takes the newest job of each name, or with `older` all of them; and only jobs in one of `states`.
+        Ids and names are left as they are, even a name that looks like a pattern.
+        """
+        patterns = [word for word in jobs if re.search(r"[*?[]", word) and not self._job_if_any(word)]
+        user = api.token_holder(self._transport.access.token)
+        own = [job for job in self.jobs(states) if job.owner == user] if patterns else []
+        newest = {job.name: job.id for job in own}
+        own = [job for job in own if older or newest[job.name] == job.id]
+        chosen = []
+        for word in jobs:
+            matches = [job.id for job in own if fnmatchcase(job.name, word)] if word in patterns else [word]
+            if not matches:
+                kind = "" if states is None else "ended " if api.ENDED.issuperset(states) else "unfinished "
+                raise ClientError(f"none of your {kind}jobs has a name that matches {word!r}")
+            chosen += matches
+        return list(dict.fromkeys(chosen))
+
     def send(self, submission: api.Submission, submission_id: str | None = None) -> api.JobStatus:
         """Submits code that is already bundled, after uploading any large files that go with it."""
         from ebbtide.client.upload import as_packed_by_0_2, uploaded
 
         remarks = [*submission.environment.remarks, *self._compare_packages(submission.environment.packages)]
         key, wait_s = _checked_key(submission_id), 0.0 if submission.from_job is None else api.COPY_S
+        if submission.after and not self._job_if_any(self.job_id(key)):
+            submission = structs.replace(submission, after=self.select(*submission.after))
         try:
             with exiting_on_termination(), uploaded(self._transport, submission, key) as rest:
                 job = self._post("/v1/jobs", api.JobStatus, rest, key, noted=rest.spec, wait_s=wait_s)

@@ -51,6 +51,8 @@ class JobConfig(Struct, frozen=True):
     max_cost: Annotated[float, Meta(ge=0)] | None = None  # or has used this many machine-minutes
     priority: Annotated[int, Meta(ge=-MAX_PRIORITY, le=MAX_PRIORITY)] = 0
     preemptible: bool = False
+    after: list[str] = []  # jobs that must complete first: ids, names or patterns
+    array: str | None = None  # such as "0-19": one job for each, with that number in place of `{index}`
     from_job: str | None = None  # start from this job's saved state
     keep_iterating: bool | None = None  # with `from_job`; False computes only the result
     variables: str | None = None  # with `from_job`: "new" starts even if that job kept more than its state
@@ -112,6 +114,8 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
     """
     options = to_builtins(structs.replace(config, params={}), enc_hook=plain_value)
     config = _checked(from_table(options | {"params": config.params}, JobConfig))
+    if config.array is not None:
+        raise ConfigError("an array is several jobs; submit it with `Client.submit_array`")
     given = {name: str(value) for name, value in config.env.items()}
     try:
         variables, remarks = submitted(given, is_program=bool(config.command))
@@ -135,11 +139,13 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
     if blocks > MAX_RANKS:
         raise ConfigError(f"the job has {blocks} blocks, but each is a process, and a job may have {MAX_RANKS}")
     shown, exact = pack({key: params[key] for key in built.params})
-    spec = _spec(config, entry.rpartition(":")[2].lower(), blocks)
+    spec = _spec(config, blocks)
     inherits: Variables = "new" if config.variables else "changed"
     spec = structs.replace(spec, entry=entry, params=shown, exact_params=exact, variables=inherits)
     environment = structs.replace(environment, packages=packages.providing(outside_imports(chosen, built.seen)))
-    submission = api.Submission(spec, b"", config.from_job, config.keep_iterating, environment=environment)
+    submission = api.Submission(
+        spec, b"", config.from_job, config.keep_iterating, environment=environment, after=config.after
+    )
     return with_files(submission, chosen, built.inputs)
 
 
@@ -147,10 +153,10 @@ def _prepare_program(config: JobConfig, command: list[str], environment: api.Env
     if not config.workers or config.workers > MAX_RANKS:
         raise ConfigError(f"a program needs `workers` (-n), its number of ranks, from 1 to {MAX_RANKS}")
     program, files = plan_program(command, config.directory or ".", config.include, config.stdin, environment.variables)
-    spec = structs.replace(_spec(config, Path(command[0]).name, config.workers), program=program)
+    spec = structs.replace(_spec(config, config.workers), program=program)
     if program.python and program.python.is_ebbtides:  # machines report only those packages; workers compare any others
         environment = structs.replace(environment, packages=program.python.packages)
-    return with_files(api.Submission(spec, b"", environment=environment), files, ())
+    return with_files(api.Submission(spec, b"", environment=environment, after=config.after), files, ())
 
 
 def with_streamed_input(submission: api.Submission) -> api.Submission:
@@ -160,10 +166,14 @@ def with_streamed_input(submission: api.Submission) -> api.Submission:
     return structs.replace(submission, spec=structs.replace(submission.spec, program=program))
 
 
-def _spec(config: JobConfig, default_name: str, blocks: int) -> JobSpec:
+def default_name(config: JobConfig) -> str:
+    return Path(config.command[0]).name if config.command else split_target(config.target)[1].lower()
+
+
+def _spec(config: JobConfig, blocks: int) -> JobSpec:
     """What both kinds of job have."""
     spec = JobSpec(
-        name=default_name if config.name is None else config.name,
+        name=default_name(config) if config.name is None else config.name,
         entry="",
         params={},
         exact_params={},

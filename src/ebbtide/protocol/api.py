@@ -70,6 +70,7 @@ NAME_END = "~"  # follows a user's name in a token or a recorded key. No name or
 MAX_KEY_CHARS = 128
 MAX_CODE_BYTES = 32 << 20
 MAX_SPEC_BYTES = 64 << 10
+MAX_AFTER = 1000  # jobs that one may await
 MAX_WAIT_S = 60.0
 MAX_PAGE = 2000  # jobs in one page of a list
 DIFFERENT_JOB = "different_job"  # the `Problem.code` of a submission whose key has made another job
@@ -112,6 +113,7 @@ class Submission(Struct, frozen=True):
     upload: str | None = None  # holds the job's large files; see `ebbtide.protocol.data`
     from_as_given: str | None = None  # what the user wrote, if the client has looked that up to get `from_job`
     environment: Environment = field(default_factory=Environment)
+    after: list[str] = []  # the ids or names of jobs that must complete before it starts
 
 
 class Place(Struct, frozen=True, gc=False):
@@ -161,6 +163,7 @@ class JobSummary(Struct, frozen=True, kw_only=True):
     shared_with: dict[str, Permission] = {}
     place: Place | None = None  # while it is queued, from the first pass of the allocator
     preemptions: int = 0
+    awaits: int = 0  # how many of the jobs that it is to start after have yet to complete
     is_outline: bool = False  # the caller may not read the job, so its code, parameters and errors are left out
 
     @property

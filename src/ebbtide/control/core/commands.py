@@ -7,7 +7,7 @@ atomic write as its effect, or with its refusal. So a request has one outcome, h
 import hashlib
 import math
 import re
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
 
 import msgspec
@@ -19,6 +19,7 @@ from ebbtide.control.archive.formats import Entry
 from ebbtide.control.core import views
 from ebbtide.control.core.callers import OPERATOR, Caller, Owned, Right
 from ebbtide.control.core.controller import Controller
+from ebbtide.control.core.dependencies import MOST_DEPENDENCIES
 from ebbtide.control.core.hosts import Hosts
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.keys import SUBMIT
@@ -187,6 +188,20 @@ class Commands:
         if not source.work.restorable:
             raise ConflictError(f"job {source.id} has saved nothing to start from: it is {source.record.state}")
 
+    def vet_after(self, after: Sequence[Job], source: Job | None = None) -> tuple[str, ...]:
+        """Checks that a job can start after these. Returns the ids of those that have yet to complete."""
+        for other in after:
+            if other.ended and other.record.state != "completed":
+                raise ConflictError(
+                    f"it is to start after job {other.id}, which has ended ({other.record.state}); resume that first"
+                )
+        awaits = tuple(dict.fromkeys(other.id for other in after if not other.ended))
+        if source and source.id in awaits:
+            raise ConflictError(f"--from takes the state that job {source.id} has now; `ebbtide wait` for it first")
+        if awaits and self._core.dependencies.count + len(awaits) > MOST_DEPENDENCIES:
+            raise ConflictError(f"all waiting jobs together may await at most {MOST_DEPENDENCIES:,} others")
+        return awaits
+
     def submit(
         self,
         now: float,
@@ -198,6 +213,7 @@ class Commands:
         origin: CheckpointRef | None = None,
         start: Start | None = None,
         environment: Environment = _EMPTY,
+        after: Sequence[Job] = (),
     ) -> Job:
         """The code must already be stored. The job takes its incarnation from `upload`.
 
@@ -209,6 +225,7 @@ class Commands:
         if job := self.vet(key, spec, code_checksum, start, environment):
             return job
         self._check_open(now)
+        awaits = self.vet_after(after, source)
         if upload is not None and not core.uploads.is_open(upload):
             raise BusyError("the upload of the job's code was given up")
         with core.outbox.all_or_nothing():
@@ -220,7 +237,7 @@ class Commands:
             )
             submitted.owner, submitted.environment = self._caller.name, environment
             core.machines.reopen()
-            job = core.add_job(job_id(key), submitted, source.record.arithmetic if source else "")
+            job = core.add_job(job_id(key), submitted, source.record.arithmetic if source else "", awaits)
             core.keys.reserve(now, key, job)
             core.outbox.note("request", key=key, action=f"submit {spec.name}", job=job.full_id, origin=origin)
         return job
@@ -292,7 +309,11 @@ class Commands:
             if limit := job.limit_reached(now, limits):
                 raise ConflictError(f"job {job.id} has reached {limit}; give a higher limit, or 0 for none")
             self._check_open(now)
+            awaited = self._awaited_by(job) if job.ended else []
+            self.vet_after(awaited)
             with self._carrying_out(key, record, job):
+                for other in (other for other in awaited if other.ended):
+                    job.awaited_ended(now, other.id, other.record.state)
                 job.resume(now, limits, change.new_arithmetic)
                 self._core.machines.reopen()
 
@@ -464,7 +485,7 @@ class Commands:
             self._check_backlog(CLUSTER)
             jobs = [job for job in core.active.values() if job.record.state != "suspended"]
             with core.outbox.all_or_nothing():
-                for job in jobs:
+                for job in (job for job in jobs if not job.ended):  # one job's end may cancel those that await it
                     job.stop(now, "shutdown", save and job.id not in unsaved)
                     core.follow_up(now, job)
                 ours = [job.id for job in jobs if job.record.stop_cause == "shutdown"]
@@ -487,6 +508,12 @@ class Commands:
     def _check_open(self, now: float) -> None:
         if now < self._core.machines.closed_until:
             raise ConflictError("the cluster is being taken down; try again after the next `ebbtide up`")
+
+    def _awaited_by(self, job: Job) -> list[Job]:
+        """Those that are archived must have been loaded for this command."""
+        if deleted := [id for id in job.record.awaits if id not in self._core.jobs]:
+            raise ConflictError(f"it is to start after job {deleted[0]}, which has been deleted; submit it anew")
+        return [self._core.jobs[id] for id in job.record.awaits]
 
     def _known_user(self, text: str) -> str:
         if (name := _checked_user(text)) not in self._core.users.records:

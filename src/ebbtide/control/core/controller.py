@@ -32,6 +32,7 @@ from ebbtide.control.core.accounts import Accounts
 from ebbtide.control.core.agents import Agents, LingeringTasks
 from ebbtide.control.core.ages import Ages
 from ebbtide.control.core.archiver import Archiver
+from ebbtide.control.core.dependencies import Dependencies
 from ebbtide.control.core.failure_detector import TICK_S, FailureDetector, Heartbeats
 from ebbtide.control.core.given_up import GivenUpSearch
 from ebbtide.control.core.hosts import Hosts
@@ -121,6 +122,7 @@ class Controller:
         self.named: dict[str, dict[str, Job]] = {}  # the same, by name and then by id
         self.active: dict[str, Job] = {}  # those that have not ended
         self._runtimes: dict[str, Runtime] = {}  # of the active jobs
+        self.dependencies = Dependencies(outbox, self.jobs)
         use = RecentUse(outbox, loaded.one(stored.USE, stored.UseRecord), tuning.use_half_life_s)
         self.planner = Planner(
             self.active, self.machines, self.users, use, outbox, self.detector, speed, self.tick_s, self._changing
@@ -279,8 +281,9 @@ class Controller:
         self.fleet_series.add(self.fleet_sample(self._ticked_at))
         self.outbox.write(FLEET_SERIES, FLEET_SERIES, stored.FleetSeriesRecord(series=self.fleet_series))
 
-    def add_job(self, id: str, submitted: stored.SpecRecord, arithmetic: str = "") -> Job:
+    def add_job(self, id: str, submitted: stored.SpecRecord, arithmetic: str = "", awaits: tuple[str, ...] = ()) -> Job:
         record, log = stored.JobRecord.new(submitted, arithmetic), JobLog(id, self.outbox)
+        record.awaits = awaits
         job = self._keep(Job(id, submitted, record, stored.TasksRecord(), log, self._context))
         self._activate(job)
         self.outbox.write(id, f"specs/{id}", submitted)
@@ -303,6 +306,8 @@ class Controller:
             self._launch_specs.pop(job.full_id, None)
             self.archiver.keep(job, now)
             self.storage.measure_soon(job)
+            for cancelled in self.dependencies.settle(now, [job.id]):
+                self.follow_up(now, cancelled)
         elif not job.ended and job.id not in self.active:
             self._activate(job)
             self.archiver.release(job.id)
@@ -400,6 +405,7 @@ class Controller:
 
     def _activate(self, job: Job) -> None:
         self.active[job.id], self._runtimes[job.id] = job, self.setup.runtime(job)
+        self.dependencies.add(job)
 
     def _describe(self, now: float, job: Job) -> tuple[JobSummary, Spending]:
         return summaries.summary(self.accounts, self.storage, now, job), self.accounts.spending(now, job)
@@ -470,6 +476,7 @@ class Controller:
                 self._lose_machine(now, machine)
             else:
                 self.detector.expect(now, machine)
+        self.dependencies.settle(now, self.dependencies.awaited)  # a commit may have been cut short after a job's end
         for job in list(self.active.values()):
             self.follow_up(now, job)
         self._set_heartbeats()

@@ -38,7 +38,7 @@ from ebbtide.job.spec import CheckpointRef, Ending, Limits
 from ebbtide.model.lateness import Times, cautious_slack_s, lateness
 from ebbtide.model.load import Load
 from ebbtide.model.reference import with_reference
-from ebbtide.protocol.api import ENDED, Permission, Place, Resize, Sample, StopCause
+from ebbtide.protocol.api import ENDED, JobState, Permission, Place, Resize, Sample, StopCause
 from ebbtide.protocol.control import Blame, Broken, Change, CopyRef, Loss, Phase, TaskStatus
 from ebbtide.scheduler.plan import Demand, Grant, Ground, Stage, Wait, demand_of
 from ebbtide.store.chunks import with_parity
@@ -266,7 +266,7 @@ class Job:
     def demand(self, now: float) -> Demand | None:
         """What the job asks of the allocator's next pass. None if it has no part of the quota."""
         record, tasks = self.record, self.tasks
-        if record.state == "suspended" or self.room_wait or self.work.owes_search:
+        if record.state == "suspended" or record.awaits or self.room_wait or self.work.owes_search:
             return None
         pinned = record.granted_pin if record.pin_waits and not self.has_tasks else record.pinned
         coordinator, others, members, busy = None, [], self.former_slots, False
@@ -358,6 +358,17 @@ class Job:
             begins = f"the fast copy of iteration {record.restore_copy.ref.iteration}"
         record.copy = record.restore_copy  # a released one belongs to a history that this attempt replaces
         self.log.event(now, "start", f"attempt {record.term} begins from {begins} on {grant.size} workers")
+
+    def awaited_ended(self, now: float, other: str, state: JobState | None) -> None:
+        """A job that this one is to start after has ended. It has no state if it has been deleted since."""
+        if state == "completed":
+            self.record.awaits = tuple(id for id in self.record.awaits if id != other)
+            self.log.decision(now, "after", f"{other} has completed")
+            self.save()
+            self.context.request_pass()
+        else:
+            fate = "failed" if state == "failed" else f"was {state or 'deleted'}"
+            self._end(now, Event.CANCEL, f"it was to start after {other}, which {fate}")
 
     def end_backfill(self) -> None:
         """No job waits ahead of this one any more."""

@@ -166,6 +166,7 @@ class JobRecord(Record):
     memory_floor: int = 0  # the fewest workers whose memory holds its state
     shared_with: dict[str, Permission] = {}  # by user
     backfill: Ground | None = None  # why it could start ahead of its turn, until that turn comes
+    awaits: tuple[str, ...] = ()  # the jobs that must yet complete before it starts
     preemptions: int = 0
     preempted_at: float | None = None  # when it last went back to the queue for another job
     spared_until: float = 0.0  # a preemption was called off, and no other is tried until then

@@ -49,6 +49,7 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
         unsavable=_unsavable(job),
         place=job.place,
         preemptions=record.preemptions,
+        awaits=len(record.awaits),
     )
     if job.broken and job.awaits_store(now) and record.state != "suspending":  # the rollback is not recorded yet
         reason = f"attempt {record.term} has broken ({job.broken.cause:.300}), and waits for the checkpoint store"
@@ -108,6 +109,9 @@ def obstacle(job: Job) -> str | None:
     record, tasks, sizing = job.record, job.tasks, job.sizing
     if stopped := _stop_reason(job) or job.room_wait:
         return stopped
+    if record.awaits:
+        more = f" and {len(record.awaits) - 3} more" if len(record.awaits) > 3 else ""
+        return f"it waits for {', '.join(record.awaits[:3])}{more} to complete"
     if job.awaits_code:
         return f"it waits for its code to be back in the checkpoint store: {record.last_failure}"
     if job.work.owes_search:

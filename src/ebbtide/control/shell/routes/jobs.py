@@ -1,11 +1,12 @@
 """Routes that read or change one existing job."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 from typing import TypeVar
 
 from ebbtide.control.core import views
 from ebbtide.control.core.callers import Right
-from ebbtide.control.core.commands import DeletedError, UnknownError
+from ebbtide.control.core.commands import RECORDED_REFUSALS, DeletedError, UnknownError
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.job_log import LogSnapshot, lines_after
 from ebbtide.control.shell.call import Call
@@ -80,7 +81,10 @@ async def limits(call: Call) -> api.JobStatus:
 
 async def resume(call: Call) -> api.JobStatus:
     key, change = call.key, await call.body(api.Resume) if call.request.body_exists else api.Resume()
-    return await _changed(call, lambda now: call.commands.resume(now, key, call.name, change))
+    awaited: Sequence[str] = ()
+    with suppress(*RECORDED_REFUSALS):  # the command refuses too, and records that
+        awaited = (await call.find(call.name)).record.awaits
+    return await _changed(call, lambda now: call.commands.resume(now, key, call.name, change), awaited)
 
 
 async def cancel(call: Call) -> api.JobStatus:
@@ -122,15 +126,15 @@ async def delete(call: Call) -> api.Deletion:
     return api.Deletion(job, erased, None if erased else retention.erasures.denial)
 
 
-async def _apply(call: Call, change: Callable[[float], T]) -> T:
+async def _apply(call: Call, change: Callable[[float], T], others: Sequence[str] = ()) -> T:
     """Runs a command on the job in the path. A repeated idempotency key may refer to an older job of that name."""
     earlier = call.core.keys.known.get(call.key)
-    return await call.apply([earlier.job if earlier and earlier.job else call.name], change)
+    return await call.apply([earlier.job if earlier and earlier.job else call.name, *others], change)
 
 
-async def _changed(call: Call, change: Callable[[float], Job]) -> api.JobStatus:
+async def _changed(call: Call, change: Callable[[float], Job], others: Sequence[str] = ()) -> api.JobStatus:
     try:
-        return await _apply(call, lambda now: views.status(call.core, now, change(now)))  # as kept for a repeat
+        return await _apply(call, lambda now: views.status(call.core, now, change(now)), others)  # as kept for a repeat
     except DeletedError as deleted:
         return deleted.answer
 

@@ -64,6 +64,10 @@ async def _submit(call: Call, id: str, submission: api.Submission) -> api.JobSta
     source = None if submission.from_job is None else await replace(call, right=Right.READ).find(submission.from_job)
     if source:
         commands.vet_source(spec, source)
+    if len(submission.after) > api.MAX_AFTER:
+        raise InvalidError(f"a job may start after at most {api.MAX_AFTER} others, not {len(submission.after)}")
+    after = [await replace(call, right=Right.SEE).find(name) for name in submission.after]
+    commands.vet_after(after, source)
     await _check_room(call, 2 * len(submission.code) + (await _origin_bytes(call, source) if source else 0))
     upload, owner = await _upload_for(call, submission)
     await call.leader.committed()
@@ -72,7 +76,7 @@ async def _submit(call: Call, id: str, submission: api.Submission) -> api.JobSta
     origin, damage = await _copy_origin(call, submission, source, owner, upload) if source else (None, None)
 
     def add(now: float) -> api.JobStatus:
-        job = commands.submit(now, key, spec, checksum, upload, source, origin, start, submission.environment)
+        job = commands.submit(now, key, spec, checksum, upload, source, origin, start, submission.environment, after)
         if source and (names := _changed_variables(source.submitted.environment, submission.environment)):
             job.log.event(now, "start", f"these variables differ from those of {source.id}: {', '.join(names):.2000}")
         if damage:

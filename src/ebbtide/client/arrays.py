@@ -1,0 +1,52 @@
+"""Turns the configuration of an array into one for each of its jobs. To the cluster, those are ordinary jobs."""
+
+import re
+from typing import TYPE_CHECKING, Any
+
+from msgspec import structs
+
+from ebbtide.base.tomlfile import ConfigError
+
+if TYPE_CHECKING:
+    from ebbtide.client.submission import JobConfig
+
+INDEX = "{index}"
+MOST_JOBS = 1000
+_RANGE = re.compile(r"\s*(\d{1,15})\s*(?:-\s*(\d{1,15})\s*(?::\s*(\d{1,15})\s*)?)?", re.ASCII)
+_FILLED_KEYS = ("params", "command", "env", "stdin", "directory", "include", "from_job")
+
+
+def indices(text: str) -> list[int]:
+    """Reads a list of numbers and ranges, as Slurm's `--array` has them."""
+    found: dict[int, None] = {}
+    for part in text.strip().removesuffix(",").split(","):
+        match = _RANGE.fullmatch(part)
+        step = int(match[3] or 1) if match else 0
+        if not (match and step and (numbers := range(int(match[1]), int(match[2] or match[1]) + 1, step))):
+            raise ConfigError(f"an array is numbers and rising ranges, such as 0-19 or 1,4,10-50:10, not {part!r:.50}")
+        found |= dict.fromkeys(numbers[: MOST_JOBS + 1])
+        if len(found) > MOST_JOBS:
+            raise ConfigError(f"an array may have at most {MOST_JOBS} jobs")
+    return list(found)
+
+
+def elements(config: "JobConfig") -> dict[int, "JobConfig"]:
+    given = {key: getattr(config, key) for key in _FILLED_KEYS}
+    numbers = indices(config.array or "")
+    if INDEX not in repr(given):
+        raise ConfigError(f"the jobs of this array would all be alike; put {INDEX} in a parameter, argument or --env")
+    given |= {"name": config.name, "after": config.after}
+    return {index: structs.replace(config, array=None, **_filled(given, index)) for index in numbers}
+
+
+def _filled(given: dict[str, Any], index: int) -> dict[str, Any]:
+    """A parameter that is only the placeholder becomes a number."""
+
+    def fill(value: Any, alone: int | str) -> Any:
+        if isinstance(value, str):
+            return alone if value == INDEX else value.replace(INDEX, str(index))
+        if type(value) is dict:
+            return {key: fill(part, alone) for key, part in value.items()}
+        return type(value)(fill(part, alone) for part in value) if type(value) in (list, tuple) else value
+
+    return {key: fill(value, index if key == "params" else str(index)) for key, value in given.items()}

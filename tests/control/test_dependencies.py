@@ -1,0 +1,58 @@
+"""Jobs that start after others, in virtual time."""
+
+import pytest
+
+from ebbtide.control.core.commands import ConflictError
+from ebbtide.job.spec import JobSpec, Limits
+from tests.control.test_queue import ask, runs, states
+from tests.control.world import World
+
+
+def after(world: World, *jobs: str) -> str:
+    spec = JobSpec("job", "job.py:Job", {}, 64, Limits(1, 1, 16), "fixed")
+    return world.commands.submit(world.now, world.key(), spec, "sum", after=[world.core.jobs[id] for id in jobs]).id
+
+
+@pytest.mark.parametrize("landed", [0, 1, 2, 99])
+def test_jobs_start_once_all_have_completed_wherever_a_commit_is_cut_short(landed: int) -> None:
+    world = World(max_machines=2)
+    first, second = world.start(), world.start()
+    *_, both = [after(world, first, second) for _ in range(250)]  # too many for one atomic step
+    world.run(1)
+    world.coordinator(first).ends_at = 8
+    world.crash_when = lambda _: landed if world.core.jobs[first].ended else None
+    world.until(lambda: not world.running)
+    world.take_over()
+    world.until(lambda: first not in world.core.jobs, 300)
+    world.take_over()
+    world.run(10)
+    assert (world.status(both).state, world.status(both).reason) == ("queued", f"it waits for {second} to complete")
+    world.coordinator(second).ends_at = world.coordinator(second).iteration + 1
+    world.until(lambda: world.status(both).place)
+    assert world.status(second).state == "completed"
+
+
+def test_a_long_chain_is_cancelled_whole_and_resumed_in_order(world: World) -> None:
+    chain = [world.submit()]
+    for _ in range(1100):
+        chain.append(after(world, chain[-1]))
+    ask(world, "cancel", chain[0])
+    assert not world.core.active
+    assert world.status(chain[-1]).reason == f"it was to start after {chain[-2]}, which was cancelled"
+    with pytest.raises(ConflictError, match="resume that first"):
+        ask(world, "resume", chain[1])
+    for job in chain[:3]:
+        ask(world, "resume", job)
+    world.coordinator(runs(world, chain[0])).ends_at = 9
+    runs(world, chain[1])
+    assert states(world, *chain[:4]) == ["completed", "running", "queued", "cancelled"]
+
+
+def test_a_shutdown_may_end_a_job_that_others_await(world: World) -> None:
+    first = world.start()
+    second = after(world, first)
+    world.run(2)
+    ask(world, "cancel", first)
+    assert world.status(first).state == "suspending"
+    world.commands.tear_down(world.now, world.key(), save=False)
+    world.until(lambda: states(world, first, second) == ["cancelled"] * 2)
