@@ -39,10 +39,10 @@ While jobs save for the first waiting job, nobody passes it, or the first to hav
 ## Cost
 
 With 400 running jobs and all of 10,000 waiting ones, the allocator's median pass took 51 to 60 ms of CPU in four situations, and the worst 131 ms
-(`python -m benchmarks.controller_scale allocator`, one run on a busy host). The controller shows it only the front, but sorts the whole queue for each pass. We did not time that sort.
+(`python -m benchmarks.controller_scale allocator`, one run on a busy host). The controller shows it only the front, but sorts the whole queue for each pass. With 10,000 queued and five running, its whole pass went from 23-42 ms to 35-47 ms, in seven passes each.
 
 The simulated bill of `desk` is 268 machine-minutes before and after. With its quota cut to 14, 10 and 8 machines it is 267, 286 and 285, also before and after.
-Equal figures suggest that no job passed another there, so they say little about what backfill does to a bill.
+Equal figures suggest that no job passed another there, so we also submitted its jobs of 96, 64, 16, 12 and 8 workers in that order, to 9 machines. That bill went from 175 to 171.
 
 ## Arrays and dependencies
 
