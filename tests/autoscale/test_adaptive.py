@@ -63,13 +63,14 @@ def test_perfectly_parallel_jobs_cost_no_more_than_at_fixed_size():
     assert run(workload).machine_minutes <= run(workload, "fixed").machine_minutes
 
 
-def test_in_a_drought_a_hopelessly_late_job_takes_from_its_neighbours_only_what_they_had_borrowed():
-    first = replace(job("first", [(0, 3.0), (1500, 3.0), (1501, 150.0)], 0.6, 1900, most=96), workers=48)
+@pytest.mark.parametrize(("charges", "cliff"), [(LIGHT_RANKS, 1500), (None, 2000)], ids=["light ranks", "usual ranks"])
+def test_in_a_drought_a_hopelessly_late_job_takes_from_its_neighbours_only_what_they_had_borrowed(charges, cliff):
+    """By its cliff, the first job has earned the slack to give up the machines that it will need."""
+    first = replace(job("first", [(0, 3.0), (cliff, 3.0), (cliff + 1, 150.0)], 0.6, cliff + 400, most=96), workers=48)
     jobs = [first, *(job(f"j{n}", iterations=2500) for n in range(4))]
     dry, plenty = fleet(*jobs, capacity=[(0, 60), (150, 0)]), fleet(*jobs)
     run(plenty)
-    # With light ranks, the first job earns the slack to give up the machines that it will need.
-    pressed, served = (stretches(one, simulate(one, processes=1, charges=LIGHT_RANKS)) for one in (dry, plenty))
+    pressed, served = (stretches(one, simulate(one, processes=1, charges=charges)) for one in (dry, plenty))
     assert max(served.values()) <= 1.10
     assert pressed.pop("first") > 1.10
     # Their claims cover their use, so they keep at least the slack that they had: over 4% of their time.
