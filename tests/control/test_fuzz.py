@@ -11,19 +11,21 @@ import pytest
 from ebbtide.autoscale.registry import POLICIES
 from ebbtide.control.core.commands import InvalidError
 from ebbtide.job.spec import JobSpec, Limits
-from tests.control.fuzz import fuzz, fuzz_cluster
+from tests.control.fuzz import PATHS, fuzz, fuzz_cluster
 from tests.control.served import SUBMISSION
 from tests.control.world import World
+
+REQUESTS = 35 * len(PATHS)
 
 
 @pytest.mark.parametrize("seed", range(3))
 async def test_odd_requests_do_no_harm(rig, seed):
-    statuses = await fuzz(rig, seed, 1500)
+    statuses = await fuzz(rig, seed, REQUESTS)
     assert min(statuses[200], statuses[400], statuses[404]) > 20, statuses
 
 
 def test_odd_requests_do_no_harm_to_a_running_cluster(start_cluster):
-    assert fuzz_cluster(start_cluster(cloud={"quota": 3}), 0, 1500)[200] > 100
+    assert fuzz_cluster(start_cluster(cloud={"quota": 3}), 0, REQUESTS)[200] > 100
 
 
 @pytest.mark.parametrize(
