@@ -15,6 +15,7 @@ from ebbtide.lab.workload import synthetic
 from tests.agent.rig import is_running
 from tests.cores.jobs import Busy
 from tests.cores.rig import SharedMachine
+from tests.cores.test_dedicated import ranks_of
 
 RELAXED = -1e4  # a lag that puts a job's deadline far behind its neighbours'
 
@@ -97,6 +98,24 @@ async def test_a_claim_holds_against_a_neighbour_with_many_more_ranks_that_reall
     assert of_hog < max(0.6 * of_job, 0.6)
 
 
+async def test_floating_ranks_use_no_more_of_the_host_than_their_machine_has_cores(tmp_path):
+    with contextlib.closing(SharedMachine(tmp_path)) as machine:
+        await machine.boot(1)
+        job = machine.submit("job", 1, 1.0, {"blocks": 4, "slow_from": 1, "slow_s": 1e3})
+        await machine.advance(job, 1)
+        assert len({cpu for pid in ranks_of(machine, job) for cpu in os.sched_getaffinity(pid)}) == 1
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=lambda fault: fault.name)
+async def test_a_job_that_makes_way_for_a_floating_worker_finishes_when_that_is_killed_or_stopped(machine, fault):
+    victim = machine.submit("victim", 2, 1.98, {"blocks": 2, "slow_from": 1, "slow_s": 1e3})
+    await machine.advance(victim, 1)
+    await machine.advance(machine.submit("job", 1, 0.02, {"iterations": 20}, RELAXED), 1)
+    for pid in [machine.task(task).pid for task in victim.workers]:
+        os.kill(pid, fault)
+    assert await machine.result("job") == right(20)
+
+
 async def test_a_job_that_is_paused_after_its_last_step_still_gives_its_result(machine):
     await machine.advance(machine.submit("whole", 2, None, {"helper": "sleep", "block_s": 0.1}), 1)
     machine.submit("job", 1, 0.02, {"blocks": 1, "iterations": 3, "block_s": 0.05})
@@ -161,8 +180,9 @@ async def test_use_includes_the_cpu_of_threads_and_children(machine, claim, help
     assert 0.8 * 8 * 0.3 < job.load.used_s < 1.5 * max(8 * 0.3, held_s)
 
 
-async def test_suspended_workers_end_with_their_agent_and_its_restart_has_every_core(machine):
-    machine.submit("endless", 2, 0.2, {"slow_from": 1, "slow_s": 1e3, "helper": "spend"}, lag_s=RELAXED)
+@pytest.mark.parametrize("helper", ["spend", None], ids=["sleeping", "floating"])
+async def test_suspended_workers_end_with_their_agent_and_its_restart_has_every_core(machine, helper):
+    machine.submit("endless", 2, 0.2, {"slow_from": 1, "slow_s": 1e3, "helper": helper}, lag_s=RELAXED)
     await machine.until(lambda: machine.events("iteration", "endless"))
     machine.submit("whole", 2, None, {"helper": "spend"})
     await machine.advance(machine.jobs["whole"], 2)  # which has taken both cores
