@@ -21,4 +21,7 @@ with no tests of their own:
 - With eight blocks a core, `krylov`'s baseline is still 43% too high, and other solvers' up to 15%.
 - Beside a process that streams through memory on the same cores, two programs' baselines were 22% and 31% too high.
 
+That clock also replaced a fit to the jumps at resizes, which had held the error to 1.5% on made-up timings. Blocks that slow down as the job grows from 32 to 80
+workers, unfelt by the probe, now give a baseline 27% too high. After a shrink it is from 18% too low to 4.5% too high.
+
 **Tests.** `tests/autoscale/test_real_cores.py`, and for the open parts `tests/known_issues/test_pool.py`.
