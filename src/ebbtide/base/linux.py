@@ -18,6 +18,7 @@ _libc = ctypes.CDLL(None, use_errno=True)
 _MFD_CLOEXEC = 1
 _M_ARENA_MAX = -8
 _CPUCLOCK_SCHED = 2
+_LINE_BYTES = 2048  # `stat` has a name, and 51 numbers of up to 20 digits
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 # The C library has wrapped these only since 2022. Their numbers are the same on x86, Arm, Power and RISC-V.
 _PIDFD_SEND_SIGNAL, _PIDFD_OPEN, _PIDFD_GETFD = 424, 434, 438
@@ -91,8 +92,8 @@ def process_cpu_s(pid: int) -> float:
 
 def queued_s(pid: int) -> float:
     """For how long a process's first thread has waited for a processor. 0 if it has ended, or that is not counted."""
-    with suppress(OSError), open(f"/proc/{pid}/schedstat", "rb", buffering=0) as file:
-        return int(file.read().split()[1]) / 1e9
+    with suppress(OSError):
+        return int(_read_line(pid, "schedstat").split()[1]) / 1e9
     return 0.0
 
 
@@ -107,7 +108,7 @@ def is_asleep(pid: int) -> bool:
 def private_bytes(pid: int) -> int:
     """A process's resident memory that no file holds. 0 if it has ended."""
     with suppress(OSError):
-        _, resident, shared, *_ = map(int, Path(f"/proc/{pid}/statm").read_bytes().split())
+        _, resident, shared, *_ = map(int, _read_line(pid, "statm").split())
         return (resident - shared) * resource.getpagesize()
     return 0
 
@@ -165,13 +166,13 @@ def threads(pid: int) -> list[int]:
 def thread_name(thread: int) -> bytes:
     """Empty if it has ended."""
     with suppress(OSError):
-        return Path(f"/proc/{thread}/comm").read_bytes()[:-1]
+        return _read_line(thread, "comm")[:-1]
     return b""
 
 
 def status_fields(pid: int) -> list[bytes]:
     """The fields of /proc/PID/stat that follow the name, which may hold spaces and brackets."""
-    return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2].split()
+    return _read_line(pid, "stat").rpartition(b") ")[2].split()
 
 
 def out_of_memory_kills() -> int:
@@ -179,6 +180,15 @@ def out_of_memory_kills() -> int:
     with suppress(OSError, IndexError):
         return int(Path("/proc/vmstat").read_text().partition("\noom_kill ")[2].split()[0])
     return 0
+
+
+def _read_line(pid: int, name: str) -> bytes:
+    """One of a process's one-line files in /proc. This takes three system calls, where `open` takes nine."""
+    descriptor = os.open(f"/proc/{pid}/{name}", os.O_RDONLY)
+    try:
+        return os.read(descriptor, _LINE_BYTES)
+    finally:
+        os.close(descriptor)
 
 
 def _syscall(*words: int) -> int:
