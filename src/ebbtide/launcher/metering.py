@@ -27,6 +27,8 @@ from ebbtide.launcher.resident import Resident
 
 READ_MEMORY_EVERY_S = 1.0
 SAMPLE_EVERY_S = 0.1  # on average: a fixed interval could fall in step with the job
+# Samples thin out while they find no rank asleep. See journal/worker-cpu.md.
+LONGEST_SAMPLE_GAP_S, MISSED_SHARE = 0.4, 0.01
 POLLING_SHARE = 0.5  # a rank that spends this much of its processor time in fruitless polls is not computing
 ONE_TURN_S = 0.001  # the last turn of a loop of polls and sleeps is counted as a poll only at the next
 BLOCKED_S = 0.5  # a rank counts as blocked once it has waited in vain for this long
@@ -63,11 +65,12 @@ class Meter:
         self._accounts: dict[int, _Account] = {}
         self._cpu_s = self._busy_s = self._read_memory_at = 0.0
         self._probe = Probe()
+        self._awake_s = 0.0  # for how long samples have found no rank asleep, and none has arrived
         self._sample()
 
     def add(self, resident: Resident) -> None:
         self._accounts[resident.rank] = _Account(resident.ports.fabric.counters(), OwnTime(resident))
-        self._read_memory_at = 0.0
+        self._read_memory_at = self._awake_s = 0.0
 
     def cpu_s(self) -> float:
         """All that ranks have used on this worker. What a killed process has used since its last reading is missed."""
@@ -151,10 +154,12 @@ class Meter:
         if any(resident.hooks and resident.hooks.has_slept for resident in residents):
             return  # a replay has no use for this, and has hundreds of workers to wake
         for rank in self._residents:
-            self._accounts[rank].own_time.sample(SAMPLE_EVERY_S)
+            if self._accounts[rank].own_time.sample(SAMPLE_EVERY_S):  # even after a longer gap, so luck earns no slack
+                self._awake_s = 0.0
         if any(resident.is_computing for resident in residents):
             self._probe.sample()
-        asyncio.get_running_loop().call_later(SAMPLE_EVERY_S * random.uniform(0.5, 1.5), self._sample)
+        self._awake_s += (gap_s := sample_gap_s(self._awake_s))
+        asyncio.get_running_loop().call_later(gap_s * random.uniform(0.5, 1.5), self._sample)
 
     def _has_neighbours(self) -> bool:
         return len({job for pid, job in zip(self._cores.pid, self._cores.job, strict=True) if pid}) > 1
@@ -182,6 +187,11 @@ class Meter:
         for rank, resident in self._residents.items():
             self._accounts[rank].memory_bytes = sum(map(linux.private_bytes, resident.pids())) + RING_BYTES
         return linux.private_bytes(getpid()) + sum(self._accounts[rank].memory_bytes for rank in self._residents)
+
+
+def sample_gap_s(awake_s: float) -> float:
+    """The mean time to the next sample. The sleep that it may miss is at most `MISSED_SHARE` of the time before it."""
+    return min(max(MISSED_SHARE * awake_s, SAMPLE_EVERY_S), LONGEST_SAMPLE_GAP_S)
 
 
 def _wait_of(resident: Resident, counters: Counters) -> tuple[bool, int, str]:

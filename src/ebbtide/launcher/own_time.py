@@ -31,14 +31,18 @@ class OwnTime:
         self._uncounted_s = 0.0
         self._unexplained_s = 0.0  # all of its time that the library has not counted, which bounds the samples' luck
 
-    def sample(self, interval_s: float) -> None:
-        """Counts the interval if the rank is asleep by its own choice. One that is queued or stopped is not."""
+    def sample(self, interval_s: float) -> bool:
+        """Whether the rank is asleep by its own choice, and not queued or stopped. If so, the interval is counted."""
         resident = self._resident
         if resident.ports.fabric.fence or (resident.hooks and resident.hooks.is_throttled):
-            return
-        # The rank may begin or end a wait in MPI meanwhile.
-        if resident.is_computing and all(map(linux.is_asleep, resident.pids())) and resident.is_computing:
-            self._uncounted_s += interval_s
+            return False
+        if not (resident.is_computing and all(map(linux.is_asleep, resident.pids()))):
+            return False
+        if resident.hooks:
+            resident.hooks.read()  # a rank that has just ended its step sleeps until its next order
+        is_own = resident.is_computing  # it may also have begun a wait in MPI meanwhile
+        self._uncounted_s += interval_s * is_own
+        return is_own
 
     def end_round(self, before: Counters, now: Counters) -> Spent:
         """Also lets the rank put its uncounted time on its clock, where its messages will carry it to the others."""
