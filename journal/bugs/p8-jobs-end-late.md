@@ -8,7 +8,7 @@ Status: partly fixed
 ([the remedy](../allocator-by-claims.md#a-late-job-that-held-idle-machines)). Jobs were also made late by [another job's pin](h9-jobs-starve.md),
 by [a lower cap, and by their own shrinks](p4-caps-and-shrinks-cut-claims.md).
 
-**Still open.** Solvers that exchange 50 to 100 times an iteration take 1.11 to 1.15 times their baseline even at fixed size, which is the
-engine's cost of a call. The rest was the difference between rented machines. Neither is the policy's to mend, and the fleet was not run again.
+**Still open.** A solver with eight blocks a core that waits 200 times an iteration takes 1.37 times its baseline even at fixed size. Jobs with
+long serial phases lose time when they are spread. [The runs](../fleet-of-processes.md) show what the policy should do about that.
 
 **Tests.** `tests/scheduler/test_allocator.py` for the idle machines, and `tests/known_issues/test_pool.py`.

@@ -62,11 +62,10 @@ def test_the_default_policy_grows_and_shrinks_the_job_of_a_four_core_demo(tmp_pa
         client.cancel(job)
 
 
-@pytest.mark.parametrize(
-    "options", [{}, pytest.param({"lend": 0}, marks=pytest.mark.alone)], ids=["its claim or its workers", "its workers"]
-)
+@pytest.mark.alone
+@pytest.mark.parametrize("options", [{}, {"lend": 0}], ids=["its claim or its workers", "its workers"])
 def test_the_demos_job_shrinks_in_a_lull_and_grows_in_a_swell(tmp_path, options):
-    """The lull lasts until the job has shrunk, and the swell until it has grown, however fast this host is."""
+    """The lull lasts until the job has shrunk, and the swell until it has grown. On busy cores it earns no slack."""
     plan = make_plan(4, ITERATIONS)
     solver = plan.solvers[-1]
     with up(plan.cluster(tmp_path / "cluster")) as cluster, cluster.client() as client:

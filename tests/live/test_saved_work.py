@@ -84,7 +84,8 @@ def test_a_job_starts_from_another_and_outlives_its_files(start_cluster):
     again = submit(client, source, iterations=10, words=words)
     told = submit(client, source, keep_iterating=False, iterations=15)
     (folder,) = found_under(cluster.directory, f"jobs/{source}.*")
-    shutil.rmtree(folder)
+    shutil.rmtree(folder, ignore_errors=True)  # the controller may be deleting the job's images meanwhile
+    assert not folder.exists()
     client.set_pool(max_machines=4)
     assert result(client, extended) == answer(*[31] * 10, *[7] * 5)
     assert [iteration for iteration, _, _ in client.outputs(extended)] == list(range(10, 15))

@@ -51,7 +51,8 @@ class Seed:
     def new_memory(self, size: int) -> memoryview:
         memory = fresh_bytes(max(size, self.size + _SPARE_BYTES), self.size)
         address = np.frombuffer(memory, np.uint8).ctypes.data
-        syscall("mmap", address, self.size, stub.READ_WRITE, mmap.MAP_PRIVATE | _MAP_FIXED, self._descriptor)
+        if self.size:  # a rank that was sampled in the middle of an exec has given no page
+            syscall("mmap", address, self.size, stub.READ_WRITE, mmap.MAP_PRIVATE | _MAP_FIXED, self._descriptor)
         return memory
 
     def unchanged_slots(self, memory: Memory) -> Numbers:
