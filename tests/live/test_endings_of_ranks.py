@@ -3,11 +3,14 @@
 import os
 import signal
 import sys
+from contextlib import suppress
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 import ebbtide
+from ebbtide.base import linux
 from ebbtide.client import RefusedError
 from ebbtide.cluster import shutdown
 from tests.conftest import eventually
@@ -66,9 +69,20 @@ def test_a_program_that_fails_gives_its_status_and_keeps_its_output_and_files(
         client.resume(job.id)
 
 
+def kill_the_doomed_rank(client, job):
+    """Kills the job's process of that name, if it has one now. Returns the job's status once it has ended."""
+    for worker in (seat.pid for seat in client.seats(job) if (seat.role, seat.state) == ("worker", "member")):
+        with suppress(FileNotFoundError, ProcessLookupError):  # a process has ended meanwhile
+            for pid in linux.with_descendants(worker):
+                if Path(f"/proc/{pid}/comm").read_text() == "doomed\n":
+                    os.kill(pid, signal.SIGKILL)
+    return status if (status := client.job(job)).state in ("failed", "completed") else None
+
+
 def test_a_rank_that_is_always_killed_fails_its_job_in_the_end(start_cluster, tmp_path):
     with start_cluster(speed=100, tuning={"max_rollbacks": 1}).client() as client:
-        job = client.wait(run(client, tmp_path, f"os.kill(os.getpid(), {signal.SIGKILL:d})"), 120)
+        doomed = run(client, tmp_path, "open('/proc/self/comm', 'wb', 0).write(b'doomed'); time.sleep(600)")
+        job = eventually(lambda: kill_the_doomed_rank(client, doomed), 120)
     assert (job.state, job.exit_status) == ("failed", None)
     assert job.term > 1 and "rank 1 was killed" in job.error
 
