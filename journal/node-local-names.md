@@ -24,7 +24,8 @@ and the rank is given the folder. The table has each maker's iteration, since a 
 
 - A name is asked about once between two messages, and eight times in all, since a job may look for a file such as `STOP` in every step. After that a miss counts as a need if another rank has made the folder.
 - Blocks that all clear one folder in their constructors or `setup` race under MPI, but 0.5.0 allowed it. There a block sees a folder of the same phase only once it has received a message.
-  In a constructor, a message that arrives before the job's file is opened is taken for MPI's own.
+  In a constructor, a message that arrives before the job's file is opened is taken for MPI's own. At first any opened name counted as that file.
+  But MPI tries `ucx.conf` before its first message, so its messages passed for the job's, and such constructors clashed. Now only Python code counts.
 
 In private mode a lookup of a new missing name takes 176-512 µs with the coordinator on the same host, against 67-115 for one that is not asked about again (nine medians of `python -m tests.directory.call_costs`, on a busy host).
 Shared mode asks nothing.

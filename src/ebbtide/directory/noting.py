@@ -136,7 +136,8 @@ class Noter:
             case Read(path) if os.path.basename(path).startswith(PATTERN_MARK):
                 self._patterns[os.path.dirname(path)] = os.path.basename(path).removeprefix(PATTERN_MARK)
             case Read(path, opened, watched):
-                if opened and self._received_unasked is None:  # MPI has started, and the job's file is being loaded
+                # The job's code is loaded once MPI has started. MPI's start opens other names here, such as ucx.conf.
+                if opened and self._received_unasked is None and path.endswith((".py", ".pyc")):
                     self._received_unasked = received
                 self._look(path, opened)
                 if watched:
