@@ -82,6 +82,8 @@ def draw_plan(draw: random.Random, iterations: int) -> JobPlan:
 class Clients:
     """Keeps `lanes` jobs running, from its creation until `finish`. Whatever was wrong is then in `problems`."""
 
+    extra_lanes: tuple[DrawPlan, ...] = ()  # each keeps one more job running, of its own kind
+
     def __init__(
         self,
         client: Client,
@@ -91,7 +93,6 @@ class Clients:
         iterations: int = 200,
         draw_next: DrawPlan = draw_plan,
     ) -> None:
-        self._draw_next = draw_next
         self.problems: list[str] = []
         self.tried: Counter[str] = Counter()  # how many replies of each kind were judged
         self.completed: dict[str, tuple[JobPlan, object]] = {}
@@ -100,8 +101,9 @@ class Clients:
         self._deadline = float("inf")
         self._unpinned: set[str] = set()  # the keys of requests whose pins must never hold again
         self._cancelled: set[str] = set()  # the jobs that this load has asked to cancel
-        self._threads = ThreadPoolExecutor(2 * lanes)
-        self._lanes = [self._threads.submit(self._lane, number) for number in range(lanes)]
+        draws = [draw_next] * lanes + [*self.extra_lanes]
+        self._threads = ThreadPoolExecutor(2 * len(draws))
+        self._lanes = [self._threads.submit(self._lane, *lane) for lane in enumerate(draws)]
 
     def close(self) -> None:
         self._deadline = 0.0
@@ -129,11 +131,11 @@ class Clients:
     def _verify_again(self, jobs: Iterable[str]) -> None:
         list(self._threads.map(lambda job: self._verify(job, *self.completed[job]), jobs))
 
-    def _lane(self, number: int) -> None:
+    def _lane(self, number: int, draw_next: DrawPlan) -> None:
         count = 0
         while not self._closing.is_set():
             draw = random.Random(f"{self._seed}/job/{number}/{(count := count + 1)}")
-            plan = self._draw_next(draw, self._iterations)
+            plan = draw_next(draw, self._iterations)
             with self._reporting(f"the job with the key {plan.key}"):
                 self._run(plan, draw)
 

@@ -41,6 +41,8 @@ class Paced(ebbtide.Job):
 class Churn(ebbtide.Job):
     """Every value depends on every earlier one, so a message lost, doubled or taken from another attempt shows."""
 
+    spend = staticmethod(spend)
+
     def __init__(self, blocks, iterations, words, seed, block_s, brake="/", state_only=False):
         """It sleeps only for as long as the path `brake` exists."""
         self.brake, self.state_only = brake, state_only
@@ -58,7 +60,7 @@ class Churn(ebbtide.Job):
     def step(self, block, state):
         if self.block_s and os.path.exists(self.brake):
             heavy = (block.index + block.iteration // 25) % self.blocks < self.blocks // 4  # so that blocks rebalance
-            spend(self.block_s * (2 if heavy else 0.7))
+            self.spend(self.block_s * (2 if heavy else 0.7))
         words, hop = state["words"], 1 + block.iteration % 3
         heard = block.exchange({(block.index + side) % self.blocks: words[:4].copy() for side in (-hop, hop)})
         words *= block.cache
@@ -84,10 +86,10 @@ class SerialChurn(Churn):
     def step(self, block, state):
         self.calls += 1
         state["words"][5] += np.uint64(self.calls)
-        spend(self.block_s * (1 + 2 * ((block.iteration + self.seed) // 15 % 2)))
+        self.spend(self.block_s * (1 + 2 * ((block.iteration + self.seed) // 15 % 2)))
         done = super().step(block, state)
         if block.index == 0:
-            spend(20 * self.block_s)
+            self.spend(20 * self.block_s)
         if self.block_s:
             with open("trace.txt", "a") as trace:
                 trace.write(f"{block.index} {block.iteration}\n")
@@ -100,6 +102,16 @@ class SerialChurn(Churn):
         if self.block_s:
             Path(f"result-{block.index}.txt").write_text(str(int(state["words"].sum())))
         return super().result(block, state)
+
+
+class ComputingChurn(SerialChurn):
+    """It computes where a `SerialChurn` sleeps, so on shared cores its ranks float."""
+
+    @staticmethod
+    def spend(seconds):
+        end = time.thread_time() + seconds / 20  # all the simulated machines have only one host's processors
+        while time.thread_time() < end:
+            pass
 
 
 class Slabs(ebbtide.Job):

@@ -5,7 +5,7 @@ import secrets
 import subprocess
 import sys
 import tempfile
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from ebbtide.client import Client
@@ -31,11 +31,14 @@ class ProgramPlan:
     arguments: list[str]
     policy: str
     key: str
+    pace: tuple[str, ...] = (str(NAP_S),)  # the arguments that only take time
+    options: dict[str, object] = field(default_factory=dict)  # further arguments of `Client.run`
     kind = None  # it has no class
 
     def submit(self, client: Client) -> str:
-        command = [sys.executable, PROGRAM.name, *self.arguments, str(NAP_S)]
-        return client.run(command, RANKS, directory=PROGRAM.parent, policy=self.policy, submission_id=self.key).id
+        command = [sys.executable, PROGRAM.name, *self.arguments, *self.pace]
+        options = {"directory": PROGRAM.parent, "policy": self.policy} | self.options
+        return client.run(command, RANKS, submission_id=self.key, **options).id
 
     def reference(self) -> ProgramOutcome:
         mpiexec = [Path(sys.executable).with_name("mpiexec"), "-n", str(RANKS)]

@@ -13,7 +13,7 @@ from ebbtide.client import RefusedError
 from ebbtide.protocol.api import JobStatus
 from tests.campaign.clients import BLOCKS, SIZES, Clients, DrawPlan, JobPlan
 from tests.campaign.compare import differences_in_states, differences_so_far, published_from
-from tests.campaign.jobs import Ported, SerialChurn
+from tests.campaign.jobs import ComputingChurn, Ported, SerialChurn
 from tests.campaign.programs import ProgramPlan
 
 VARIANTS = {"tidy": 3, "scratch": 5, "daemon": 2, "typo": 2, "rank": 2}
@@ -199,7 +199,7 @@ class SavedWorkClients(Clients):
 
 def _has_variables(plan: JobPlan) -> bool:
     """Whether its answer depends on more than its states."""
-    return plan.kind is SerialChurn or plan.params.get("variant") in ("scratch", "rank")
+    return plan.kind in (SerialChurn, ComputingChurn) or plan.params.get("variant") in ("scratch", "rank")
 
 
 def _without_typo(plan: JobPlan) -> JobPlan:

@@ -10,14 +10,16 @@ import secrets
 import tempfile
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from ebbtide.base.history import History
 from ebbtide.launcher.cores.table import Cores, CoreTable
 from ebbtide.protocol.api import JobStatus, TaskView
 from tests.campaign.clients import BLOCKS, DrawPlan, JobPlan
+from tests.campaign.computing import COMPUTING_LANES, NAME_PREFIX
 from tests.campaign.injector import SLOTS, Injector
-from tests.campaign.jobs import SerialChurn
+from tests.campaign.jobs import ComputingChurn, SerialChurn
 from tests.campaign.saved_work import SavedWorkClients
 from tests.campaign.storm import Storm
 
@@ -30,11 +32,17 @@ ON_CORES = {
     "freeze_suspended": ("suspended", "pause_machine"),
     "kill_agent": ("suspended", "kill_agent"),
 }
+ON_FLOATING = {
+    "kill_floating_rank": ("floating", "kill_rank"),
+    "pause_floating": ("floating", "pause_worker"),
+    "kill_floating": ("floating", "kill_worker"),
+    "freeze_floating": ("floating", "pause_machine"),
+}
 # For `--slack`. Only a job with slack begins to share cores, and rollbacks can take several times a job's own time.
 # With so much slack one whole core would cost as little as sharing, so the jobs must also stay wide.
 SLACK_LIMITS = {"stretch": 8.0, "min_workers": 4}
 ON_CLAIMS = "takeover_at_claim"
-AIMED_AT_SHARING = (*ON_CORES, ON_CLAIMS)
+AIMED_AT_SHARING = (*ON_CORES, *ON_FLOATING, ON_CLAIMS)
 SHARING_ACTIONS = ("read a job's files", "read a job's printed lines")
 
 
@@ -55,13 +63,15 @@ def with_sharing_jobs(others: DrawPlan, slack: bool) -> DrawPlan:
 class SharingClients(SavedWorkClients):
     """Clients that leave a `SerialChurn`'s size to its policy most of the time, and check its files and its log."""
 
+    extra_lanes = COMPUTING_LANES
+
     def __init__(self, *arguments: object) -> None:
         self._sharing_jobs: set[str] = set()
         super().__init__(*arguments)
 
     def _submit(self, plan: JobPlan) -> str:
         job = super()._submit(plan)
-        if plan.kind is SerialChurn:
+        if plan.kind is SerialChurn or plan.options.get("name", "").startswith(NAME_PREFIX):
             self._sharing_jobs.add(job)
         return job
 
@@ -75,7 +85,7 @@ class SharingClients(SavedWorkClients):
             self._unpin(job, asked)
 
     def _conclude(self, status: JobStatus, plan: JobPlan, expected, draw: random.Random) -> None:
-        if status.state == "completed" and plan.kind is SerialChurn:
+        if status.state == "completed" and plan.kind in (SerialChurn, ComputingChurn):
             self._record_check("read a job's files", status.id, self._retry(self._wrong_in_files, status, expected))
             log = self._retry(lambda: list(self._client.logs(status.id, saved=True)))
             lines = "".join(line.text for line in log if line.rank is not None).splitlines()
@@ -99,13 +109,14 @@ class CoreStorm(Storm):
 
     def _extra_lanes(self) -> list[Callable[[random.Random], None]]:
         self._tables: dict[str, CoreTable] = {}  # by machine
-        return [self._on_cores, self._on_claims]
+        return [partial(self._on_cores, ON_CORES), self._on_claims, partial(self._on_cores, ON_FLOATING)]
 
-    def _on_cores(self, draw: random.Random) -> None:
-        what = min(ON_CORES, key=lambda what: self._injector.injected[what])
-        (state, fault), for_s = ON_CORES[what], draw.choice([0.3, 1.0, 2.0, 6.0])
+    def _on_cores(self, faults: dict[str, tuple[str, str]], draw: random.Random) -> None:
+        what = min(faults, key=lambda what: self._injector.injected[what])
+        (state, fault), for_s = faults[what], draw.choice([0.3, 1.0, 2.0, 6.0])
         with self._skip_if_down():
-            jobs = [job.id for job in self._client.jobs(["running"]) if job.claim is not None]
+            sharing = [job for job in self._client.jobs(["running"]) if job.claim is not None]
+            jobs = [job.id for job in sharing if state != "floating" or job.name.startswith(NAME_PREFIX)]
             tasks = {task.pid: (job, task) for job in jobs for task in self._client.seats(job) if task.pid}
             for pid, (_, task) in tasks.items():
                 if task.machine not in self._tables and (table := _table_of(pid)):
@@ -116,7 +127,7 @@ class CoreStorm(Storm):
                 self._over.wait(draw.uniform(2.0, 10.0))
 
     def _strike(self, what: str, fault: str, job: str, task: TaskView, for_s: float) -> None:
-        if fault.startswith("pause"):
+        if fault not in ("kill_worker", "kill_agent"):
             self._injector.task(fault, job, task, for_s, name=what)
             return
         with contextlib.suppress(ProcessLookupError):
@@ -141,12 +152,14 @@ class CoreStorm(Storm):
 
 
 def _await_worker(state: str, tables: list[CoreTable], pids: set[int], draw: random.Random) -> int | None:
-    """Watches the tables for a second, until one of `pids` is a "holder" or is "suspended" for lack of a core."""
+    """Watches the tables for a second, until one of `pids` is a "holder", "floating", or "suspended" without a core."""
     for _ in range(200):
         for table in tables:
             holders = {int(table.pid[int(place)]) for place in table.holder}
             suspended = {int(pid) for pid, waits in zip(table.pid, table.waiting, strict=True) if waits}
-            if found := pids & (holders if state == "holder" else suspended):
+            now = time.perf_counter()
+            floating = {int(pid) for pid, until in zip(table.pid, table.floats_until, strict=True) if until > now}
+            if found := pids & {"holder": holders, "suspended": suspended, "floating": floating}[state]:
                 return draw.choice(sorted(found))
         time.sleep(0.005)
     return None
@@ -166,7 +179,11 @@ def sharing_counts(injector: Injector) -> dict[str, int]:
     recorded = injector.recorded
     shared = [event for event in recorded("controller", "assignment") if event["claim"] is not None]
     claims = [event for event in recorded("controller", "claim") if event["claim"] is not None]
+    programs = {event["job"] for event in recorded("injector", "expected", program=True)}
+    floating = [event["jobs"][0] for event in recorded("injector", "fault") if event["what"] in ON_FLOATING]
     return {
+        "faults struck the floating ranks of a program": sum(job in programs for job in floating),
+        "faults struck the floating ranks of a Python job": sum(job not in programs for job in floating),
         "jobs shared cores": len({event["job"] for event in shared + claims}),
         "claims were changed in place": len(claims),
         "assignments moved or resized a job on shared cores": sum(bool(event["before"]) for event in shared),

@@ -1,5 +1,6 @@
 """Jobs for the tests of the core scheduler."""
 
+import os
 import subprocess
 import sys
 import threading
@@ -47,3 +48,19 @@ class Busy(ebbtide.Job):
 
     def result(self, block, state):
         return state["sum"]
+
+
+class Braked(Busy):
+    """Each block computes for a further 50 ms in each step, for as long as the path `brake` exists."""
+
+    def __init__(self, blocks, iterations, brake):
+        super().__init__(blocks, iterations, block_s=0)
+        self.brake = brake
+
+    def step(self, block, state):
+        burn(0.05 * os.path.exists(self.brake))
+        state["trail"] = hash((state.get("trail", 0), state["sum"]))  # the sum by itself forgets early errors
+        return super().step(block, state)
+
+    def result(self, block, state):
+        return block.gather(state["trail"])

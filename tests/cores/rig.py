@@ -23,6 +23,7 @@ from tests.agent.rig import Rig
 from tests.sim.tasks import published
 
 BUSY = f"{Path(__file__).with_name('jobs.py')}:Busy"
+BRAKED = f"{Path(__file__).with_name('jobs.py')}:Braked"
 
 
 @dataclass
@@ -32,6 +33,8 @@ class Running:
     claim: float | None
     lag_s: float
     assignment: int = 1
+    term: int = 1
+    restore: CheckpointRef | None = None
     saved: CheckpointRef | None = None
     report: JobReport = field(default_factory=lambda: JobReport("", 1, 0, 0, "waiting"))
 
@@ -89,7 +92,16 @@ class SharedMachine(Rig):
         """Gives the job so many new workers in place of its own."""
         job = self.jobs[name]
         job.workers, job.assignment = list(itertools.islice(self._numbers, workers)), job.assignment + 1
-        self._order([TaskOrder(name, 1, task, "worker") for task in job.workers])
+        self._order([TaskOrder(name, job.term, task, "worker") for task in job.workers])
+
+    def recover(self, name, workers):
+        """Begins the job's next attempt, from its last checkpoint."""
+        job = self.jobs[name]
+        self.cancel(name)
+        job.term, job.restore, job.coordinator = job.term + 1, job.saved, next(self._numbers)
+        job.report = JobReport(name, job.term, 0, 0, "waiting")
+        self.move(name, workers)
+        self._order([TaskOrder(name, job.term, job.coordinator, "coordinator")])
 
     async def cores_used(self, job, seconds):
         """The processors that the job's workers and ranks use, on average, over the next seconds."""
@@ -142,15 +154,17 @@ class SharedMachine(Rig):
 
     def _direct(self, link, report):
         job = self.jobs[report.job]
+        if report.term != job.term:
+            return
         job.report, self.serial = report, self.serial + 1
         job.saved = report.offer or job.saved
         tasks = [task for task in self.report.tasks if task.job == report.job]
         directive = Directive(
             leader=1,
             serial=self.serial,
-            term=1,
+            term=job.term,
             founder=job.coordinator,
-            restore=None,
+            restore=job.restore,
             assignment=Assignment(job.assignment, dict.fromkeys(job.workers, "m-1"), job.coordinator),
             addresses={task.task: f"127.0.0.1:{task.port}" for task in tasks if task.port},
             lost=[task.task for task in tasks if task.ended],

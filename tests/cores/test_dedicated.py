@@ -1,12 +1,15 @@
 """Real jobs on a machine that weighs their ranks."""
 
 import os
+import signal
 
 import pytest
 
+import ebbtide
 from ebbtide.base import linux, niceness
 from ebbtide.launcher.resident import KEEPER
-from tests.cores.rig import SharedMachine
+from tests.cores.jobs import Braked
+from tests.cores.rig import BRAKED, SharedMachine
 
 CPUS = sorted(os.sched_getaffinity(0))[:2]
 
@@ -56,3 +59,26 @@ async def test_floating_ranks_leave_a_whole_core_alone_and_return_to_it(machine)
     await machine.until(lambda: cpus_of(hog) == {frozenset(CPUS) - own})
     machine.cancel("whole")
     await machine.until(lambda: cpus_of(hog) == {frozenset(CPUS)})
+
+
+async def test_floating_jobs_end_right_after_a_rank_is_killed_and_a_worker_is_stopped(machine, tmp_path):
+    """The victim is far beyond its claim, so it is being niced and paused as it is saved, struck and restored."""
+    (brake := tmp_path / "brake").touch()
+    params = {"blocks": 4, "iterations": 600, "brake": str(brake)}
+    victim = machine.submit("victim", 2, 0.4, params, target=BRAKED, speed=10)
+    neighbour = machine.submit("neighbour", 2, 1.6, params, target=BRAKED, speed=10)
+    await machine.until(lambda: victim.saved and neighbour.saved)
+    os.kill(ranks_of(machine, victim)[0], signal.SIGKILL)
+    await machine.until(lambda: victim.report.broken)
+    machine.recover("victim", 3)
+    await machine.advance(victim, victim.saved.iteration + 2)
+    os.kill(machine.task(victim.workers[0]).pid, signal.SIGSTOP)
+    machine.move("neighbour", 3)
+    await machine.until(lambda: neighbour.report.settled == 2)
+    await machine.advance(neighbour, 2)
+    machine.recover("victim", 2)
+    await machine.advance(victim, victim.saved.iteration + 2)
+    victim.claim = neighbour.claim = 1.0
+    brake.unlink()
+    right = ebbtide.run(Braked(**params)).result
+    assert [await machine.result(name) for name in machine.jobs] == [right] * 2

@@ -1,4 +1,6 @@
-"""An ordinary MPI program: ring.py STEPS WORDS SEED NAP_S. The nap changes no result.
+"""An ordinary MPI program: ring.py STEPS WORDS SEED NAP_S [TERMS].
+
+In each step a rank naps, and sums TERMS numbers, or rank 0 eight times as many. Neither changes any result.
 
 Every value depends on every earlier message and on the rank's own files, so anything lost, doubled or stale shows.
 """
@@ -12,6 +14,7 @@ import numpy as np
 from mpi4py import MPI
 
 steps, words, seed = map(int, sys.argv[1:4])
+terms = int(sys.argv[5]) if sys.argv[5:] else 0
 world = MPI.COMM_WORLD
 rank, size = world.rank, world.size
 draws = random.Random(seed + rank)
@@ -23,6 +26,7 @@ with open(f"rows-{rank}.txt", "w") as rows:  # its buffer and its position must 
         hop = 1 + step % 3
         in_flight = [world.Irecv(heard, (rank - hop) % size), world.Isend(cells, (rank + hop) % size)]
         time.sleep(float(sys.argv[4]))
+        sum(range(terms if rank else 8 * terms))
         total = world.allreduce(int(cells[0]) % 2**32 + int(latest.read_text()) % 2**32)
         MPI.Request.Waitall(in_flight)
         cells *= np.uint64(6364136223846793005)
