@@ -3,10 +3,13 @@
 import asyncio
 import os
 import signal
+import sys
 
 import pytest
 
 from ebbtide.base import linux
+from ebbtide.client.submission import JobConfig, prepare
+from tests.campaign.programs import PROGRAM
 from tests.launcher.test_machine import machine  # noqa: F401
 
 ITERATIONS, BLOCK_S = 6, 0.3
@@ -45,3 +48,12 @@ async def test_blocks_that_would_share_a_rank_count_their_imports_once(machine):
     job = machine.submit("imports", 1, None, target=machine.write_probe("imports", "pass", slow, 4), blocks=4)
     await machine.until(lambda: job.load.setup_s)
     assert 0.45 < job.load.setup_s < 1.5
+
+
+async def test_a_programs_sleeps_are_not_computing_even_in_the_round_in_which_it_exits(machine):  # noqa: F811
+    await machine.boot(1)
+    command = [sys.executable, PROGRAM.name, "35", "64", "1", "0.1"]
+    made = prepare(JobConfig(command=command, workers=4, directory=str(PROGRAM.parent), name="naps"))
+    job = machine.launch(made.spec, made.code, 1, None, environment=made.environment.variables)
+    await machine.until(lambda: job.saved and job.saved.final)
+    machine.audit_cores()

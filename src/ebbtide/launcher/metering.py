@@ -42,6 +42,7 @@ class _Account:
     own_time: OwnTime
     clocks: dict[int, float] = field(default_factory=dict)  # of its processes, as last read
     cpu_s: float = 0.0
+    cpu_at_round_s: float = 0.0
     cpu_at_activity_s: float = 0.0
     polled_at_activity_s: float = 0.0
     memory_bytes: int = 0
@@ -167,7 +168,8 @@ class Meter:
     def _end_round(self, resident: Resident) -> _Round:
         account, port = self._accounts[resident.rank], resident.ports.fabric
         before, account.counters = account.counters, (now := port.counters())
-        spent = account.own_time.end_round(before, now)
+        spent = account.own_time.end_round(before, now, account.cpu_s - account.cpu_at_round_s)
+        account.cpu_at_round_s = account.cpu_s
         partners = account.partners = port.take_partners() or account.partners
         leaving = sum(other not in self._residents for other in partners) / len(partners) if partners else 1.0
         timings = [spent.computed_s]

@@ -44,8 +44,11 @@ class OwnTime:
         self._uncounted_s += interval_s * is_own
         return is_own
 
-    def end_round(self, before: Counters, now: Counters) -> Spent:
-        """Also lets the rank put its uncounted time on its clock, where its messages will carry it to the others."""
+    def end_round(self, before: Counters, now: Counters, charged_s: float) -> Spent:
+        """Also lets the rank put its uncounted time on its clock, where its messages will carry it to the others.
+
+        `charged_s` is all the processor time of the round, with that of processes that have exited.
+        """
         resident, work_s, library_s = self._resident, now.work_s - before.work_s, now.library_s - before.library_s
         self._active_s += (active_s := resident.active_s() - self._active_s)
         is_restored = bool(before.work_s) and not self._cpu_s
@@ -60,6 +63,8 @@ class OwnTime:
         # A message may have brought the same stretch of time already, so the addition must not outrun the wall.
         most_s = max(self._clock_s, before.clock_s) + active_s
         self._clock_s = max(min(now.clock_s + uncounted_s, most_s), now.clock_s)
+        if not resident.is_alive:  # the library's count of work includes sleeps
+            computed_s = min(computed_s, charged_s)
         return Spent(max(computed_s, 0.0), children_s, self._clock_s)
 
     def _read_cpu_s(self) -> tuple[float, float]:
