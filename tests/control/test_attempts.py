@@ -266,6 +266,17 @@ def test_draining_moves_workers_and_coordinator_with_no_rollback(world: World, n
     assert (status.term, status.workers, status.state, status.resizes) == (1, 4, "running", 1)
 
 
+def test_the_history_shows_a_notice_before_the_move_that_it_causes(world: World) -> None:
+    job = world.start(6)
+    world.scale(job, 2)
+    world.until(lambda: len(world.tasks(job)) == 2)
+    world.notes.clear()
+    world.agents[world.tasks(job)[0].machine].preempted = True
+    world.until(lambda: world.noted("assignment"))
+    order = [facts.get("kind", name) for name, facts in world.notes]
+    assert order.index("draining") < order.index("assignment")
+
+
 def test_a_predecessors_late_report_frees_nothing_and_does_not_put_it_back_in_charge(world: World) -> None:
     job = world.start(4)
     old, machine = world.coordinator(job), world.tasks(job, "coordinator")[0].machine

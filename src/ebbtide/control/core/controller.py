@@ -372,8 +372,6 @@ class Controller:
             self._lose_machine(now, machine)
         for machine in actions.power_off:
             self.agents.release(machine)
-        for note in actions.notes:
-            self.outbox.note("pool", machine=note.machine, kind=note.kind, text=note.text)
         self.archiver.advance(now, self.retention.erasing)
         self.retention.advance(now)
         self.storage.advance(now)

@@ -180,7 +180,7 @@ class Outbox:
         self._changed[job] = None
 
     def take(self, ledger: Actions) -> Batch:
-        """Ends the batch, adding the ledger's writes and its calls to the cloud.
+        """Ends the batch, adding the ledger's writes, its notes and its calls to the cloud.
 
         A crash part way must not leave a live task on a machine that is released, has a new agent or is unknown. So
         jobs are committed before machines, except for the machines that have just joined.
@@ -195,6 +195,10 @@ class Outbox:
         batch, self._batch = self._batch, Batch()
         batch.steps, batch.changed = _pack(groups), list(self._changed)
         batch.launch, batch.terminate, batch.list_now = ledger.launch, ledger.terminate, ledger.list_now
+        # The history must show what befell a machine before what was decided because of it.
+        batch.notes[:0] = [
+            ("pool", {"machine": one.machine, "kind": one.kind, "text": one.text}) for one in ledger.notes
+        ]
         self._taken = {name for name, _ in self._sealed}
         self._sealed, self._last, self._changed = [], {}, {}
         return batch
