@@ -47,7 +47,10 @@ class LeakWatch:
         while (strays := self._strays()) and time.monotonic() < deadline:
             time.sleep(0.5)
         problems = [f"{process.describe()} has outlived its machine" for process in strays]
-        problems += [f"{path} was never removed" for path in self._segments if Path(path).exists()]
+        # If the campaign's folder is in /dev/shm, so are the disks of its stores, which are meant to stay.
+        stores = tuple(f"{one.folder}/" for one in self._cluster.services() if one.kind in ("etcd", "garage"))
+        left = [path for path in self._segments if Path(path).exists() and not path.startswith(stores)]
+        problems += [f"{path} was never removed" for path in left]
         return [*self.problems.values(), *problems]
 
     def _strays(self) -> list[Process]:
