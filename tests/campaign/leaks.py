@@ -47,9 +47,8 @@ class LeakWatch:
         while (strays := self._strays()) and time.monotonic() < deadline:
             time.sleep(0.5)
         problems = [f"{process.describe()} has outlived its machine" for process in strays]
-        # If the campaign's folder is in /dev/shm, so are the disks of its stores, which are meant to stay.
-        stores = tuple(f"{one.folder}/" for one in self._cluster.services() if one.kind in ("etcd", "garage"))
-        left = [path for path in self._segments if Path(path).exists() and not path.startswith(stores)]
+        # If the campaign's folder is in /dev/shm, so are the files that its stores' open databases map.
+        left = [path for path in self._segments if Path(path).exists() and not path.endswith(".sqlite-shm")]
         problems += [f"{path} was never removed" for path in left]
         return [*self.problems.values(), *problems]
 

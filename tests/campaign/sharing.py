@@ -71,7 +71,9 @@ class SharingClients(SavedWorkClients):
 
     def _submit(self, plan: JobPlan) -> str:
         job = super()._submit(plan)
-        if plan.kind is SerialChurn or plan.options.get("name", "").startswith(NAME_PREFIX):
+        if computes := plan.options.get("name", "").startswith(NAME_PREFIX):
+            self._history.note("computes", job=job)
+        if computes or plan.kind is SerialChurn:
             self._sharing_jobs.add(job)
         return job
 
@@ -116,7 +118,7 @@ class CoreStorm(Storm):
         (state, fault), for_s = faults[what], draw.choice([0.3, 1.0, 2.0, 6.0])
         with self._skip_if_down():
             sharing = [job for job in self._client.jobs(["running"]) if job.claim is not None]
-            jobs = [job.id for job in sharing if state != "floating" or job.name.startswith(NAME_PREFIX)]
+            jobs = [job.id for job in sharing if job.name.startswith(NAME_PREFIX) == (state == "floating")]
             tasks = {task.pid: (job, task) for job in jobs for task in self._client.seats(job) if task.pid}
             for pid, (_, task) in tasks.items():
                 if task.machine not in self._tables and (table := _table_of(pid)):
@@ -177,8 +179,13 @@ def _table_of(pid: int) -> CoreTable | None:
 def sharing_counts(injector: Injector) -> dict[str, int]:
     """How much sharing the campaign saw. It has not tried whatever has a count of 0."""
     recorded = injector.recorded
-    shared = [event for event in recorded("controller", "assignment") if event["claim"] is not None]
-    claims = [event for event in recorded("controller", "claim") if event["claim"] is not None]
+    computing = {event["job"] for event in recorded("injector", "computes")}
+
+    def on_shared_cores(kind: str) -> list[dict]:
+        """The computing jobs have easier limits, so they must not stand in for the others."""
+        return [one for one in recorded("controller", kind) if one["claim"] is not None and one["job"] not in computing]
+
+    shared, claims = on_shared_cores("assignment"), on_shared_cores("claim")
     programs = {event["job"] for event in recorded("injector", "expected", program=True)}
     floating = [event["jobs"][0] for event in recorded("injector", "fault") if event["what"] in ON_FLOATING]
     return {
