@@ -42,7 +42,15 @@ On four cores of a host with a load of 50 to 90, one run each.
 | shrink | 4.9, 1.9, 1.7; 7.0, 3.3, 3.0 | 1.3, 1.2, 1.6; 2.2, 2.2, 2.9 | |
 
 Between the last two commits, heaps that imports had grown began to get huge pages. That makes ranks larger, and may have switched fast copies on, whose eight keepers shared one host's memory.
-4fecf11a counts only the job's own heap. Neither the cause nor that cure has been confirmed.
+4fecf11a counts only the job's own heap. Three later runs of bbf140e5, in turn with fdb34b6a, were all right and had no rollback. They do not show which change cured it.
+
+| | fdb34b6a | bbf140e5 |
+| --- | --- | --- |
+| 120 ranks, growth | 0.58, 0.35, 0.31; 1.45, 0.44, 0.39 | 0.27, 0.26, 0.26; 0.31, 0.29, 0.32 |
+| shrink | 0.52, 0.32, 0.38; 0.74, 0.31, 0.41 | 0.28, 0.33, 0.32; 0.31, 0.39, 0.33 |
+| 960 ranks, growth | 2.2, 1.6, 1.6; 4.7, 2.7, 2.7 | 1.5, 1.5, 1.6; 1.5, 1.5, 1.7 |
+| shrink | 4.7, 1.4, 1.6; 8.5, 2.7, 3.1 | 1.6, 1.5, 2.1; 1.8, 1.8, 2.5 |
+| Peak of `MemTotal` less `MemAvailable`, GiB | 77, 77, 77 | 52, 53, 53 |
 
 ## What is left
 
