@@ -139,14 +139,14 @@ class Commands:
         own = (job for job in named if self._caller.owns(job.owner))
         job = jobs.get(name) or max(own, key=lambda job: job.submitted.submitted_at, default=None)
         if job is None:
-            raise no_such_job(name)
+            raise no_such_job(name, self._caller)
         self.check(name, job)
         return job
 
     def check(self, name: str, job: Owned) -> None:
         """Refuses a caller who lacks the right. A job that they may not even see is answered like a missing one."""
         if not self._caller.may(Right.SEE, job):
-            raise no_such_job(name)
+            raise no_such_job(name, self._caller)
         if not self._caller.may(self._right, job):
             can = "can" if self._right is Right.SHARE else "can allow that with `ebbtide share`"
             raise ForbiddenError(f"{self._caller.name} may not {self._right.value}; its owner, {job.owner}, {can}")
@@ -640,10 +640,11 @@ class Commands:
             raise InvalidError(misfit)
 
 
-def no_such_job(name: str) -> UnknownError:
+def no_such_job(name: str, caller: Caller) -> UnknownError:
+    others = "another owner's job" if caller.sees_all else "a job that is shared with you"
     return UnknownError(
         f"there is no job with the id or name {name!r}; a name finds only your own jobs, "
-        "and an id also those that are shared with you"
+        f"so for {others}, give the id that `ebbtide list` shows"
     )
 
 

@@ -44,18 +44,20 @@ async def watch_store_members(launchers: Mapping[str, str], spec: EtcdSpec, heal
 
 async def watch_checkpoint_store(blobs: Blobs, health: Health) -> None:
     """A job shows a failure to write or read. Listing and deleting happen in the background, where none would."""
-    failures = 0
+    failures = denials = 0
     while True:
         try:
             await asyncio.to_thread(lambda: blobs.delete([*blobs.keys(_ABSENT_FOLDER), f"{_ABSENT_FOLDER}probe"]))
         except UnmarkedError:  # which has a warning of its own
             failures, warning = 1, None
-        except DeniedError as error:
-            warning = f"the checkpoint store denies a request, so nothing old can be deleted: {error}"
+        except DeniedError as error:  # a new Garage also denies requests, until its launcher has made the bucket's key
+            denials += 1
+            denial = f"the checkpoint store denies a request, so nothing old can be deleted: {error}"
+            warning = denial if denials >= FAILED_CHECKS else None
         except BlobsError as error:
             failures += 1
             warning = f"the checkpoint store fails: {error}" if failures >= FAILED_CHECKS else None
         else:
-            failures, warning = 0, None
+            failures, denials, warning = 0, 0, None
         health.warn("store", warning)
-        await asyncio.sleep(CHECK_EVERY_S if failures or warning else WELL_STORE_EVERY_S)
+        await asyncio.sleep(CHECK_EVERY_S if failures or denials else WELL_STORE_EVERY_S)

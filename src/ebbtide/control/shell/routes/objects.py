@@ -170,7 +170,7 @@ async def _check_folder(call: Call, full_id: str) -> None:
         job = archived.get(id) or call.commands.find(id)
         call.commands.check(id, job.summary if isinstance(job, Entry) else job)
         if job.full_id != full_id:  # the id has been found as the name of another job, or has passed to one
-            raise no_such_job(id)
+            raise no_such_job(id, call.caller)
 
     await call.resolve([id], check)
 
