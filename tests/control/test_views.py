@@ -2,7 +2,9 @@
 
 import pytest
 
+from ebbtide.base.work import finish
 from ebbtide.control.archive.catalogue import Catalogue
+from ebbtide.control.core import views
 from ebbtide.control.core.accounts import EXPIRED, SPARE
 from ebbtide.control.core.time_series import SAMPLES, TimeSeries
 from ebbtide.protocol.api import Sample
@@ -146,6 +148,26 @@ def test_small_jobs_at_fixed_size_save_nothing_by_being_packed_on_one_machine(wo
     assert world.report().fixed_machine_minutes == pytest.approx(world.report().machine_minutes, rel=0.01)
     assert world.core.fleet_sample(world.now).fixed_machine_minutes == pytest.approx(11, rel=0.01)
     assert not any(line.is_too_short for line in world.report().lines)
+
+
+def test_the_fleet_has_no_verdict_while_short_jobs_outweigh_the_others_even_once_they_are_deleted(world: World) -> None:
+    def is_too_short() -> bool:
+        return finish(views.fleet(world.core, world.now)).is_too_short
+
+    assert not is_too_short()
+    short = world.submit()
+    world.until(lambda: world.status(short).iteration > 0)
+    assert is_too_short()
+    world.coordinator(short).ends_at = 10
+    world.until(lambda: world.core.archiver.totals.jobs == 1, 700)
+    assert is_too_short()
+    entry = next(Catalogue(world.blobs).by_submission(world.core.archiver.view()))
+    world.commands.delete(world.now, world.key(), short, entry)
+    assert is_too_short()
+    assert [line.name for line in world.report().lines if line.is_too_short] == [EXPIRED]
+    world.submit()
+    world.run(600)
+    assert not is_too_short()
 
 
 def test_the_saving_is_shown_in_the_period_that_made_it_and_outlasts_the_job() -> None:

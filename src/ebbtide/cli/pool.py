@@ -104,7 +104,7 @@ def pool(client: Client, max_machines: int | None, spare_machines: int | None, a
             ("Boot", output.duration(fleet.boot_s)),
             ("Trouble", fleet.trouble),
             ("Billed", f"{fleet.machine_minutes:.0f} machine-minutes"),
-            ("At fixed size", f"about {fleet.fixed_machine_minutes:.0f}, each job on machines of its own"),
+            ("At fixed size", f"about {fleet.fixed_machine_minutes:.0f}, with jobs packed on whole cores"),
         ]
     )
 

@@ -566,6 +566,7 @@ class Fleet(FleetSample, frozen=True, kw_only=True):
     waiting: int = 0
     omitted: int = 0  # entries of the two lists that match the filter, and are beyond the limit
     queued_machines: int = 0  # in the cloud's queue, and so not among `machines`
+    is_too_short: bool = False  # most of `fixed_machine_minutes` is of jobs that are too short for a verdict
 
 
 class HandoffView(Struct, frozen=True):

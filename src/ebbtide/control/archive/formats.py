@@ -24,6 +24,7 @@ from msgspec import Struct, field, structs
 from ebbtide.control.core.callers import Caller
 from ebbtide.control.core.job_log import LogSnapshot
 from ebbtide.control.core.records import Record
+from ebbtide.model.lateness import SHORTEST_JUDGED_S
 from ebbtide.protocol.api import OPERATOR_NAME, JobSummary
 from ebbtide.store.tree import Root
 
@@ -40,6 +41,11 @@ class Spending(Struct, frozen=True, gc=False):
     packing: float = 0.0  # the cores that those count for each worker; 0 if the job was taken to have its own machines
     time_s: float = 0.0  # in policy seconds; 0 in the rows of early releases
     owner: str = OPERATOR_NAME
+
+    @property
+    def is_too_short(self) -> bool:
+        """For a verdict on its saving."""
+        return 0 < self.time_s < SHORTEST_JUDGED_S
 
 
 def apportion(total: float, weights: Mapping[int, float]) -> dict[int, float]:
@@ -59,6 +65,7 @@ class Totals(Struct, frozen=True):
     rollbacks: int = 0
     late: int = 0
     fixed_minutes: float = 0.0
+    unjudged_minutes: float = 0.0  # the part of those that is of jobs too short for a verdict
 
     @property
     def jobs(self) -> int:
@@ -80,6 +87,7 @@ class Entry(Struct, frozen=True):
     fixed_minutes: float  # `Spending.fixed_bill`
     fixed_by_period: dict[int, float] = {}  # `Spending.fixed_minutes`
     packing: float = 0.0
+    is_too_short: bool = False  # stored, since the totals that an earlier release summed count no job as that
 
     @property
     def id(self) -> str:
@@ -109,6 +117,7 @@ class Entry(Struct, frozen=True):
             rollbacks=job.rollbacks,
             late=int(job.late is not None),
             fixed_minutes=self.fixed_minutes,
+            unjudged_minutes=self.fixed_minutes if self.is_too_short else 0.0,
         )
 
 

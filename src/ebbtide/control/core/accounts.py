@@ -110,6 +110,11 @@ class Accounts:
         """What the bill for these jobs and the deleted ones would be at fixed size."""
         return round(self._cluster.expired_fixed_minutes + sum(map(self._fixed_bill, jobs)), 6)
 
+    def unjudged_minutes(self, now: float, jobs: Iterable[Job]) -> float:
+        """The part of `all_fixed_minutes` that is of jobs too short for a verdict on their saving."""
+        short = (job for job in jobs if job.record.launched_at and job.time_s(now) * self._speed < SHORTEST_JUDGED_S)
+        return self._cluster.expired_unjudged_minutes + sum(map(self._fixed_bill, short))
+
     def spending(self, now: float, job: Job) -> Spending:
         slot_s, machines = job.tasks.slot_seconds(now), self._fixed_machines(job)
         fixed = {period: seconds / 60 * machines for period, seconds in _baseline_by_period(job, slot_s).items()}
@@ -124,11 +129,16 @@ class Accounts:
                 parts = _expired_by_owner(bill)
                 before, fixed_before = parts.get(spent.owner, (0.0, 0.0))
                 bill.expired_by_owner = parts | {spent.owner: (before + minutes, fixed_before + fixed)}
+                if spent.is_too_short:
+                    unjudged = bill.expired_unjudged
+                    bill.expired_unjudged = unjudged | {spent.owner: unjudged.get(spent.owner, 0.0) + minutes}
                 bill.expired += minutes
                 bill.expired_fixed += fixed
                 bill.expired_fixed_spare += fixed_spare
                 self._outbox.write_last(f"bill/{period}", bill)
         self._cluster.expired_fixed_minutes += spent.fixed_bill
+        if spent.is_too_short:
+            self._cluster.expired_unjudged_minutes += spent.fixed_bill
         self._outbox.write(CLUSTER, CLUSTER, self._cluster)
 
     def statement(self, now: float, jobs: Iterable[Job]) -> "Statement":
@@ -232,30 +242,37 @@ class Statement:
 
     def _lines(self, since: float, until: float, period_s: int | None, archived: Iterable[Spending]) -> list[CostLine]:
         sums: dict[tuple[float, str | None, str, str | None], float] = defaultdict(float)
-        fixed_sums = sums.copy()
+        fixed_sums, unjudged_sums = sums.copy(), sums.copy()
         first = next((period for period in self.bills if self.end_of(period) > since), 0)
 
-        def add(period: int, job: str | None, name: str, owner: str | None, minutes: float, fixed: float) -> None:
+        def add(
+            period: int,
+            job: str | None,
+            name: str,
+            owner: str | None,
+            minutes: float,
+            fixed: float,
+            unjudged: float = 0,
+        ) -> None:
             if since < self.end_of(period) and period < until and period >= first:
                 key = period // period_s * period_s if period_s else first, job, name, owner
                 sums[key] += minutes
                 fixed_sums[key] += fixed
+                unjudged_sums[key] += unjudged
 
-        too_short: set[str | None] = set()
         for spent in chain(archived, self.spending):
-            if 0 < spent.time_s < SHORTEST_JUDGED_S:
-                too_short.add(spent.job)
             for period, minutes, fixed, fixed_spare in _by_period(spent, self.slots, self.minutes_a_slot_second):
-                add(period, spent.job, spent.name, spent.owner, minutes, fixed)
+                add(period, spent.job, spent.name, spent.owner, minutes, fixed, minutes if spent.is_too_short else 0)
                 add(period, None, SPARE, None, -minutes, fixed_spare)
         ends = [*(bill.billed_before for bill in self.bills.values()), self.billed][1:]
         for (period, bill), billed_after in zip(self.bills.items(), ends, strict=True):
             add(period, None, SPARE, None, billed_after - bill.billed_before - bill.expired, bill.expired_fixed_spare)
             for owner, (minutes, fixed) in _expired_by_owner(bill).items():
                 if minutes:
-                    add(period, "expired", EXPIRED, owner, minutes, fixed)
+                    add(period, "expired", EXPIRED, owner, minutes, fixed, bill.expired_unjudged.get(owner, 0))
         return [
-            CostLine(*key[:3], minutes, fixed_sums[key], key[1] in too_short, key[3]) for key, minutes in sums.items()
+            CostLine(*key[:3], minutes, fixed_sums[key], 0 < minutes <= 2 * unjudged_sums[key], key[3])
+            for key, minutes in sums.items()
         ]
 
 

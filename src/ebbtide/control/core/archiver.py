@@ -276,6 +276,7 @@ class Archiver:
             spent.fixed_bill,
             spent.fixed_minutes,
             spent.packing,
+            spent.is_too_short,
         )
         return JobToArchive(
             StoredJob(entry, _encoded(job), job.log.snapshot(), self._owner.deployment), job.record.archive

@@ -279,6 +279,7 @@ class BillRecord(Record):
     until: int | None = None  # the period's end, unless another begins before that. Format 1 lacks it
     # By owner: their parts of `expired` and `expired_fixed`. If it is empty, all is the operator's.
     expired_by_owner: dict[str, tuple[float, float]] = {}
+    expired_unjudged: dict[str, float] = {}  # each owner's part of `expired` that is of jobs too short for a verdict
 
 
 class PriceRecord(Record):
@@ -309,6 +310,7 @@ class ClusterRecord(Record):
     spare_machines: int | None = None
     torn_down: bool = False
     expired_fixed_minutes: float = 0.0
+    expired_unjudged_minutes: float = 0.0  # the part of those that is of jobs too short for a verdict
     save_interval_s: float = 0.0  # the least that the checkpoint store has room for
     deleted_bytes: dict[int, int] = {}  # by Unix time: checkpoints whose space the store has yet to free
     gaps: list[tuple[float, float]] = []  # the start and length of each long time with no leader

@@ -195,8 +195,10 @@ def fleet(
             )
         )
     )
+    sample = core.fleet_sample(now)
+    unjudged = core.accounts.unjudged_minutes(now, core.jobs.values()) + core.archiver.totals.unjudged_minutes
     return api.Fleet(
-        **structs.asdict(core.fleet_sample(now)),
+        **structs.asdict(sample),
         speed=core.setup.speed,
         limits=core.machines.limits,
         draining=len(by_state[State.DRAINING]),
@@ -210,6 +212,7 @@ def fleet(
         running=running,
         waiting=waiting,
         omitted=omitted,
+        is_too_short=0 < sample.fixed_machine_minutes <= 2 * unjudged,
     )
 
 

@@ -107,7 +107,8 @@ class FleetView {
   }
 
   showTiles(fleet) {
-    const saving = fleet.fixed_machine_minutes ? Math.round(100 - (100 * fleet.machine_minutes) / fleet.fixed_machine_minutes) : null;
+    const saving = fleet.fixed_machine_minutes && !fleet.is_too_short ? Math.round(100 - (100 * fleet.machine_minutes) / fleet.fixed_machine_minutes) : null;
+    const whyNoSaving = fleet.is_too_short ? "most jobs are too short for a verdict" : "no job has started";
     const tiles = [
       ["Machines held", number(fleet.machines), `${number(fleet.booting)} booting, ${number(fleet.spare)} spare, cap ${number(fleet.limits.max_machines)}`],
       ["Cores claimed", number(fleet.slots_used), fleet.slots ? `${number((100 * fleet.slots_used) / fleet.slots)}% of ${count(fleet.slots, "core")}` : "no machines are up"],
@@ -116,7 +117,7 @@ class FleetView {
       [
         "Against fixed size",
         saving === null ? NONE : saving === 0 ? "the same" : `${Math.abs(saving)}% ${saving < 0 ? "more" : "less"}`,
-        saving === null ? "no job has started" : `about ${number(fleet.fixed_machine_minutes)} if each job kept its fixed size on whole cores`,
+        saving === null ? whyNoSaving : `about ${number(fleet.fixed_machine_minutes)} if each job kept its fixed size on whole cores`,
         saving > 0 ? "good" : "",
       ],
     ];
