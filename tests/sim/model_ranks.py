@@ -385,7 +385,7 @@ class WorkerShell(TaskShell):
             case actions.StorePart():
                 self.in_background(lambda: self._store(action))
             case actions.StoreUnsaved():
-                self.in_background(self.core.on_unsaved_stored)
+                self.in_background(lambda: self.core.on_unsaved_stored(action))
             case actions.FetchRanks():
                 self.in_background(
                     lambda: self.core.on_fetched(*fetch(self.checkpoints, self.keepers, action, operator.call))

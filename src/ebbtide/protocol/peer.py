@@ -207,10 +207,9 @@ class AllConcluded(_Message, frozen=True):
 
 
 class KeepOutput(_Message, frozen=True):
-    """The attempt may end with no further checkpoint, so store what the ranks have printed since the last one.
+    """The attempt may end with no further checkpoint, so store what the ranks have printed since the last one."""
 
-    The worker answers any `AskFileUses` only when that is done.
-    """
+    number: int = 0  # for `OutputKept`
 
 
 class AskFileUses(_Message, frozen=True):
@@ -306,7 +305,11 @@ class MakesFolder(_Message, frozen=True):
 
 class FileUses(_Message, frozen=True):
     number: int
-    uses: bytes  # see `directory/sharing.py`
+    uses: bytes | None  # see `directory/sharing.py`. None while a rank is on its way to the worker
+
+
+class OutputKept(_Message, frozen=True):
+    number: int
 
 
 class Crashed(_Message, frozen=True):
@@ -527,6 +530,7 @@ PeerMessage = (
     | AtFence
     | MakesFolder
     | FileUses
+    | OutputKept
     | Crashed
     | Done
     | Blocked

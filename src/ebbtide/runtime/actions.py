@@ -83,6 +83,7 @@ class StoreUnsaved:
 
     iteration: int
     pieces: list[Piece]
+    answer: Send  # for the coordinator, once that is done
 
 
 @dataclass(slots=True)

@@ -77,6 +77,8 @@ class Coordinator:
         match message:
             case peer.FileUses():
                 failures.on_file_uses(sender, message)
+            case peer.OutputKept(number):
+                failures.file_checks.output_kept(sender, number)
             case _ if not attempt.live:
                 self._on_message_while_not_in_charge(now, sender, message)
                 return

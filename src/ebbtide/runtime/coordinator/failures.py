@@ -30,8 +30,8 @@ class Failures:
     def __init__(self, attempt: Attempt, now: float) -> None:
         self.watchdog = Watchdog(now, attempt.spec.stall_s)
         self.checks_files = False  # before a failure is reported, since a missing file of another rank may explain it
+        self.file_checks = FileChecks(attempt.out)
         self._attempt, self._reconfig = attempt, attempt.reconfig
-        self._file_checks = FileChecks(attempt.out)
         self._broken_link: tuple[str, float] | None = None  # between two ranks: the cause, and when it was heard of
 
     def start_watching(self, now: float) -> None:
@@ -47,7 +47,7 @@ class Failures:
         attempt, reconfig = self._attempt, self._reconfig
         if attempt.phase == "succeeded" and task == reconfig.layout.epoch.coordinator:
             attempt.broken = attempt.broken or Broken(cause)
-        self._on_clash(self._file_checks.add(task, None) if self.checks_files else None)
+        self.file_checks.lose(task)
         if not attempt.live:
             return
         needed = attempt.needed()
@@ -105,13 +105,17 @@ class Failures:
         return Ending(os.EX_IOERR, cause) if cause and not (ending and ending.status) else ending
 
     def on_file_uses(self, sender: int, answer: peer.FileUses) -> None:
-        self._on_clash(self._file_checks.add(sender, answer))
+        self._on_clash(self.file_checks.add(sender, answer))
 
     def check_files_before_blaming_job(self, now: float) -> None:
+        """If some ranks' notes are missing, only another attempt can tell whether the job itself is at fault."""
         attempt = self._attempt
         blames_job = bool(attempt.failed or (attempt.broken and attempt.broken.blame == "job"))
         must_check = blames_job and attempt.phase in ("running", "finishing")
-        self.checks_files = must_check and self._file_checks.delays_failure(now, self._reconfig.layout.members)
+        self.checks_files = must_check and self.file_checks.delays_failure(now, self._reconfig.layout.members)
+        if must_check and not self.checks_files and self.file_checks.unanswered and attempt.failed:
+            doubt = f"task {min(self.file_checks.unanswered)} has not said whether another rank's file explains this"
+            attempt.failed, attempt.broken = None, Broken(f"{doubt}: {attempt.failed}", blame="job")
 
     def _on_clash(self, clash: Clash | None) -> None:
         attempt = self._attempt
@@ -146,7 +150,7 @@ class Failures:
             probe = peer.Probe(self.watchdog.probe_id, rounds.iteration, self.is_serving)
             attempt.out.append(Send(rounds.current.layout.members, probe))
         if attempt.live and (current := rounds.current or attempt.holds.current):
-            self._file_checks.review_round(now, rounds.age_s(now), current.layout.members)
+            self.file_checks.review_round(now, rounds.age_s(now), current.layout.members)
 
     @property
     def is_serving(self) -> bool:

@@ -70,6 +70,7 @@ class Worker:
         self._mine: list[int] = []  # the ranks that it owns in this epoch
         self._absent: set[int] = set()  # those of them that are not restored yet
         self._starts_from_states = False  # so those are new processes, which need their placement to start
+        self._awaits_first_attach = False  # the attempt begins from images, and none of its ranks has run
         self._is_attached = False
         self._hold: peer.Hold | None = None  # until it is used or called off
         self._votes: dict[int, bool] = {}  # of the Python ranks that have finished this round
@@ -88,7 +89,6 @@ class Worker:
         self._saving: StorePart | None = None  # its ranks, until the coordinator knows that they are stored
         self._saves_from_buffers = False  # they still lie in the memory that the next capture would use
         self._awaited_copies = 0  # `Copied`, `Concluded` and `AllConcluded`, for that part
-        self._after_keeping: list[WorkerAction] | None = None  # what waits while `KeepOutput` is carried out
         self._given_up: int | None = None  # the iteration of the last checkpoint that was given up
 
     @property
@@ -103,12 +103,11 @@ class Worker:
         return actions
 
     def on_message(self, sender: int, message: peer.PeerMessage) -> None:
-        if isinstance(message, peer.KeepOutput) and self._after_keeping is None:
-            self._after_keeping = []
-            self._out.append(StoreUnsaved(self.iteration, self._unsaved.transcript.unsaved()))
+        if isinstance(message, peer.KeepOutput):
+            answer = Send([sender], peer.OutputKept(message.number))
+            self._out.append(StoreUnsaved(self.iteration, self._unsaved.transcript.unsaved(), answer))
         elif isinstance(message, peer.AskFileUses):
-            answer = Send([sender], peer.FileUses(message.number, self._readings.file_uses()))
-            (self._out if self._after_keeping is None else self._after_keeping).append(answer)
+            self._out.append(Send([sender], peer.FileUses(message.number, self._file_uses())))
         if self.state is State.ENDED:
             return
         match message:
@@ -131,7 +130,7 @@ class Worker:
                 self._opener = sender
                 self._order(ranks.Open(number, owners, {task: self._places[task].machine for task in set(owners)}))
             case peer.Attach(number, contacts):
-                self._is_attached, self._hold = True, None
+                self._is_attached, self._awaits_first_attach, self._hold = True, False, None
                 self._order(ranks.Attach(number, contacts))
             case peer.Hold():
                 self._capture(message)
@@ -248,9 +247,8 @@ class Worker:
             self._saving, self._saves_from_buffers = None, False
             self._tell_coordinator(part)
 
-    def on_unsaved_stored(self) -> None:
-        self._out += self._after_keeping or []
-        self._after_keeping = None
+    def on_unsaved_stored(self, stored: StoreUnsaved) -> None:
+        self._out.append(stored.answer)
 
     def on_store_delayed(self, cause: Trouble) -> None:
         self._tell_coordinator(peer.SaveDelayed(cause))
@@ -297,7 +295,7 @@ class Worker:
             source = {"copies": sorted({rank.stamp for rank in go.kept})} if go.kept else {"keys": keys}
             self._out.append(Note("restoring", {"iteration": go.iteration, "blocks": self._mine, **source}))
             self._out.append(fetch := FetchRanks(go, self._mine))
-            self._starts_from_states = not fetch.uses_images
+            self._starts_from_states, self._awaits_first_attach = not fetch.uses_images, fetch.uses_images
         elif go.iteration == peer.SETUP:
             self._absent.clear()
             self._order(ranks.Start(self._mine, go.shares_files))
@@ -406,6 +404,11 @@ class Worker:
             blocked = peer.Blocked(probe.probe_id, activity.sent, activity.received, waits, activity.received_bytes)
             self._out.append(Send([sender], blocked))
         self._out.append(Send([sender], peer.Listening(probe.probe_id, is_running and self._has_progressed)))
+
+    def _file_uses(self) -> bytes | None:
+        if self._awaits_first_attach:
+            return b""  # the checkpoint's notes were checked before it was stored
+        return None if self._absent and not self._starts_from_states else self._readings.file_uses()
 
     # Holds and checkpoints.
 

@@ -139,4 +139,4 @@ class WorkerShell(Shell):
         """Runs in a thread."""
         order = self._context.order
         store_unsaved(checkpoints.blobs, order.job, unsaved.iteration, order.term, order.task, unsaved.pieces)
-        self._store_io.answer(self._core.on_unsaved_stored)
+        self._store_io.answer(self._core.on_unsaved_stored, unsaved)
