@@ -39,10 +39,10 @@ def _mpiexec(ranks: int, *options: str) -> list[str]:
 
 
 @contextlib.contextmanager
-def one_machine(workers: int) -> Iterator[Site]:
-    """Each MPI rank is bound to a core."""
+def one_machine(workers: int, machines: int = 1) -> Iterator[Site]:
+    """Each MPI rank is bound to a core. Any further machines stand idle."""
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[-workers:]))
-    with warm_cluster(1, workers) as cluster:
+    with warm_cluster(machines, workers) as cluster:
         yield Site(cluster, _mpiexec(workers, "-bind-to", f"user:{cores}"))
 
 
