@@ -26,7 +26,7 @@ The rejected options were weighed on paper, unless they have a figure.
 | Output, files and the manifest | In the store, as for any checkpoint, but read by nobody until a save follows. The undo journal needed no change. | With the ranks. Each copy would have to carry all output and files since the last save, including those of a save in flight and of workers that have left. |
 | A copy that cannot be read | The attempt ends, and the next begins from the store. | Falling back within the attempt, where some workers have restored already. |
 | Only one machine has taken a rank | The copy does not count. | Counting it would drop an older copy that can outlast a machine. |
-| A holder is drained or released | The next copy comes sooner. | Holding the machine costs money. Sending its old pages on costs as much as a new copy. |
+| A holder is drained or released | The next copy comes at once, and [the release waits for it](#a-copy-must-outlive-its-holder). | Sending its old pages on costs as much as a new copy. |
 
 ## Intervals
 
@@ -67,6 +67,18 @@ anything, so 8 against 32 has not been measured.
 - **Slack for the end** was first the time of the last save. With ten jobs storing their first images at once that was 43 s, so young jobs seemed far behind. It is now
   the states over the best rate seen, and at most half of what the job may lose.
 - **A new leader dismissed keepers** that held a copy which it had not yet heard of. The simulation found that in its first 300 seeds.
+
+## A copy must outlive its holder
+
+At first a copy whose holder went was only replaced at half the usual gap, and no machine waited, to save money. A fault run then killed a machine just after the other holder had been released,
+and the job went back to its save. In the simulation that is iteration 5, where the copy had 25. Three things were missing:
+
+- The job heard of a release only when it was made. The allocator picks its machines up to 30 s earlier, so now the job hears then, and the new copy is normally there before the paid minute ends.
+- A rank's own machine counted as a holder though it was draining. It is now the last choice.
+- Nothing waited. Now a release does, for 45 s. For an idle machine that means the end of the next minute.
+
+The first version counted those 45 s from when the allocator had picked the machine. It drops its pick after each missed minute, so the count began again, and a job whose store hung held the machine for ever.
+The test of the limit found that. Replacing at once whenever a holder is merely silent was rejected: a new leader hears its agents one by one, so every large job would copy at each takeover.
 
 ## How it was checked
 

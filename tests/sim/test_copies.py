@@ -12,10 +12,10 @@ from tests.sim.world import World
 class Story:
     """One job on machines of two slots. Capturing a worker's ranks takes `cpu_s`, and storing them `upload_s`."""
 
-    def __init__(self, world, workers, upload_s, cpu_s, iterations):
+    def __init__(self, world, workers, upload_s, cpu_s, iterations, least):
         self.world, self.upload_s, self.cpu_s = world, upload_s, cpu_s
         world.ground.watchers.append(self._slow_down)
-        self.job = world.client.submit(6, iterations, workers, workers)
+        self.job = world.client.submit(6, iterations, workers, least or workers)
 
     def _slow_down(self, task, action):
         task.upload_s, task.copy_cpu_s = self.upload_s, self.cpu_s
@@ -53,11 +53,11 @@ class Story:
 
 @pytest.fixture
 def tell(monkeypatch):
-    def tell(workers=4, upload_s=5.0, cpu_s=0.25, iterations=100, model="python", is_large=True):
+    def tell(workers=4, upload_s=5.0, cpu_s=0.25, iterations=100, model="python", is_large=True, least=None):
         if is_large:
             monkeypatch.setattr(copies, "LARGE_STATE_BYTES", 0)
         world = World(0, speed=1, slots=2, models=(model,), step_s=0.5)
-        return Story(world, workers, upload_s, cpu_s, iterations)
+        return Story(world, workers, upload_s, cpu_s, iterations, least)
 
     return tell
 
@@ -181,6 +181,59 @@ def test_a_job_whose_holders_are_all_drained_has_a_copy_elsewhere_by_the_time_th
     world.faults.crash_task()
     assert story.await_recovery() > copy.ref.iteration > story.record.saved
     world.finish()
+
+
+def test_a_copy_leaves_a_draining_machine_before_its_workers_do(tell):
+    story = tell(workers=6)
+    story.await_copies()
+    world, holder = story.world, story.machines[1]
+    world.client.ask("drain", holder)
+    world.until(lambda: holder not in story.record.copy.holders, within_s=5)
+    assert holder in story.machines
+    world.run(15)
+    assert len(story.times("copy")) <= 4
+
+
+def test_a_copy_outlives_a_drained_holder_and_then_a_dead_one(tell):
+    story = tell(workers=6, least=4)
+    story.await_copies()
+    world, before = story.world, story.machines
+    world.client.ask("scale", story.job, 4)
+    world.until(lambda: len(story.machines) == 2)
+    copy, (holder,) = story.record.copy, set(before).difference(story.machines)
+    world.client.ask("drain", holder)
+    world.until(lambda: holder not in world.cloud.running_machines(), within_s=10)
+    assert holder not in story.record.copy.holders
+    world.faults.crash_machine(story.machines[0])
+    assert story.await_recovery() >= copy.ref.iteration > story.record.saved
+    world.finish()
+
+
+def test_a_job_that_is_left_with_one_machine_saves_before_its_other_holder_goes(tell):
+    story = tell(workers=2, iterations=100)
+    world = story.world
+    other = world.client.submit(6, 25, 2, 2)
+    world.until(lambda: world.judge.jobs[other].record and world.judge.jobs[other].record.state == "completed")
+    copy = story.record.copy
+    assert copy.ref.iteration > story.record.saved
+    (holder,) = set(copy.holders).difference(story.machines)
+    world.client.ask("drain", holder)
+    world.until(lambda: holder not in world.cloud.running_machines(), within_s=20)
+    world.faults.crash_machine(story.machines[0])
+    assert story.await_recovery() >= copy.ref.iteration
+    world.finish()
+
+
+def test_a_holder_waits_only_so_long_for_a_copy_that_is_never_replaced(tell):
+    story = tell(workers=2)
+    world = story.world
+    other = world.client.submit(6, 25, 2, 2)
+    world.until(lambda: world.judge.jobs[other].record and world.judge.jobs[other].record.state == "completed")
+    (holder,) = set(story.record.copy.holders).difference(story.machines)
+    story.upload_s = 500
+    world.run(60)
+    assert holder in world.cloud.running_machines()
+    world.until(lambda: holder not in world.cloud.running_machines(), within_s=60)
 
 
 def test_a_job_on_one_machine_uses_another_jobs_and_does_not_keep_it_billed(tell):

@@ -158,6 +158,7 @@ class CopyPlan(Struct, frozen=True):
     every_s: float = SAVE_EVERY_S  # the least policy seconds between copies
     between_failures_s: float = 0.0  # how long the job may be expected to run between two rollbacks
     between_losses_s: float = 0.0  # and between two that find no copy
+    going: frozenset[str] = frozenset()  # the holders of `recorded` that are gone, or wait only for it to be replaced
 
 
 class Directive(Struct, frozen=True, tag=True):

@@ -107,6 +107,7 @@ class Allocator:
         _blame_caps(plan, tenants, caps)
         used = occupancy.occupied.union(*(grant.workers for grant in plan.grants))
         empty = {machine: why for machine, why in closed.items() if machine not in used}
+        plan.leaving = {*leaving, *empty}
         queued, stranded = placement.queued, placement.stranded
         self._provisioner.provision(plan, supply, need, empty, leaving, queued, stranded, self._held_back)
         return plan

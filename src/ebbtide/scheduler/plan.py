@@ -192,6 +192,7 @@ class Plan(Struct):
     launch_reason: str = ""
     too_many_coming: bool = False  # jobs could do without a whole machine of those on their way
     release: dict[str, str] = {}  # machine to reason; none of them holds a task or is named by a grant
+    leaving: set[str] = set()  # the machines that are released once they are empty and their time has come
 
 
 def demand_of(

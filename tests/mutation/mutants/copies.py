@@ -101,9 +101,15 @@ MUTANTS = [
     ),
     mutant(
         "copy-goes-with-holders",
-        "A copy whose holders are all going is replaced at once",
-        STORIES + "a_job_whose_holders_are_all_drained_has_a_copy_elsewhere_by_the_time_they_go",
-        (COPIES, "if recorded and lasting and not self._failures:", "if False:"),
+        "A copy whose holder is going is replaced at once",
+        STORIES + "a_copy_leaves_a_draining_machine_before_its_workers_do",
+        (COPIES, "if self.plan.going and lasting and lasting != self._lasted:", "if False:"),
+    ),
+    mutant(
+        "holder-released-early",
+        "A machine is released only once the copies that it holds are replaced",
+        STORIES + "a_copy_outlives_a_drained_holder_and_then_a_dead_one",
+        ("control/core/keepers.py", "del plan.release[holder]", "pass"),
     ),
     mutant(
         "end-awaits-save",

@@ -124,8 +124,18 @@ class Controller:
         self._runtimes: dict[str, Runtime] = {}  # of the active jobs
         self.dependencies = Dependencies(outbox, self.jobs)
         use = RecentUse(outbox, loaded.one(stored.USE, stored.UseRecord), tuning.use_half_life_s)
+        self._keepers = keepers = Keepers(outbox, self.active, self.agents, ledger, speed)
         self.planner = Planner(
-            self.active, self.machines, self.users, use, outbox, self.detector, speed, self.tick_s, self._changing
+            self.active,
+            self.machines,
+            keepers,
+            self.users,
+            use,
+            outbox,
+            self.detector,
+            speed,
+            self.tick_s,
+            self._changing,
         )
         self.fleet_series = loaded.one(FLEET_SERIES, stored.FleetSeriesRecord).series
         if self.fleet_series.samples:  # after a crash of this leader, the stored series would have a hole
@@ -147,7 +157,6 @@ class Controller:
             lambda machine: machine in ledger.machines and ledger.machines[machine].preempted,
             shared=setup.shared,
         )
-        self._keepers = Keepers(outbox, self.agents, ledger)
         self._store_reach = StoreReach(outbox)
         self._outages = Outages(self.active, ledger, speed)
         self._roll_calls = RollCalls(outbox, self.detector, tuning.roll_call_s)

@@ -122,8 +122,8 @@ class Job:
         self._expected_bytes = 0  # of its first checkpoint
         self.wants_copies: bool | None = None  # as its runtime last said, if it has
         self.has_new_copy = False  # until `keepers.Keepers` has followed it
-        self.keepers: dict[str, str] = {}  # this and the next are as in `CopyPlan`, and `keepers.Keepers` sets them
-        self.lasting_keepers: frozenset[str] = frozenset()
+        self.keepers: dict[str, str] = {}  # this and the next two are as in `CopyPlan`. `keepers.Keepers` sets them
+        self.lasting_keepers = self.going_holders = frozenset[str]()
         # The rest describes the current attempt, and is cleared when the attempt ends.
         self.phase: Phase | None = None
         self.save_trouble: Trouble | None = None

@@ -1,13 +1,13 @@
 """Which machines keep each job's fast copies.
 
-They are the machines of its workers, one more if those are too few, and any that hold its recorded copy. Keeping copies
-never holds a machine: the allocator knows nothing of them, and a job replaces a copy whose holder goes.
+They are the machines of its workers, one more if those are too few, and any that hold its recorded copy. The allocator
+knows nothing of copies. A job replaces its copy as soon as a holder is marked to go, and the release waits for that.
 
 A copy that is being made may use any keeper. So while a job makes copies, keepers are dismissed only at the moment that
 one is recorded, when the next cannot have begun.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from ebbtide.control.core.agents import Agents
 from ebbtide.control.core.job import Job
@@ -15,13 +15,33 @@ from ebbtide.control.core.outbox import Outbox
 from ebbtide.protocol.peer import HOLDERS
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import State
+from ebbtide.scheduler.plan import Plan
+
+HOLD_S = 45.0  # policy seconds for which a release may wait. So a copy costs one more billed minute at most
 
 
 class Keepers:
     """Nothing here is recorded. A new leader finds the holders in the jobs' records, and the rest in reports."""
 
-    def __init__(self, outbox: Outbox, agents: Agents, ledger: Ledger) -> None:
-        self._outbox, self._agents, self._ledger = outbox, agents, ledger
+    def __init__(self, outbox: Outbox, jobs: Mapping[str, Job], agents: Agents, ledger: Ledger, speed: float) -> None:
+        self._outbox, self._jobs, self._agents, self._ledger, self._speed = outbox, jobs, agents, ledger, speed
+        self._leaving: set[str] = set()  # as in the last plan
+        self._held_since: dict[str, float] = {}  # the empty machines whose release has been put off
+
+    def spare_holders(self, now: float, plan: Plan) -> None:
+        """Tells jobs which holders are to go, and takes those that a copy still needs out of the plan's releases."""
+        agents, changed, self._leaving = self._agents, self._leaving ^ plan.leaving, plan.leaving
+        known = self._ledger.machines
+        self._held_since = {one: at for one, at in self._held_since.items() if one in known and not agents.is_busy(one)}
+        if not plan.release and not any(map(agents.kept_jobs, changed)):
+            return
+        for job in self._jobs.values():
+            if not changed.isdisjoint(agents.keepers_of(job.full_id)):
+                self.follow(job)
+            if (copy := job.work.copy) and copy.ref.iteration > job.work.saved_iteration:
+                for holder in plan.release.keys() & copy.holders:
+                    if (now - self._held_since.setdefault(holder, now)) * self._speed < HOLD_S:
+                        del plan.release[holder]
 
     def follow(self, job: Job, found: Iterable[str] = ()) -> None:
         """Tells agents whether to keep the job's copies, and the job where. `found` have just reported a keeper."""
@@ -36,12 +56,16 @@ class Keepers:
         agents.keep_copies(job.full_id, machines)
         addresses = {one: address for one in sorted(machines) if (address := agents.keeper_address(one, job.full_id))}
         lasting = frozenset(filter(self._will_last, addresses))
-        if (addresses, lasting) != (job.keepers, job.lasting_keepers):
-            job.keepers, job.lasting_keepers = addresses, lasting
+        going = frozenset(filter(self._is_going, recorded.holders if recorded else ()))
+        if (addresses, lasting, going) != (job.keepers, job.lasting_keepers, job.going_holders):
+            job.keepers, job.lasting_keepers, job.going_holders = addresses, lasting, going
             self._outbox.resend_directives([job.id])
 
+    def _is_going(self, machine: str) -> bool:
+        return machine not in self._ledger.by_state[State.UP] or machine in self._leaving
+
     def _will_last(self, machine: str) -> bool:
-        return machine in self._ledger.by_state[State.UP] and machine in self._ledger.reachable
+        return not self._is_going(machine) and machine in self._ledger.reachable
 
     def _outsider(self, job: Job) -> list[str]:
         """The job stays with the one that it has. Otherwise a busy machine is best, since an idle one may soon go."""

@@ -11,6 +11,7 @@ from msgspec import structs
 from ebbtide.base.work import Work, each
 from ebbtide.control.core.failure_detector import FailureDetector
 from ebbtide.control.core.job import Job
+from ebbtide.control.core.keepers import Keepers
 from ebbtide.control.core.machines import Machines
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.queue_order import RecentUse, awaits_cores, in_order, tell_places, turn_of
@@ -34,6 +35,7 @@ class Planner:
         self,
         jobs: Mapping[str, Job],
         machines: Machines,
+        keepers: Keepers,
         users: Users,
         use: RecentUse,
         outbox: Outbox,
@@ -49,6 +51,7 @@ class Planner:
         self._pace_s = 0.0  # the least time between passes that are not urgent
         self._jobs = jobs
         self._machines = machines
+        self._keepers = keepers
         self._users = users
         self._use = use
         self._changing = changing
@@ -176,6 +179,7 @@ class Planner:
             job.set_wait(now, waits.get(job.id))
             if job.id in waits:
                 yield
+        self._keepers.spare_holders(now, plan)
         self._machines.carry_out(now, plan)
 
     def _is_cut(self, name: str, claim: float | None) -> bool:

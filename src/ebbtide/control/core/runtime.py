@@ -133,6 +133,7 @@ class BlockRuntime:
             job.work.copy,
             job.keepers,
             job.lasting_keepers,
+            going=job.going_holders,
             every_s=backoff.save_every_s(record, job.context.tuning.save_every_s),
             between_failures_s=self._between_s(record.rollbacks),
             between_losses_s=self._between_s(record.lost_copies),

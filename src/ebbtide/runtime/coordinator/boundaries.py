@@ -144,6 +144,8 @@ class Boundaries:
         reconfig, checkpointer = self._reconfig, self._checkpointer
         due = checkpointer.due(now, reconfig.resizing(iteration), self._worker_bytes, reconfig.lengthy)
         due |= self._is_called_for(now, checkpointer.copied_at, checkpointer.store_s)
+        machines = (reconfig.places[task].machine for task in reconfig.layout.members)
+        due |= checkpointer.copies.needs_save(machines, checkpointer.base.iteration if checkpointer.base else 0)
         may_save = checkpointer.may_begin and not checkpointer.has_stored(iteration)
         return self._attempt.directive is not None and may_save and (due or self._limit.owes_checkpoint)
 

@@ -7,7 +7,7 @@ controller has recorded it. Only then may the next begin, so keepers need room f
 
 import math
 from collections import Counter, defaultdict, deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -41,7 +41,7 @@ class Copies:
         self.began_at = self._offer_began_at = -math.inf
         self._speed = speed
         self._saved_iteration = -1
-        self._holders: set[tuple[str, ...]] = set()  # of each rank, in the copy that was offered last
+        self._lasted: frozenset[str] = frozenset()  # the lasting keepers when the last copy began
         self._failures = 0  # copies in a row that too few keepers took
         # The least of these counts. The first two copies must find fresh memory, which later ones reuse.
         self._cpu_s, self._took_s = deque([0.0], 3), deque([0.0], 3)
@@ -86,19 +86,27 @@ class Copies:
 
     @property
     def due_at(self) -> float:
-        """A copy that has lost a holder, or is about to, is replaced sooner. At once, if a rank would have none."""
+        """A copy whose holder is going is replaced at once, unless the last try had the same keepers to choose from.
+
+        It is also replaced sooner if a holder is only silent.
+        """
         recorded, lasting, gap_s = self.plan.recorded, self.plan.lasting, self.gap_s
-        if recorded and lasting and not self._failures:
-            if any(map(lasting.isdisjoint, self._holders)):
-                gap_s = 0.0
-            elif not lasting.issuperset(recorded.holders):
-                gap_s = max(self.least_gap_s, gap_s / 2)
+        if self.plan.going and lasting and lasting != self._lasted:
+            gap_s = 0.0
+        elif recorded and lasting and not self._failures and not lasting.issuperset(recorded.holders):
+            gap_s = max(self.least_gap_s, gap_s / 2)
         return self.began_at + gap_s * 2.0 ** min(max(self._failures - 1, 0), _MOST_DOUBLINGS)
 
     @property
     def covers_until(self) -> float:
         """Until then a crash would lose little, though nothing were saved."""
         return self._offer_began_at + COVERED_GAPS * self.gap_s if self.may_keep else -math.inf
+
+    def needs_save(self, machines: Iterable[str], saved: int) -> bool:
+        """Whether the job on `machines` has left a holder that is going, and no two machines could take a new copy."""
+        plan = self.plan
+        is_exposed = plan.recorded and plan.recorded.ref.iteration > saved and plan.going.difference(machines)
+        return bool(is_exposed) and len(plan.lasting) < HOLDERS
 
     def follow(self, directive: Directive) -> None:
         self.plan, self._saved_iteration = directive.copies, directive.saved.iteration if directive.saved else -1
@@ -117,7 +125,7 @@ class Copies:
         """What to tell each worker, given its machine. With no keepers, the copy only leads to a save."""
         plan, recorded = self.plan, self.plan.recorded
         stamp = (recorded.ref.term, recorded.ref.iteration) if recorded else None
-        chosen = choose_keepers(machines, plan.lasting)
+        chosen, self._lasted = choose_keepers(machines, plan.lasting), plan.lasting
         addresses = plan.keepers if self.may_keep else {}
         return {
             task: KeepOrder({one: addresses[one] for one in some if one in addresses}, stamp, is_saved, with_mapped)
@@ -134,7 +142,6 @@ class Copies:
         holders = tuple(sorted({machine for rank in kept for machine in rank.holders}))
         self.schedule.offered = CopyRef(ref, holders, took_s)
         self._offer_began_at, self._failures = self.began_at, 0
-        self._holders = {tuple(rank.holders) for rank in kept}
         self._cpu_s.append(cpu_s)
         self._took_s.append(took_s)
         return True
@@ -149,6 +156,7 @@ class Copies:
 def choose_keepers(machines: Mapping[int, str], lasting: frozenset[str]) -> dict[int, list[str]]:
     """For each worker: its own machine, a partner, and a reserve in case one of those fails.
 
+    An own machine that will not last is only the reserve.
     A partner is the machine of the worker half the job away, so each machine receives about as much as it sends.
     """
     tasks = sorted(machines, key=lambda task: (machines[task], task))
@@ -158,7 +166,7 @@ def choose_keepers(machines: Mapping[int, str], lasting: frozenset[str]) -> dict
         opposite = (place + len(ring) // 2) % len(ring)
         candidates = dict.fromkeys([*ring[opposite:], *ring[:opposite], *others])
         partners = [machine for machine in candidates if machine in lasting and machine != machines[task]]
-        chosen[task] = [machines[task], *partners[:HOLDERS]]
+        chosen[task] = sorted([machines[task], *partners[:HOLDERS]], key=lambda machine: machine not in lasting)
     return chosen
 
 
