@@ -97,6 +97,28 @@ def test_the_clouds_word_on_a_machines_end_is_billed(world, ran_on_s, minutes):
     assert (world.report().machine_minutes, world.status(job).state) == (minutes, "suspended")
 
 
+@pytest.mark.parametrize(("is_known", "minutes"), [(True, 1), (False, 2)])
+def test_a_dead_machine_is_billed_until_it_died_and_not_until_that_was_noticed(world, is_known, minutes):
+    world.start()
+    (id,), ledger = world.cloud.live, world.core.ledger
+    machine = ledger.machines[id]
+    world.run(machine.launched_at + 59 - world.now)
+    died_at = world.now
+    world.kill_machine(id, closing=False)
+    world.until(lambda: machine.ended_at)
+    assert ledger.may_have_ended(id)
+    world.core.machines.terminated(world.now, [id], [], {id: world.now - died_at if is_known else math.inf})
+    assert world.report().machine_minutes == minutes + len(world.cloud.ever) - 1
+
+
+def test_the_cloud_is_not_asked_when_a_machine_ended_that_was_released_alive(world):
+    job = world.start()
+    (id,), ledger = world.cloud.live, world.core.ledger
+    world.commands.cancel(world.now, world.key(), job)
+    world.until(lambda: ledger.machines[id].ended_at, 70)
+    assert not ledger.may_have_ended(id)
+
+
 @pytest.mark.parametrize(("before_s", "after_s"), [(60, 86400), (86400, 60), (60, 90)])
 def test_every_job_keeps_its_cost_when_the_period_is_changed(before_s, after_s):
     world, jobs = World(cost_period_s=before_s), {}

@@ -75,6 +75,7 @@ class Ledger:
         self._in_doubt: dict[str, float] = {}  # launches that may have been carried out, and when at the latest
         self._given_up: list[tuple[Launch, float]] = []  # those that were in doubt lately, for `close` to look for
         self._terminate_at: dict[str, float] = {}
+        self._released_alive: set[str] = set()  # any other machine may have ended before it was terminated
         self._listed_at: dict[str, float] = {}  # when a listing last showed each machine
         # Queued machines that came up before a listing said when they had started, and when each was asked for.
         self._undated: dict[str, float] = {}
@@ -173,6 +174,11 @@ class Ledger:
         since = now - self.settings.listing_lag_s / 2
         return [machine.id for machine in coming if self._listed_at.get(machine.id, machine.launched_at) < since]
 
+    def may_have_ended(self, machine: str) -> bool:
+        """Whether to ask the cloud when this machine ended, since its bill might otherwise be too high."""
+        known = self.machines.get(machine)
+        return known is not None and (known.unheard_since is not None or machine not in self._released_alive)
+
     def is_releasing(self, machine: str, token: str) -> bool:
         known = self.by_state[State.RELEASING].get(machine)
         return known is not None and known.token == token
@@ -266,6 +272,8 @@ class Ledger:
             machine.ended_at = min(max(at, machine.unheard_since), machine.since)
             machine.unheard_since = None if at >= machine.unheard_since else machine.unheard_since
             self._dirty[MACHINES + id] = machine
+        elif machine and machine.ended_at is not None and machine.launched_at <= at < machine.ended_at:
+            machine.ended_at, self._dirty[MACHINES + id] = at, machine
 
     def _seen(self, machine: Machine) -> None:
         if machine.unheard_since is not None:
@@ -374,6 +382,7 @@ class Ledger:
     def carry_out(self, now: float, plan: Plan) -> None:
         """Records a plan's releases and its launch. The next `step` makes the calls."""
         self._unwanted = plan.too_many_coming
+        self._released_alive.update(self.reachable.intersection(plan.release))
         for machine, reason in plan.release.items():
             self.lost(now, machine, reason)
         count = min(plan.launch, self.room(now)) if plan.launch else 0
@@ -565,6 +574,7 @@ class Ledger:
         self._change_totals().billed_periods += self._periods(now, machine)
         del self.machines[machine.id], self.by_state[machine.state][machine.id]
         self._listed_at.pop(machine.id, None)
+        self._released_alive.discard(machine.id)
         self._by_token[machine.token] -= 1
         if not self._by_token[machine.token]:
             del self._by_token[machine.token]

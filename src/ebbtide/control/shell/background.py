@@ -112,9 +112,8 @@ class BackgroundIO:
         await self._apply(lambda now: self._core.machines.terminated(now, ids, reply, ends))
 
     async def _ends_of(self, ids: list[str]) -> dict[str, float]:
-        """Asks only about machines that may have ended while no controller was running."""
-        unheard = [one.id for one in filter(None, map(self._core.ledger.machines.get, ids)) if one.unheard_since]
-        reply = await _call_cloud(self._resources.provider.ended_ago_s(unheard)) if unheard else {}
+        doubtful = list(filter(self._core.ledger.may_have_ended, ids))
+        reply = await _call_cloud(self._resources.provider.ended_ago_s(doubtful)) if doubtful else {}
         return {} if isinstance(reply, CloudError) else reply
 
     async def _instances(self) -> list[Instance]:
