@@ -6,8 +6,10 @@ import pytest
 from msgspec import structs
 
 from ebbtide.agent.logs import RESENT_HEARTBEATS, TASK_BYTES, UNSENT_CHARS, Logs
+from ebbtide.client.splicer import Splicer
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job_log import TAIL_CHARS
+from ebbtide.job.printed import STDOUT, Printout
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.control import LogChunk
 from tests.control.world import World
@@ -190,6 +192,23 @@ def test_a_full_log_keeps_its_remarks_and_says_where_lines_are_missing(world: Wo
     texts = [line.text for _, line in log.lines]
     assert "attempt 1 begins" in texts[0] and "lines are missing here" in texts[1]
     assert texts[2:] == (LINES * 6)[2 - len(texts) :]
+
+
+def test_a_quiet_ranks_unsaved_line_does_not_leave_a_full_log_unremarked(world: World) -> None:
+    job = world.core.jobs[world.start()]
+    loud = [Printout(0, STDOUT, 1000 * n, line.encode(), world.now, 1, 1) for n, line in enumerate(LINES * 6)]
+    chunk = LogChunk(job.id, 1, "", 1 << 30, [Printout(1, STDOUT, 0, b"diverged\n", world.now, 1, 1), *loud])
+    job.log.printed(world.now, job.tasks.machines()[0], "", chunk)
+
+    def read(saved: list[Printout]) -> list[str]:
+        splicer = Splicer()
+        splicer.is_over = False
+        splicer.hold([line.printout for _, line in job.log.lines if line.rank is not None])
+        lines = [line for one in saved for line in splicer.saved(one)]
+        return [line.text for line in [*lines, *splicer.release(0, everything=True)]]
+
+    assert "9 bytes of rank 1's output are missing here, until the next save\n" in read([])
+    assert read(chunk.printouts) == ["diverged\n", *LINES * 6]
 
 
 def test_lines_that_a_crash_of_the_leader_loses_on_a_full_disk_are_marked_as_missing():

@@ -38,6 +38,7 @@ class LogReader:
         """If a part cannot be read, the error comes after all the rest."""
         for page, is_last in self._pages():
             self._splicer.hold([line.printout for line in page.lines if line.rank is not None])
+            self._splicer.is_over = page.ended
             with_unsaved = is_last and (page.ended or not self._saved_only)
             printed = self._stored(page.checkpoint, with_unsaved)
             if with_unsaved or not self._saved_only:

@@ -23,6 +23,7 @@ class Splicer:
 
     def __init__(self) -> None:
         self.last_at = 0.0  # of the last output that it passed on
+        self.is_over = True  # otherwise a later checkpoint fills the gaps in unsaved output
         self._attempt = 0  # of that output
         self._shown: defaultdict[_Stream, int] = defaultdict(int)  # offsets
         self._saved: defaultdict[_Stream, int] = defaultdict(int)
@@ -57,7 +58,7 @@ class Splicer:
                 self._held.append(printout)
             else:
                 everything |= printout.offset > shown  # once it has waited in vain, it catches up with the job
-                yield from self._show(printout)
+                yield from self._show(printout, "" if self.is_over else ", until the next save")
 
     def unfinished_lines(self) -> Iterator[LogLine]:
         yield from map(LogLine.of, in_order(self._unfinished.values()))
@@ -70,7 +71,7 @@ class Splicer:
                 yield remark("rollback: what the job printed after its last save is printed again", printout.at)
             self._attempt, self._shown = printout.attempt, self._saved.copy()
 
-    def _show(self, printout: Printout) -> Iterator[LogLine]:
+    def _show(self, printout: Printout, until: str = "") -> Iterator[LogLine]:
         yield from self._follow_attempt(printout)
         stream = _stream(printout)
         if printout.end <= (shown := self._shown[stream]):
@@ -80,7 +81,7 @@ class Splicer:
         if missing := new.offset - shown:
             if begun:
                 yield LogLine.of(begun)
-            yield remark(f"{missing} bytes of rank {new.rank}'s output are missing here", new.at)
+            yield remark(f"{missing} bytes of rank {new.rank}'s output are missing here{until}", new.at)
         elif begun:
             new = structs.replace(new, offset=begun.offset, data=begun.data + new.data)
         whole = new.offset + new.data.rfind(b"\n") + 1

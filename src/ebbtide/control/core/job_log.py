@@ -1,5 +1,6 @@
 """A job's log, and with it the job's decisions, time series and resizes. Each of the four is bounded in size."""
 
+import heapq
 import zlib
 from collections import deque
 from collections.abc import Reversible
@@ -29,6 +30,7 @@ _FORMER_MACHINES = 256  # output is still accepted from this many machines that 
 _LINE_OVERHEAD = 64
 _TRIMMED_CHARS = LOG_CHARS * 7 // 8
 _REMARK_CHARS = LOG_CHARS // 4
+_STREAM_ENDS = 1024
 _CUT = f"lines are missing here, since only the last {LOG_CHARS >> 10} KiB of this log are kept\n"
 _LOST = "lines are missing here, since the record store had no room for them\n"
 _MESSAGE_CHARS = 500
@@ -208,7 +210,12 @@ class JobLog:
         self._outbox.mark_changed(self._job)
 
     def _trim(self) -> None:
-        """Drops the oldest lines, but spares remarks up to their share. It marks a loss that the store cannot fill."""
+        """Drops the oldest lines, but spares remarks up to their share. It marks a loss that the store cannot fill.
+
+        A stream's last line leaves an empty one, from whose offset a reader can tell what is not saved yet.
+        """
+        lasts = {(line.rank, line.stream): number for number, line in self.lines if line.rank is not None}
+        ends = set(heapq.nlargest(_STREAM_ENDS, lasts.values()))
         remarks = sum(_weight(line) for _, line in self.lines if line.seat is None)
         spared: list[NumberedLine] = []
         while self._chars > _TRIMMED_CHARS:
@@ -222,6 +229,9 @@ class JobLog:
                 if spared and spared[-1][1].text == _CUT:
                     spared.pop()
                 spared.append((number, LogLine(line.at, None, _CUT)))
+            elif number in ends:
+                spared.append((number, structs.replace(line, text="", raw=b"", offset=line.printout.end)))
+                self._chars += _LINE_OVERHEAD
         self.lines.extendleft(reversed(spared))
         self._chars = sum(_weight(line) for _, line in self.lines)
 

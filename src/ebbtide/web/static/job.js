@@ -138,7 +138,7 @@ class JobView {
     const { log } = this;
     this.logAfter = logs.next;
     if (!logs.lines.length) return;
-    const fresh = logs.lines.flatMap((entry) => entry.text.trimEnd().split("\n").map((text) => `${clock(entry.at)}  ${text}`));
+    const fresh = logs.lines.filter((entry) => entry.text).flatMap((entry) => entry.text.trimEnd().split("\n").map((text) => `${clock(entry.at)}  ${text}`));
     const selected = !getSelection().isCollapsed && getSelection().containsNode(log, true);
     const follows = !selected && log.scrollTop + log.clientHeight >= log.scrollHeight - 4;
     const most = follows ? LOG_LINES : HELD_LOG_LINES;
