@@ -127,3 +127,16 @@ def test_choosing_a_waiter_survives_a_process_that_changes_the_table_after_losin
     finally:
         other.kill()
         other.join()
+
+
+def test_a_worker_with_threads_takes_further_cores_only_as_they_come_free():
+    cores = Cores.create(3, None)
+    table, other = CoreTable(cores, History("worker")), CoreTable(cores, History("worker"))
+    neighbour, wide = enqueue(other, 1, due_s=1), enqueue(table, 2, due_s=1)
+    assert len(table.widen(wide, 3)) == 2
+    with other.changing():
+        other.release(neighbour)
+    assert table.widen(wide, 3) == [0, 1, 2]
+    with table.changing():
+        table.release(wide)
+    assert not any(table.holder)

@@ -53,10 +53,14 @@ class Job:
         self.sharing, self.least_share = Sharing(claim, least_share, spread, **more), least_share
 
     @property
+    def width(self) -> int:
+        return self.extra.get("width", 1)
+
+    @property
     def cores(self) -> float:
         """That it is guaranteed, once its handoff has ended."""
         size = sum(self.target.values())
-        return min(self.claim or size, size)
+        return min(self.claim or size, size) * self.width
 
     @property
     def target(self) -> dict[str, int]:
@@ -270,7 +274,7 @@ class Pool:
         used: Counter[str] = Counter()
         for job in self.jobs.values():
             for machine, count in job.held.items():
-                used[machine] += count * (1 if job.claim is None else job.least_share)
+                used[machine] += count * (job.width if job.claim is None else job.least_share)
         assert all(used[machine] <= self.slots_of(machine) + ROUNDING for machine in used), "a machine is overbooked"
         assert all(wait.reason for wait in self.plan.waits)
         occupied = set(used).union(*(job.machines for job in self.jobs.values()))

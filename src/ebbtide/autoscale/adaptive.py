@@ -105,7 +105,7 @@ class Adaptive:
 
         may_share, used = self._may_share(load, situation, slack_s), self._trend.used
         # Whole cores beyond the fixed size are scattered over others' machines, and sharing soon makes them needless.
-        may_grow = not self.lend or situation.now < self._whole_until
+        may_grow = not (self.lend and situation.may_lend) or situation.now < self._whole_until
         self._overheads.measure(load, situation, self._mode, self._recent)
         model = CostModel(load, situation, self._overheads, self._trend, may_share, may_grow)
         if self._claim and self._mode is Mode.WHOLE:  # a new controller knows only that the job shares
@@ -162,7 +162,7 @@ class Adaptive:
         elif situation.now - self._losing_since >= SMOOTH_S / 2:  # one long wait is soon made up for
             self._whole_until, self._covered = situation.now + DWELL_S, Rates(SMOOTH_S)
         is_affordable = self._claim is not None or _can_afford_sharing(load, situation, slack_s)
-        return self.lend and is_affordable and situation.now >= self._whole_until
+        return self.lend and situation.may_lend and is_affordable and situation.now >= self._whole_until
 
     def _sharing(self, load: Load, situation: Situation, workers: int, claim: float) -> Sharing:
         least = float(least_share(load, situation, workers))

@@ -206,7 +206,7 @@ class CostModel:
 
 def least_share(load: Load, situation: Situation, workers: float | Floats) -> Floats:
     """The part of a slot that each of this many workers ties up with its memory."""
-    ranks_bytes = PEAK_MEMORY * load.whole_bytes
+    ranks_bytes = PEAK_MEMORY * max(load.whole_bytes, situation.reserved_bytes)
     own_bytes = max(load.worker_bytes - ranks_bytes / load.size, 0.0)
     needed = (own_bytes + ranks_bytes / np.asarray(workers)) / (situation.slot_memory_bytes or np.inf)
     share: Floats = np.clip(needed, LEAST_SHARE, 1.0)

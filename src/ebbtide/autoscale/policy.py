@@ -22,10 +22,12 @@ class Situation(Struct, frozen=True):
     size: int  # members
     asked: int  # the size last recommended for, or on its way
     boot_s: float  # measured: about the longest that a machine takes to come
-    slot_memory_bytes: int = 0  # a machine's memory for each core; 0 if unknown
+    slot_memory_bytes: int = 0  # a machine's memory for the slots of one worker; 0 if unknown
     claim: float | None = None  # the cores that it has been granted; None if each worker has a whole one
     round_trip_s: float = 0.0  # measured: between two machines
     ending_s: float = 0.0  # what storing a large job's final states is expected to take
+    reserved_bytes: int = 0  # for all of its ranks, however little they take so far
+    may_lend: bool = True  # false if each worker takes several slots
 
     def clamp(self, size: int) -> int:
         return min(max(size, self.limits.min_workers), self.limits.max_workers)

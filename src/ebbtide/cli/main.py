@@ -125,7 +125,8 @@ def cli() -> None:
 
 def main() -> None:
     sys.set_int_max_str_digits(0)  # a job's result may be an integer of any length
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # as in a rank; or importing NumPy spins for 0.1 s on every core
+    # Or importing NumPy spins for 0.1 s on every core. OpenBLAS still reads this old name, which no job inherits.
+    os.environ.setdefault("GOTO_NUM_THREADS", "1")
     try:
         cli(prog_name="ebbtide")
     except Exception as error:

@@ -130,7 +130,14 @@ def _priority(job: api.JobSummary) -> str | None:
 def _cores(job: api.JobSummary) -> str | None:
     if job.claim is not None:
         return f"{job.claim:.1f} guaranteed, shared by its workers; it may borrow idle ones"
-    return f"{job.workers}, one for each worker" if job.workers else None
+    each = job.width if job.width > 1 else "one"
+    return f"{job.workers * job.width}, {each} for each worker" if job.workers else None
+
+
+def _needs(spec: JobSpec) -> str:
+    threads = f"{spec.threads} threads" if spec.threads > 1 else None
+    memory = f"up to {size_text(spec.rank_bytes)}" if spec.rank_bytes else None
+    return ", ".join(filter(None, [threads, memory, spec.python.path if spec.python else None]))
 
 
 def _parameters(spec: JobSpec) -> str:
@@ -173,6 +180,7 @@ def _print_status(job: api.JobStatus) -> None:
                 f"{size(job)} (fixed size {limits.workers}, limits {limits.min_workers}-{limits.max_workers}{pinned})",
             ),
             ("Cores", _cores(job)),
+            (f"Each {job.spec.part}", _needs(job.spec)),
             ("Machines", ", ".join(f"{machine} ({workers})" for machine, workers in job.machines.items())),
             ("Request", f"{request.workers} workers, {request.state}: {request.reason}" if request else None),
             (

@@ -50,6 +50,12 @@ _JOB_OPTIONS = [
     click.option(
         "--stretch", type=Number(min=1), help="How much longer than at fixed size it may take. [default: 1.10]"
     ),
+    click.option(
+        "--threads",
+        type=WORKERS,
+        help="The threads of each rank, and a worker's cores. [default: OMP_NUM_THREADS, or 1]",
+    ),
+    click.option("--memory", metavar="SIZE", help="The most that each rank will take, such as 1.5G."),
     reference_time_option,
     click.option("--policy", help="What decides its size. [default: adaptive]"),
     policy_options_option,
@@ -101,6 +107,7 @@ def running_user_code() -> Iterator[None]:
 @job_options
 @reference_iterations_option
 @include_option
+@click.option("--python", metavar="PATH", help="Run it in this Python or environment, which every machine must have.")
 @click.option("--from", "from_job", metavar="JOB", help="Start from this job's saved state, and keep its parameters.")
 @click.option(
     "--keep-iterating/--result-only",

@@ -99,6 +99,9 @@ class Client(DataCalls):
         submission_id: str | None = None,
         variables: str | None = None,
         env: Mapping[str, str | int | float] | None = None,
+        threads: int | None = None,
+        memory: str | None = None,
+        python: str | Path | None = None,
     ) -> api.JobStatus:
         """Ships `target`: a class, "FILE.py:Class" or "package.module:Class". One `submission_id` makes one job."""
         from ebbtide.client.submission import JobConfig, as_target
@@ -126,6 +129,9 @@ class Client(DataCalls):
             variables=variables,
             include=list(include),
             env=dict(env or {}),
+            threads=threads,
+            memory=memory,
+            python=None if python is None else str(python),
         )
         return self.submit_config(config, submission_id)
 

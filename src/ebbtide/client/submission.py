@@ -3,6 +3,7 @@
 import importlib.util
 import inspect
 import os
+import re
 import secrets
 import sys
 from functools import partial
@@ -14,16 +15,26 @@ from msgspec import Meta, Struct, structs, to_builtins
 from ebbtide.autoscale.registry import DEFAULT_POLICY
 from ebbtide.base.tomlfile import ConfigError, check_finite, from_table, read_toml
 from ebbtide.client.program import plan_program
+from ebbtide.client.python_program import own_python
 from ebbtide.client.transport import plain_value
 from ebbtide.client.upload import with_files
 from ebbtide.job import packages
 from ebbtide.job.api import Job, JobError
-from ebbtide.job.environment import submitted
+from ebbtide.job.environment import submitted, threads_asked
 from ebbtide.job.loading import first_build
 from ebbtide.job.loading.program import PACKAGE_MARK, split_target
 from ebbtide.job.loading.project import outside_imports
 from ebbtide.job.params import pack, same
-from ebbtide.job.spec import MAX_PRIORITY, MAX_RANKS, MAX_WORKERS, JobSpec, Limits, Variables
+from ebbtide.job.spec import (
+    MAX_PRIORITY,
+    MAX_RANK_BYTES,
+    MAX_RANKS,
+    MAX_THREADS,
+    MAX_WORKERS,
+    JobSpec,
+    Limits,
+    Variables,
+)
 from ebbtide.protocol import api
 
 DEFAULT_WORKERS = 8
@@ -42,6 +53,9 @@ class JobConfig(Struct, frozen=True):
     workers: Size | None = None  # the size that it would run at without Ebbtide
     min_workers: Size | None = None
     max_workers: Size | None = None
+    threads: Annotated[int, Meta(ge=1, le=MAX_THREADS)] | None = None  # of each rank; by default, OMP_NUM_THREADS
+    memory: str | None = None  # the most that each rank takes, such as "1.5G"
+    python: str | None = None  # with `target`: an interpreter, or the folder of an environment
     stretch: Annotated[float, Meta(ge=1)] | None = None
     reference_s: Annotated[float, Meta(gt=0)] | None = None  # what it takes under `mpiexec`, at its fixed size
     reference_iterations: Size | None = None  # how many iterations take that long; by default, the whole job
@@ -71,6 +85,8 @@ def load_job_config(target: str) -> JobConfig:
         beside = partial(os.path.join, os.path.dirname(target))
         stdin = config.stdin and beside(config.stdin)
         return structs.replace(config, directory=beside(config.directory or "."), stdin=stdin)
+    if config.python and os.path.exists(python := os.path.join(os.path.dirname(target) or ".", config.python)):
+        config = structs.replace(config, python=python)
     if config.target.rpartition(":")[0].endswith(".py"):
         return structs.replace(config, target=os.path.join(os.path.dirname(target), config.target))
     return config
@@ -79,7 +95,7 @@ def load_job_config(target: str) -> JobConfig:
 def _checked(config: JobConfig) -> JobConfig:
     if bool(config.target) == bool(config.command):
         raise ConfigError("a job needs either a `target`, which is a Python class, or the `command` of an MPI program")
-    unused = ("params", "from_job", "keep_iterating") if config.command else ("directory", "stdin")
+    unused = ("params", "from_job", "keep_iterating", "python") if config.command else ("directory", "stdin")
     if given := next((key for key in unused if getattr(config, key) not in (None, {})), None):
         raise ConfigError(f"`{given}` does not apply to a job with a `{'command' if config.command else 'target'}`")
     return config
@@ -118,9 +134,12 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
         raise ConfigError("an array is several jobs; submit it with `Client.submit_array`")
     given = {name: str(value) for name, value in config.env.items()}
     try:
-        variables, remarks = submitted(given, is_program=bool(config.command))
+        variables, remarks = submitted(given, bool(config.command), config.threads)
     except ValueError as error:
         raise ConfigError(str(error)) from None
+    if config.threads is None and (threads := threads_asked(given)) > 1:
+        config = structs.replace(config, threads=threads)
+        remarks.append(f"Each worker takes {threads} cores, as OMP_NUM_THREADS asks; --threads chooses another number")
     environment = api.Environment(variables, list(given), remarks=remarks)
     if config.command:
         return _prepare_program(config, config.command, environment)
@@ -132,8 +151,10 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
             "Its one value is `new`; keep in `state` whatever the new job needs"
         )
     params = (saved_params or {}) | check_params(config.params)
+    python = None if config.python is None else own_python(config.python)
+    optional = params.keys() - config.params.keys()
     chosen, built = first_build.build(
-        as_file(config.target), config.include, params, params.keys() - config.params.keys(), given
+        as_file(config.target), config.include, params, optional, given, python.path if python else sys.executable
     )
     entry, blocks = chosen.entry, built.blocks
     if blocks > MAX_RANKS:
@@ -142,7 +163,12 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
     spec = _spec(config, blocks)
     inherits: Variables = "new" if config.variables else "changed"
     spec = structs.replace(spec, entry=entry, params=shown, exact_params=exact, variables=inherits)
-    environment = structs.replace(environment, packages=packages.providing(outside_imports(chosen, built.seen)))
+    imports = outside_imports(chosen, built.seen)
+    if python:  # machines report only the packages of their own Ebbtide; workers compare these
+        used = packages.providing({*imports, "numpy"}, python.folders)
+        spec = structs.replace(spec, python=structs.replace(python, packages=used))
+    else:
+        environment = structs.replace(environment, packages=packages.providing(imports))
     submission = api.Submission(
         spec, b"", config.from_job, config.keep_iterating, environment=environment, after=config.after
     )
@@ -181,8 +207,19 @@ def _spec(config: JobConfig, blocks: int) -> JobSpec:
         limits=_limits(config, blocks),
         policy=config.policy or DEFAULT_POLICY,
         policy_options=config.policy_options,
+        threads=config.threads or 1,
+        rank_bytes=0 if config.memory is None else _memory_bytes(config.memory),
     )
     return structs.replace(spec, stall_s=config.stall_s or spec.stall_s)
+
+
+def _memory_bytes(text: str) -> int:
+    """Units are powers of 1,024, as for Slurm. A bare number is refused, since Slurm would take it for megabytes."""
+    found = re.fullmatch(r"\s*(\d{1,15}(?:\.\d*)?|\.\d+)\s*([KMGT])(?:i?B)?\s*", text, re.ASCII | re.IGNORECASE)
+    size_bytes = round(float(found[1]) * 1024 ** " KMGT".index(found[2].upper())) if found else 0
+    if not 0 < size_bytes <= MAX_RANK_BYTES:
+        raise ConfigError(f"`memory` is {text!r:.50}; give a size with its unit, such as 500M or 1.5G, up to 64T")
+    return size_bytes
 
 
 def compare_params(old: dict[str, Any], new: dict[str, Any]) -> str:
@@ -232,6 +269,8 @@ def _limits(config: JobConfig, blocks: int) -> Limits:
     workers = config.workers or max(least, min(DEFAULT_WORKERS, most))
     if not least <= workers <= most:
         raise ConfigError(f"`workers` ({workers}) must lie from `min_workers` ({least}) to `max_workers` ({most})")
+    if (config.threads or 1) > 1:  # threads that spin while they wait are slow on fewer cores, and look busy
+        least = config.min_workers or workers
     limits = Limits(workers, least, most, max_time_s=config.max_time_s or None, max_cost=config.max_cost or None)
     limits = structs.replace(limits, reference_s=config.reference_s, reference_iterations=config.reference_iterations)
     limits = structs.replace(limits, priority=config.priority, preemptible=config.preemptible)

@@ -8,7 +8,7 @@ import re
 from collections.abc import Mapping
 
 from ebbtide.arithmetic.kernels import KERNEL_VARIABLES
-from ebbtide.job.process.environment import ENVIRONMENT
+from ebbtide.job.process.environment import ENVIRONMENT, THREAD_COUNTS
 
 MAX_ENVIRONMENT_BYTES = 256 << 10
 
@@ -21,7 +21,7 @@ _OF_A_HOST = re.compile(
 _OF_A_SESSION = re.compile(
     r"_|PWD|OLDPWD|SHLVL|TERM|COLUMNS|LINES|DISPLAY|WAYLAND_DISPLAY|XAUTHORITY|TMUX|TMUX_PANE|STY|KRB5CCNAME"
     r"|(SSH|DBUS|PMI|PMIX|HYDRA|OMPI_COMM_WORLD)_.*|MPI_LOCAL(NRANKS|RANKID)|SLURM_(?!ARRAY_|SUBMIT_DIR|JOB_NAME).*"
-    r"|PBS_(NODEFILE|ENVIRONMENT)|LSB_(HOSTS|MCPU_HOSTS)|PE_HOSTFILE"
+    r"|PBS_(NODEFILE|ENVIRONMENT)|LSB_(HOSTS|MCPU_HOSTS)|PE_HOSTFILE|GOTO_NUM_THREADS"
 )
 _SEARCH_PATHS = ("PATH", "LD_LIBRARY_PATH", "PYTHONPATH")
 _SECRET_NAME = re.compile(
@@ -38,17 +38,27 @@ _SECRET_VALUE = re.compile(
 _NOT_TEXT = re.compile("[\0\ud800-\udfff]")  # Python reads bytes that are not UTF-8 as surrogates
 
 
-def submitted(chosen: Mapping[str, str], is_program: bool = False) -> tuple[dict[str, str], list[str]]:
+def threads_asked(chosen: Mapping[str, str]) -> int:
+    """The threads that OMP_NUM_THREADS would give a job's outermost parallel regions."""
+    found = re.fullmatch(r"\s*(\d{1,9})\s*(,.*)?", (os.environ | chosen).get("OMP_NUM_THREADS", ""), re.ASCII)
+    return max(int(found[1]), 1) if found else 1
+
+
+def submitted(
+    chosen: Mapping[str, str], is_program: bool = False, threads: int | None = None
+) -> tuple[dict[str, str], list[str]]:
     """This process's variables that go with a job, and over them the `chosen` ones; and remarks on those left out.
 
-    Raises ValueError if the result cannot be a job's environment.
+    `threads` replaces this process's OMP_NUM_THREADS. Raises ValueError if the result cannot be a job's environment.
     """
     # Machines are matched by how they compute, so no job chooses its kernels. A Python job's libraries are loaded
-    # before its blocks are forked, so it does not choose their threads either.
-    fixed = dict.fromkeys(KERNEL_VARIABLES, "") | ({} if is_program else ENVIRONMENT)
+    # before its blocks are forked, so they all have the same number of threads.
+    fixed = dict.fromkeys(KERNEL_VARIABLES, "") | ({} if is_program else _defaults(threads or threads_asked(chosen)))
     if refused := [name for name, value in chosen.items() if fixed.get(name, value) != value]:
         raise ValueError(f"the cluster sets {', '.join(refused)} itself, so a job cannot")
     own = {name: value for name, value in os.environ.items() if name not in chosen and not _is_local(name)}
+    if threads:
+        own.pop("OMP_NUM_THREADS", None)
     left_out = {
         "they look like credentials, and would be stored with it (`--env NAME` passes one)": [
             name for name, value in own.items() if looks_secret(name, value)
@@ -82,7 +92,7 @@ def check_environment(environment: Mapping[str, str]) -> None:
         )
 
 
-def rank_environment(job: Mapping[str, str] | None) -> dict[str, str]:
+def rank_environment(job: Mapping[str, str] | None, threads: int = 1) -> dict[str, str]:
     """The whole environment of a rank that starts on this machine, given what was `submitted`.
 
     `job` is None if an earlier release took the submission. Such a job has always had its machine's variables.
@@ -96,7 +106,11 @@ def rank_environment(job: Mapping[str, str] | None) -> dict[str, str]:
     folders = {name: ":".join(filter(None, [job.get(name), machine.get(name)])) for name in _SEARCH_PATHS}
     paths = {name: ":".join(dict.fromkeys(value.split(":"))) for name, value in folders.items() if value}
     given = {name: value for name, value in job.items() if name not in KERNEL_VARIABLES}
-    return ENVIRONMENT | own | given | paths | kernels
+    return _defaults(threads) | own | given | paths | kernels
+
+
+def _defaults(threads: int) -> dict[str, str]:
+    return ENVIRONMENT | dict.fromkeys(THREAD_COUNTS, str(threads))
 
 
 def _is_local(name: str) -> bool:

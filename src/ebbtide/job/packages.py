@@ -25,6 +25,10 @@ def providing(modules: Collection[str], folders: Sequence[str] = ()) -> Packages
     return {name: version for name, (version, folder) in found.items() if wanted & _modules(name, folder)}
 
 
+def own_release() -> Packages:
+    return {"ebbtide": importlib.metadata.version("ebbtide")}
+
+
 def differences(used: Mapping[str, str], there: Mapping[str, str]) -> str:
     return "; ".join(
         f"{name} is {there[name]}, not {version}" if name in there else f"{name} is missing"

@@ -9,6 +9,8 @@ MAX_BLOCKS = 65_536
 MAX_PRIORITY = 1000  # and its negative is the least
 MAX_WORKERS = 2048  # of one job, so that the record of its tasks fits one write
 MAX_RANKS = 2048  # of a job whose blocks are processes
+MAX_THREADS = 1024  # of one rank
+MAX_RANK_BYTES = 64 << 40
 ORIGIN_TERM = 0  # a job's own attempts are numbered from 1
 
 # Which variables a job takes from the job that it starts from: those that had changed, less the cache, unless the two
@@ -32,11 +34,11 @@ class Limits(Struct, frozen=True):
 
 
 class Interpreter(Struct, frozen=True):
-    """The Python that a program runs, as its submitter has it."""
+    """The Python that a job runs, as its submitter has it."""
 
     path: str
     folders: list[str]  # in which it finds packages
-    packages: dict[str, str]  # the versions of those that the program imports
+    packages: dict[str, str]  # the versions of those that the job imports
     is_ebbtides: bool  # Ebbtide is installed in it, so a machine that lacks it uses the Python of its own Ebbtide
 
 
@@ -68,6 +70,9 @@ class JobSpec(Struct, frozen=True):
     # Those of `params` that JSON changes: see `job/params.py`. None if the submitter knew only JSON, as 0.4.0 did.
     exact_params: dict[str, bytes] | None = None
     program: Program | None = None
+    threads: int = 1  # of each rank; a worker keeps as many cores
+    rank_bytes: int = 0  # the most memory that a rank will take, if its owner has said so
+    python: Interpreter | None = None  # for a Python job's ranks, in place of that of the machine's Ebbtide
 
     @property
     def code(self) -> str:

@@ -8,6 +8,8 @@ from pathlib import Path
 
 from ebbtide.directory.caches import cache_variables
 from ebbtide.fabric.environment import job_environment, link_mpi, rank_environment
+from ebbtide.job import packages
+from ebbtide.job.spec import JobSpec
 from ebbtide.launcher.hooks import HOOKS_FD
 from ebbtide.launcher.settings import Settings
 from ebbtide.rank import worker_end
@@ -34,7 +36,7 @@ def command_for(settings: Settings, setup: Setup, cwd: str) -> Command:
     if setup.watcher and setup.watcher.watches_reads:
         environment["PYTHONPATH"] = os.pathsep.join(filter(None, [_PYTHON_SITE, environment.get("PYTHONPATH")]))
     if program is None:
-        return Command(worker_end.command(HOOKS_FD), environment, setup.inside(cwd))
+        return Command(worker_end.command(HOOKS_FD, _python(settings.spec)), environment, setup.inside(cwd))
     name, *arguments = program.command
     if program.python and program.python.is_ebbtides and name == program.python.path and not os.path.exists(name):
         name = sys.executable
@@ -42,9 +44,29 @@ def command_for(settings: Settings, setup: Setup, cwd: str) -> Command:
     return Command([path, *arguments], environment, setup.inside(cwd), program.umask, program.stack_bytes)
 
 
+def has_template(spec: JobSpec) -> bool:
+    """A library's threads would not survive the fork."""
+    return spec.program is None and spec.threads == 1 and not why_no_python(spec)
+
+
+def why_no_python(spec: JobSpec) -> str | None:
+    """Why a Python job's own interpreter will not do here. No fingerprint covers it, so its packages must not vary."""
+    if (python := spec.python) is None:
+        return None
+    if not os.access(python.path, os.X_OK):
+        return f"its Python, {python.path}, is not on every machine"
+    found = packages.differences(python.packages | packages.own_release(), packages.installed(python.folders))
+    return f"its Python, {python.path}, must keep the packages that it was submitted with: {found}" if found else None
+
+
+def _python(spec: JobSpec) -> str:
+    return spec.python.path if spec.python else sys.executable
+
+
 def python_template(settings: Settings) -> Template:
     inherited = dict(settings.environment) | cache_variables(HOME)
-    return Template(worker_end.template_command(), job_environment(settings.spec.blocks, inherited, f"{HOME}/mpi"))
+    environment = job_environment(settings.spec.blocks, inherited, f"{HOME}/mpi")
+    return Template(worker_end.template_command(_python(settings.spec)), environment)
 
 
 def _search(name: str, search_path: str, cwd: str) -> str:

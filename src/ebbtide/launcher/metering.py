@@ -60,9 +60,9 @@ class _Round(NamedTuple):
 
 
 class Meter:
-    def __init__(self, residents: Mapping[int, Resident], cores: CoreTable) -> None:
+    def __init__(self, residents: Mapping[int, Resident], cores: CoreTable, threads: int = 1) -> None:
         """`residents` is kept current by its owner."""
-        self._residents, self._cores = residents, cores
+        self._residents, self._cores, self._threads = residents, cores, threads
         self._accounts: dict[int, _Account] = {}
         self._cpu_s = self._busy_s = self._read_memory_at = 0.0
         self._probe = Probe()
@@ -70,7 +70,7 @@ class Meter:
         self._sample()
 
     def add(self, resident: Resident) -> None:
-        self._accounts[resident.rank] = _Account(resident.ports.fabric.counters(), OwnTime(resident))
+        self._accounts[resident.rank] = _Account(resident.ports.fabric.counters(), OwnTime(resident, self._threads))
         self._read_memory_at = self._awake_s = 0.0
 
     def cpu_s(self) -> float:

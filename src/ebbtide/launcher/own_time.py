@@ -25,8 +25,8 @@ class Spent(NamedTuple):
 class OwnTime:
     """One rank's own time on this worker."""
 
-    def __init__(self, resident: Resident) -> None:
-        self._resident = resident
+    def __init__(self, resident: Resident, threads: int = 1) -> None:
+        self._resident, self._threads = resident, threads
         self._active_s = self._cpu_s = self._children_s = self._clock_s = 0.0  # up to the last round
         self._uncounted_s = 0.0
         self._unexplained_s = 0.0  # all of its time that the library has not counted, which bounds the samples' luck
@@ -54,6 +54,8 @@ class OwnTime:
         is_restored = bool(before.work_s) and not self._cpu_s
         cpu_s, children_s = self._read_cpu_s()
         computed_s = cpu_s - library_s - (now.wait_cpu_s - before.wait_cpu_s)
+        if self._threads > 1:  # each has a core, so the round took at least their mean, and at least the first one's
+            computed_s = max(computed_s / self._threads, min(work_s, computed_s))
         if is_restored or not resident.is_alive:  # the kernel's accounts include the restore, or are gone
             computed_s = min(work_s, active_s)
         self._uncounted_s += computed_s - work_s

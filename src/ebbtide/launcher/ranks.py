@@ -12,7 +12,7 @@ from ebbtide.fabric.port import Waiting
 from ebbtide.job.process.position import Position
 from ebbtide.launcher import interface
 from ebbtide.launcher.background import Background
-from ebbtide.launcher.commands import python_template
+from ebbtide.launcher.commands import has_template, python_template
 from ebbtide.launcher.cores.floating import Reading
 from ebbtide.launcher.cores.worker_core import WorkerCore
 from ebbtide.launcher.hold import Hold
@@ -47,8 +47,8 @@ class ProcessRanks:
         self._residents: dict[int, Resident] = {}
         self._packed: dict[int, Resident] = {}
         self._placements = Placements(settings)
-        self._meter = Meter(self._residents, settings.cores)
-        self._core = WorkerCore(settings.cores, settings.job, settings.speed, self)
+        self._meter = Meter(self._residents, settings.cores, settings.spec.threads)
+        self._core = WorkerCore(settings.cores, settings.job, settings.speed, self, settings.spec.threads)
         self._household = Household(settings, self._background, self._core, self._follow_ranks)
         self._departures, self._arrivals = Departures(self._household), Arrivals(self._household)
         self._hold: Hold | None = None
@@ -196,7 +196,7 @@ class ProcessRanks:
     def _start(self, founders: list[Resident]) -> None:
         settings = self._settings
         # Even one rank is forked, since the tracer would stop each look for a module if the rank did the imports.
-        forks = founders and settings.spec.program is None and settings.host.mode is not Mode.UNTRACED
+        forks = founders and settings.host.mode is not Mode.UNTRACED and has_template(settings.spec)
         self._template = template = python_template(settings) if forks else None
         starts = [resident.then(partial(resident.start, template)) for resident in founders]
         for resident in founders:

@@ -21,7 +21,7 @@ from ebbtide.fabric.environment import lost_variables
 from ebbtide.fabric.placement import Segment
 from ebbtide.launcher import endings, interface
 from ebbtide.launcher.background import Background
-from ebbtide.launcher.commands import command_for
+from ebbtide.launcher.commands import command_for, why_no_python
 from ebbtide.launcher.cores.worker_core import WorkerCore
 from ebbtide.launcher.hooks import Hooks
 from ebbtide.launcher.ports import Ports, SavedPorts
@@ -182,6 +182,9 @@ class Resident:
     async def start(self, template: Template | None) -> None:
         setup, cwd = await self._set_up(None)
         settings = self._household.settings
+        if why := why_no_python(settings.spec):
+            self._emit(interface.Failed(why))
+            raise asyncio.CancelledError
         if self._files and setup.temporary:
             await asyncio.to_thread(self._files.make_temporary)
         try:

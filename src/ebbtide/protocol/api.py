@@ -156,6 +156,7 @@ class JobSummary(Struct, frozen=True, kw_only=True):
     late: str | None = None  # a sentence with the cause, if it is late, will be, or was when it stopped
     stored_bytes: int | None = None  # in the checkpoint store; None until it has been measured
     claim: float | None = None  # the cores that it is guaranteed, if it shares them; None if each worker has its own
+    width: int = 1  # the slots that each of its workers takes, for its threads or its memory
     how_to_resume: str | None = None  # if it has failed, or is cancelled or suspended: what is saved, and the command
     exit_status: int | None = None  # of a program that has ended, as `mpiexec` gives it. Any but 0 fails the job
     unsavable: str | None = None  # while its ranks cannot be saved: why, and what a stop would lose

@@ -27,17 +27,17 @@ from ebbtide.rank.messages import HEADER, Answer, Finished, Order, ReadInput, Re
 _decode = msgspec.msgpack.Decoder(Report).decode
 
 
-def command(descriptor: int) -> list[str]:
+def command(descriptor: int, python: str = sys.executable) -> list[str]:
     """Starts a rank, whose end of the channel has this number and blocks. It needs `job.process.environment` too.
 
     If the rank crashes, it writes its stacks to the descriptor with the next number.
     """
-    return [*template_command(), str(descriptor)]
+    return [*template_command(python), str(descriptor)]
 
 
-def template_command() -> list[str]:
+def template_command(python: str = sys.executable) -> list[str]:
     """Starts a template for `snapshot.template`, in a rank's environment."""
-    return [sys.executable, "-P", "-m", "ebbtide.rank"]
+    return [python, "-P", "-m", "ebbtide.rank"]
 
 
 class ResultValue(NamedTuple):

@@ -12,6 +12,7 @@ Terms that the modules share:
 
     slot         one core of a machine, with its part of the machine's memory
     fixed size   the number of workers that a job's owner asked for
+    width        the slots that each of a job's workers takes; a job with several for each never shares cores
     whole cores  each worker of the job has a core to itself; otherwise the job *shares* cores with other jobs
     claim        the cores that a sharing job is guaranteed, over all of its workers
     slack        the time that a job could still lose, and yet be on time

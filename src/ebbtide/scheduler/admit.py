@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 from msgspec import structs
@@ -13,11 +13,13 @@ from ebbtide.scheduler.admit_queue import Queue
 from ebbtide.scheduler.plan import ROUNDING, Cause, Demand, OwnerQuota, Stage, Wait
 
 
-def admit(demands: Sequence[Demand], quota_slots: int) -> tuple[Queue, list[Wait]]:
+def admit(
+    demands: Sequence[Demand], quota_slots: int, most_workers: Callable[[int], float] = lambda width: math.inf
+) -> tuple[Queue, list[Wait]]:
     """The jobs that may run: those that have started, and then new ones in order while all reservations fit.
 
     A job that waits for its owner's quota holds up only that owner's later jobs. `Queue` says who may pass a job that
-    waits for the pool's.
+    waits for the pool's. `most_workers` is as in `Sizes`.
     """
     started = [d for d in demands if d.stage is not Stage.NEW]
     queue, owners, waits = Queue(started, quota_slots), _OwnersRoom(started), []
@@ -28,6 +30,9 @@ def admit(demands: Sequence[Demand], quota_slots: int) -> tuple[Queue, list[Wait
         need = math.ceil(demand.reserved)
         if need > quota_slots:
             reason = f"it needs {need} slots, and the whole quota has {quota_slots}"
+            waits.append(Wait(demand.job, Cause.TOO_LARGE, need, reason))
+        elif demand.width > 1 and (size := need // demand.width) > (most := most_workers(demand.width)):
+            reason = f"it needs {size} workers of {demand.width} slots each, and the whole quota holds {most} of those"
             waits.append(Wait(demand.job, Cause.TOO_LARGE, need, reason))
         elif wait := owners.reserve(demand, need) or queue.offer(demand, need):
             waits.append(wait)
@@ -102,14 +107,14 @@ def within_quota(
     for n in sorted(pins, key=lambda n: demands[n].submitted_at):
         demand, more = demands[n], demands[n].cores - owed[n]
         if more > unused + ROUNDING:
-            wanted[n] = max(has[n], demand.regains) if has[n] and demand.claim is None else owed[n]
+            wanted[n] = max(has[n], demand.regains * demand.width) if has[n] and demand.claim is None else owed[n]
         # A pin that waits only for lent cores keeps others from borrowing them again.
         if more <= unreserved + ROUNDING:
             owed[n], unreserved, unused = demand.cores, unreserved - more, unused - more
             gathering += demand.cores - wanted[n]
     if sum(map(max, wanted, owed)) <= quota_slots:
         return wanted, gathering
-    levels = _fill(demands, owed, list(map(max, wanted, owed)), [d.limits.workers for d in demands], quota_slots)
+    levels = _fill(demands, owed, list(map(max, wanted, owed)), [d.fixed_cores for d in demands], quota_slots)
     return list(map(min, wanted, levels)), gathering
 
 
@@ -124,13 +129,15 @@ def within_capacity(demands: Sequence[Demand], has: Sequence[float], wanted: lis
         for d, now, want in zip(demands, has, wanted, strict=True)
     ]
     # A job keeps pace at its fixed size, so asking for more than that earns no larger part.
-    weights = [min(want, d.limits.workers) for d, want in zip(demands, wanted, strict=True)]
+    weights = [min(want, d.fixed_cores) for d, want in zip(demands, wanted, strict=True)]
     fair = _fill(demands, least, wanted, weights, slots)
     usable = [_usable(*figures, slots) for figures in zip(demands, fair, wanted, strict=True)]
     if usable == fair:
         return fair
     most = [
-        part if part < whole or d.stage is Stage.NEW else max(part, min(want, d.regains if d.exact else d.reserved))
+        part
+        if part < whole or d.stage is Stage.NEW
+        else max(part, min(want, d.regains * d.width if d.exact else d.reserved))
         for d, part, whole, want in zip(demands, usable, fair, wanted, strict=True)
     ]
     shares = _fill(demands, usable, most, weights, slots)
@@ -147,7 +154,7 @@ def _usable(demand: Demand, share: float, wanted: float, slots: int) -> float:
     if demand.stage is not Stage.RUNNING:
         return 0.0 if share > slots or (demand.stage is Stage.NEW and share < wanted) else share
     if demand.exact and demand.claim is None and share < wanted:
-        return min(share, max(demand.granted, demand.regains))
+        return min(share, max(demand.granted, demand.regains * demand.width))
     return share
 
 

@@ -120,7 +120,7 @@ class _Totals:
         """A job above its fixed size may give up any part of the excess."""
         most = math.ceil(max(demand.reserved, demand.last_granted) - ROUNDING)
         without = self._bits
-        for slots in range(min(demand.limits.workers, most), most + 1):
+        for slots in range(min(demand.fixed_cores, most), most + 1):
             self._bits |= without << slots
         self._bits &= self._mask
 

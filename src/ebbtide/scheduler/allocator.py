@@ -172,7 +172,7 @@ class Allocator:
         if not tenant.is_packed or demand.busy or demand.anchored or demand.stage is not Stage.RUNNING:
             return False
         is_settled = supply.now - self._handoffs.still_since[demand.job] >= GATHER_AFTER_S
-        return is_settled and len(tenant.workers) > 1.5 * math.ceil(tenant.size / supply.slots)
+        return is_settled and len(tenant.workers) > 1.5 * math.ceil(tenant.size / max(supply.slots // demand.width, 1))
 
 
 def _blame_caps(plan: Plan, tenants: Sequence[Tenant], caps: dict[str, float]) -> None:
@@ -201,7 +201,7 @@ def _add_to_plan(plan: Plan, tenant: Tenant, claim: float | None, supply: Supply
             tenant.reasons.append(f"its coordinator leaves {present}: {closed[present or '']}")
         if tenant.reasons:
             reason = "; ".join(tenant.reasons)
-            plan.grants.append(Grant(demand.job, workers, coordinator, reason, demand.arithmetic, claim))
+            plan.grants.append(Grant(demand.job, workers, coordinator, reason, demand.arithmetic, claim, demand.width))
     if not tenant.reasons and claim != demand.claim:
         plan.claims[demand.job] = claim
 

@@ -51,7 +51,7 @@ class HandoffHistory:
         self.still_since = {d.job: self.still_since.get(d.job, now) for d in demands if not d.busy}
         freeing = stuck = 0
         for demand in demands:
-            if demand.claim is None and (extra := sum(demand.held.values()) - demand.size) > 0:
+            if demand.claim is None and (extra := (sum(demand.held.values()) - demand.size) * demand.width) > 0:
                 if now - self._busy_since.get(demand.job, now) > STUCK_S:
                     stuck += extra
                 else:

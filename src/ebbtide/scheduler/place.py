@@ -181,8 +181,9 @@ class Placement:
         if exact and tenant.whole and size < demand.regains:
             goal, exact = min(goal, demand.regains), False
         # A job that is below its own size takes a whole machine when no more are to be had, or that would stand empty.
-        takes_any = (supply.is_full or bool(supply.in_queue)) and not supply.booting and size < demand.reserved
-        machine = supply.slots if takes_any else math.inf
+        is_below = size * demand.width < demand.reserved
+        takes_any = (supply.is_full or bool(supply.in_queue)) and not supply.booting and is_below
+        machine = max(supply.slots // demand.width, 1) if takes_any else math.inf
         if not demand.sharing:
             is_final = goal == demand.size or (demand.exact and goal == demand.regains > size)
             goal = goal if is_final or (goal >= min(size * (1 + LEAST_STEP), size + machine) and not exact) else size
@@ -193,7 +194,7 @@ class Placement:
             reach = goal if demand.sharing or goal <= free else size
         # Growing part of the way costs a second resize. So the step must be large, and the missing cores not imminent.
         is_step = not exact and reach - size >= min(max(size * LEAST_STEP, (goal - size) / 3), machine)
-        if reach > size and (reach == goal or (is_step and goal - reach > self._supply.coming_soon)):
+        if reach > size and (reach == goal or (is_step and (goal - reach) * demand.width > supply.coming_soon)):
             self._resize(tenant, reach)
         if tenant.size < demand.size:
             missing = max(goal - tenant.size, 0)
@@ -310,7 +311,7 @@ class Placement:
 
     def _cores_for(self, tenant: Tenant, workers: int) -> float:
         """The cores of new machines that so many workers take, with the fractions that they cannot use."""
-        slots = self._supply.slots
+        slots = max(self._supply.slots, tenant.demand.width)
         return workers * slots / int(slots / tenant.wants + ROUNDING)
 
 

@@ -99,11 +99,16 @@ class Demand(Struct):
     kept_quota: float = 0.0  # the cores that stay reserved for it while it wants no workers
     owner_quota: OwnerQuota | None = None
     turn: Turn = Turn()
+    width: int = 1  # the slots of each worker. If there are several, it has neither `sharing` nor a `claim`
 
     @property
     def cores(self) -> float:
         """The cores that it wants."""
-        return min(self.sharing.claim, self.size) if self.sharing else self.size
+        return min(self.sharing.claim, self.size) if self.sharing else self.size * self.width
+
+    @property
+    def fixed_cores(self) -> int:
+        return self.limits.workers * self.width
 
     @property
     def granted(self) -> float:
@@ -113,7 +118,7 @@ class Demand(Struct):
     @property
     def last_granted(self) -> float:
         """The cores that it has, or that it had when its attempt failed."""
-        return 0 if self.stage is Stage.NEW else self.claim or sum(self.members.values())
+        return 0 if self.stage is Stage.NEW else self.claim or sum(self.members.values()) * self.width
 
     @property
     def reserved(self) -> float:
@@ -123,8 +128,8 @@ class Demand(Struct):
         """
         if not self.size:
             return self.kept_quota
-        pinned = min(self.cores, max(self.last_granted, self.granted_pin)) if self.exact else 0
-        return max(self.limits.workers, math.ceil(self.cores) if self.stage is Stage.NEW else pinned)
+        pinned = min(self.cores, max(self.last_granted, self.granted_pin * self.width)) if self.exact else 0
+        return max(self.fixed_cores, math.ceil(self.cores) if self.stage is Stage.NEW else pinned)
 
     def leaves(self, machine: str) -> bool:
         """Whether it moves off a machine that is closed, though not draining."""
@@ -144,6 +149,7 @@ class Grant(Struct, frozen=True):
     reason: str
     arithmetic: Fingerprint = ""  # of every machine in it
     claim: float | None = None  # None gives each worker a whole core
+    width: int = 1
 
     @property
     def size(self) -> int:

@@ -81,7 +81,7 @@ class Supply:
             self.slow = dict.fromkeys(() if self.obstacle else self._barred_in_vain(jobs), True)
         self.cores = sum(machine.slots for machine in self.up.values() if not self.slow.get(machine.id))
         # In a shortage, new jobs come before growth only while every job could have its fixed size.
-        wanted, promised = sum(d.cores for d in jobs), sum(d.limits.workers for d in jobs if d.size)
+        wanted, promised = sum(d.cores for d in jobs), sum(d.fixed_cores for d in jobs if d.size)
         self.short = self.obstacle is not None and wanted > self.cores + self.coming
         self.starts_first = not self.short or promised <= self.cores + self.coming
         self._lent = {d.job: lent for d in jobs if d.size and (lent := d.granted - d.reserved) > ROUNDING}
@@ -131,7 +131,11 @@ class Supply:
         lacking = ahead + missing - free - self.freeing - (self.booting_slots if rejected else self.coming)
         share = f"its share is {tenant.cores:.4g} of the {demand.cores:.4g} slots that it wants"
         if demand.cores > self.quota_slots and not what:
-            cause, reason = Cause.TOO_LARGE, f"it wants {size} slots, and the whole quota has {self.quota_slots}"
+            slots = size * demand.width
+            cause, reason = (
+                Cause.TOO_LARGE,
+                f"it wants {slots} slots, and the whole quota has {self.quota_slots}",
+            )
         elif not missing and obstacle and self.short:
             cause, reason = obstacle[0], f"{obstacle[1]}; {share}"
         elif not missing:

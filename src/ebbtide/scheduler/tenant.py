@@ -27,8 +27,8 @@ class Tenant:
         least = max((demand.claim or 0.0) / max(self.size, 1), demand.memory_share)
         self.sharing = demand.sharing or Sharing(math.inf, least)
         self.is_packed = self.whole or self.sharing.stays_together  # it is kept on as few machines as can be
-        self.least = 1.0 if self.whole else min(self.sharing.least_share, 1.0)
-        self.wants = self.has = 1.0
+        self.least = demand.width if self.whole else min(self.sharing.least_share, 1.0)
+        self.wants = self.has = float(demand.width)
         self.serial = 0.0  # its serial phases weigh as much as this many more workers on their machine
         if not self.whole:
             kept = demand.claim if demand.stage is not Stage.NEW else None
@@ -38,7 +38,7 @@ class Tenant:
             self.has = self.has if running else max(self.has, self.least)
             self.wants = max(self.wants, self.has)
         old = (demand.fallback or demand.members) if running else {}
-        share = 1.0 if self.whole or not old else self.has * self.size / sum(old.values())
+        share = demand.width if self.whole or not old else self.has * self.size / sum(old.values())
         self.old_cores = {machine: count * share for machine, count in old.items()}  # if a handoff is declined
         self._had = self.has
 
@@ -72,7 +72,7 @@ class Tenant:
     @property
     def allowed(self) -> int:
         """The most workers that its cores can bear: each takes a whole core, or the share that its memory ties up."""
-        least = self.least if self.demand.sharing else 1.0
+        least = self.least if self.demand.sharing else self.demand.width
         return min(self.demand.size, math.floor(self.cores / least + ROUNDING))
 
     def processes(self, machine: str) -> int:

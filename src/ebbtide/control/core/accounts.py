@@ -97,14 +97,14 @@ class Accounts:
 
     def fixed_minutes(self, job: Job) -> float:
         """What `minutes` would be at the job's fixed size."""
-        return job.record.shadow_s / 60 * job.spec.limits.workers / self._machine_slots(job)
+        return job.record.shadow_s / 60 * job.fixed_cores / self._machine_slots(job)
 
     def count_fixed_cores(self, jobs: Iterable[Job]) -> None:
-        self._fixed_cores = sum(job.spec.limits.workers for job in jobs if job.has_tasks)
+        self._fixed_cores = sum(job.fixed_cores for job in jobs if job.has_tasks)
 
     def fixed_packing(self, job: Job) -> float:
         """The cores that would now be held at fixed size, for each one that this job and the other running ones use."""
-        return _packing(max(self._fixed_cores, job.spec.limits.workers), self._machine_slots(job))
+        return _packing(max(self._fixed_cores, job.fixed_cores), self._machine_slots(job))
 
     def all_fixed_minutes(self, jobs: Iterable[Job]) -> float:
         """What the bill for these jobs and the deleted ones would be at fixed size."""
@@ -118,7 +118,7 @@ class Accounts:
     def spending(self, now: float, job: Job) -> Spending:
         slot_s, machines = job.tasks.slot_seconds(now), self._fixed_machines(job)
         fixed = {period: seconds / 60 * machines for period, seconds in _baseline_by_period(job, slot_s).items()}
-        workers, bill, time_s = job.spec.limits.workers, self._fixed_bill(job), job.time_s(now) * self._speed
+        workers, bill, time_s = job.fixed_cores, self._fixed_bill(job), job.time_s(now) * self._speed
         return Spending(job.id, job.spec.name, slot_s, workers, fixed, bill, self._mean_packing(job), time_s, job.owner)
 
     def forget(self, spent: Spending) -> None:
@@ -160,10 +160,10 @@ class Accounts:
         return self._fixed_machines(job) * held_s / 60
 
     def _fixed_machines(self, job: Job) -> float:
-        return job.spec.limits.workers * self._mean_packing(job) / self._machine_slots(job)
+        return job.fixed_cores * self._mean_packing(job) / self._machine_slots(job)
 
     def _mean_packing(self, job: Job) -> float:
-        return job.record.fixed_packing or _packing(job.spec.limits.workers, self._machine_slots(job))
+        return job.record.fixed_packing or _packing(job.fixed_cores, self._machine_slots(job))
 
     def _machine_slots(self, job: Job) -> int:
         """At fixed size, the job would have machines of the average size that it has run on."""

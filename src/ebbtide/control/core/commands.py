@@ -23,11 +23,21 @@ from ebbtide.control.core.dependencies import MOST_DEPENDENCIES
 from ebbtide.control.core.hosts import Hosts
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.keys import SUBMIT
+from ebbtide.control.core.needs import explain_width, width_of
 from ebbtide.control.core.records import CLUSTER, CordonRecord, KeyRecord, SpecRecord, Start, UserRecord
 from ebbtide.control.core.users import user_name
 from ebbtide.job.environment import check_environment
 from ebbtide.job.params import same_params
-from ebbtide.job.spec import MAX_BLOCKS, MAX_PRIORITY, MAX_WORKERS, CheckpointRef, JobSpec, Limits
+from ebbtide.job.spec import (
+    MAX_BLOCKS,
+    MAX_PRIORITY,
+    MAX_RANK_BYTES,
+    MAX_THREADS,
+    MAX_WORKERS,
+    CheckpointRef,
+    JobSpec,
+    Limits,
+)
 from ebbtide.protocol.api import (
     DIFFERENT_JOB,
     MAX_SPEC_BYTES,
@@ -173,7 +183,7 @@ class Commands:
             )
         _check_spec(spec)
         _check_environment(environment)
-        self._check_fits(spec.limits.workers)
+        self._check_fits(spec)
         self._check_priority(spec.limits.priority)
         self._check_room_for_a_job()
         return None
@@ -613,15 +623,18 @@ class Commands:
             return f"the job has ended ({job.record.state})"
         if not limits.min_workers <= workers <= limits.max_workers:
             return f"{workers} is outside the job's limits of {limits.min_workers} to {limits.max_workers}"
-        return self._misfit(workers, job.owner)
+        if workers < (least := job.limits_within_memory.min_workers):
+            return f"the memory that the job has reserved for its ranks takes {least} workers"
+        return self._misfit(workers, job.owner, job.spec, job.width)
 
-    def _misfit(self, workers: int, owner: str) -> str | None:
-        if (quota := self._core.users.quota(owner)) and workers > quota.cores:
-            return f"{workers} workers cannot fit in {quota}"
+    def _misfit(self, workers: int, owner: str, spec: JobSpec, width: int) -> str | None:
+        wide = f"; {explain_width(spec, width)}" if width > 1 else ""
+        if (quota := self._core.users.quota(owner)) and workers * width > quota.cores:
+            return f"{workers} workers cannot fit in {quota}{wide}"
         cap, slots = self._core.machines.limits.max_machines, self._core.setup.pool.slots_per_machine
         # A cap of 0 only holds the pool shut for a while, so work may queue behind it. Larger hosts may yet join.
-        if cap and workers > cap * slots and not self._core.setup.pool.own_hosts:
-            return f"{workers} workers cannot fit in the cap of {cap} machines with {slots} slots each"
+        if cap and workers > cap * (slots // width) and not self._core.setup.pool.own_hosts:
+            return f"{workers} workers cannot fit in the cap of {cap} machines with {slots} slots each{wide}"
         return None
 
     def _check_room_for_a_job(self) -> None:
@@ -635,8 +648,9 @@ class Commands:
                 f"only an operator may raise a priority above {most}; to put a job ahead of your others, lower theirs"
             )
 
-    def _check_fits(self, workers: int) -> None:
-        if misfit := self._misfit(workers, self._caller.name):
+    def _check_fits(self, spec: JobSpec) -> None:
+        width = width_of(spec, self._core.sizes.slot_memory_bytes)
+        if misfit := self._misfit(spec.limits.workers, self._caller.name, spec, width):
             raise InvalidError(misfit)
 
 
@@ -710,6 +724,8 @@ def _check_spec(spec: JobSpec) -> None:
         raise InvalidError(f"blocks must be from 1 to {MAX_BLOCKS}, not {spec.blocks}")
     if not 0 < spec.stall_s < math.inf:
         raise InvalidError(f"stall_s must be above 0, not {spec.stall_s}")
+    if not (1 <= spec.threads <= MAX_THREADS and 0 <= spec.rank_bytes <= MAX_RANK_BYTES):
+        raise InvalidError(f"threads must be from 1 to {MAX_THREADS}, and rank_bytes from 0 to {MAX_RANK_BYTES}")
     _check_limits(spec.limits, spec)
     try:
         make_policy(spec.policy, spec.policy_options)

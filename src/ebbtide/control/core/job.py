@@ -23,6 +23,7 @@ from ebbtide.control.core.failure_detector import FailureDetector, Heartbeats
 from ebbtide.control.core.job_log import JobLog
 from ebbtide.control.core.lifecycle import Event
 from ebbtide.control.core.machine_sizes import MachineSizes
+from ebbtide.control.core.needs import width_of, within_memory
 from ebbtide.control.core.outbox import Adopt, Outbox
 from ebbtide.control.core.readers import Readers
 from ebbtide.control.core.records import JobRecord, SpecRecord, TasksRecord, code_key
@@ -263,6 +264,19 @@ class Job:
 
     # The allocator
 
+    @property
+    def width(self) -> int:
+        """The slots that each of its workers takes, or would take in a new attempt."""
+        return self.tasks.record.width if self.has_tasks else width_of(self.spec, self.context.sizes.slot_memory_bytes)
+
+    @property
+    def fixed_cores(self) -> int:
+        return self.spec.limits.workers * (self.tasks.record.width if self.ended else self.width)
+
+    @property
+    def limits_within_memory(self) -> Limits:
+        return within_memory(self.record.limits, self.spec, self.width * self.context.sizes.slot_memory_bytes)
+
     def demand(self, now: float) -> Demand | None:
         """What the job asks of the allocator's next pass. None if it has no part of the quota."""
         record, tasks = self.record, self.tasks
@@ -285,7 +299,7 @@ class Job:
         stays = stays and not any(map(self.context.is_preempted, tasks.held))
         demand = demand_of(
             self.id,
-            record.limits,
+            self.limits_within_memory,
             stage,
             self.submitted.submitted_at * self.context.speed,
             None if stays else self.sizing.recommendation,
@@ -299,6 +313,8 @@ class Job:
             memory_floor=record.memory_floor,
             claim=tasks.record.claim,
         )
+        if (width := self.width) > 1:  # it may have shared cores in an attempt on machines with more memory
+            demand.width, demand.sharing, demand.claim = width, None, None
         demand.immovable = stays
         demand.granted_pin = record.granted_pin or 0
         demand.awaits_store = self.awaits_store(now)
@@ -433,7 +449,10 @@ class Job:
         """For the audit, which checks that no claim is cut below both of these."""
         if (demand := self.demand(now)) is None:
             return {}
-        return {"had_cores": min(demand.granted, sum(demand.members.values())), "wanted_cores": demand.cores}
+        return {
+            "had_cores": min(demand.granted, sum(demand.members.values())),
+            "wanted_cores": demand.cores / demand.width,  # like the above, with a whole worker as one core
+        }
 
     # The runtime. It calls these only with news of the current attempt.
 
@@ -637,11 +656,13 @@ class Job:
         situation = Situation(
             now=now * context.speed,
             elapsed_s=self.time_s(now) * context.speed,
-            limits=record.limits,
+            limits=self.limits_within_memory,
             size=self.size,
             asked=before,
             boot_s=context.boot_s(),
-            slot_memory_bytes=context.sizes.slot_memory_bytes,
+            slot_memory_bytes=context.sizes.slot_memory_bytes * self.width,
+            reserved_bytes=self.spec.rank_bytes * self.spec.blocks,
+            may_lend=self.width == 1,
             claim=self.tasks.record.claim,
             round_trip_s=context.agents.round_trip_s * context.speed,
             ending_s=min(self.sizing.ending_s * context.speed, _ENDING_SHARE * allowed_s),

@@ -137,7 +137,7 @@ class Planner:
         for job in queued:
             if (quota := self._users.quota(job.owner)) is None:
                 continue
-            need, last = job.record.limits.workers, job.sizing.wait
+            need, last = job.fixed_cores, job.sizing.wait
             if need > quota.cores:
                 wait = beyond_owner_quota(job.id, need, quota)
             elif ahead[job.owner] >= quota.cores:

@@ -60,7 +60,7 @@ def in_order(jobs: Iterable[Job], use: Mapping[str, float]) -> Work[list[Job]]:
         limits, submitted = job.record.limits, job.submitted
         keys[job] = (-limits.priority, shares[submitted.owner], submitted.submitted_at)
         if not _is_passed_over(job):
-            shares[submitted.owner] += limits.workers
+            shares[submitted.owner] += job.fixed_cores
     yield
     return sorted(wanting, key=keys.__getitem__)
 

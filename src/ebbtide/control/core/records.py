@@ -204,6 +204,7 @@ class TasksRecord(Record):
     in_charge: int = 0  # the coordinator that now speaks for the job
     next_seat: int = 0  # the next unused task number
     claim: float | None = None  # the cores that it is guaranteed, or last was; None for a whole one for each worker
+    width: int = 1  # the slots of each worker, which stay the same throughout an attempt
     slot_s: dict[int, float] = {}  # slot-seconds claimed or borrowed, times `price`, by the start of each period
     price: float = 1.0  # of each slot that it holds: a slot of a machine of half the pool's usual size costs 2
     surcharge_s: float = 0.0  # what prices have added to `slot_s` in all

@@ -44,6 +44,7 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
         time_s=job.time_s(now) * job.context.speed,
         late=job.lateness(now),
         claim=job.tasks.record.claim if job.has_tasks else None,
+        width=job.tasks.record.width if job.ended else job.width,
         how_to_resume=None if job.work.exit_status else how,
         exit_status=job.work.exit_status,
         unsavable=_unsavable(job),

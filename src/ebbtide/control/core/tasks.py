@@ -75,8 +75,8 @@ class TaskSet:
 
     @property
     def share(self) -> float:
-        """The part of a core that each of the job's workers is guaranteed."""
-        return min(self.slots / max(self.held.total(), 1), 1.0)
+        """The cores that each of the job's workers is guaranteed."""
+        return min(self.slots / max(self.held.total(), 1), self.record.width)
 
     @property
     def average_price(self) -> float:
@@ -106,7 +106,7 @@ class TaskSet:
             record.founder = record.in_charge = coordinator
         number = record.assignment.number + 1 if record.assignment else 1
         record.assignment, record.reason = Assignment(number, workers, coordinator), grant.reason
-        record.claim = grant.claim
+        record.claim, record.width = grant.claim, grant.width
         # The coordinator is ordered first, since all the workers wait for it.
         self._add(attempt, coordinator, grant.coordinator, "coordinator", number)
         for worker, machine in workers.items():
@@ -292,4 +292,4 @@ class TaskSet:
         self._count_slots()
 
     def _count_slots(self) -> None:
-        self.slots = (self.record.claim or self.held.total()) if self.held else 0  # that the job pays for
+        self.slots = (self.record.claim or self.held.total() * self.record.width) if self.held else 0  # paid for

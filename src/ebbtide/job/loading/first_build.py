@@ -31,6 +31,7 @@ def build(
     params: Mapping[str, Any],
     optional: Iterable[str] = (),
     variables: Mapping[str, str] = {},
+    python: str = sys.executable,
 ) -> tuple[Plan, BuildReport]:
     """Returns the files to ship, those that only the build revealed included. See `Program.build` for the rest."""
     include = list(include)
@@ -41,6 +42,7 @@ def build(
         partial(_build_here, first.root, first.entry, dict(params), set(optional), unshipped),
         first.root,
         variables=variables,
+        python=python,
     )
     return plan(target, include, built.seen), built
 

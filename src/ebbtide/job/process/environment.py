@@ -1,12 +1,11 @@
 """The environment variables under which every process of a job starts."""
 
+THREAD_COUNTS = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "BLIS_NUM_THREADS")
+
 # Read once, as the interpreter and its libraries start. One thread, since a slot is one core and templates fork. One
 # hash seed, so that a job which walks a set of strings gives the same answer on every machine.
 ENVIRONMENT = {
-    "OMP_NUM_THREADS": "1",
-    "OPENBLAS_NUM_THREADS": "1",
-    "MKL_NUM_THREADS": "1",
-    "BLIS_NUM_THREADS": "1",
+    **dict.fromkeys(THREAD_COUNTS, "1"),
     "TOKIO_WORKER_THREADS": "2",  # the S3 client's; by default every process would start one for each core
     "PYTHONHASHSEED": "0",
     # By default glibc sets these from what a process has freed so far. A NumPy solver can then return each step's

@@ -31,7 +31,9 @@ T = TypeVar("T")
 _NESTED = "EBBTIDE_IN_FRESH_PROCESS"
 
 
-def call(function: Callable[[], T], code_folder: Path, variables: Mapping[str, str] = {}) -> T:
+def call(
+    function: Callable[[], T], code_folder: Path, variables: Mapping[str, str] = {}, python: str = sys.executable
+) -> T:
     """Returns what `function`, which must be picklable, returns. A JobError or a crash there is a JobError here.
 
     A stack names files from `code_folder`. `variables` are added to the process's environment.
@@ -43,7 +45,7 @@ def call(function: Callable[[], T], code_folder: Path, variables: Mapping[str, s
         # The request and the answer follow each other in one file, whose position the two processes share.
         answer_start = exchange.write(pickle.dumps(function))
         exchange.seek(0)
-        status = _run(exchange.fileno(), record.file, variables)
+        status = _run(exchange.fileno(), record.file, variables, python)
         exchange.seek(answer_start)
         if not (answer := exchange.read()):
             raise JobError(f"the job's process ended, {crashes.describe(status)}{record.describe()}")
@@ -54,13 +56,13 @@ def call(function: Callable[[], T], code_folder: Path, variables: Mapping[str, s
     return result
 
 
-def _run(exchange: int, record: int, variables: Mapping[str, str]) -> int:
+def _run(exchange: int, record: int, variables: Mapping[str, str], python: str) -> int:
     """Returns the wait status of the job's process, once all that it started has ended too."""
     ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     files = (theirs.fileno(), exchange, record)
     with theirs:
         process = subprocess.Popen(
-            [sys.executable, "-P", "-m", __name__, *map(str, files)],
+            [python, "-P", "-m", __name__, *map(str, files)],
             stdin=subprocess.DEVNULL,
             stdout=2,  # what the job prints must not mix with what scripts read
             env=os.environ | variables | ENVIRONMENT | {_NESTED: "1"},

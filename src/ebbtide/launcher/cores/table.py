@@ -110,6 +110,15 @@ class CoreTable:
         holders = self.holder.tolist()
         return holders.index(place) if place in holders else None
 
+    def widen(self, place: int, count: int) -> list[int]:
+        """Gives the holder of a whole core free ones too, up to `count` in all. Returns all that it holds."""
+        if (holders := self.holder.tolist()).count(place) < count and NOBODY in holders:
+            with self.changing():
+                free = [core for core, holder in enumerate(self.holder) if holder == NOBODY]
+                for core in free[: count - holders.count(place)]:
+                    self.holder[core] = place
+        return [core for core, holder in enumerate(self.holder) if holder == place]
+
     def shared_cpus(self) -> frozenset[int]:
         """The CPUs of the cores that no worker keeps whole."""
         holders = zip(self.floating_cpus, self.holder, strict=True)

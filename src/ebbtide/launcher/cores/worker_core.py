@@ -1,6 +1,6 @@
 """Decides where a worker's ranks run. A worker is in one of three states:
 
-whole      it keeps a core, to which its ranks are pinned
+whole      it keeps a core, or one for each thread of a rank, to which its ranks are pinned
 floating   its job shares cores, or no whole core is free; `floating.py` says how the kernel is steered
 sleeping   its job is a replay, whose sleeps pass only while the worker has a core's turn (journal/turn-of-a-sleep.md)
 """
@@ -57,7 +57,8 @@ class CoreUse(NamedTuple):
 class WorkerCore:
     """Gets the machine's cores for one worker's ranks."""
 
-    def __init__(self, table: CoreTable, job: str, speed: float, tenants: Tenants) -> None:
+    def __init__(self, table: CoreTable, job: str, speed: float, tenants: Tenants, threads: int = 1) -> None:
+        self._threads = threads
         self._table, self._tenants, self._loop = table, tenants, asyncio.get_running_loop()
         self._turns = Turns(table, job, speed, self._review)
         self._floating, self._sleeps = Floating(table, self._turns.place), Sleeps()
@@ -149,7 +150,9 @@ class WorkerCore:
             return
         if floated:
             self._tenants.weigh({})
-        if self._table.cpus and turns.core is not None:
+        if self._threads > 1 and turns.core is not None and not self.only_sleeps:
+            self._pin(*(self._table.floating_cpus[core] for core in self._table.widen(turns.place, self._threads)))
+        elif self._table.cpus and turns.core is not None:
             self._pin(self._table.cpus[turns.core])
         elif floated or (holds and len(self.cpus) > 1):
             self._pin(linux.current_cpu())
@@ -198,6 +201,9 @@ class WorkerCore:
             self._tenants.follow_pause()
 
     def _pin(self, *cpus: int) -> None:
+        # A library may start no more threads than it sees CPUs, and the number of threads can change an answer.
+        if len(set(cpus)) < self._threads:
+            cpus = tuple(self._table.floating_cpus)
         if self.cpus != set(cpus):
             self.cpus = frozenset(cpus)
             self._tenants.pin(self.cpus)
