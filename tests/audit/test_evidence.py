@@ -71,6 +71,17 @@ def test_a_machine_that_powers_off_while_the_cloud_is_paused_has_not_leaked(paus
     assert checks["no-leak"].broken == leaks
 
 
+@pytest.mark.parametrize(
+    ("times", "broken"),
+    [(range(0, 100, 2), 0), (range(0, 200, 2), 1), ([0, 2, 200, 202], 0), ([], 1)],
+    ids=["ended in time", "held too long", "its host was frozen", "no word from its host"],
+)
+def test_a_machine_on_a_host_of_ones_own_is_billed_while_that_host_holds_it(times, broken):
+    checks, host = new_checks(()), [{"e": "holding", "t": at, "machine": "m"} for at in times]
+    judge_leaks(checks, [], [], [], {"m": [(0, 10)]}, 300.0, host)
+    assert checks["no-leak"].broken == broken
+
+
 def test_a_leader_may_die_between_a_commit_and_its_note(forgery):
     inherited = forgery.first("controller", "inherited")
     for saved in forgery.all("controller", "saved", key=inherited["checkpoints"][-1]["key"]):

@@ -12,6 +12,7 @@ from msgspec import structs
 
 from ebbtide.cloud.hosts.messages import host_of
 from ebbtide.cluster import CloudConfig, ClusterConfig, ConfigError, configure, up
+from ebbtide.lab.audit import audit
 from tests.conftest import eventually, run_command
 from tests.snapshot.hosts import DOCKER
 
@@ -84,6 +85,8 @@ def test_a_program_outlasts_a_drain_a_cordon_a_kill_and_the_services_death(start
         assert b"".join(line.data for line in client.logs(job, saved=True) if line.rank is not None) == printed
         cluster.down()
         eventually(lambda: not list(tmp_path.glob("scratch/*-[bc]/machines/*")))
+    verdict = audit(cluster.history)
+    assert verdict.complaints == [] and next(check.facts for check in verdict.checks if check.name == "no-leak")
 
 
 def test_a_stopped_cluster_of_the_simulated_cloud_can_go_over_to_own_hosts(cluster):

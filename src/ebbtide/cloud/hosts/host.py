@@ -20,6 +20,7 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
+from ebbtide.base.history import History
 from ebbtide.base.mounts import network_file_system
 from ebbtide.base.service import ServiceError
 from ebbtide.cloud.agent_process import AgentProcess, Site
@@ -89,6 +90,10 @@ class Host:
         self._links: set[_Link] = set()
         self._tasks = asyncio.TaskGroup()
         self._has_left = asyncio.Event()
+        try:
+            self._history = History("host", invitation.history, host=terms.name)
+        except OSError as error:
+            raise ServiceError(f"cannot write the cluster's `history`, {invitation.history}: {error}") from None
 
     async def run(self) -> None:
         """Returns once the host has left."""
@@ -99,6 +104,7 @@ class Host:
             await asyncio.wait(links, timeout=GOODBYE_S)
             for task in (*links, watching):
                 task.cancel()
+        self._history.close()
 
     def leave(self, at_once: bool = False) -> None:
         """Takes no more work. The machine gets a notice, as of a preemption, so its jobs move away or else save."""
@@ -183,10 +189,18 @@ class Host:
 
     async def _run_machine(self, held: _Held) -> None:
         log.info("claimed, as machine %s", held.start.machine)
+        noting = self._tasks.create_task(self._keep_noting(held.start.machine))
         held.why_ended = await held.process.run(self._changed)
+        noting.cancel()
         log.info("machine %s has ended: %s", held.start.machine, held.why_ended)
         held.ended_at, self._running = held.ended_at or time.monotonic(), None
         self._changed()
+
+    async def _keep_noting(self, machine: str) -> None:
+        """No cloud bills the machine, so these lines tell the audit how long it ran, even if the host is killed."""
+        while True:
+            self._history.note("holding", machine=machine)
+            await asyncio.sleep(m.REPORT_EVERY_S)
 
     async def _watch_folders(self) -> None:
         while True:

@@ -1,10 +1,11 @@
 """Promises 3 and 4 for whole machines: none is released while in use, and none is leaked for long.
 
 A machine is leaked while the cloud bills it, no running leader tracks it in its ledger, and it computes for no job.
+A host of one's own bills its machine for as long as it says that it holds it.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import groupby
 
 from .checks import Checks
@@ -14,6 +15,7 @@ from .records import JobRecord, tasks_of
 LEAK_S = 120.0
 ASLEEP_S = 3.0  # a leader writes a line every second, so after this long it was not running
 WAKING_S = 10.0  # after a pause, a simulated cloud has heard from its hosts within this long
+HOLDING_S = 10.0  # a host says every 2 s which machine it holds, so after this long it was not running
 TRACKED_STATES = ("queued", "booting", "up", "draining")
 VOLUNTARY_REASONS = ("empty", "drained", "still booting", "still queued")  # how an unforced release's reason begins
 
@@ -76,15 +78,16 @@ def judge_leaks(
     agents: list[tuple[Event, list[Event]]],
     used: Mapping[str, list[Interval]],
     end: float,
+    hosts: Iterable[Event] = (),
 ) -> float:
     """Checks that no machine was leaked for over `LEAK_S`. Returns the longest leak, in real seconds."""
     off_at = {head["machine"]: e["t"] for head, events in agents for e in events if e["e"] == "powering_off"}
-    billed = dict(_billed(clouds, off_at, end))
-    tracked = _tracked(records)
+    billed = [*_billed(clouds, off_at, end), *_held(hosts)]
+    tracked, known = _tracked(records), {machine for machine, _ in billed}
     for machine in sorted({*used, *tracked}):
-        checks["no-leak"].expect(machine in billed, "machine %s is in no cloud's history", machine)
+        checks["no-leak"].expect(machine in known, "machine %s is in no cloud's or host's history", machine)
     longest_s = 0.0
-    for machine, whole in billed.items():
+    for machine, whole in billed:
         gap_s = longest_gap(whole, [*tracked.get(machine, ()), *used.get(machine, ())])
         checks["no-leak"].expect(gap_s <= LEAK_S + SKEW_S, "machine %s leaked for %.1f s", machine, gap_s)
         longest_s = max(longest_s, gap_s)
@@ -113,6 +116,15 @@ def _billed(clouds: list[list[Event]], off_at: Mapping[str, float], end: float) 
         for event in events:
             if event["e"] == "requested":
                 yield event["machine"], (event["t"], ended.get(event["machine"], stopped))
+
+
+def _held(hosts: Iterable[Event]) -> Iterator[tuple[str, Interval]]:
+    """Each unbroken time for which a running host held a machine. The bill leaves out a host that has fallen silent."""
+    spells: defaultdict[str, list[Interval]] = defaultdict(list)
+    for event in (event for event in hosts if event["e"] == "holding"):
+        own, now = spells[event["machine"]], event["t"]
+        own.append((own.pop()[0] if own and now - own[-1][1] <= HOLDING_S else now, now))
+    return ((machine, spell) for machine, own in spells.items() for spell in own)
 
 
 def _tracked(records: list[Event]) -> defaultdict[str, list[Interval]]:

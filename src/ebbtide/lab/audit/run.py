@@ -81,8 +81,8 @@ class _Audit:
         requests.judge_launches(checks, committed, cloud_lines)
         capacity.judge_sizes(checks, committed)
         machines.judge_releases(checks, committed, _joined(self._read("reaper")), agents, self._used)
-        lines = [events for _, events in clouds]
-        self._leak_s = machines.judge_leaks(checks, committed, lines, agents, self._used, self._history.last_t)
+        lines, hosts = [events for _, events in clouds], _joined(self._read("host"))
+        self._leak_s = machines.judge_leaks(checks, committed, lines, agents, self._used, self._history.last_t, hosts)
 
     def _judge_jobs(
         self,
