@@ -12,6 +12,7 @@ import pytest
 
 import ebbtide
 from benchmarks import real_replay
+from benchmarks.controller_scale import ring
 from ebbtide.cluster import CloudConfig, ClusterConfig, up
 from ebbtide.lab.replay.context import ReplayError
 from ebbtide.lab.replay.reference import reference_answer
@@ -111,3 +112,11 @@ def test_a_real_replay_is_right_and_is_judged_against_measured_runs(tmp_path, mo
     corrected = run("real_replay", "--fixed", path, path, path, "--fixed-over-mpi", "1.2")
     assert json.loads(corrected.stdout.splitlines()[-1])["median_stretch"] == pytest.approx(1.2)
     assert corrected.returncode == 1
+
+
+def test_a_callers_program_may_sleep_and_keeps_its_size_whatever_the_policy(tmp_path):
+    stated = parse(msgspec.to_builtins(workload(2)) | {"jobs": [job() | {"iterations": 30}]})
+    eager, sleeper = {"upper": 1.0, "lower": 0.99, "window": 1, "tick_s": 1}, ring.Ring(ring.build(tmp_path), 3)
+    (outcome,) = replay(stated, "static", options=eager, speed=10, programs=1, sleeper=sleeper, directory=tmp_path).jobs
+    assert outcome.answer_ok and outcome.finished_s - outcome.started_s >= 30 * 1.5
+    assert all(resize.to_workers == 2 for resize in outcome.resizes)

@@ -48,6 +48,9 @@ class Answers:
                     tasks.create_task(self._find(job))
 
     async def _find(self, job: Job) -> None:
+        if self._forms.sleeper and job.name in self._forms.programs:
+            self.found[job.name] = await asyncio.to_thread(self._forms.sleeper.answer, job)
+            return
         params = msgspec.json.encode(parameters(job, self._workload.seed, ranks=self._forms.ranks(job)))
         path = self._cache / hashlib.sha256(self._code + params).hexdigest()
         with contextlib.suppress(OSError):

@@ -3,6 +3,8 @@
 import asyncio
 import time
 from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Protocol
 
 from ebbtide.base.history import History
 from ebbtide.client import Client
@@ -15,6 +17,19 @@ class ReplayError(ClusterError):
     """The replay could not be run. The message is fit to show to a user."""
 
 
+class SleepingProgram(Protocol):
+    """A caller's MPI program, which sleeps for a job's costs with one rank a worker.
+
+    Its sleeps hold no core, so shrinking or sharing would cost it nothing. It therefore keeps its fixed size.
+    """
+
+    def prepare(self, job: Job, folder: Path, speed: float) -> list[str]:
+        """Fills the folder that is shipped, and returns the command."""
+
+    def answer(self, job: Job) -> str:
+        """What the program must print."""
+
+
 @dataclass(frozen=True)
 class JobForms:
     """What a replay runs for each of a workload's jobs."""
@@ -22,6 +37,7 @@ class JobForms:
     real: bool = False  # whether jobs spend their costs on computing, instead of sleep
     ranks_per_worker: int = RANKS_PER_WORKER  # of a Python job at its fixed size
     programs: frozenset[str] = frozenset()  # the names of the jobs that run as MPI programs
+    sleeper: SleepingProgram | None = None  # which they run, in place of `workload.program`
 
     def ranks(self, job: Job) -> int:
         return job.workers if job.name in self.programs else job.ranks(self.ranks_per_worker)

@@ -78,7 +78,11 @@ class Driver:
             "submission_id": f"replay-{self._run_id}-{number}",
         }
         with tempfile.TemporaryDirectory() as folder:
-            if job.name in context.forms.programs:
+            if job.name in context.forms.programs and context.forms.sleeper:
+                command = context.forms.sleeper.prepare(job, Path(folder), context.clock.speed)
+                options |= {"policy": "balanced", "policy_options": {}, "min_workers": ranks}
+                submit = functools.partial(context.client.run, command, ranks, directory=folder, **options)
+            elif job.name in context.forms.programs:
                 Path(folder, PROGRAM[-1]).write_bytes(msgspec.json.encode(params))
                 submit = functools.partial(context.client.run, PROGRAM, ranks, directory=folder, **options)
             else:

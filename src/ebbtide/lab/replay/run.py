@@ -27,7 +27,7 @@ from ebbtide.lab.audit import audit
 from ebbtide.lab.replay import figures
 from ebbtide.lab.replay.answers import Answers
 from ebbtide.lab.replay.collect import collect_history
-from ebbtide.lab.replay.context import Clock, JobForms, ReplayContext, ReplayError
+from ebbtide.lab.replay.context import Clock, JobForms, ReplayContext, ReplayError, SleepingProgram
 from ebbtide.lab.replay.driver import Driver, Progress
 from ebbtide.lab.replay.injector import Injector
 from ebbtide.lab.replay.timeline import Timeline, read_timelines
@@ -49,6 +49,7 @@ def replay(
     speed: float = 1.0,
     real: bool = False,
     programs: float = 0.0,
+    sleeper: SleepingProgram | None = None,
     ranks_per_worker: int = RANKS_PER_WORKER,
     directory: Path | None = None,
     replicated: bool = False,
@@ -59,16 +60,16 @@ def replay(
 
     A cluster of its own keeps history and logs in `directory`: by default, a new temporary one. One that is up has its
     own speed, stores and history. With `real`, jobs spend their costs on computing instead of sleep, and each machine
-    must have cores of its own. Then `programs` is the share of the jobs that run as MPI programs.
+    must have cores of its own. Then, or with a `sleeper`, `programs` is the share of the jobs that run as MPI programs.
     """
     options = dict(options or {})
     try:
         make_policy(policy, options)
     except ValueError as error:
         raise ReplayError(str(error)) from None
-    if programs and not real:
+    if programs and not (real or sleeper):
         raise ReplayError("--programs needs --compute real, since an unchanged program's sleeps would hold no core")
-    forms = JobForms(real, ranks_per_worker, _spread_evenly(workload.jobs, programs))
+    forms = JobForms(real, ranks_per_worker, _spread_evenly(workload.jobs, programs), sleeper)
     with contextlib.ExitStack() as stack:
         stack.enter_context(on_termination(_interrupt))
         if cluster is None:
