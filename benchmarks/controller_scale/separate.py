@@ -201,7 +201,7 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, help="by default, in proportion to the quota")
     parser.add_argument("--job-s", type=float, nargs=2, default=[480, 560], help="the shortest and longest job")
     parser.add_argument("--iteration-s", type=float, nargs=2, default=[3, 5], help="the shortest and longest")
-    parser.add_argument("--ranks-per-worker", type=int, choices=range(1, MOST_RANKS_A_WORKER + 1), default=2)
+    parser.add_argument("--ranks-per-worker", type=int, choices=range(1, MOST_RANKS_A_WORKER + 1), default=1)
     parser.add_argument("--programs", type=float, default=0.5, help="the share of the jobs that are MPI programs")
     parser.add_argument("--ring", type=Path, help="ring.c, built elsewhere for a host with no compiler")
     parser.add_argument(
