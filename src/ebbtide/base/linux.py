@@ -51,6 +51,11 @@ def lock_holders(prefix: str) -> Iterator[int]:
                     yield int(link.split("/")[2])
 
 
+def return_free_heap() -> None:
+    """Workers have their ranks' settings of `malloc`, under which it keeps up to 256 MiB that has been freed."""
+    _libc.malloc_trim(0)
+
+
 def use_one_heap() -> None:
     """By default each thread allocates from a heap of its own, and what is free in one is of no use to the others."""
     _libc.mallopt(_M_ARENA_MAX, 1)

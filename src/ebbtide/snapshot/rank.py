@@ -69,8 +69,10 @@ class Rank:
         """Leaves the rank frozen. `stored` gives the path of a copy of each of `lacking_files(image.head)`."""
         head = decode(image.head)
         tree = Tree(msgspec.structs.replace(setup, mode=head.mode))
+        sources = [(image, mould)]  # the tracer's thread holds `begin` for as long as the rank lives
 
         def begin() -> None:
+            image, mould = sources.pop()
             try:
                 fitness.check_decoded(head)
                 restore(tree, head, image, _stand_ins(head.stored, stored), mould)

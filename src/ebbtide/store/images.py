@@ -26,6 +26,7 @@ import xxhash
 from msgspec import Struct, structs
 from numpy.typing import NDArray
 
+from ebbtide.base.linux import return_free_heap
 from ebbtide.base.memory import fresh_bytes
 from ebbtide.job import values
 from ebbtide.snapshot.image import HASH, PAGE_BYTES, Image, KnownHashes, Numbers
@@ -299,7 +300,10 @@ class StoredImage:
         for part, group, data in zip(parts, needs.values(), contents, strict=True):
             for flat, slots, places in group:
                 _as_pages(flat)[slots] = _as_pages(data)[places - part.offset // PAGE_BYTES]
-        return [image._complete(flat) for image, flat in zip(images, flats, strict=True)]
+            del data
+        whole = [image._complete(flat) for image, flat in zip(images, flats, strict=True)]
+        return_free_heap()
+        return whole
 
     def _complete(self, flat: memoryview) -> Image:
         index, rows = self._index, self._index.rows
