@@ -102,6 +102,17 @@ def test_the_clock_follows_the_critical_path_at_fixed_size_on_any_workers(worker
         assert clocks(ranks) == [*expected[:2], expected[0]]
 
 
+def test_work_that_is_booked_late_fills_the_time_in_which_its_core_seemed_to_wait():
+    with Puppets(3) as ranks:
+        ranks.place([0, 0, 0], [0, 0, 1], fixed_size=FixedSize([0, 0, 1]))
+        ranks.tell_all(SUM)
+        ranks.answers()
+        ranks.ask(2, "work(400), world.send(0, 0)")
+        ranks.ask(0, "work(200), world.recv()")
+        ranks.ask(1, "work(200)")
+        assert clocks(ranks) == [400] * 3
+
+
 def test_computing_counts_as_work_and_waiting_does_not():
     with Puppets(2) as ranks:
         ranks.ports[1].set_waiting(Waiting(spin_s=1000))

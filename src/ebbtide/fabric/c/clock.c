@@ -169,9 +169,9 @@ void clock_receive(struct arrival arrival, int64_t bytes) {
 EXPORT void ebbtide_add_work(int64_t nanoseconds) {
     lock();
     struct lap lap = end_lap(PROGRAM);
-    count_work(lap, clamp(-nanoseconds, 0, lap.cpu_ns));
+    int64_t added_ns = larger(nanoseconds, 0); /* booked in one piece, since only the first fills a core's unused time */
+    count_work((struct lap){lap.wall_ns + added_ns, lap.cpu_ns + added_ns}, clamp(-nanoseconds, 0, lap.cpu_ns));
     thread.turn_ns = 0; /* the block has left MPI, so a sleep that follows is no part of its last wait */
-    if (nanoseconds > 0) count_work((struct lap){nanoseconds, nanoseconds}, 0);
     unlock();
 }
 
