@@ -426,6 +426,8 @@ class Usage:
     partners: Mapping[int, Sequence[int]] = field(default_factory=dict)  # by rank, those that it sends to
     clock_s: float = 0.0
     probe_s: tuple[float, float] | None = None
+    core_samples: Sequence[tuple[int, float, float]] = ()
+    floats: bool = False
     has_neighbours: bool = False
     machine_cores: int = 0
     used_s: float = 0.0

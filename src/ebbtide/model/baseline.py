@@ -33,11 +33,11 @@ class Baseline(Struct):
     def add_setup(self, seconds: float) -> None:
         self.other_s += seconds
 
-    def add(self, parallel_s: float, other_s: float, speed_doubt: float) -> None:
-        """Adds an iteration, of whose parallel time the part `speed_doubt` may be slowness and not work."""
+    def add(self, parallel_s: float, other_s: float, doubt_s: float) -> None:
+        """Adds an iteration, of whose time `doubt_s` may be slowness and not work."""
         self.other_s += other_s
         self.parallel_s += parallel_s
-        self.speed_doubt_s += parallel_s * speed_doubt
+        self.speed_doubt_s += doubt_s
         self.iterations += 1
 
     def add_noise(self, parallel_s: float) -> None:

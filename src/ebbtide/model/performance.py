@@ -6,6 +6,7 @@ learning the blocks' weights, is done once every few samples, or sooner after a 
 
 import math
 import statistics
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -15,6 +16,7 @@ import numpy.random
 from numpy.typing import NDArray
 
 from ebbtide.job.spec import Limits
+from ebbtide.model import core_losses
 from ebbtide.model.layout import PartitionMap
 from ebbtide.model.load import Load
 from ebbtide.model.repartition import Repartitioner
@@ -63,6 +65,7 @@ class PerformanceModel:
         self._layout_before: PartitionMap | None = None  # kept after a move, until the moved blocks have been timed
         self._usage = NO_USAGE  # of the newest iteration
         self._worker_bytes = 0
+        self._floats, self._core_losses_s = False, 0.0  # of the newest iteration
         self._blamed_at: dict[str, float] = {}  # how often each machine had been probed when its blocks slowed down
         self._recalibrate()
 
@@ -97,15 +100,26 @@ class PerformanceModel:
         """Takes the times of the workers' speed probes, by task, before the iteration in which they ran."""
         assert self._layout
         is_alone = self._layout.size == self._timer.fixed_size and not has_neighbours
-        self._state.speeds.add(probes_s, self._layout.machines, is_alone)
-        if not (self._repartitioner.rebalances or self._state.speeds.memory_bound):
+        self._state.speeds.add(probes_s, self._layout.machines, is_alone, has_neighbours)
+        can_compare = self._repartitioner.rebalances and len(self._layout.names) > 1
+        if not (can_compare or self._state.speeds.memory_bound):
             self._clear_sound_machines(self._layout)
         self._timer.update_speeds(self._layout, machine_cores)
+
+    def sampled_cores(self, samples: Mapping[int, Sequence[core_losses.CoreSample]], floats: bool) -> None:
+        """Takes the probe's runs in the coming iteration, by task, and whether its ranks were free to change cores."""
+        assert self._layout
+        self._floats, by_machine = floats, defaultdict(list)
+        for task, own in samples.items():
+            by_machine[self._layout.machines[task]].append(own)
+        for by_worker in by_machine.values():
+            self._state.core_losses.add(by_worker, floats)
 
     def slept(self) -> None:
         """Most workers' blocks slept instead of computing, so the machines' speeds no longer affect their times."""
         if self._state.speeds.machines:
             self._state.speeds.forget()
+            self._state.core_losses = core_losses.CoreLosses()
             self._recalibrate()
 
     def moved(self, pause_s: float, blocks: int) -> None:
@@ -173,8 +187,9 @@ class PerformanceModel:
         sample = self._filter.batch(seen) if usable else None
         if sample and (wall_s >= SAMPLE_S or not self._check_machines(layout, sample, usable=True)):
             self._add_sample(layout, sample)
-        doubt = state.speeds.doubt(timer.fixed_size / layout.size)
-        state.baseline.add(count * fixed_s, count * (serial_s + messages_s), doubt)
+        self._core_losses_s = losses_s = timer.core_losses_s(seen, compute_s, self._floats)
+        doubt_s = fixed_s * state.speeds.doubt(timer.fixed_size / layout.size) + core_losses.DOUBT * losses_s
+        state.baseline.add(count * fixed_s, count * (serial_s + messages_s + losses_s), count * doubt_s)
         if units is None:  # a program's rounds differ by where they happen to cut its steps, which is no error
             state.baseline.add_noise(fixed_s)
         return doubted_s
@@ -222,7 +237,7 @@ class PerformanceModel:
             work_s=state.work_s,
             serial_s=state.serial_s.mean,
             overhead_s=state.overhead_s.mean,
-            credit_s=state.baseline.messages_s(state.last_compute_s),
+            credit_s=state.baseline.messages_s(state.last_compute_s) + self._core_losses_s,
             share=averages.share.mean,
             fixed_share=state.fixed_share.mean,
             curve=self._forecast.curve,
@@ -282,7 +297,7 @@ class PerformanceModel:
         return changed
 
     def _clear_sound_machines(self, layout: PartitionMap) -> None:
-        """Where no block moves, only the probe can show that a machine's blocks have more work, and it is not slow.
+        """Where no block changes machines, only the probe can show that they have more work, and are not slowed.
 
         The probe does not feel a busy memory bus, so this is no test for a job that does.
         """

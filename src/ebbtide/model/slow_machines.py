@@ -74,7 +74,8 @@ class SlowMachines:
     def compare_serial(self, name: str, serial_ratio: float, work_ratio: float) -> bool:
         """The test for a job on one machine. A change of load seldom scales serial and parallel work alike."""
         serial, work = math.log(serial_ratio), math.log(work_ratio)
-        return abs(serial) > SERIAL_SHIFT and 0.5 < work / serial < 1.5 and self._scale(name, serial) != 1
+        is_large = min(abs(serial), abs(work)) > SERIAL_SHIFT  # the serial phase alone shows just one core
+        return is_large and 0.5 < work / serial < 1.5 and self._scale(name, serial) != 1
 
     def clear(self, name: str, weights: Weights, its_blocks: NDArray[np.bool_]) -> None:
         """What was taken for the machine's slowness is its blocks' work."""

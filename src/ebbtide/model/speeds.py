@@ -10,7 +10,7 @@ import math
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from statistics import fmean, median
+from statistics import median, median_low, pvariance
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,7 +19,9 @@ MEMORY = 32  # readings over which a machine's speed is averaged
 RECENT = 6  # the same for the job's median machine, which has more probes to a reading
 FIRST_READINGS = 8  # these give the job's usual speed, even if it is never alone
 WANDER = 1.1  # rented machines slow down this much by themselves, and would do so under `mpiexec` too
+WANDER_SEEN = 4.0  # the variance between two distant minutes, over that within the job's first
 NEIGHBOURS_CORE, NEIGHBOURS_MEMORY = 1.12, 1.6  # what a machine full of other jobs does to the probe's two times
+USUAL_NEIGHBOURS = 1.05  # what they are taken to do, where the machines' luck hides it
 CORE_WANDER = 1.5  # if a worker's time has changed by this factor more than the median worker's, its work has changed
 CACHE_BYTES = 2 << 20  # a worker whose state is smaller than this cannot feel the memory bus
 STREAMING_BYTES_PER_S = 2e8  # a worker that goes through a larger state faster than this is memory-bound
@@ -31,15 +33,18 @@ EVICTION_DOUBT = 0.09  # times the logarithm of the state on a core, over that a
 
 @dataclass
 class Speed:
-    """Moving averages of the logarithms of the probe's two times."""
+    """Moving averages of the logarithms of the probe's two times. One wild reading does not move them."""
 
     core: float = 0.0
     memory: float = 0.0
     readings: float = 0.0
+    latest: tuple[tuple[float, float], ...] = ()  # the last three readings, whose median is what is averaged
 
     def add(self, core: float, memory: float, span: int, weight: float = 1.0) -> None:
         self.readings += weight
-        gain = weight / min(self.readings, span)
+        gain = weight / min(self.readings, span) if len(self.latest) == 3 else 1.0
+        self.latest = (*self.latest[-2:], (core, memory))
+        core, memory = map(median_low, zip(*self.latest, strict=True))
         self.core += (core - self.core) * gain
         self.memory += (memory - self.memory) * gain
 
@@ -53,22 +58,26 @@ class Speeds:
     # Of the job's median machine: whenever the job has run as under `mpiexec`, and lately.
     usual: Speed = field(default_factory=Speed)
     recent: Speed = field(default_factory=Speed)
+    wander: float = 0.0  # the variance of its readings while the job was alone
     slowdown: float = 1.0  # how much slower that machine is than the one for which the baseline is estimated
     cache_part: float = 0.0  # of a core's cache, which a worker's state fills at fixed size
     memory_bound: bool = False
     memory_part: float = LEAST_MEMORY_PART
 
-    def add(self, probes_s: Mapping[int, tuple[float, float]], machines: Mapping[int, str], is_alone: bool) -> None:
+    def add(
+        self, probes_s: Mapping[int, tuple[float, float]], machines: Mapping[int, str], is_alone: bool, is_shared: bool
+    ) -> None:
         """Takes the probe's times on some tasks, and the machine of each of the job's tasks.
 
-        The job `is_alone` if it runs as under `mpiexec`: at its fixed size, on machines that have no other job.
+        The job `is_alone` if it runs as under `mpiexec`: at its fixed size, on machines that have no other job. It
+        `is_shared` if they have one.
         """
         logs = defaultdict(list)
         for task, (core_s, memory_s) in probes_s.items():
             logs[machines[task]].append((math.log(core_s), math.log(memory_s)))
         means = []
         for name, readings in logs.items():
-            core, memory = map(fmean, zip(*readings, strict=True))
+            core, memory = map(median, zip(*readings, strict=True))
             self.machines.setdefault(name, Speed()).add(core, memory, MEMORY)
             if self.machines[name].readings <= FIRST_READINGS or name not in self.arrivals:
                 self.arrivals[name] = replace(self.machines[name])
@@ -80,12 +89,24 @@ class Speeds:
         self.recent.add(core, memory, RECENT, weight)
         if is_alone or self.usual.readings < FIRST_READINGS:
             self.usual.add(core, memory, MEMORY, weight)
+            miss = self._felt(self.recent) - self._felt(self.usual)
+            self.wander += (miss * miss - self.wander) * weight / min(self.usual.readings, MEMORY)
             self.slowdown = 1.0
-            return
+        else:
+            self.slowdown = math.exp(self._neighbours(math.log(USUAL_NEIGHBOURS) * is_shared))
+
+    def _neighbours(self, expected: float) -> float:
+        """The logarithm of what neighbours cost. The more that machines differ by luck, the less the probe can say.
+
+        Believing every slowdown and no speed-up would hold each job to the luckier of its machines.
+        """
+        luck = pvariance(map(self._felt, self.machines.values())) + WANDER_SEEN * self.wander
         most = self._felt(Speed(math.log(NEIGHBOURS_CORE), math.log(NEIGHBOURS_MEMORY)))
-        neighbours = min(max(self._felt(self.recent) - self._felt(self.usual), 0.0), most)
+        belief = most**2 / (most**2 + 12 * luck)  # any cost up to `most` is as likely as another
+        seen = self._felt(self.recent) - self._felt(self.usual)
         since = median(self._felt(speed) - self._felt(self.arrivals[name]) for name, speed in self.machines.items())
-        self.slowdown = math.exp(max(neighbours, since - math.log(WANDER)))
+        beyond = since - math.log(WANDER) - math.sqrt(luck / len(self.machines))
+        return max(min(expected + belief * (seen - expected), most), beyond, 0.0)
 
     def describe(self, bytes_a_worker: float, bytes_per_s: float) -> None:
         """Takes a worker's state at fixed size, and how fast the worker goes through it."""
@@ -105,6 +126,10 @@ class Speeds:
 
     def forget(self) -> None:
         self.machines, self.slowdown = {}, 1.0
+
+    def knows(self, name: str) -> bool:
+        """Whether the machine has been probed often enough to be called slow for it."""
+        return name in self.machines and self.machines[name].readings >= FIRST_READINGS
 
     def probed_shift(self, name: str) -> float:
         """The logarithm of a machine's slowness, beside its own first speed or the fastest machine's."""

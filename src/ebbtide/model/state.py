@@ -13,6 +13,7 @@ from msgspec import Struct, field
 from numpy.typing import NDArray
 
 from ebbtide.model.baseline import Baseline
+from ebbtide.model.core_losses import CoreLosses
 from ebbtide.model.slow_machines import SlowMachines
 from ebbtide.model.speeds import Speeds
 from ebbtide.model.weights import Weights
@@ -93,6 +94,7 @@ class ModelState(Struct):
     baseline: Baseline = field(default_factory=Baseline, name="shadow")
     slow_machines: SlowMachines = field(default_factory=SlowMachines, name="machines")
     speeds: Speeds = field(default_factory=Speeds, name="probes")
+    core_losses: CoreLosses = field(default_factory=CoreLosses)
     pauses: Pauses = field(default_factory=Pauses)
     wall_s: float = 0.0
     lost_s: float = 0.0  # the part of `wall_s` that an ideal MPI would not have spent on the same workers

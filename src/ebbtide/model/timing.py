@@ -99,7 +99,9 @@ class FixedSizeTimer:
         state, names, self.machine_cores = self._state, layout.names, machine_cores
         speeds = 1 / state.slowness(names)
         too_slow = np.flatnonzero(speeds * state.speeds.slowdown <= 1 / WORTH_LEAVING)
-        self.machines_worth_leaving = [names[at] for at in too_slow]
+        self.machines_worth_leaving = [
+            name for at in too_slow if (name := names[at]) in state.slow_machines.slowness or state.speeds.knows(name)
+        ]
         needed = math.ceil(self.fixed_size / machine_cores)
         kept = math.log(needed) / math.log(len(names)) if needed < len(names) else 1.0
         factors, felt = speeds[layout.hosts], (state.speeds.relative(names) ** kept)[layout.hosts[self._middle_blocks]]
@@ -128,6 +130,18 @@ class FixedSizeTimer:
         """The time of each phase's slowest fixed-size worker."""
         slowest: NDArray[np.float32] = np.maximum.reduce(np.add.reduceat(timings, self._first_blocks, axis=1), axis=1)
         return slowest
+
+    def core_losses_s(self, seen: Sample, compute_s: float, floats: bool) -> float:
+        """What the fixed-size run would lose to its cores, beyond `compute_s`. Only a collective waits for the slowest.
+
+        The host may steal more from a full machine, so a run that would leave cores idle gets only its part.
+        """
+        losses, waits_s = self._state.core_losses, 0.0
+        if floats and self.phases.count > 1:
+            loads = np.add.reduceat(seen.times, self._first_blocks).astype(np.float64) + TINY_S
+            believed = compute_s / (seen.fixed_s + seen.serial_s + TINY_S)  # less than all, after a stall
+            waits_s = losses.slowest_core_s(loads, len(seen.times)) * believed
+        return waits_s + compute_s * losses.stolen_part * min(self.fixed_size / self.machine_cores, 1.0)
 
     def uncorrected_work_s(self, seen: Sample, timings: NDArray[np.float32]) -> float:
         """The parallel work of the iteration just measured, as long as it really took on its machines."""

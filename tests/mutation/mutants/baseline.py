@@ -15,7 +15,7 @@ MUTANTS = [
         "neighbours-believed",
         "Neighbours that slow every machine earn no slack",
         SHARED + "neighbours_that_were_on_a_machine_before_the_job_earn_no_slack",
-        ("model/speeds.py", "math.exp(max(neighbours, since", "math.exp(max(0.0, since"),
+        ("model/speeds.py", "min(expected + belief * (seen - expected), most)", "0.0"),
     ),
     mutant(
         "light-block-stands-in",

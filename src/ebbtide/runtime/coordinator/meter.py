@@ -88,6 +88,8 @@ class Meter:
         elif probes_s := {task: done.probe_s for task, done in current.dones.items() if done.probe_s}:
             has_neighbours = any(done.has_neighbours for done in dones)
             self.model.probed(probes_s, max(done.machine_cores for done in dones), has_neighbours)
+        samples = {task: done.core_samples for task, done in current.dones.items() if done.core_samples}
+        self.model.sampled_cores(samples, floats=2 * sum(done.floats for done in dones) > len(dones))
         units = _units(wall_s, max(clock_s or 0.0, float(timings.mean()))) if self._spec.program else None
         count = units or 1.0
         scale = speed / count

@@ -357,6 +357,8 @@ class Worker:
             activity.received,
             clock_s=usage.clock_s,
             probe_s=usage.probe_s,
+            core_samples=list(usage.core_samples),
+            floats=usage.floats,
             has_neighbours=usage.has_neighbours,
             machine_cores=usage.machine_cores,
             used_s=usage.used_s,
