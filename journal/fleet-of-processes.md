@@ -83,3 +83,8 @@ One `mpiexec` run on one VM cannot judge 10%: a minute of `antenna` took 56 s on
 It now charges for ranks: 0.4 s and 60 ms a rank to start, 30 ms and 40 ms a rank to move, and 20 ms and 15 ms a rank to save, on the busiest worker. It also charges for the store's rate and for round trips. The first two are rounded from
 these runs' starts and pauses. With them and the new policy, `desk` went from 264 to 268 machine-minutes, and `thrash` from 8,707 to 8,862. It predicts 277 to 283 for this fleet, **which is far too low:** it has no slow machine, no
 neighbour's effect, no error in the baseline, and strict priorities.
+
+## The question for a fourth run
+
+What does the fleet bill, and is any job late, once the policy stops sharing where it does not pay? And how long do its jobs take under `mpiexec` on the same machines? Run 3 had no such references.
+One host of 32 cores holds a third of the fleet, and has no network between its machines. So this takes twelve machines of 8 cores, one for each job, and three small ones for the controller and the stores.
