@@ -62,6 +62,6 @@ def simulate_fleet(
         for name, length in minutes.items()
     ]
     steps = round(statistics.mean(job.steps for job in JOBS.values() if job.talks_at_each_step))
-    charges = Charges(exchanges={"stencil": steps, "relaxation": 2}, round_trip_s=round_trip_s)
+    charges = Charges(exchanges={"stencil": steps, "relaxation": 2}, round_trip_s=round_trip_s, is_uneven=True)
     workload = Workload("fleet", seed, Cloud(WORKERS, (30, 90), [(0, 16)]), jobs)
     return simulate(workload, policy, processes=1, charges=charges, trace=trace)

@@ -95,17 +95,18 @@ def test_a_steady_noisy_load_settles_at_one_size():
 class Advised:
     """A solver of 32 workers, half idle, that is given at once whatever its policy asks for."""
 
-    def __init__(self, slot_memory_bytes=0, round_trip_s=0.0, **load):
+    def __init__(self, slot_memory_bytes=0, round_trip_s=0.0, is_uneven=False, **load):
         self.solver, self.policy = Solver(work_s=lambda _: 16.0, serial_s=0.5), make_policy("adaptive")
         self.claim, self._load, self._memory = None, load, slot_memory_bytes
-        self._round_trip_s = round_trip_s
+        self._round_trip_s, self.is_uneven = round_trip_s, is_uneven
 
     def step(self, **trouble) -> Recommendation:
         solver = self.solver
         solver.step(**trouble)
         facts = (solver.limits, solver.size, solver.size, BOOT_S, self._memory, self.claim, self._round_trip_s)
         recommendation = self.policy.decide(
-            replace(solver.model.load(), **self._load), Situation(solver.now, solver.now, *facts)
+            replace(solver.model.load(), **self._load),
+            Situation(solver.now, solver.now, *facts, is_uneven=self.is_uneven),
         )
         msgspec.msgpack.encode(recommendation)  # fails on a stray NumPy scalar
         self.claim = recommendation.sharing and recommendation.sharing.claim
@@ -244,6 +245,26 @@ def test_a_job_that_waits_often_is_spread_only_on_a_fast_network_and_shares_on_e
     assert last.sharing.claim < 24
     advised.policy = make_policy("adaptive")
     assert advised.run(10)[-1].sharing.stays_together == together
+
+
+def test_on_uneven_machines_a_job_keeps_its_size_and_may_lodge_only_while_it_has_much_slack():
+    advised = Advised(is_uneven=True)
+    recommendations = advised.run(1500)
+    sharing = [one for one in recommendations if one.sharing]
+    assert {one.size for one in recommendations} == {32} and all(one.sharing.stays_together for one in sharing)
+    assert sharing[-1].sharing.claim < 24 and sharing[-1].sharing.may_lodge
+    assert next(one for one in sharing if one.sharing.may_lodge).slack_s >= BOOT_S
+    advised.step(extra_s=sharing[-1].slack_s)
+    last = advised.run(10)[-1]
+    assert last.size == 32 and not (last.sharing and last.sharing.may_lodge)
+
+
+def test_a_job_that_is_spread_comes_together_once_the_machines_prove_uneven():
+    advised = Advised()
+    assert advised.run(300)[-1].size > 32
+    advised.is_uneven = True
+    last = advised.run(10)[-1]
+    assert last.size == 32 and last.sharing.stays_together
 
 
 def test_a_job_whose_messages_prove_dear_once_it_is_spread_is_gathered_and_stays_so():

@@ -64,6 +64,53 @@ def test_a_job_that_stays_together_takes_guests_and_they_leave_when_it_needs_its
     assert host.claim >= SHORT_PART * 8 and host.members == {home: SLOTS} and len(host.grants) == 1
 
 
+def homes(pool: Pool, claims: list[float]) -> list[Job]:
+    """Jobs that stay together, each on a machine of its own."""
+    jobs = [pool.start(f"j{n}", SLOTS) for n in range(len(claims))]
+    for job, claim in zip(jobs, claims, strict=True):
+        job.share(claim, spread=1.0, stays_together=True)
+    settled(pool)
+    assert len(pool.cloud.running) == len(jobs) and all(len(job.grants) == 1 for job in jobs)
+    return jobs
+
+
+def test_only_a_job_that_may_lodge_gives_up_its_machine_and_it_gets_one_again_when_it_may_not() -> None:
+    pool = Pool()
+    lodger, *hosts = homes(pool, [5.0] * 5)
+    lodger.share(5.0, spread=1.0, stays_together=True, may_lodge=True)
+    settled(pool)
+    assert len(pool.cloud.running) == 4 and len(lodger.members) > 1
+    lodger.share(8.0, spread=1.0, stays_together=True)
+    for host in hosts:
+        host.share(7.0, spread=1.0, stays_together=True)
+    settled(pool)
+    assert len(pool.cloud.running) == 5 and len(lodger.members) == 1
+    assert all(len(host.grants) == 1 for host in hosts)
+
+
+def test_a_job_that_may_lodge_stays_at_home_if_that_would_free_no_machine() -> None:
+    pool = Pool()
+    lodger, *_ = homes(pool, [7.0, 5.0, 5.0])
+    lodger.share(7.0, spread=1.0, stays_together=True, may_lodge=True)
+    settled(pool)
+    assert len(lodger.grants) == 1
+
+
+def test_a_new_job_is_not_scattered_over_what_those_that_stay_together_lend() -> None:
+    pool = Pool()
+    homes(pool, [5.0] * 4)
+    assert len(pool.start("new", SLOTS).grants[0].workers) == 1
+
+
+def test_a_job_that_stays_together_leaves_a_slow_machine_whole() -> None:
+    pool = Pool()
+    job, *_ = homes(pool, [5.0] * 5)
+    (slow,) = job.members
+    job.extra["avoid"] = [slow]
+    settled(pool)
+    assert slow not in job.members and all(len(grant.workers) == 1 for grant in job.grants)
+
+
 def test_a_claim_changes_with_no_move_where_its_machines_have_room() -> None:
     pool = Pool()
     job = pool.lend("a", SLOTS, 6.0, fixed=SLOTS)

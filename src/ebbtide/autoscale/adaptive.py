@@ -39,6 +39,9 @@ SHARING_MOVES = 4  # widening a job and spreading it over machines takes about t
 # must claim nearly its fixed size anyway. So it does not begin to share until then.
 RIGID_SLACK = 0.06
 AMORTISED = 30.0  # a job with too little slack for those moves may share once it has run this many times their cost
+# On uneven machines, a job may lodge on others' once its slack would last out the wait for one of its own, and until
+# only this part of that is left.
+LODGING_SLACK = 0.3
 SPREAD = 0.25  # of a machine's cores: a job that takes more at once waits longer for them
 
 
@@ -59,6 +62,7 @@ class Adaptive:
     _decided_at: float = field(default=0.0, init=False)
     _claim: float | None = field(default=None, init=False)  # that it has asked for; None for whole cores
     _mode: Mode = field(default=Mode.WHOLE, init=False)
+    _may_lodge: bool = field(default=False, init=False)
     _reconfigured_at: float = field(default=-math.inf, init=False)
     _losing_since: float = field(default=0.0, init=False)
     _whole_until: float = field(default=-math.inf, init=False)  # set when it loses time despite its claim
@@ -73,7 +77,8 @@ class Adaptive:
             return Recommendation(size, reason, slack_s=slack_s, pause_s=load.pause_s, memory_share=memory)
         if not (load.curve.sizes and load.size and self._recent.allowed_s):
             least = memory if load.size else min((self._claim or 0.0) / situation.size, 1.0)
-            sharing = Sharing(self._claim, least, stays_together=self._together) if self._claim else None
+            together, lodges = self._together, self._may_lodge
+            sharing = Sharing(self._claim, least, stays_together=together, may_lodge=lodges) if self._claim else None
             reason = "measuring again after a restart"
             return Recommendation(situation.asked, reason, slack_s=slack_s, sharing=sharing, memory_share=memory)
         if self._latest and self._latest.size == situation.asked and situation.now < self._decided_at + DECIDE_EVERY_S:
@@ -87,6 +92,7 @@ class Adaptive:
 
     def _recommend(self, load: Load, situation: Situation, slack_s: float) -> Recommendation:
         fixed = situation.limits.workers
+        situation = structs.replace(situation, is_uneven=situation.is_uneven and self.lend)  # or it has only its size
         # While more cores boot, the job goes on losing slack with those that it has.
         wait_s, safe = situation.boot_s + LEAD_S, fixed * (1.0 if self._together else SAFE_PART)
         losing = max(1 - (situation.claim or situation.size) / max(self._recent.used, 1e-9), 0.0)
@@ -108,6 +114,8 @@ class Adaptive:
         may_grow = not (self.lend and situation.may_lend) or situation.now < self._whole_until
         self._overheads.measure(load, situation, self._mode, self._recent)
         model = CostModel(load, situation, self._overheads, self._trend, may_share, may_grow)
+        has_slack = slack_s >= wait_s * (LODGING_SLACK if self._may_lodge else 1.0)
+        self._may_lodge = situation.is_uneven and model.may_cross and has_slack
         if self._claim and self._mode is Mode.WHOLE:  # a new controller knows only that the job shares
             self._mode = model.better_shared_mode(situation.asked, _most_load(slack_s))
         config = Configuration(situation.asked, self._mode)
@@ -168,7 +176,8 @@ class Adaptive:
         least = float(least_share(load, situation, workers))
         serial_part = load.serial_s / (load.serial_s + self._trend.work_s) if load.serial_machine else 0.0
         claim, spread = max(claim, least * workers), 1.0 if self._together else SPREAD
-        return Sharing(claim, least, spread, serial_part, load.serial_machine, load.memory_bound, self._together)
+        place = serial_part, load.serial_machine, load.memory_bound
+        return Sharing(claim, least, spread, *place, self._together, self._may_lodge)
 
 
 def _can_afford_sharing(load: Load, situation: Situation, slack_s: float) -> bool:

@@ -12,6 +12,8 @@ too long. The more of its time it can afford to wait, the fewer those are, so a 
 
 A job that shares is spread over machines, unless its messages would then cost too much. Then it stays *together*: it
 keeps its machines and at most its fixed size, and lends its waits to the jobs that are spread.
+
+On machines that differ in speed, every job stays together at its fixed size, since it would wait for the slowest.
 """
 
 import math
@@ -158,7 +160,7 @@ class CostModel:
             seconds, cores = overheads.predict(mode, workers, present, added)
             loads, used = computing + seconds / allowed_s, trend.used - present.cores + cores
             waste = WORKER_WASTE * workers / limits.workers + QUEUE_WASTE / np.maximum(1 - loads, QUEUE_WASTE)
-            waste -= FILLER_GAIN * (mode is Mode.SPREAD)
+            waste -= FILLER_GAIN * (mode is Mode.SPREAD or situation.is_uneven)
             return loads + LEAST_WAIT * (mode is Mode.SPREAD), np.maximum(used * (1 + waste), tied_up)
 
         crossing_s, waking_s = trend.waits * situation.round_trip_s / 2, trend.waits * WAKE_S
@@ -173,11 +175,14 @@ class CostModel:
         least = situation.memory_floor(load)
         fits = (workers >= least) & (workers <= limits.max_workers)
         # Its rate of waits may hover round the limit, so a job that has grown keeps its size for twice as many.
-        may_cross = crossing_s <= MOST_CROSSING * allowed_s * (1 + (situation.asked > limits.workers))
+        self.may_cross = may_cross = crossing_s <= MOST_CROSSING * allowed_s * (1 + (situation.asked > limits.workers))
         most_whole = math.ceil(MOST_CORES * limits.workers) if may_grow and may_cross else limits.workers
         most_spread = max(MOST_WIDTH * limits.workers, least) if lend and may_cross else 0
         most = max(most_whole, least), most_spread, limits.workers * lend
         self.possible = np.stack([fits & (workers <= size) for size in most])
+        if situation.is_uneven:
+            is_own_size = workers == workers[self.at(Configuration(max(limits.workers, least), Mode.WHOLE))[1]]
+            self.possible = np.stack([is_own_size & is_allowed for is_allowed in (True, False, lend)])
         self._fixed = self.at(Configuration(limits.workers, Mode.WHOLE))
 
     def at(self, config: Configuration) -> tuple[int, int]:

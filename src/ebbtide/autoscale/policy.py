@@ -28,6 +28,7 @@ class Situation(Struct, frozen=True):
     ending_s: float = 0.0  # what storing a large job's final states is expected to take
     reserved_bytes: int = 0  # for all of its ranks, however little they take so far
     may_lend: bool = True  # false if each worker takes several slots
+    is_uneven: bool = False  # measured: the machines differ much in speed, so spreading a job wastes the faster ones
 
     def clamp(self, size: int) -> int:
         return min(max(size, self.limits.min_workers), self.limits.max_workers)
@@ -51,7 +52,8 @@ class Sharing(Struct, frozen=True):
     serial_part: float = 0.0  # of the claim is used by its serial phases,
     serial_machine: str = ""  # which run here
     memory_bound: bool = False  # it is best kept apart from other jobs that are
-    stays_together: bool = False  # it talks too often to be spread, so it is packed like a job with whole cores
+    stays_together: bool = False  # spreading would slow it, so it is packed like a job with whole cores,
+    may_lodge: bool = False  # but it can afford to give its machines up, and run in the time that others leave idle
 
 
 class Recommendation(Struct, frozen=True):

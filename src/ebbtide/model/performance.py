@@ -250,6 +250,7 @@ class PerformanceModel:
             turn_s=(state.work_s + state.serial_s.mean) / int(usage.turns) if usage.turns else 0.0,
             sent_bytes=float(usage.sent_bytes),
             worker_bytes=int(self._worker_bytes),
+            probe_s=state.speeds.core_s(layout.names[layout.hosts[0]]) if layout else 0.0,
             memory_bound=state.speeds.memory_bound,
             slow_machines=self._timer.machines_worth_leaving,
             calibrating=state.samples < CALIBRATION,

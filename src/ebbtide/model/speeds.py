@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 MEMORY = 32  # readings over which a machine's speed is averaged
 RECENT = 6  # the same for the job's median machine, which has more probes to a reading
 FIRST_READINGS = 8  # these give the job's usual speed, even if it is never alone
+SETTLED_READINGS = 3  # fewer say little of a machine
 WANDER = 1.1  # rented machines slow down this much by themselves, and would do so under `mpiexec` too
 WANDER_SEEN = 4.0  # the variance between two distant minutes, over that within the job's first
 NEIGHBOURS_CORE, NEIGHBOURS_MEMORY = 1.12, 1.6  # what a machine full of other jobs does to the probe's two times
@@ -130,6 +131,11 @@ class Speeds:
     def knows(self, name: str) -> bool:
         """Whether the machine has been probed often enough to be called slow for it."""
         return name in self.machines and self.machines[name].readings >= FIRST_READINGS
+
+    def core_s(self, name: str) -> float:
+        """The probe's time to compute on a machine, or 0 until that is known."""
+        speed = self.machines.get(name)
+        return math.exp(speed.core) if speed and speed.readings >= SETTLED_READINGS else 0.0
 
     def probed_shift(self, name: str) -> float:
         """The logarithm of a machine's slowness, beside its own first speed or the fastest machine's."""

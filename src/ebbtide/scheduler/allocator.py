@@ -85,6 +85,8 @@ class Allocator:
         why = f"{need.cores - need.wanted:.0f} slots are idle, so it can be released"
         closed = dict.fromkeys(leaving, why) | supply.avoided()
 
+        for tenant in (tenant for tenant in tenants if tenant.sharing.may_lodge):
+            tenant.is_packed = not tenant.is_scattered(supply.slots) and closed.keys().isdisjoint(tenant.workers)
         placement = Placement(supply, occupancy, closed, tenants)
         may_balance = yield from placement.run()
         plan = Plan(waits=match.waits + self._all_waits(placement, tenants), is_urgent=placement.is_urgent)
@@ -143,11 +145,12 @@ class Allocator:
         # A job that stays together gets its room from its guests. It moves only if it has none that could.
         pressed = [t for t in sharers if t.is_packed and (t.demand.job in self._held_back or t.demand.job in squeezed)]
         crowded = {m for t in pressed for m in t.workers if occupancy.planned[m] > occupancy.cores.get(m, math.inf)}
-        guestless = crowded.difference(*(t.workers for t in sharers if not t.is_packed)) if crowded else crowded
+        guests = {t for t in sharers if not t.is_packed or t.is_scattered(supply.slots)} if crowded else set()
+        guestless = crowded.difference(*(t.workers for t in guests))
 
         def may_move(tenant: Tenant) -> bool:
             if tenant.is_packed:
-                return not guestless.isdisjoint(tenant.workers)
+                return not (crowded if tenant in guests else guestless).isdisjoint(tenant.workers)
             must = tenant.reasons or tenant.demand.job in squeezed or not crowded.isdisjoint(tenant.workers)
             return bool(must) or handoffs.affordable(now, tenant.demand) or occupancy.is_concentrated(tenant)
 
@@ -156,12 +159,12 @@ class Allocator:
         shared = set().union(*(tenant.workers for tenant in sharers))
         # A suspect machine is not replaced, so jobs that lack cores must use it.
         shunned = supply.barred.union(supply.slow) if self._held_back else supply.last_resort
-        for kind in sorted({tenant.demand.arithmetic for tenant in movable}):
+        scattered = [tenant for tenant in tenants if self._is_scattered(tenant, supply)]
+        for kind in sorted({tenant.demand.arithmetic for tenant in (*movable, *scattered) if not tenant.whole}):
             machines = [machine for machine in occupancy.open[kind] if machine not in shunned]
             alike = [tenant for tenant in movable if tenant.demand.arithmetic == kind]
             balancer = Balancer(occupancy, machines, alike, shared)
-            scattered = [t for t in tenants if t.demand.arithmetic == kind and self._is_scattered(t, supply)]
-            yield from balancer.gather_all(scattered)
+            yield from balancer.gather_all([tenant for tenant in scattered if tenant.demand.arithmetic == kind])
             yield from balancer.run(self._held_back | squeezed)
             if balancer.lacks_room:
                 self._lacked_room_at = now
@@ -172,7 +175,7 @@ class Allocator:
         if not tenant.is_packed or demand.busy or demand.anchored or demand.stage is not Stage.RUNNING:
             return False
         is_settled = supply.now - self._handoffs.still_since[demand.job] >= GATHER_AFTER_S
-        return is_settled and len(tenant.workers) > 1.5 * math.ceil(tenant.size / max(supply.slots // demand.width, 1))
+        return is_settled and tenant.is_scattered(supply.slots)
 
 
 def _blame_caps(plan: Plan, tenants: Sequence[Tenant], caps: dict[str, float]) -> None:

@@ -93,7 +93,7 @@ class Consolidator:
         is_wasteful = idle >= WASTEFUL_MACHINES * supply.slots and idle >= WASTEFUL_IDLE * need.wanted
         for demand in (tenant.demand for tenant in tenants):
             # Sharing jobs leave only small gaps, so a job that is packed would end up on many machines.
-            is_packed = demand.sharing is None or demand.sharing.stays_together
+            is_packed = demand.sharing is None or (demand.sharing.stays_together and not demand.sharing.may_lodge)
             stays = demand.anchored or (is_packed and need.shared >= 2 * supply.slots)
             is_late_anyway = demand.slack_s <= -max(demand.pause_s, FAR_BEHIND_S)
             if stays or not (self._history.affordable(now, demand) or (is_wasteful and is_late_anyway)):

@@ -38,7 +38,9 @@ class Placement:
         self._supply, self._occupancy, self._closed, self._tenants = supply, occupancy, closed, tenants
         self.is_urgent = False  # jobs that have to leave a machine were not all reached
         self._effort = occupancy.effort
-        self._picker = Picker(occupancy, supply.last_resort)
+        hosts = (t for t in tenants if t.is_packed and not t.whole) if supply.coming or not supply.is_full else ()
+        homes = {machine for host in hosts for machine in host.workers}
+        self._picker = Picker(occupancy, supply.last_resort, homes)
 
     def run(self) -> Work[bool]:
         """Returns False if it stopped early, in which case the free cores are owed to jobs that it did not reach."""
@@ -259,6 +261,9 @@ class Placement:
             rooms.pop(machine, None)  # a barred machine may still be open
             if sum(rooms.values()) < count and machine in supply.draining:
                 rooms = self._rooms_to_run(tenant, count, wanted=False)
+            # Being split over more machines would slow such a job more than a slow machine does.
+            if moves_whole := tenant.is_packed and machine in supply.slow and machine not in supply.barred:
+                rooms = {m: room for m, room in rooms.items() if m in tenant.workers or room >= count}
             lacking = count - sum(rooms.values())
             if lacking <= 0:
                 why = self._closed.get(machine, BARRED_REASON)
@@ -274,6 +279,8 @@ class Placement:
             else:
                 if machine in supply.draining:
                     self._wait(tenant, count, keep=count, size=tenant.size, what=f"to leave {machine}")
+                elif moves_whole and supply.slow[machine] and not supply.is_full:
+                    self._wait(tenant, count, keep=0, size=tenant.size, what=f"to leave {machine}")
                 if math.isfinite(supply.notice_left_s(machine)):
                     self.stranded += self._cores_for(tenant, lacking)
                 continue

@@ -44,7 +44,8 @@ class Balancer:
 
     def gather_all(self, tenants: Sequence[Tenant]) -> Work[None]:
         for tenant in self._step("gather", tenants):
-            self._gather(tenant)
+            if not self._rehouse(tenant):
+                self._gather(tenant)
             yield
 
     def _step(self, name: str, tenants: Sequence[Tenant]) -> Iterator[Tenant]:
@@ -77,6 +78,29 @@ class Balancer:
                     emptier = sorted((m for m in emptier if fills[m] < self._level), key=fills.__getitem__)
                     self._effort.spent += len(emptier) // 5
                 yield
+
+    def _rehouse(self, tenant: Tenant) -> bool:
+        """Moves a job that shares, and is to be packed, to machines that no other job uses, if there are enough."""
+        occupancy, workers = self._occupancy, tenant.workers
+        if tenant.whole:
+            return False
+        groups = occupancy.vacancies(tenant.demand.arithmetic).groups(0.0)
+        emptiest = islice(chain.from_iterable(groups), SWAP_TRIES + tenant.size)
+        self._effort.spent += SEARCH + tenant.size
+        homes, left, cores = {}, tenant.size, defaultdict[str, float](float)
+        for machine, weight in tenant.weights():
+            cores[machine] += weight * tenant.wants
+        for machine in dict.fromkeys(chain(workers, emptiest)):
+            own = workers.get(machine, 0)
+            others = occupancy.planned[machine] - cores.get(machine, 0.0)
+            if left and machine in self._fills and others <= ROUNDING:
+                homes[machine] = min(own + occupancy.room(tenant, machine), occupancy.cores[machine], left)
+                left -= homes[machine]
+        if left or len(homes) >= len(workers):
+            return False
+        occupancy.restore(tenant, homes, tenant.claim)
+        tenant.reasons.append("it moves to machines of its own")
+        return True
 
     def _gather(self, tenant: Tenant) -> None:
         """Brings a job with whole cores onto fewer machines, by swapping its workers with those of jobs that share."""

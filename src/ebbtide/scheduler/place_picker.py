@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterator
 from itertools import chain, islice
 
 from ebbtide.scheduler.occupancy import Occupancy
+from ebbtide.scheduler.plan import Stage
 from ebbtide.scheduler.tenant import Tenant
 
 CHOICE_IF_MEMORY_BOUND = 24  # such a job looks at this many more machines than it needs, to avoid other such jobs
@@ -17,8 +18,9 @@ CHOICE_IF_MEMORY_BOUND = 24  # such a job looks at this many more machines than 
 class Picker:
     """Adds workers to tenants, and takes them away. It uses the machines in `last` only when no other has room."""
 
-    def __init__(self, occupancy: Occupancy, last: Collection[str]) -> None:
-        self._occupancy, self._last = occupancy, last
+    def __init__(self, occupancy: Occupancy, last: Collection[str], homes: Collection[str]) -> None:
+        """`homes` are the machines of jobs that stay together. A new job would be scattered over what those lend."""
+        self._occupancy, self._last, self._homes = occupancy, last, homes
 
     def rooms(self, tenant: Tenant, count: int, wanted: bool = True, even_barred: bool = False) -> dict[str, int]:
         """Machines that have room for the tenant's workers, and for how many. See `Occupancy.room`.
@@ -31,8 +33,9 @@ class Picker:
         limit = count if tenant.is_packed else occupancy.limit(tenant, tenant.size + count)
         rooms = {m: room for m in workers if (room := occupancy.room(tenant, m, wanted))}
         lacking = count + limit * CHOICE_IF_MEMORY_BOUND * tenant.sharing.memory_bound
+        homes = self._homes if demand.stage is Stage.NEW and tenant.whole else ()
         for group in occupancy.candidates(tenant, wanted):
-            for machine in group:
+            for machine in (machine for machine in group if machine not in homes):
                 if machine not in workers and machine != barred and (room := occupancy.room(tenant, machine, wanted)):
                     rooms[machine] = room
                     if machine not in self._last and (lacking := lacking - min(room, limit)) <= 0:

@@ -42,6 +42,10 @@ class Tenant:
         self.old_cores = {machine: count * share for machine, count in old.items()}  # if a handoff is declined
         self._had = self.has
 
+    def is_scattered(self, slots: int) -> bool:
+        """Whether it is on far more machines, of so many slots, than it needs."""
+        return len(self.workers) > 1.5 * math.ceil(self.size / max(slots // self.demand.width, 1))
+
     @property
     def may_be_leaving(self) -> bool:
         """False for the many jobs that are as they were, and so free no core anywhere."""

@@ -251,7 +251,7 @@ MUTANTS = [
         "suspects-ignored",
         "A recovery leaves a machine on which the job keeps failing",
         "tests/scheduler/test_bad_machines.py::test_a_recovery_leaves_many_suspects_at_once",
-        (PLACEMENT, "Picker(occupancy, supply.last_resort)", "Picker(occupancy, set())"),
+        (PLACEMENT, "Picker(occupancy, supply.last_resort, homes)", "Picker(occupancy, set(), homes)"),
     ),
     mutant(
         "cause-unawaited",

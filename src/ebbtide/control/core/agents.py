@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 from msgspec import structs
 
+from ebbtide.autoscale.evenness import Evenness
 from ebbtide.control.core.failure_detector import Heartbeats
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import AgentRecord
@@ -43,6 +44,7 @@ class Agents:
         self.slot_memory_bytes = 0
         self.round_trip_s = 0.0  # to a typical machine, which is taken for that between two machines
         self._round_trips_s: deque[float] = deque(maxlen=15)
+        self.evenness = Evenness()
         self.released: dict[str, None] = {}  # told to power off, and not yet known to be gone
         self._keeps_idle = False
         self._ordered: dict[str, dict[TaskKey, TaskOrder]] = {}

@@ -653,6 +653,7 @@ class Job:
     def _run_policy(self, now: float, load: Load) -> None:
         record, context, before = self.record, self.context, self.wanted
         allowed_s = (record.limits.stretch - 1) * load.baseline_s
+        context.agents.evenness.add(now, self.id, load)
         situation = Situation(
             now=now * context.speed,
             elapsed_s=self.time_s(now) * context.speed,
@@ -666,6 +667,7 @@ class Job:
             claim=self.tasks.record.claim,
             round_trip_s=context.agents.round_trip_s * context.speed,
             ending_s=min(self.sizing.ending_s * context.speed, _ENDING_SHARE * allowed_s),
+            is_uneven=context.agents.evenness.is_uneven,
         )
         if situation.claim is not None:
             self.tasks.charge_borrowed(now, load.used_s / context.speed)

@@ -46,6 +46,7 @@ class Charges:
     worker_s: float = 0.0001  # of an iteration's latency, for each worker
     exchanges: Mapping[str, int] = field(default_factory=EXCHANGES.copy)  # in an iteration, by the kind of job
     round_trip_s: float = 0.0001  # between machines. A job that is on several loses half of it at each wait.
+    is_uneven: bool = False  # policies are told that the machines differ in speed, though they run alike
     rank_bytes: int = 13 << 20  # of each rank's image, beside its state
     start_s: float = 0.4  # from the grant to the first iteration, plus the next for each of a worker's ranks
     start_rank_s: float = 0.06
@@ -200,7 +201,7 @@ class VirtualJob:
         elapsed_s = 0.0 if self.started_s is None else now - self.started_s
         limits, load, size = self.job.limits, self.model.load(), self.size or asked
         pool = boot_s, SLOT_MEMORY_BYTES, claim, self.charges.round_trip_s
-        situation = Situation(now, elapsed_s, limits, size, asked, *pool)
+        situation = Situation(now, elapsed_s, limits, size, asked, *pool, is_uneven=self.charges.is_uneven)
         self._deadline = now - elapsed_s + limits.stretch * load.baseline_s
         return self.policy.decide(load, situation)
 

@@ -133,6 +133,7 @@ class Shard:
                     recommendation.size,
                     recommendation.sharing and recommendation.sharing.claim,
                     recommendation.avoid,
+                    recommendation.sharing and recommendation.sharing.may_lodge,
                 )
             waiting = tracked.asked > job.size
             if told != tracked.told or (recommendation and (waiting or tick.until - tracked.told_at >= REFRESH_S)):
