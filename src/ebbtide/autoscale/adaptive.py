@@ -92,7 +92,8 @@ class Adaptive:
 
     def _recommend(self, load: Load, situation: Situation, slack_s: float) -> Recommendation:
         fixed = situation.limits.workers
-        situation = structs.replace(situation, is_uneven=situation.is_uneven and self.lend)  # or it has only its size
+        lends = self.lend and situation.may_lend
+        situation = structs.replace(situation, is_uneven=situation.is_uneven and lends)  # or it saves only by resizing
         # While more cores boot, the job goes on losing slack with those that it has.
         wait_s, safe = situation.boot_s + LEAD_S, fixed * (1.0 if self._together else SAFE_PART)
         losing = max(1 - (situation.claim or situation.size) / max(self._recent.used, 1e-9), 0.0)
@@ -111,7 +112,7 @@ class Adaptive:
 
         may_share, used = self._may_share(load, situation, slack_s), self._trend.used
         # Whole cores beyond the fixed size are scattered over others' machines, and sharing soon makes them needless.
-        may_grow = not (self.lend and situation.may_lend) or situation.now < self._whole_until
+        may_grow = not lends or situation.now < self._whole_until
         self._overheads.measure(load, situation, self._mode, self._recent)
         model = CostModel(load, situation, self._overheads, self._trend, may_share, may_grow)
         has_slack = slack_s >= wait_s * (LODGING_SLACK if self._may_lodge else 1.0)
