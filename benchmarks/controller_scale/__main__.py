@@ -27,6 +27,7 @@ def main() -> None:
     for module in (peak, load):
         scenarios[module].add_argument("--share", action="store_true", help="jobs share cores, instead of growing")
     scenarios[crowded].add_argument("--jobs", type=int, default=1200, help="all else follows in proportion")
+    scenarios[crowded].add_argument("--crash-only", action="store_true", help="skip the queue and the preemptions")
     scenarios[crowded].add_argument("--directory", type=Path, help="keep the logs and the history there")
     scenarios[stampede].add_argument("--speed", type=float, default=1, help="shortens boots and billing minutes")
     scenarios[load].add_argument("--steady", type=float, default=20, help="the seconds of the steady phase")
@@ -41,7 +42,7 @@ def main() -> None:
         if given.scenario == "load":
             return load.run(Path(folder), given.times, given.share, given.steady, given.takeover)
         if given.scenario == "crowded":
-            figures = crowded.run(Path(folder), given.jobs)
+            figures = crowded.run(Path(folder), given.jobs, given.crash_only)
         elif given.scenario == "peak":
             figures = peak.run(Path(folder), given.jobs, given.share, not given.no_kill)
         else:

@@ -63,7 +63,7 @@ class Crowded:
         self._cluster, self._client, self._hosts, self._sizes = cluster, cluster.client(), hosts, sizes
         self._draw = random.Random(1)
 
-    def run(self) -> None:
+    def run(self, crash_only: bool) -> None:
         room = [(0.0, sum(self._sizes))]
         ask_cloud(self._cluster, lambda cloud: cloud.set_terms(m.Terms((2.0, 20.0), room, 0)))
         jobs = self._submit("job", self._sizes)
@@ -77,12 +77,13 @@ class Crowded:
                 self._hosts.tell({"calibrating": False})
                 self._until(lambda: self._metrics()["ebbtide_jobs_sharing"] >= 0.9 * len(jobs))
                 time.sleep(SETTLE_S)
-            with self._measuring("queue") as figures:
-                count = round(QUEUED_FOR_EACH * len(jobs))
-                figures["queued"] = len(self._submit("queued", job_sizes(count)))
-            with self._measuring("steady"):
-                time.sleep(SETTLE_S / 2)
-            self._preempt()
+            if not crash_only:
+                with self._measuring("queue") as figures:
+                    count = round(QUEUED_FOR_EACH * len(jobs))
+                    figures["queued"] = len(self._submit("queued", job_sizes(count)))
+                with self._measuring("steady"):
+                    time.sleep(SETTLE_S / 2)
+                self._preempt()
             self._crash()
 
     def _submit(self, name: str, sizes: list[int]) -> list[str]:
@@ -169,7 +170,7 @@ def job_sizes(count: int) -> list[int]:
     return [round(math.exp(draw.uniform(math.log(8), math.log(120)))) for _ in range(count)]
 
 
-def run(folder: Path, jobs: int) -> Figures:
+def run(folder: Path, jobs: int, crash_only: bool = False) -> Figures:
     sizes = job_sizes(jobs)
     cap = math.ceil(sum(sizes) / SLOTS)
     with (
@@ -177,5 +178,5 @@ def run(folder: Path, jobs: int) -> Figures:
         many_hosts(cloud, controllers, SLOTS, 2 * cap) as hosts,
     ):
         crowded = Crowded(cluster, hosts, sizes)
-        crowded.run()
+        crowded.run(crash_only)
     return {"broken": crowded.broken}
