@@ -108,7 +108,8 @@ class Accounts:
 
     def all_fixed_minutes(self, jobs: Iterable[Job]) -> float:
         """What the bill for these jobs and the deleted ones would be at fixed size."""
-        return round(self._cluster.expired_fixed_minutes + sum(map(self._fixed_bill, jobs)), 6)
+        started = (job for job in jobs if job.record.launched_at or job.record.shadow_s)
+        return round(self._cluster.expired_fixed_minutes + sum(map(self._fixed_bill, started)), 6)
 
     def unjudged_minutes(self, now: float, jobs: Iterable[Job]) -> float:
         """The part of `all_fixed_minutes` that is of jobs too short for a verdict on their saving."""

@@ -359,7 +359,7 @@ class Controller:
         if self.fleet_series.due(now, self.setup.speed):
             self.fleet_series.add(self.fleet_sample(now))
         self._outages.tick()
-        self.accounts.count_fixed_cores(self.active.values())
+        self.accounts.count_fixed_cores(self.planner.front())
         self.accounts.tick(now, self._outages.is_settled(now))
 
     def step(self, now: float, unread_since: float = math.inf) -> Batch:

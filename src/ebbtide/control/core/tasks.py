@@ -56,6 +56,7 @@ class TaskSet:
         self._agents = agents
         self._sizes = sizes
         self._period_of = period_of
+        self._shares_tables = False  # `by_number` and `addresses` are also a savepoint's
         self._settled = 0
         self._last: Membership | None = None
         self._order_all(attempt)
@@ -121,6 +122,7 @@ class TaskSet:
         self._save()
 
     def set_address(self, number: int, address: str) -> None:
+        self._own_tables()
         self.addresses[number] = address
 
     def charge_borrowed(self, now: float, used_s: float) -> None:
@@ -174,6 +176,7 @@ class TaskSet:
         task = self.by_number.get(number)
         if task is None or task.lost is not None:
             return None
+        self._own_tables()
         task = self.by_number[number] = structs.replace(task, lost=why.partition("\n")[0][:_WHY_CHARS], blame=blame)
         self._withdraw(number, task)
         self._save()
@@ -181,9 +184,9 @@ class TaskSet:
 
     def copy(self) -> Self:
         """A savepoint for `Job.transaction`. The copy does nothing until it is told to `replace` the original."""
+        self._shares_tables = True
         twin = copy(self)
-        twin.record = structs.replace(self.record, seats=dict(self.by_number), slot_s=dict(self.record.slot_s))
-        twin.by_number, twin.addresses = twin.record.seats, dict(self.addresses)
+        twin.record = structs.replace(self.record, slot_s=dict(self.record.slot_s))
         return twin
 
     def replace(self, abandoned: "TaskSet", attempt: int) -> None:
@@ -250,6 +253,12 @@ class TaskSet:
             marks.setdefault(joined.get(period, period), seconds)
         record.slot_s, record.baseline_before = dict(slot_s), marks
 
+    def _own_tables(self) -> None:
+        """Call it before changing `by_number` or `addresses`. Every report makes a savepoint, and few change those."""
+        if self._shares_tables:
+            self.by_number = self.record.seats = dict(self.by_number)
+            self.addresses, self._shares_tables = dict(self.addresses), False
+
     def _order_all(self, attempt: int) -> None:
         for number, task in self.by_number.items():
             if task.lost is None:
@@ -257,11 +266,13 @@ class TaskSet:
 
     def _add(self, attempt: int, number: int, machine: str, role: Role, assignment: int) -> None:
         if number not in self.by_number:
+            self._own_tables()
             self.by_number[number] = TaskRecord(machine, role, assignment)
             self._agents.order(machine, TaskOrder(self._full_id, attempt, number, role))
 
     def _free(self, now: float, numbers: Iterable[int]) -> None:
         self._meter(now)
+        self._own_tables()
         for number in numbers:
             self._withdraw(number, self.by_number.pop(number))
             self.addresses.pop(number, None)
