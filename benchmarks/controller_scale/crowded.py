@@ -5,13 +5,15 @@ The cluster is replicated, and its machines are stand-ins of 16 cores. 1,200 job
 the leader and a twentieth of the machines die at once. The live page is open throughout.
 
 A stand-in moves and restores at once, so each time is the controller's part alone. It needs about six quiet cores. It
-exits with 1 if a job rolled back needlessly or the controller met an error.
+exits with 1 if a job rolled back needlessly or did not iterate again, or if the controller met an error.
 """
 
 import asyncio
 import contextlib
 import json
 import math
+import multiprocessing
+import os
 import random
 import time
 from collections.abc import Callable, Iterator
@@ -42,6 +44,8 @@ SLOTS = 16
 QUEUED_FOR_EACH = 10_000 / 1200
 NOTICE_S = 120.0
 SETTLE_S = 30.0
+FEW_LEFT = 40  # jobs that are not back. Asking after more would slow the recovery
+STAND_INS_NICE = 10
 
 
 def run_page(directory: Path, pipe: Connection) -> None:
@@ -123,19 +127,34 @@ class Crowded:
         victims, leader, before = self._victims(0.05), self._cluster.leader(), self._metrics()["ebbtide_rollbacks"]
         killed_at = time.time()
         leader.kill()
-        hit = self._hosts.jobs_on({machine.id for machine in victims})
-        self._kill({machine.id for machine in victims})
+        hit, spared = self._hosts.jobs_on(dead := {machine.id for machine in victims}), set[str]()
+        self._kill(dead)
         self._client.pool()
         led_s = time.time() - killed_at
+
+        def all_iterate() -> bool:
+            left = hit - spared - self._hosts.begun_since(killed_at).keys()
+            spared.update(job for job in left if len(left) <= FEW_LEFT and self._runs_on_without(job, dead))
+            return left <= spared
+
         with self._measuring("crash") as figures:
-            self._until(lambda: hit <= self._hosts.begun_since(killed_at).keys(), NOTICE_S)
+            self._until(all_iterate, NOTICE_S)
             back = self._hosts.begun_since(killed_at)
+            hit -= spared
             figures |= {"machines_killed": len(victims), "leads_s": round(led_s, 1), "jobs_hit": len(hit)}
-            figures["not_back"] = len(hit - back.keys())
+            figures |= {"jobs_spared": len(spared), "not_back": len(hit - back.keys())}
             figures["iterates_again_s"] = percentiles([at - killed_at for at in back.values()], unit=1.0)
         time.sleep(max(0.0, killed_at + SETTLE_S - time.time()))
         if (needless := self._metrics()["ebbtide_rollbacks"] - before - len(hit)) > 0:
             self.broken.append(f"{needless:.0f} needless rollbacks")
+        if figures["not_back"]:
+            self.broken.append(f"{figures['not_back']} jobs did not iterate again")
+
+    def _runs_on_without(self, job: str, dead: set[str]) -> bool:
+        """A job that lost only tasks that were joining or leaving rightly stays in its first attempt."""
+        is_clear = dead.isdisjoint(task.machine for task in self._client.seats(job))
+        status = self._client.job(job)
+        return is_clear and (status.state, status.term) == ("running", 1)
 
     def _until(self, done: Callable[[], bool], most_s: float = 300.0) -> None:
         deadline = time.time() + most_s
@@ -177,6 +196,8 @@ def run(folder: Path, jobs: int, crash_only: bool = False) -> Figures:
         machineless_cluster(folder, cap, 1.0, SLOTS) as (cluster, cloud, controllers),
         many_hosts(cloud, controllers, SLOTS, 2 * cap) as hosts,
     ):
+        for process in multiprocessing.active_children():  # or they would delay the client that times `status`
+            os.setpriority(os.PRIO_PROCESS, process.pid or 0, STAND_INS_NICE)
         crowded = Crowded(cluster, hosts, sizes)
         crowded.run(crash_only)
     return {"broken": crowded.broken}
