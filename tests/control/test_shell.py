@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import time
 from pathlib import Path
 
@@ -11,6 +12,8 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from ebbtide.control.core.controller import Controller
+from ebbtide.control.shell.connections import PeerConnections
+from ebbtide.control.shell.early_links import EarlyLinks
 from ebbtide.control.shell.server import serve
 from ebbtide.protocol import api
 from ebbtide.store import sqlite
@@ -151,6 +154,26 @@ async def test_a_second_controller_stands_by_until_the_first_steps_down(rig: Rig
     assert (await rig.ok("POST", "/v1/jobs", SUBMISSION, key="first"))["id"] == before["id"]
     after = await rig.job(lambda status: status["saved"] >= 4)
     assert (after["term"], after["workers"], len(rig.provider.cloud.ever)) == (1, 4, 1)
+
+
+async def test_a_standby_shakes_hands_while_the_leader_is_silent_and_leads_on_those_links(
+    rig: Rig, monkeypatch
+) -> None:
+    first, second = rig.settings
+    await rig.running()
+    await rig.stop(first.name)
+    early, connected, hold, connect = [], [], EarlyLinks.hold, PeerConnections.connect
+    monkeypatch.setattr(EarlyLinks, "hold", lambda self, link: early.append(link) or hold(self, link))
+    monkeypatch.setattr(PeerConnections, "connect", lambda self, link: connected.append(link) or connect(self, link))
+    silent_claim = sqlite._claim(Path(first.records.path), 2)
+    try:
+        await rig.start(second, leading=True)
+    finally:
+        os.close(silent_claim)
+    rig.leader = second
+    assert (await rig.job(lambda status: status["phase"] == "running"))["term"] == 1
+    assert sorted(link.name.partition("-")[0] for link in early) == ["job", "launch"]
+    assert set(connected) == set(early)
 
 
 async def test_a_hung_cloud_holds_up_no_resize(rig: Rig) -> None:

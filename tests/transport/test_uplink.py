@@ -68,3 +68,16 @@ async def test_a_deposed_leaders_last_message_does_not_cut_its_successor_off(hos
     await until(lambda: b"a heartbeat" in new.frames or new.closes)
     assert not new.closes
     up.close()
+
+
+@on_uvloop
+async def test_a_standby_that_comes_to_lead_gets_a_full_report_on_the_link_that_it_has_held(host, authority):
+    standby, heard = await controller(host, authority), []
+    up = uplink.Uplink(
+        [standby.address], authority.issue("launch-1"), Network(), "m-1", heard.append, lambda: up.send(b"my view")
+    )
+    await until(lambda: standby.frames)
+    standby.link.send(uplink.REPORT_NOW)
+    await until(lambda: len(standby.frames) == 2)
+    assert (standby.frames, heard, up.heard) == ([b"my view"] * 2, [], False)
+    up.close()

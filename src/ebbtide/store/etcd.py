@@ -146,6 +146,7 @@ class EtcdRecords:
         self._members = _Members(spec)
         self._leader_key = _key(spec, "leader")
         self._term: _LeaderTerm | None = None
+        self.leader_silent_s = 0.0
 
     @property
     def trouble(self) -> str | None:
@@ -175,14 +176,14 @@ class EtcdRecords:
 
     async def _wait_for_vacancy(self) -> tuple[int, int]:
         """Waits until the leader resigns or is silent. Returns its term's number and its last heartbeat's revision."""
-        seen, silent_s, asked = 0, 0.0, time.monotonic()
+        seen, self.leader_silent_s, asked = 0, 0.0, time.monotonic()
         while pairs := await self._read_leader():
             holder, revision, now = self._decode(pairs[0]), pairs[0].mod_revision, time.monotonic()
             # A long gap was etcd's outage or our own pause, and says little about the leader.
-            silent_s = silent_s + min(now - asked, 2 * POLL_S) if revision == seen else 0.0
+            self.leader_silent_s = self.leader_silent_s + min(now - asked, 2 * POLL_S) if revision == seen else 0.0
             seen, asked = revision, now
             ours_and_over = self._term is not None and self._term.holder == holder and self._term.over.is_set()
-            if not holder.token or ours_and_over or silent_s >= self._spec.lease_s:
+            if not holder.token or ours_and_over or self.leader_silent_s >= self._spec.lease_s:
                 return holder.number, revision
             await asyncio.sleep(POLL_S)
         return 0, 0

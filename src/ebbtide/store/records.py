@@ -69,6 +69,10 @@ class Records(Protocol):
     def trouble(self) -> str | None:
         """Why the store cannot be used at present, if it cannot."""
 
+    @property
+    def leader_silent_s(self) -> float:
+        """How much of the leader's lease this standby has seen pass without a heartbeat."""
+
     async def has_current_format(self) -> bool:
         """Ask before leading. If not, leading converts the store, and no earlier release can open it again."""
 

@@ -99,6 +99,7 @@ class SqliteRecords:
         self._lease_s, self._standbys = spec.lease_s, spec.standbys
         self._term: _LeaderTerm | None = None
         self.trouble: str | None = None
+        self.leader_silent_s = 0.0
 
     async def has_current_format(self) -> bool:
         return sqlite_files.has_current_format(_newest_database(self._folder))
@@ -146,7 +147,8 @@ class SqliteRecords:
                     break
                 heartbeat = (number, claim.read())
                 seen, silent_polls = heartbeat, silent_polls + 1 if heartbeat == seen else 0
-            if silent_polls * POLL_S >= self._lease_s:
+            self.leader_silent_s = silent_polls * POLL_S
+            if self.leader_silent_s >= self._lease_s:
                 break
             self.trouble = None  # another controller leads
             await asyncio.sleep(POLL_S)

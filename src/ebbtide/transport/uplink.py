@@ -1,10 +1,10 @@
 """A link from an agent or a coordinator to whichever controller leads.
 
-Only a leader keeps a link open and sends on it, every 2.5 s or sooner. So while no leader is heard, every controller is
+Only a leader sends on a link, every 2.5 s or sooner. So while no leader is heard, every controller is
 dialled at once, until one sends something. A dead or unreachable controller thus delays nobody.
 
 Other links that are open by then are kept until they close or fall silent. The message may have been a deposed leader's
-last, and the new leader would take our silence for a failure.
+last, and the new leader would take our silence for a failure. Or a standby may hold the link, since it expects to lead.
 """
 
 import asyncio
@@ -25,6 +25,7 @@ _TICKS_A_HEARTBEAT = 5  # each further heartbeat between reports lengthens the l
 FIRST_RETRY_S = 0.05
 LAST_RETRY_S = 1.0
 MAX_BACKLOG_BYTES = 4 << 20
+REPORT_NOW = b""  # from a new leader, which has read nothing of what came while it stood by
 
 log = logging.getLogger(__name__)
 
@@ -120,6 +121,9 @@ class Uplink:
         self._on_open()
 
     def _received(self, route: _Route, frame: bytes) -> None:
+        if frame == REPORT_NOW:
+            self._opened(route)
+            return
         route.quiet_ticks = 0
         if self._leader is not route:
             self._leader = route

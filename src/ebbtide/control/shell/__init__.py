@@ -4,7 +4,7 @@ server        the process: stands by, leads, and stands by again
 leader        one leader term: passes events to the core, commits its writes, and then acts on its output
 ownership     checks that the stores are this deployment's own, before a leader trusts them
 clock         the cluster's clock, which goes on from one leader term to the next
-connections   the links to agents and coordinators
+connections   the links to agents and coordinators; `early_links` are those that a standby holds for its term
 background    calls to the cloud and the checkpoint store
 services      warns of a failing store or store member; `scrubber` mends the data of jobs that do not run
 upload_sizes  measures the open uploads, without holding up a request

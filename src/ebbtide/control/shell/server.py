@@ -21,6 +21,7 @@ from ebbtide.control.settings import Settings
 from ebbtide.control.shell import services
 from ebbtide.control.shell.background import Resources
 from ebbtide.control.shell.clock import CloudClock
+from ebbtide.control.shell.early_links import EarlyLinks
 from ebbtide.control.shell.health import Health
 from ebbtide.control.shell.http import application, refusing_odd_expectations
 from ebbtide.control.shell.leader import LeaderTerm
@@ -38,6 +39,7 @@ from ebbtide.transport.network import Network
 from ebbtide.transport.sockets import is_loopback, listen, split_address
 
 _MAX_REPORT_BYTES = 16 << 20
+_EXPECT_AFTER_S = 1.5  # of the leader's silence. A peer then waits for the rest of the lease without hanging up
 _RESIGN_S = 3.0
 _AFTER_TROUBLE_S = 1.0
 _AFTER_RESIGNING_S = 5.0  # so that a standby wins
@@ -90,13 +92,14 @@ async def serve(
             Network(),
             target=CONTROLLER,
             secret_for=lambda name: authority.secret_for(name) if name.startswith(("launch-", "job-")) else None,
-            on_link=lambda new: candidate.leader.connections.connect(new) if candidate.leader else new.close(),
-            admitting=lambda: candidate.leader is not None,
+            on_link=candidate.connect,
+            admitting=candidate.admits,
             max_frame=_MAX_REPORT_BYTES,
             handshake_queue=resources.handshake_queue,
             on_other_release=lambda why: candidate.leader.turned_away(why) if candidate.leader else None,
         )
         stack.callback(links.close)
+        stack.callback(candidate.early_links.close)
         app = application(settings, authority, health, timings, candidate.certain_leader)
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=1.0, handler_cancellation=True)
         await runner.setup()
@@ -119,6 +122,8 @@ class _Candidate:
         self, resources: Resources, records: Records, timings: Timings, health: Health, ownership: Ownership
     ) -> None:
         self.leader: LeaderTerm | None = None
+        self.early_links = EarlyLinks()
+        self._has_won = self._is_standing_by = False
         self._resources = resources
         self._records = records
         self._timings = timings
@@ -130,6 +135,13 @@ class _Candidate:
         """None while a successor may have begun, since that one could have confirmed newer values."""
         return self.leader if self.leader and self.leader.is_certain else None
 
+    def admits(self) -> bool:
+        """Whether this controller leads, or may be about to."""
+        return self._has_won or (self._is_standing_by and self._records.leader_silent_s >= _EXPECT_AFTER_S)
+
+    def connect(self, new: link.Link) -> None:
+        (self.leader.connections.connect if self.leader else self.early_links.hold)(new)
+
     async def lead_once(self) -> None:
         """Stands by until this controller leads, and returns when that leader term has ended."""
         resources = self._resources
@@ -137,7 +149,9 @@ class _Candidate:
         leadership: Leadership | None = None
         pause_s = _AFTER_TROUBLE_S
         try:
+            self._is_standing_by = True
             leadership = await self._records.lead(resources.settings.name)
+            self._has_won = True
             loaded = await self._ownership.load(leadership)
             self._health.refusal = None
             try:
@@ -146,6 +160,7 @@ class _Candidate:
                 raise ServiceError(f"the records cannot be used: {error}") from None
             log.info("%s leads, as number %d, with %d records", resources.settings.name, leadership.number, len(loaded))
             del loaded
+            self.early_links.hand_over(self.leader.connections.connect)
             if self._ownership.accept_loss:
                 self.leader.core.archiver.accept_loss()
             scrubbing = Scrubber(self.leader.core, resources.blobs, self._health).run()
@@ -169,7 +184,8 @@ class _Candidate:
             self._timings.errors.inc()
             log.exception("starting afresh from the records, after an error")
         finally:
-            self.leader = None
+            self.leader, self._has_won, self._is_standing_by = None, False, False
+            self.early_links.close()
             self._ownership.end_term()
             if leadership is not None:
                 resources.history.note("deposed", leader=leadership.number)
