@@ -536,7 +536,7 @@ class Controller:
         if ran_tasks and not report.tasks:
             self.planner.request_pass()
         if report.packages is not None:
-            self.packages.reported(machine, report.packages, self.agents.known)
+            self.packages.reported(machine, report.packages)
         self.packages.compare(now, machine, report.launch_specs, partial(_by_full_id, self.jobs))
         for chunk in () if self._logs_saved else report.logs:
             if job := _by_full_id(self.jobs, chunk.job):
@@ -557,6 +557,7 @@ class Controller:
         self._lingering.losing(machine)
         self.agents.forget(machine)
         self.sizes.forget(machine)
+        self.packages.forget(machine)
 
     def _lose_tasks(self, now: float, machine: str, why: str) -> None:
         for order in self.agents.ordered(machine):

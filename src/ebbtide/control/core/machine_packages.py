@@ -1,6 +1,6 @@
 """What is installed on the machines, so that a job's owner hears where that differs from their own packages."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 
 from ebbtide.control.core.job import Job
 from ebbtide.job.packages import Packages, differences
@@ -12,12 +12,19 @@ class MachinePackages:
     def __init__(self) -> None:
         self._by_machine: dict[str, Packages] = {}
         self._compared: dict[str, list[str]] = {}  # by machine: the jobs that were compared with it
+        self._gone: set[str] = set()
 
-    def reported(self, machine: str, packages: Packages, held: Collection[str]) -> None:
-        """Forgets machines that are no longer `held` only now, so that the last ones stand for the next."""
+    def forget(self, machine: str) -> None:
+        """Takes effect at the next report, so that the last machines stand for the next."""
+        if machine in self._by_machine:
+            self._gone.add(machine)
+
+    def reported(self, machine: str, packages: Packages) -> None:
         same = next((known for known in self._by_machine.values() if known == packages), packages)
-        self._by_machine = {id: known for id, known in self._by_machine.items() if id in held} | {machine: same}
-        self._compared = {id: jobs for id, jobs in self._compared.items() if id in held and id != machine}
+        for id in (*self._gone, machine):
+            self._by_machine.pop(id, None)
+            self._compared.pop(id, None)
+        self._by_machine[machine], self._gone = same, set()
 
     def kinds(self) -> list[Packages]:
         """Each different set of packages."""
