@@ -79,6 +79,19 @@ def test_a_crowd_of_callers_does_not_excuse_a_machine_that_the_cloud_lists_as_go
     assert listener.run(5, listener.detector.crowded).machines == ["victim"]
 
 
+def test_a_new_leader_gives_a_machine_that_the_cloud_lists_as_gone_only_the_time_to_dial() -> None:
+    detector = FailureDetector(tuning := Tuning(), Heartbeats(tuning), 0.0)
+    for machine in "gone", "slow", "wrongly unlisted", *OTHERS:
+        detector.expect(0.0, machine)
+    detector.cloud_answered(0.0, ["gone", "wrongly unlisted"])
+    lost = {}
+    for now in (TICK_S * tick for tick in range(1, 40)):
+        for machine in [*OTHERS, *["wrongly unlisted"] * (now > 2.5)]:
+            detector.heard(now, machine)
+        lost = dict.fromkeys(detector.check(now).machines, now) | lost
+    assert lost == {"gone": 3.0}
+
+
 def test_a_tick_that_waited_for_a_long_step_is_no_pause_but_a_real_one_is_not_forgotten() -> None:
     detector = Listener().detector
     for tick in range(1, 21):
@@ -194,6 +207,17 @@ async def test_the_inbox_keeps_its_order_gives_way_and_outlives_an_error() -> No
         await asyncio.sleep(0)
     running.cancel()
     assert done == list(range(20)) and len(seen) > 4 and inbox.waiting_since == math.inf
+
+
+async def test_requests_and_reports_take_turns_and_each_kind_keeps_its_order() -> None:
+    inbox, made = Inbox(time.monotonic), []
+    for name in "abcdXYe":
+        inbox.post(lambda name=name: made.append(name), is_request=name.isupper())
+    running = asyncio.create_task(inbox.run())
+    while inbox.waiting_since < math.inf:
+        await asyncio.sleep(0)
+    running.cancel()
+    assert "".join(made) == "XaYbcde"
 
 
 async def test_work_gives_the_same_in_slices_and_lets_others_run() -> None:

@@ -13,12 +13,16 @@ from ebbtide.control.settings import Tuning
 from ebbtide.protocol.control import HEARTBEAT_S
 
 TICK_S = 0.25
+SWAMPED_PACE_S = 10.0  # between two passes, and two runs of a job's policy, while the controller is swamped
 _PAUSE_S = 3 * TICK_S  # a longer gap between signs of life means that this process was not running
 _LINKS_LAST_S = (
     2 * HEARTBEAT_S
 )  # after the controller has been silent for longer, peers may have hung up to look for another leader
 _SETTLE_S = 3 * HEARTBEAT_S  # how long planning waits for machines to dial in, after a takeover or a pause
 _BEHIND_S = 0.25  # a report that waits longer to be read shows a backlog
+_SWAMPED_S = 1.0  # and one that waits longer than this shows that the controller cannot keep up
+_STAYS_SWAMPED_S = 5.0  # since answers to what it has decided meanwhile are yet to come
+_LARGE = 200  # machines. With fewer, a backlog comes of a slow host, and putting work off would not help
 _MANY = 8  # this many silent machines, if they are the majority, point to the controller's own network
 _RESIGN_AFTER_S = 15.0  # beyond the time that machines need to dial in
 _SLOW = 2  # heartbeats between reports, in a large fleet
@@ -78,8 +82,9 @@ class FailureDetector:
         self._quiet: set[str] = set()
         self._unlinked: set[str] = set()  # they must dial before they can be heard
         self._crowded_at = -math.inf  # when the handshake queue was last long
+        self._swamped_at = -math.inf
         self._job_due: dict[str, float] = {}
-        self._awake_at = now
+        self.began_at = self._awake_at = now
         self._gap_s = 0.0  # the longest between signs of life, since the last check
         self._cloud_at = -math.inf  # when the cloud last answered a listing
         self._unlisted: list[str] = []
@@ -152,6 +157,15 @@ class FailureDetector:
         """Whether reports or callers are queuing, so that further work is best put off."""
         return now - self.read_to(now) > _BEHIND_S or now - self._crowded_at <= 2 * TICK_S
 
+    def swamp(self, now: float) -> None:
+        """Notes that more work has come than the controller can do at once."""
+        if len(self._heard_at) >= _LARGE:
+            self._swamped_at = now
+
+    def is_swamped(self, now: float) -> bool:
+        """Whether policies and resizes should wait, so that reports and recoveries get the controller's time."""
+        return now - self._swamped_at < _STAYS_SWAMPED_S
+
     def is_fresh(self, now: float) -> bool:
         """Whether no pause can have gone unchecked."""
         return max(self._gap_s, now - self._awake_at) <= 2 * TICK_S
@@ -171,7 +185,9 @@ class FailureDetector:
             elif now > self._settled_at + HEARTBEAT_S:  # or a controller that is short of CPU would never plan
                 self._settled_at = now + HEARTBEAT_S
         read_to = self.read_to(now)
-        if (behind_s := now - read_to) > _LINKS_LAST_S:
+        if (behind_s := now - read_to) > _SWAMPED_S:
+            self.swamp(now)
+        if behind_s > _LINKS_LAST_S:
             self._excuse(now, behind_s)
         edge = read_to - self._quiet_s
         silent = {machine: at for machine, at in self._heard_at.items() if at < edge}
@@ -184,6 +200,8 @@ class FailureDetector:
         excused = read_to < self._excused_until
         overdue = [machine for machine, at in silent.items() if read_to - at >= self._silence_s]
         gone = set(self._unlisted if now >= self._settled_at else ())  # no excuse covers these
+        if _SETTLE_S <= read_to - self.began_at < self._silence_s:  # such a machine gets only the time to dial in
+            overdue += [machine for machine, at in silent.items() if at == self.began_at and machine in gone]
         if excused:
             overdue = [machine for machine in overdue if silent[machine] > self._deaf_at or machine in gone]
         if read_to - self._crowded_at < self._tuning.redial_s:

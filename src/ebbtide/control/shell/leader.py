@@ -134,7 +134,7 @@ class LeaderTerm:
                 except Exception as error:
                     future.set_exception(error)
 
-        self._inbox.post(make)
+        self._inbox.post(make, is_request=True)
         self._applying.add(future)
         try:
             return await future

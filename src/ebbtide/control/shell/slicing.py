@@ -35,42 +35,47 @@ async def in_slices(work: Work[T]) -> T:
 
 
 class Inbox:
-    """A queue of calls, which are made in order, a slice at a time. No call is made while someone else holds `lock`."""
+    """Two queues of calls, which take turns, a slice at a time. No call is made while someone else holds `lock`.
+
+    A request needs several calls in a row. In one queue with the reports, it would wait out their backlog for each.
+    """
 
     def __init__(self, clock: Callable[[], float]) -> None:
         self.lock = asyncio.Lock()
         self._clock = clock
-        self._calls: deque[tuple[float, Callable[[], object]]] = deque()
+        self._reports: deque[tuple[float, Callable[[], object]]] = deque()
+        self._requests: deque[tuple[float, Callable[[], object]]] = deque()
         self._posted = asyncio.Event()
 
     @property
     def waiting_since(self) -> float:
-        """When the oldest queued call was posted, or infinity if the queue is empty."""
-        return self._calls[0][0] if self._calls else math.inf
+        """When the oldest queued call was posted, or infinity if there is none."""
+        return min((calls[0][0] for calls in (self._reports, self._requests) if calls), default=math.inf)
 
     @property
     def behind_s(self) -> float:
         return max(0.0, self._clock() - self.waiting_since)
 
-    def post(self, call: Callable[[], object]) -> None:
-        if not self._calls:
-            self._posted.set()
-        self._calls.append((self._clock(), call))
+    def post(self, call: Callable[[], object], is_request: bool = False) -> None:
+        self._posted.set()
+        (self._requests if is_request else self._reports).append((self._clock(), call))
 
     async def run(self) -> None:
-        calls = self._calls
+        calls, others = self._reports, self._requests
         while True:
             await self._posted.wait()
             async with self.lock:
                 ends_at = _slice_end(self.behind_s)
-                while calls:
+                while calls or others:
+                    if others:
+                        calls, others = others, calls
                     try:
                         calls.popleft()[1]()
                     except Exception:
                         log.exception("an event could not be handled")
                     if _timer() >= ends_at:
                         break
-            if calls:
+            if calls or others:
                 await _give_way(ends_at)
             else:
                 self._posted.clear()
