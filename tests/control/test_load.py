@@ -12,14 +12,16 @@ import pytest
 
 from ebbtide.base.work import finish
 from ebbtide.cluster import Cluster
-from ebbtide.control.core import planning, records, rollcall, uploads, views
+from ebbtide.control.core import failure_detector, planning, records, rollcall, uploads, views
 from ebbtide.control.core.commands import BusyError
 from ebbtide.control.core.job import Job
+from ebbtide.control.core.machine_packages import MachinePackages
 from ebbtide.control.core.outbox import Adopt, Discard
+from ebbtide.control.core.sizing import Sizing
 from ebbtide.control.core.store_requests import Measure
 from ebbtide.control.shell.connections import _Connection
 from ebbtide.job.spec import JobSpec, Limits
-from ebbtide.protocol.api import job_id
+from ebbtide.protocol.api import LimitsChange, job_id
 from ebbtide.protocol.control import Orders, TaskOrder
 from ebbtide.scheduler import effort
 from ebbtide.transport.acceptor import Acceptor
@@ -209,3 +211,58 @@ def test_a_wide_jobs_tasks_are_recorded_small_and_plain_records_still_open() -> 
     assert [records.decode("seats/j", data, records.TasksRecord) for data in (plain, stored)] == [tasks, tasks]
     with pytest.raises(ValueError, match="seats/j is damaged"):
         records.decode("seats/j", stored[:-9], records.TasksRecord)
+
+
+def test_a_deep_queue_is_put_in_order_apart_from_passes_and_no_newcomer_jumps_it(monkeypatch) -> None:
+    monkeypatch.setattr(planning, "_LOOKAHEAD", 2)
+    monkeypatch.setattr(planning, "_DEEP", 3)
+    world, ordered, in_order = World(max_machines=2), [], planning.in_order
+    jobs = [world.submit() for _ in range(12)]
+    world.until(lambda: world.status(jobs[1]).state == "running")
+    monkeypatch.setattr(
+        planning, "in_order", lambda some, use: in_order(ordered.append(list(some)) or ordered[-1], use)
+    )
+    passes = world.core.planner.passes
+    for _ in range(8):
+        jobs.append(world.submit())
+        world.run(0.5)
+    assert world.core.planner.passes - passes >= 7 and sum(len(some) > 4 for some in ordered) <= 1
+    urgent = world.submit()
+    world.commands.change_limits(world.now, world.key(), urgent, LimitsChange(priority=1))
+    world.run(6.5)
+    jobs.insert(2, urgent)
+    assert [world.status(job).place.number for job in jobs[2:]] == list(range(1, 20))
+    assert all("waiting job" in world.status(job).reason for job in jobs[3:])
+    for job in jobs:
+        world.until(lambda job=job: world.status(job).state == "running", within_s=3)
+        world.commands.cancel(world.now, world.key(), job)
+    assert [facts["job"] for facts in world.noted("assignment") if facts["number"] == 1] == jobs
+
+
+@pytest.mark.parametrize("large", [False, True])
+def test_a_swamped_leader_of_a_large_fleet_recovers_jobs_at_once_and_plans_the_rest_seldom(
+    world: World, monkeypatch, large: bool
+) -> None:
+    job, decided, decide = world.start(8), [], Sizing.decide
+    world.run(20)
+    monkeypatch.setattr(failure_detector, "_LARGE", 2 if large else 200)
+    monkeypatch.setattr(Sizing, "decide", lambda *given: decided.append(world.now) or decide(*given))
+    passes = world.core.planner.passes
+    for _ in range(6):
+        world.core.tick(world.now, unread_since=world.now - 1.5)
+        world.run(4)
+    for count in world.core.planner.passes - passes, len(decided):
+        assert 2 <= count <= 3 if large else count > 15
+    world.core.tick(world.now, unread_since=world.now - 1.5)
+    world.kill_task(job, *world.tasks(job, "coordinator"))
+    world.until(lambda: (world.status(job).term, world.status(job).state) == (2, "running"), within_s=3)
+
+
+def test_the_last_machines_packages_stand_for_the_next_until_another_reports() -> None:
+    known = MachinePackages()
+    for machine, version in ("a", "1"), ("b", "2"), ("c", "1"):
+        known.reported(machine, {"scipy": version})
+    known.forget("b")
+    assert known.kinds() == [{"scipy": "1"}, {"scipy": "2"}]
+    known.reported("a", {"scipy": "3"})
+    assert known.kinds() == [{"scipy": "1"}, {"scipy": "3"}]

@@ -374,8 +374,7 @@ class Controller:
             self.tick(now, unread_since)
         yield from self._close_roll_calls(now)
         self.machines.close_if_idle(now, self.agents.all_idle)
-        if self.planner.is_due(now):
-            yield from self.planner.plan(now)
+        yield from self.planner.stepping(now)
         actions = self.machines.step(now)
         for machine in actions.lost:
             self._lose_machine(now, machine)
@@ -486,6 +485,7 @@ class Controller:
         self.dependencies.settle(now, self.dependencies.awaited)  # a commit may have been cut short after a job's end
         for job in list(self.active.values()):
             self.follow_up(now, job)
+        self.detector.swamp(now)  # every peer is about to report in full
         self._set_heartbeats()
         self.accounts.tick(now, self._outages.is_settled(now))
 

@@ -19,7 +19,7 @@ from ebbtide.base.trouble import Kind, Trouble
 from ebbtide.control.core import backoff, lifecycle, store_reach
 from ebbtide.control.core.agents import Agents
 from ebbtide.control.core.checkpoint_search import CheckpointSearch
-from ebbtide.control.core.failure_detector import FailureDetector, Heartbeats
+from ebbtide.control.core.failure_detector import SWAMPED_PACE_S, FailureDetector, Heartbeats
 from ebbtide.control.core.job_log import JobLog
 from ebbtide.control.core.lifecycle import Event
 from ebbtide.control.core.machine_sizes import MachineSizes
@@ -615,6 +615,8 @@ class Job:
                 self.log.event(now, "late", record.late)
             return
         is_due = self.sizing.is_due(now, load, context.speed, context.heartbeats.job_interval_s)
+        if context.detector.is_swamped(now):
+            is_due = now - max(self.sizing.decided_at, context.detector.began_at) >= SWAMPED_PACE_S
         if is_due and record.state == "running" and self.tasks.members:
             self._run_policy(now, load)
 

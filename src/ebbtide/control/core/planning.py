@@ -9,7 +9,7 @@ from itertools import takewhile
 from msgspec import structs
 
 from ebbtide.base.work import Work, each
-from ebbtide.control.core.failure_detector import FailureDetector
+from ebbtide.control.core.failure_detector import SWAMPED_PACE_S, FailureDetector
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.keepers import Keepers
 from ebbtide.control.core.machines import Machines
@@ -18,10 +18,13 @@ from ebbtide.control.core.queue_order import RecentUse, awaits_cores, in_order, 
 from ebbtide.control.core.users import Users
 from ebbtide.scheduler.admit import beyond_owner_quota
 from ebbtide.scheduler.allocator import Allocator
+from ebbtide.scheduler.ledger_records import State
 from ebbtide.scheduler.plan import Cause, Demand, Plan, Wait
 
 _HOSTS_ARE_THE_QUOTA = "the quota counts only usable hosts, which `ebbtide hosts` lists"
 _LOOKAHEAD = 400  # queued jobs that a pass sees, beyond those that the last pass admitted
+_DEEP = 1000  # with more jobs out of a pass's sight, the whole queue is put in order apart from passes,
+_DEEP_PACE_S = 5.0  # and only this often, or when the jobs in sight have all been admitted
 _PLANNING_SHARE = 0.1  # of one core, for passes that no recovery waits for
 _STRAINED_SHARE = 0.25  # if passes would otherwise come less often than once a second
 _HURRIED_SHARE = 0.4  # while jobs on machines that must be emptied wait for their turn
@@ -64,7 +67,11 @@ class Planner:
         self._owed = True  # a requested pass has yet to be made
         self._is_hurried = False
         self._queue_depth = _LOOKAHEAD
-        self._front: list[Job] | None = None  # the jobs that the last pass saw, if those were not all
+        self._front: list[Job] | None = None  # the jobs that passes see, if those are not all
+        self._ordered: list[Job] = []  # those of them that held or wanted cores when they were chosen
+        self._unexplained: list[Job] = []  # out of sight, and yet to be told why they wait
+        self._has_unseen = self._is_deep = False
+        self._order_at = 0.0
 
     def front(self) -> Iterable[Job]:
         """The unfinished jobs, less those deep in the queue, which have no tasks and nothing to do."""
@@ -80,32 +87,51 @@ class Planner:
         if self._is_hurried:
             self._pace_s = cpu_s / _HURRIED_SHARE
 
-    def is_due(self, now: float) -> bool:
-        """A pass that has to wait is made at a later tick."""
+    def stepping(self, now: float) -> Work[None]:
+        """Makes a pass if one is due. A pass that has to wait is made at a later tick."""
         self._owed, self.pending = self._owed or self.pending, False
         if self._detector.settling(now):
-            return False
+            return
+        is_swamped = self._detector.is_swamped(now)
+        if self._is_deep and now >= self._order_at and not (self._is_urgent or is_swamped):
+            yield from self._order_queue(now)
+            return
         every_s = _BEHIND_PACE_S if self._detector.is_behind(now) else 0.0 if self._owed else self._idle_every_s
-        return self._is_urgent or now - self._planned_at >= max(every_s, self._pace_s)
+        if is_swamped and not self._machines.ledger.by_state[State.DRAINING]:
+            every_s = SWAMPED_PACE_S
+        if self._is_urgent or now - self._planned_at >= max(every_s, self._pace_s):
+            yield from self.plan(now)
+
+    def _order_queue(self, now: float) -> Work[list[Job]]:
+        """Gives each queued job its place, and chooses the jobs that passes see. Returns those in their order."""
+        self._use.update(now, self.front())
+        order = yield from in_order(self._jobs.values(), self._use.cores)
+        queued = [job for job in order if job.record.state == "queued"]
+        yield from tell_places(queued, self._use.cores)
+        for job in takewhile(lambda job: not awaits_cores(job), order):
+            if job.record.backfill:
+                job.end_backfill()
+        held = yield from self._hold_for_owners(now, queued)
+        unseen = [job for job in queued if job not in held][self._queue_depth :]
+        hidden = held.union(unseen)
+        self._has_unseen, self._unexplained = bool(unseen), list(filter(_lacks_reason, unseen))
+        self._front = [job for job in self._jobs.values() if job not in hidden] if hidden else None
+        self._is_deep, self._order_at = len(hidden) > _DEEP, now + _DEEP_PACE_S
+        self._ordered = [job for job in order if job not in hidden]
+        return self._ordered
 
     def plan(self, now: float) -> Work[None]:
         self._planned_at, self._owed, self._is_urgent = now, False, False
         self.passes += 1
         plan = None
-        self._use.update(now, self.front())
-        order = yield from in_order(self._jobs.values(), self._use.cores)
+        if self._is_deep:
+            self._use.update(now, self.front())
+            order = yield from in_order((job for job in self._ordered if not job.ended), self._use.cores)
+        else:
+            order = yield from self._order_queue(now)
         places = {job: place for place, job in enumerate(order)}
-        queued = [job for job in order if job.record.state == "queued"]
-        yield
-        tell_places(queued, self._use.cores)
-        for job in takewhile(lambda job: not awaits_cores(job), order):
-            if job.record.backfill:
-                job.end_backfill()
-        held = yield from self._hold_for_owners(now, queued)
-        queued = [job for job in queued if job not in held]
-        unseen = set(queued[self._queue_depth :])
-        seen = [job for job in self._jobs.values() if job not in unseen and job not in held]
-        self._front = seen if unseen or held else None
+        seen = [job for job in self.front() if job in places or not self._is_deep]
+        waiting = sum(job.record.state == "queued" for job in order)
         # One job's error stops the whole pass, since a pass that overlooked a job's tasks would give their slots away.
         with self._outbox.containing("the allocator"):
             demands = yield from each(lambda job: self._demand(now, job, places), seen)
@@ -113,13 +139,16 @@ class Planner:
             plan = yield from self._allocator.planning(at, ledger, list(filter(None, demands)))
         if plan is not None:
             blocked = sum(wait.cause is Cause.ADMISSION for wait in plan.waits)
-            self._queue_depth = len(queued) - len(unseen) - blocked + _LOOKAHEAD
+            self._queue_depth = waiting - blocked + _LOOKAHEAD
             self._is_hurried = plan.is_urgent
-            self._owed |= plan.is_urgent or bool(unseen and not blocked)
+            self._owed |= plan.is_urgent
+            if self._has_unseen and not blocked:
+                self._owed, self._order_at = True, now
             yield from self._carry_out(now, plan, seen)
-            for job in [job for job in unseen if _lacks_reason(job)] if blocked else ():
+            while blocked and self._unexplained:
                 reason = f"the quota is reserved, and it is behind over {blocked - 1} waiting jobs"
-                job.set_wait(now, Wait(job.id, Cause.ADMISSION, job.record.limits.workers, reason))
+                if (job := self._unexplained.pop()).record.state == "queued":
+                    job.set_wait(now, Wait(job.id, Cause.ADMISSION, job.record.limits.workers, reason))
                 yield
 
     def _demand(self, now: float, job: Job, places: Mapping[Job, int]) -> Demand | None:

@@ -61,11 +61,11 @@ def in_order(jobs: Iterable[Job], use: Mapping[str, float]) -> Work[list[Job]]:
         keys[job] = (-limits.priority, shares[submitted.owner], submitted.submitted_at)
         if not _is_passed_over(job):
             shares[submitted.owner] += job.fixed_cores
-    yield
+        yield
     return sorted(wanting, key=keys.__getitem__)
 
 
-def tell_places(queued: list[Job], use: Mapping[str, float]) -> None:
+def tell_places(queued: list[Job], use: Mapping[str, float]) -> Work[None]:
     """`queued` is in order."""
     priority, higher, own = None, 0, Counter[str]()
     for ahead, job in enumerate(queued):
@@ -74,6 +74,7 @@ def tell_places(queued: list[Job], use: Mapping[str, float]) -> None:
             priority, higher, own = job.record.limits.priority, ahead, Counter()
         job.place = Place(ahead + 1, len(queued), higher, own[owner], use.get(owner, 0.0))
         own[owner] += 1
+        yield
 
 
 def awaits_cores(job: Job) -> bool:

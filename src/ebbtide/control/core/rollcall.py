@@ -78,6 +78,8 @@ class RollCalls:
                 tasks += call.tasks
             else:
                 waiting.append(call)
+        if has_backlog:
+            self._detector.swamp(now)
         self._backlog_since = min(self._backlog_since, now) if has_backlog else math.inf
         for call in waiting:
             if call.batched:
