@@ -3,7 +3,7 @@
     python -m benchmarks.controller_scale.separate --cluster /var/lib/ebbtide --directory results
 
 The cluster must be up and idle, with `history`, a simulated cloud of 16 slots a machine, and its leader on this host.
-Its quota sets the number of jobs: 400 for 980 machines. One core stands in for sixteen, so compute is sleep, state is
+Its quota sets the number of jobs: 400 for 975 machines. One core stands in for sixteen, so compute is sleep, state is
 small, an iteration takes seconds, and a worker has at most four ranks. A program keeps a whole slot for each rank.
 
 It prints its progress, then the summary as one line of JSON, and exits with 1 if the summary lists anything as broken.
@@ -38,7 +38,7 @@ from ebbtide.lab.workload.report import WorkloadReport, write
 from ebbtide.protocol.api import ENDED, JobSummary
 
 SLOTS, SMALLEST, LARGEST, MOST_RANKS_A_WORKER = 16, 8, 120, 4
-JOBS_A_MACHINE = 400 / 980
+JOBS_A_MACHINE = 400 / 975
 SKEW = 1.3  # towards small jobs, so that the fixed sizes fill nine tenths of the quota
 ARRIVALS_S = 60.0  # at 400 jobs
 SHOW_EVERY_S = 15.0
@@ -94,13 +94,15 @@ def make_workload(
 class Watcher:
     """Prints what the leader says of the jobs, and cancels those that outlast the time limit."""
 
-    def __init__(self, cluster: Cluster, limit_s: float) -> None:
+    def __init__(self, cluster: Cluster, limit_s: float, spares: int) -> None:
         self.progress = Progress("running", 0, 0, 0, 0, 0, 0, 0, 0, 0)
         self.most_running = self.most_machines = 0
         self.status_s: list[float] = []
         self.mean_pass_s: list[float] = []  # of each leader so far, at each look
         self._client, self._limit_s = cluster.client(10.0), limit_s
+        self._named: set[str] = set()  # the late jobs whose cause has been printed
         self._earlier = {job.id for job in self._client.jobs()}
+        self._spares = self._client.set_pool(spare_machines=spares).spare_machines
         threading.Thread(target=self._watch, daemon=True).start()
 
     def note(self, progress: Progress) -> None:
@@ -129,6 +131,9 @@ class Watcher:
             self.status_s.append(time.monotonic() - began)
         if passes := metrics.get("ebbtide_plan_seconds_count"):
             self.mean_pass_s.append(metrics["ebbtide_plan_seconds_sum"] / passes)
+        if job := next((job for job in jobs if job.late and not job.rollbacks and job.id not in self._named), None):
+            self._named.add(job.id)
+            print(f"       {job.name}: {job.late}")
         counts = Counter(job.state for job in jobs) | Counter(
             machines=progress.machines,
             workers=progress.workers,
@@ -141,6 +146,8 @@ class Watcher:
             stored_mib=sum(job.stored_bytes or 0 for job in jobs) >> 20,
         )
         print(f"{progress.now_s:4.0f} s", *(f"{name}={count}" for name, count in counts.items()), flush=True)
+        if self._spares and progress.finished:
+            self._spares = self._client.set_pool(spare_machines=0).spare_machines
         if progress.now_s > self._limit_s:
             for job in (job for job in jobs if job.state not in ENDED):
                 print(f"cancelling {job.name}, which is {job.state}: {job.reason}", flush=True)
@@ -207,6 +214,7 @@ def main() -> None:
     parser.add_argument(
         "--limit-s", type=float, default=math.inf, help="jobs that have not ended by then are cancelled"
     )
+    parser.add_argument("--spares", type=int, help="machines, until a job ends; by default, as many as will be lost")
     parser.add_argument("--seed", type=int, default=1)
     given = parser.parse_args()
     with contextlib.suppress(KeyboardInterrupt):
@@ -217,8 +225,10 @@ def main() -> None:
         workload = make_workload(cloud, count, given.job_s, given.iteration_s, given.ranks_per_worker, given.seed)
         given.directory.mkdir(parents=True, exist_ok=True)
         save(workload, given.directory / "workload.json")
-        print(f"{count} jobs, of {sum(job.workers for job in workload.jobs)} workers", flush=True)
-        watcher = Watcher(cluster, given.limit_s)
+        lost = sum(fault.count for fault in workload.faults if fault.what.endswith("_machine"))
+        spares = lost if given.spares is None else given.spares
+        print(f"{count} jobs, of {sum(job.workers for job in workload.jobs)} workers; {spares} spares", flush=True)
+        watcher = Watcher(cluster, given.limit_s, spares)
         forms = {"programs": given.programs, "ranks_per_worker": given.ranks_per_worker}
         forms["sleeper"] = ring.Ring(given.ring or ring.build(given.directory), given.seed)
         report = replay(workload, "adaptive", cluster=cluster, on_progress=watcher.note, **forms)

@@ -27,10 +27,10 @@ import time
 from itertools import pairwise
 from pathlib import Path
 
-from benchmarks.common import make_parser, until, warm_cluster
+from benchmarks.common import WAIT_S, make_parser, until, warm_cluster
 from benchmarks.network import namespaces
 from ebbtide.base.history import History
-from ebbtide.cloud.simulated.messages import KillMachine
+from ebbtide.cloud.simulated.messages import KillMachine, PauseMachine
 from ebbtide.cluster import Cluster, attach
 from tests.campaign.injector import Injector
 
@@ -79,6 +79,7 @@ class Trial:
             sys.exit(status.error)
         if status.copied and status.copied not in self._copies:
             self._copies[status.copied] = time.monotonic(), status.copy_s
+            print(f"copied {status.copied} in {status.copy_s:.1f} s; saved {status.saved}", file=sys.stderr, flush=True)
             self._disturbed.update(range(status.copied, status.iteration + WAKE_ITERATIONS))
         if status.saved and status.saved not in self._saves:
             self._saves.add(status.saved)
@@ -116,7 +117,8 @@ class Trial:
             words = [word.format(machine=victim.id, host=victim.host) for word in shlex.split(self._given.kill)]
             subprocess.Popen(words)  # a command that powers its host off may never return
         else:
-            Injector(self._cluster, History("injector", None)).strike(KillMachine(victim.id))
+            fault = PauseMachine(victim.id, WAIT_S) if self._given.silent else KillMachine(victim.id)
+            Injector(self._cluster, History("injector", None)).strike(fault)
         until("a new attempt", lambda: self._status().term > before.term, 0.05)
         first = self._status().iteration
         until("an iteration", lambda: self._status().iteration > first, 0.05)
@@ -146,6 +148,7 @@ def main() -> None:
     parser.add_argument("--step-s", type=float, default=0.5)
     parser.add_argument("--seconds", type=float, default=600.0, help="of iterations before the kill")
     parser.add_argument("--kill", metavar="COMMAND", help="ends the machine {machine}, whose address is {host}")
+    parser.add_argument("--silent", action="store_true", help="the machine freezes, so no closed link tells of it")
     parser.add_argument("--mbit", type=float, help="without --cluster: machines are namespaces, with links this fast")
     given, rates, are_right = parser.parse_args(), [], True
     with _cluster(given) as cluster, cluster.client() as client:
