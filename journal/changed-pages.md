@@ -39,7 +39,18 @@ says that its mapping is still watched, and all flags are cleared before any is 
 
 **That `PAGEMAP_SCAN` protects only what is asked for.** Given no room for results, it protected absent pages too. They then looked swapped, and the second copy was larger than the first.
 
-One difference remains visible to a program. A new mapping no longer merges with a watched neighbour, so an `mremap` across both fails with EFAULT, as it may after any restore.
+## `mremap` across two mappings
+
+A new mapping does not merge with a watched neighbour, so an `mremap` across both failed with EFAULT. It did after a move too, with no watch, which the first report had only suspected.
+
+| option | outcome |
+| --- | --- |
+| End the watch, and repeat the call | The first plan. It cannot help after a move, and by our reading of the kernel two mappings that have both been written never merge. Not built. |
+| Stop `mremap` only once a program has placed a mapping itself | Free for `realloc`, but it misses a mapping that `mprotect` extends. Not built. |
+| Stop `mremap` from the start | The least code. But a program that reads its input with one `realloc` for each element would pay about 20 ms a MiB. |
+| **Stop it from the first watch or restore, and make a failed call again for each part** | Chosen. |
+
+A call that stops takes 77-81 µs on a busy host, against 1 (three runs of 2,000). glibc makes one only for a block that it has mapped by itself, and raises the size for that once such a block has been freed.
 
 ## What each change gained
 

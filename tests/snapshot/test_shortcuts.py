@@ -6,15 +6,16 @@ import signal
 import sys
 from contextlib import closing
 
+import msgspec
 import numpy as np
 import pytest
 
 from ebbtide.snapshot import head, limits, pages, procfs, runs
 from ebbtide.snapshot.buffer import Buffer, Seed
 from ebbtide.snapshot.errors import Unfit
-from ebbtide.snapshot.image import PAGE_BYTES
+from ebbtide.snapshot.image import PAGE_BYTES, Image
 from ebbtide.snapshot.rank import Rank, make_mould
-from ebbtide.snapshot.sample import Sample
+from ebbtide.snapshot.sample import Layout, Sample
 from ebbtide.snapshot.write_watch import OLDEST_KERNEL
 from tests.snapshot.rig import Run, copy_folder
 from tests.snapshot.test_faults import moves_under_fire, own_descendants
@@ -142,6 +143,55 @@ async def test_every_way_to_change_a_page_shows_in_the_next_copy(changer):
     for _ in range(40):
         await changer.checkpoint()
         await changer.next_turn()
+
+
+# At each signal it maps a page behind its mapping, and grows the two as one: in place, anywhere, to a given place.
+REMAPS_TWO = """
+import ctypes, signal
+libc, PAGE, MMAP, MUNMAP, MREMAP = ctypes.CDLL(None, use_errno=True), 4096, 9, 11, 25
+libc.syscall.restype, libc.syscall.argtypes = ctypes.c_long, [ctypes.c_long] * 7
+def call(*words):
+    return result if (result := libc.syscall(*words, *[0] * (7 - len(words)))) != -1 else -ctypes.get_errno()
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR2])
+def wait(turns=iter(range(100))):
+    print(f"turn {next(turns)}.", flush=True)
+    signal.sigwait([signal.SIGUSR2])
+room = call(MMAP, 0, 1000 * PAGE, 0, 0x22, -1)
+starts = [room + PAGE * (1 + 100 * case) for case in range(6)]
+for at in starts:
+    ctypes.memset(call(MMAP, at, PAGE, 3, 0x32, -1), 1, PAGE)
+wait()
+for at in starts:
+    ctypes.memset(call(MMAP, at + PAGE, PAGE, 3, 0x32, -1), 2, PAGE)
+call(MUNMAP, starts[0] + 2 * PAGE, 6 * PAGE)
+grown = [call(MREMAP, at, 2 * PAGE, 8 * PAGE, flags, room + 900 * PAGE) for at, flags in zip(starts, (0, 1, 3))]
+assert grown[0] == starts[0] and grown[1] not in (starts[1], -14) and grown[2] == room + 900 * PAGE, grown
+assert call(MREMAP, starts[3], 2 * PAGE, 8 * PAGE, 0) == -12  # it has no room there
+assert call(MREMAP, starts[4], 3 * PAGE, 8 * PAGE, 1) == -14  # the third page is of another kind
+assert call(MREMAP, starts[5], 2 * PAGE, 1 << 46, 1) == -12
+for _ in range(2):
+    assert all(ctypes.string_at(at, 8 * PAGE) == b"\\1" * PAGE + b"\\2" * PAGE + bytes(6 * PAGE) for at in grown)
+    assert all(ctypes.string_at(at, 2 * PAGE) == b"\\1" * PAGE + b"\\2" * PAGE for at in starts[3:])
+    grown[1] = call(MREMAP, grown[1], 8 * PAGE, 5000 * PAGE, 1)
+    wait()
+"""
+
+
+@pytest.mark.parametrize("act", [None, "checkpoint", "move"])
+async def test_mremap_spans_a_saved_mapping_and_a_new_neighbour(act):
+    async with QuickRun(sys.executable, "-c", REMAPS_TWO) as run:
+        await run.until_printed(b"turn 0.\n")
+        for _ in range(2):
+            if act:
+                await getattr(run, act)()
+            await run.next_turn()
+
+
+def test_a_buffer_can_begin_with_a_sample_that_has_no_page():
+    layout = msgspec.msgpack.encode(Layout([], [], b""))
+    buffer = Buffer()
+    buffer.seed = Seed(Sample(Image(layout, memoryview(b""), [])))
+    assert buffer.reserve(PAGE_BYTES) == bytes(PAGE_BYTES)
 
 
 async def test_a_rank_that_comes_of_an_ever_staler_mould_has_all_its_own_pages_and_no_others(changer):

@@ -16,6 +16,7 @@ from ebbtide.snapshot import (
     plain,
     plain_ids,
     printing,
+    remapping,
     seccomp,
     table,
     x86_64,
@@ -54,7 +55,7 @@ def filter_for(tree: Tree) -> bytes:
     if tree.watches_reads:
         stops.append(file_calls.READS)
     if tree.restored:
-        stops += [cpu_time.STOPS, dict.fromkeys(tree.restored_stops, ALWAYS)]
+        stops += [cpu_time.STOPS, dict.fromkeys([*remapping.CALLS, *tree.restored_stops], ALWAYS)]
     if tree.setup.before_process_end:
         stops.append({"exit_group": ALWAYS})
     if tree.old_inodes or tree.setup.borrowed:
@@ -93,6 +94,8 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
     tree.may_have_rare_flags |= seccomp.holds(_RARE_FLAGS.get(name, ()), arguments)
     if map_origins.on_call(tree, task, name, registers):
         return None
+    if name in remapping.CALLS:
+        return remapping.on_call(task, arguments)
     paths = named_paths(tree.view, task, name, arguments)
     node_calls.tell(tree, name, arguments, paths)
     if len(paths) == 2 and not paths[0].host.startswith("/proc/"):

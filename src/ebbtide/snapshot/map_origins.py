@@ -12,7 +12,7 @@ import re
 import stat
 from contextlib import suppress
 
-from ebbtide.snapshot import procfs, seccomp
+from ebbtide.snapshot import procfs, remapping, seccomp
 from ebbtide.snapshot.errors import Unsavable
 from ebbtide.snapshot.head import Process
 from ebbtide.snapshot.procfs import Area, Inode
@@ -31,7 +31,6 @@ STOPS: dict[str, When] = {
     "flock": ALWAYS,
     "fcntl": [[Test(1, [F_OFD_SETLK, _F_OFD_SETLKW])]],
 }
-ONCE_MARKED: dict[str, When] = {"mremap": ALWAYS}  # not from the start, since `realloc` makes many such calls
 
 
 def on_call(tree: Tree, task: Task, name: str, registers: Registers) -> bool:
@@ -54,7 +53,7 @@ def on_call(tree: Tree, task: Task, name: str, registers: Registers) -> bool:
     is_the_systems = name == "mmap" and task.descriptor_name(descriptor).startswith(procfs.SYSTEMS_FILES)
     if not stat.S_ISREG(status.st_mode) or inode in tree.given or is_the_systems:
         return False
-    if name == "mmap" and seccomp.stop_from_now_on(task, registers, list(ONCE_MARKED)):
+    if name == "mmap" and seccomp.stop_from_now_on(task, registers, remapping.CALLS):
         return True
     task.at_return.append(note)
     return False

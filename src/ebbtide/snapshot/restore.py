@@ -107,8 +107,6 @@ def _recall(tree: Tree, head: Head, stand_ins: Mapping[Stored, str]) -> None:
     tree.tick_offset = head.ticks - syscall("times")
     if tree.plain and any(isinstance(file.state, SignalFd) for file in head.open_files):
         tree.restored_stops += plain_ids.WITH_A_SIGNALFD
-    if any(mapping.open_file is not None for process in head.processes for mapping in process.mappings):
-        tree.restored_stops += map_origins.ONCE_MARKED
 
 
 def _prints_to_its_worker(head: Head, process: Process) -> bool:

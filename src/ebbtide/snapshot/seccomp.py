@@ -7,7 +7,7 @@ from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 
-from ebbtide.snapshot import table, x86_64
+from ebbtide.snapshot import stub, table, x86_64
 from ebbtide.snapshot.errors import CannotGoOn
 from ebbtide.snapshot.ptrace import Task
 from ebbtide.snapshot.table import Treatment
@@ -81,8 +81,7 @@ def stop_from_now_on(task: Task, registers: Registers, names: Sequence[str]) -> 
     """
     if task.process.stopping_calls.issuperset(names):
         return False
-    tests = [instruction for name in names for instruction in _for_call(name, ALWAYS)]
-    number, code = registers.number, _assemble([(_LOAD, 0, 0, _NUMBER_AT), *tests, _return(_ALLOW)])
+    number, code = registers.number, _stopping(names)
     at = registers.below_stack(16 + len(code))
 
     def call_again(after: Registers) -> None:
@@ -96,6 +95,21 @@ def stop_from_now_on(task: Task, registers: Registers, names: Sequence[str]) -> 
     registers.number = x86_64.CALL_NUMBERS["seccomp"]
     task.change_arguments(registers, {0: SET_MODE_FILTER, 1: SPEC_ALLOW | _ALL_THREADS, 2: at})
     return True
+
+
+def stop_once_thawed(task: Task, names: Sequence[str]) -> None:
+    """As `stop_from_now_on`, for a frozen task that can make calls for the tracer."""
+    if not task.process.stopping_calls.issuperset(names):
+        task.write(stub.DATA_AT, code := _stopping(names))
+        header = struct.pack("HQ", len(code) // 8, stub.DATA_AT)
+        if stub.call(task, "seccomp", SET_MODE_FILTER, SPEC_ALLOW | _ALL_THREADS, header):
+            raise PermissionError("a thread has a seccomp filter of its own")
+        task.process.stopping_calls |= set(names)
+
+
+def _stopping(names: Sequence[str]) -> bytes:
+    tests = [instruction for name in names for instruction in _for_call(name, ALWAYS)]
+    return _assemble([(_LOAD, 0, 0, _NUMBER_AT), *tests, _return(_ALLOW)])
 
 
 def _assemble(code: list[_Instruction]) -> bytes:

@@ -16,7 +16,7 @@ from contextlib import suppress
 import numpy as np
 
 from ebbtide.base import linux
-from ebbtide.snapshot import limits, x86_64
+from ebbtide.snapshot import limits, remapping, seccomp, x86_64
 from ebbtide.snapshot.ptrace import Task
 
 # Protection costs a fault for each page that is then written, and most of those are written before every copy.
@@ -42,7 +42,9 @@ class WriteWatch:
         self._file: io.FileIO | None = None
         if limits.kernel_version() >= OLDEST_KERNEL:
             with suppress(OSError):  # as in Docker
-                self._file = _open_userfaultfd(task)
+                file = _open_userfaultfd(task)
+                seccomp.stop_once_thawed(task, remapping.CALLS)
+                self._file = file
 
     def after_copy(self, pid: int, ranges: Iterable[tuple[int, int]]) -> None:
         """Now and then, protects the pages in these mappings.
