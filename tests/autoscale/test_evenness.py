@@ -1,13 +1,12 @@
 """Telling a pool of machines that differ in speed from one of equals."""
 
 from ebbtide.autoscale.evenness import MEMORY_S, Evenness
-from ebbtide.model.load import Load
 
 
 def report(evenness, now, probes_s, names="abcdefgh"):
     for second in range(5):
-        for job, probe_s in zip(names, probes_s, strict=False):
-            evenness.add(now + second, job, Load(probe_s=probe_s))
+        for host, probe_s in zip(names, probes_s, strict=False):
+            evenness.add(now + second, host, probe_s)
     return evenness.is_uneven
 
 
@@ -19,11 +18,11 @@ def test_machines_are_uneven_from_a_large_scatter_until_it_is_small():
     assert not report(evenness, 30, [1.0, 1.01, 0.99])
 
 
-def test_jobs_that_sleep_say_nothing_and_two_machines_say_too_little():
-    assert not report(Evenness(), 0, [1.0, 2.0, 0.0, 0.0])
+def test_two_hosts_say_too_little_however_many_machines_they_have():
+    assert not report(Evenness(), 0, [1.0, 2.0, 3.0, 4.0], names="aabb")
 
 
-def test_the_machines_of_jobs_that_have_ended_are_forgotten():
+def test_hosts_that_no_job_probes_any_more_are_forgotten():
     evenness = Evenness()
     assert report(evenness, 0, [1.0, 2.0, 3.0])
     assert not report(evenness, MEMORY_S + 10, [1.0] * 3, names="xyz")

@@ -4,9 +4,7 @@ import math
 import statistics
 from collections import OrderedDict
 
-from ebbtide.model.load import Load
-
-LEAST_JOBS, MOST_JOBS = 3, 64  # whose latest readings are compared
+LEAST_HOSTS, MOST_HOSTS = 3, 64  # whose latest readings are compared
 MEMORY_S = 300.0
 JUDGE_EVERY_S = 3.0
 # The standard deviation of the logarithm of their speeds. See journal/uneven-machines.md.
@@ -14,21 +12,19 @@ UNEVEN_FROM, EVEN_FROM = 0.06, 0.03
 
 
 class Evenness:
-    """Compares the times that jobs' workers take for one fixed computation. Jobs that sleep report none."""
+    """Compares the times that workers on different hosts take for one fixed computation."""
 
     def __init__(self) -> None:
         self.is_uneven = False
-        self._readings: OrderedDict[str, tuple[float, float]] = OrderedDict()  # by job, and oldest first
+        self._readings: OrderedDict[str, tuple[float, float]] = OrderedDict()  # by host, and oldest first
         self._judged_at = -math.inf
 
-    def add(self, now: float, job: str, load: Load) -> None:
-        if not load.probe_s:
-            return
+    def add(self, now: float, host: str, probe_s: float) -> None:
         readings = self._readings
-        readings[job] = now, math.log(load.probe_s)
-        readings.move_to_end(job)
-        while len(readings) > MOST_JOBS or next(iter(readings.values()))[0] < now - MEMORY_S:
+        readings[host] = now, math.log(probe_s)
+        readings.move_to_end(host)
+        while len(readings) > MOST_HOSTS or next(iter(readings.values()))[0] < now - MEMORY_S:
             readings.popitem(last=False)
-        if len(readings) >= LEAST_JOBS and now >= self._judged_at + JUDGE_EVERY_S:
+        if len(readings) >= LEAST_HOSTS and now >= self._judged_at + JUDGE_EVERY_S:
             scatter = statistics.stdev(log for _, log in readings.values())
             self.is_uneven, self._judged_at = scatter > (EVEN_FROM if self.is_uneven else UNEVEN_FROM), now

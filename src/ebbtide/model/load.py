@@ -48,7 +48,8 @@ class Load(Struct, frozen=True):
     turn_s: float = 0.0  # how long a worker computes between two waits for others, on average; 0 if not known
     sent_bytes: float = 0.0  # in an iteration, between workers
     worker_bytes: int = 0  # the memory that the largest worker takes; 0 if not known
-    probe_s: float = 0.0  # what a fixed computation takes on the machine of its first block; 0 if not known
+    probed_machine: str = ""  # that of its first block,
+    probe_s: float = 0.0  # and what a fixed computation takes there; 0 if not known
     memory_bound: bool = False  # its blocks stream through memory, so jobs like it slow each other
     # The job needs its fixed size, with a whole core for each worker, so that the baseline can be measured without
     # neighbours. True for a few samples at most.

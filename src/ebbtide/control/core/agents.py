@@ -55,6 +55,10 @@ class Agents:
         self._round_trips_s.append(seconds)
         self.round_trip_s = statistics.median(self._round_trips_s)
 
+    def add_probe(self, now: float, machine: str, seconds: float) -> None:
+        if seconds and machine in self.known:
+            self.evenness.add(now, self.known[machine].record.host, seconds)
+
     def order(self, machine: str, order: TaskOrder) -> None:
         self._ordered.setdefault(machine, {})[order.job, order.task] = order
         self._outbox.resend_orders([machine])

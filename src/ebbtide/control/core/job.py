@@ -655,7 +655,7 @@ class Job:
     def _run_policy(self, now: float, load: Load) -> None:
         record, context, before = self.record, self.context, self.wanted
         allowed_s = (record.limits.stretch - 1) * load.baseline_s
-        context.agents.evenness.add(now, self.id, load)
+        context.agents.add_probe(now, load.probed_machine, load.probe_s)
         situation = Situation(
             now=now * context.speed,
             elapsed_s=self.time_s(now) * context.speed,
