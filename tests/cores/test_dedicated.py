@@ -27,6 +27,10 @@ def ranks_of(machine, job):
     return [pid for pid in family if KEEPER in map(linux.thread_name, linux.threads(pid))]
 
 
+def cpus_of(machine, job):
+    return {frozenset(os.sched_getaffinity(pid)) for pid in ranks_of(machine, job)}
+
+
 def nice(thread):
     return os.getpriority(os.PRIO_PROCESS, thread)
 
@@ -49,16 +53,27 @@ async def test_ranks_are_nicer_than_what_serves_them_and_a_move_takes_none_of_th
 
 
 async def test_floating_ranks_leave_a_whole_core_alone_and_return_to_it(machine):
-    def cpus_of(job):
-        return {frozenset(os.sched_getaffinity(pid)) for pid in ranks_of(machine, job)}
-
     hog = machine.submit("hog", 1, 1.0, {"blocks": 3, "slow_from": 1, "slow_s": 1e3})
     await machine.advance(hog, 1)
     await machine.advance(whole := machine.submit("whole", 1, None, {"blocks": 1}), 5)
-    (own,) = cpus_of(whole)
-    await machine.until(lambda: cpus_of(hog) == {frozenset(CPUS) - own})
+    (own,) = cpus_of(machine, whole)
+    await machine.until(lambda: cpus_of(machine, hog) == {frozenset(CPUS) - own})
     machine.cancel("whole")
-    await machine.until(lambda: cpus_of(hog) == {frozenset(CPUS)})
+    await machine.until(lambda: cpus_of(machine, hog) == {frozenset(CPUS)})
+
+
+async def test_a_jobs_whole_cores_are_pooled_for_workers_with_several_ranks_and_never_with_another_jobs(machine):
+    apart = {frozenset([cpu]) for cpu in CPUS}
+    await machine.advance(single := machine.submit("single", 2, None, {"blocks": 2, "block_s": 0.02}), 5)
+    assert cpus_of(machine, single) == apart
+    machine.cancel("single")
+    await machine.advance(job := machine.submit("job", 2, None, {"blocks": 6, "block_s": 0.02}), 5)
+    await machine.until(lambda: cpus_of(machine, job) == {frozenset(CPUS)})
+    machine.move("job", 1)
+    await machine.until(lambda: job.report.settled == 2)
+    await machine.advance(other := machine.submit("other", 1, None, {"blocks": 3, "block_s": 0.02}), 5)
+    await machine.until(lambda: cpus_of(machine, job) | cpus_of(machine, other) == apart)
+    machine.audit_cores()
 
 
 async def test_floating_jobs_end_right_after_a_rank_is_killed_and_a_worker_is_stopped(machine, tmp_path):

@@ -7,9 +7,9 @@ from ebbtide.launcher.time_slices import set_slice, slice_for
 
 
 def test_a_slice_outlasts_a_spell_of_work_but_stays_short_for_a_rank_that_waits_often():
-    assert slice_for(0.15, 50, is_whole=True) == pytest.approx(0.024)
-    assert slice_for(0.15, 1500, is_whole=True) == 0
-    assert (slice_for(0.15, 0, is_whole=True), slice_for(0.15, 0, is_whole=False)) == (0.1, 0.02)
+    assert slice_for(0.003, is_pinned=True) == pytest.approx(0.024)
+    assert slice_for(0.0001, is_pinned=True) == 0
+    assert (slice_for(0.15, is_pinned=True), slice_for(0.15, is_pinned=False)) == (0.1, 0.02)
 
 
 def test_a_rank_keeps_its_policy_and_niceness():

@@ -33,7 +33,8 @@ from ebbtide.store.trees import SavedTree
 
 # For how long a waiting rank polls before it sleeps: on a core of the job's own, on one that others may want, and when
 # the job's costs are sleeps, so that its ranks far outnumber the real processors.
-OWN_SPIN_S, SHARED_SPIN_S, REPLAY_SPIN_S = 0.02, 0.0001, 0.0
+OWN_SPIN_S, POOLED_SPIN_S, SHARED_SPIN_S, REPLAY_SPIN_S = 0.02, 0.0003, 0.0001, 0.0
+SHORTEST_POOLED_SPELL_S = 0.001  # ranks that wait more often lose more by sleeping than they gain by moving
 
 
 class ProcessRanks:
@@ -126,7 +127,7 @@ class ProcessRanks:
 
     def usage(self, iteration: int) -> interface.Usage:
         usage = self._meter.usage(iteration, self._core)
-        self._set_slices(usage)
+        self._suit_spells(usage)
         return replace(usage, stale_files=self._settings.directory.stale_files())
 
     def activity(self) -> interface.Activity:
@@ -279,10 +280,14 @@ class ProcessRanks:
         is_running = self._hold is None and any(resident.is_active for resident in self._residents.values())
         self._core.follow(is_running, is_member=bool(self._residents), is_held=self._hold is not None)
 
-    def _set_slices(self, usage: interface.Usage) -> None:
-        slice_s = 0.0
+    def _suit_spells(self, usage: interface.Usage) -> None:
+        """Fits the ranks' time slices, cores and polling to how long they compute between two waits."""
+        spell_s = 0.0
         if len(self._residents) > 1 and not self._core.only_sleeps:
-            slice_s = slice_for(max(map(sum, usage.timings.values())), usage.turns, self._core.is_whole)
+            spell_s = max(map(sum, usage.timings.values())) / max(usage.turns, 1)
+        self._core.may_pool = spell_s > SHORTEST_POOLED_SPELL_S
+        self._set_waiting()
+        slice_s = slice_for(spell_s, self._core.is_whole and not self._core.may_pool)
         if slice_s or self._slice_s:
             for resident in self._residents.values():
                 for pid in resident.pids():
@@ -291,8 +296,9 @@ class ProcessRanks:
 
     def _set_waiting(self) -> None:
         is_own = self._core.is_whole and self._settings.cores.cpus is not None
+        own_s = POOLED_SPIN_S if self._core.may_pool else OWN_SPIN_S
         shared_s = SHARED_SPIN_S / (1 if self._core.is_whole else len(self._residents) or 1)  # they spin at once
-        spin_s = REPLAY_SPIN_S if self._core.only_sleeps else OWN_SPIN_S if is_own else shared_s
+        spin_s = REPLAY_SPIN_S if self._core.only_sleeps else own_s if is_own else shared_s
         waiting = Waiting(spin_s, crowded=len(self._residents) > 1 or not is_own)
         for resident in self._residents.values():
             resident.ports.fabric.set_waiting(waiting)

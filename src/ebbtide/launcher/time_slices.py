@@ -20,12 +20,12 @@ _ATTRIBUTES = struct.Struct("=IIQiIQQQ")  # size, policy, flags, nice, priority,
 _KEEP_POLICY = 0x08
 
 
-def slice_for(work_s: float, waits: int, is_whole: bool) -> float:
+def slice_for(spell_s: float, is_pinned: bool) -> float:
     """0 stands for the kernel's own. A rank that waits yields a whole slice to any stranger, so it is kept short."""
-    slice_s = SPELLS_A_SLICE * work_s / max(waits, 1)
+    slice_s = SPELLS_A_SLICE * spell_s
     if slice_s <= KERNELS_SLICE_S:
         return 0.0
-    return min(slice_s, LONGEST_SLICE_S if is_whole else LONGEST_SHARED_SLICE_S)
+    return min(slice_s, LONGEST_SLICE_S if is_pinned else LONGEST_SHARED_SLICE_S)
 
 
 def set_slice(pid: int, slice_s: float) -> None:

@@ -35,7 +35,7 @@ REVIEW_GAP_S = 0.005  # however many workers wait, the table is reviewed no more
 NOBODY = 0  # places are numbered from 1
 WHOLE = -1e12  # the deadline of a worker that keeps a whole core
 INELIGIBLE_S = 1e9  # added to the deadline of a worker whose job has used up its claim
-_COLUMNS = 16
+_COLUMNS = 17
 _WAITER_COLUMNS = [0, 1, 2, 6, 7, 9]  # those that order the waiters
 
 
@@ -79,7 +79,8 @@ class CoreTable:
         self.charged_until, self.share, self.charged_at = columns[2:5]
         self.turn_ends_at = columns[5]  # from then on its core may be taken
         self.progress = columns[6]  # orders the workers of one job: the iteration, and then the time computed in it
-        self.log_slack, self.floats_until, self.short_until = columns[13:]  # see `floating.py`
+        self.log_slack, self.floats_until, self.short_until = columns[13:16]  # see `floating.py`
+        self.pools = columns[16]  # whether it pools its whole core with those of its job's other workers
         # These change only under the lock.
         self.waiting, self.pid, self.job, self.socket_name = columns[7:11]
         self.holder = columns[11][: cores.count]  # by core
@@ -104,7 +105,7 @@ class CoreTable:
         if pid and pid in (pids := self.pid.tolist()):
             with self.changing():
                 self.release(place := pids.index(pid))
-                self.pid[place] = self.short_until[place] = 0.0
+                self.pid[place] = self.short_until[place] = self.pools[place] = 0.0
 
     def core_of(self, place: int) -> int | None:
         holders = self.holder.tolist()
@@ -123,6 +124,11 @@ class CoreTable:
         """The CPUs of the cores that no worker keeps whole."""
         holders = zip(self.floating_cpus, self.holder, strict=True)
         return frozenset(cpu for cpu, place in holders if self.due_at[int(place)] != WHOLE)
+
+    def pooled_cpus(self, place: int) -> list[int]:
+        """The CPUs of the whole cores that the workers of this one's job have pooled."""
+        holders = zip(self.floating_cpus, map(int, self.holder), strict=True)
+        return [cpu for cpu, other in holders if self.pools[other] and self.job[other] == self.job[place]]
 
     def is_eligible(self, place: int, now: float) -> bool:
         return self.eligible_at[place] <= now and self.charged_until[place] <= now

@@ -1,6 +1,7 @@
-"""Decides where a worker's ranks run. A worker is in one of three states:
+"""Decides where a worker's ranks run. A worker is in one of four states:
 
 whole      it keeps a core, or one for each thread of a rank, to which its ranks are pinned
+pooled     it keeps a core, and its ranks run on any core that its job has pooled here (journal/pooled-cores.md)
 floating   its job shares cores, or no whole core is free; `floating.py` says how the kernel is steered
 sleeping   its job is a replay, whose sleeps pass only while the worker has a core's turn (journal/turn-of-a-sleep.md)
 """
@@ -13,7 +14,7 @@ from typing import NamedTuple, Protocol
 
 from ebbtide.autoscale.priority import Priority
 from ebbtide.base import linux
-from ebbtide.launcher.cores.floating import Floating, Reading
+from ebbtide.launcher.cores.floating import LOOK_EVERY_S, Floating, Reading
 from ebbtide.launcher.cores.sleeps import Sleeps
 from ebbtide.launcher.cores.table import TURN_S, CoreTable
 from ebbtide.launcher.cores.turns import Turns
@@ -48,7 +49,7 @@ class CoreUse(NamedTuple):
 
     held_s: float
     slept_s: float  # the part of that which went to sleeps that have ended
-    borrowed_s: float  # processor time that its ranks used while it held no core
+    borrowed_s: float  # processor time that its ranks used while it held no core, or had pooled it
     waited_s: float
     turns: int
     spans: list[tuple[float, float]]
@@ -63,6 +64,7 @@ class WorkerCore:
         self._turns = Turns(table, job, speed, self._review)
         self._floating, self._sleeps = Floating(table, self._turns.place), Sleeps()
         self.only_sleeps = False  # the job's costs are sleeps, so its arithmetic needs no turn
+        self.may_pool = False  # it has several ranks, which compute for long enough to be worth moving
         self.cpus = frozenset(os.sched_getaffinity(0))  # on which the ranks may run
         self.is_paused = False  # the ranks must stand still, since their job is beyond its claim
         self._paused_s = self._paused_at = 0.0  # the pauses that have ended, and when the last one began
@@ -141,7 +143,10 @@ class WorkerCore:
         if not wants:
             turns.rest(now, self._is_member)
         self._sleeping_since = perf_counter() if holds and self._sleeps else None  # a grant is later than `now`
-        self._count_borrowing(now, holds)
+        has_one_cpu = self.is_whole and self._threads == 1 and turns.core is not None and bool(self._table.cpus)
+        pools = self.may_pool and has_one_cpu
+        self._table.pools[turns.place] = pools
+        self._count_borrowing(now, holds and not pools)
         floated, self._floats = self._floats, self._is_member and turns.core is None and not self.only_sleeps
         if self._floats:
             if not floated:
@@ -153,11 +158,11 @@ class WorkerCore:
         if self._threads > 1 and turns.core is not None and not self.only_sleeps:
             self._pin(*(self._table.floating_cpus[core] for core in self._table.widen(turns.place, self._threads)))
         elif self._table.cpus and turns.core is not None:
-            self._pin(self._table.cpus[turns.core])
+            self._pin(self._table.cpus[turns.core], *(self._table.pooled_cpus(turns.place) if pools else ()))
         elif floated or (holds and len(self.cpus) > 1):
             self._pin(linux.current_cpu())
         self._pause(False)
-        gap_s = None  # a worker that waits for a core is woken by `Turns`
+        gap_s = LOOK_EVERY_S if pools else None  # a worker that waits for a core is woken by `Turns`
         if holds and self._sleeps:
             gap_s = self._sleeps.next_s if turns.whole else min(self._sleeps.next_s, TURN_S / 2)
         self._set_timer(gap_s and max(gap_s, TIMER_S))
