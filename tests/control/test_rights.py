@@ -25,7 +25,7 @@ EXPECTED = {
     Right.SUBMIT: "POST: jobs uploads uploads/*/abandon; PUT: uploads/*/*",
     Right.OPERATE: "GET: handoff; POST: users users/* users/*/renew users/*/revoke price machines/*/drain pool "
     "hosts/*/cordon hosts/*/uncordon teardown",
-    Right.SEE: "GET: jobs/* jobs/*/explain jobs/*/series",
+    Right.SEE: "GET: jobs/* jobs/*/explain jobs/*/series jobs/*/ranks",
     Right.READ: "POST: jobs/*/hold; GET: objects/* jobs/*/logs jobs/*/resizes jobs/*/seats jobs/*/scale/* "
     "jobs/*/result jobs/*/outputs jobs/*/blocks/* jobs/*/checkpoint jobs/*/files jobs/*/printed",
     Right.STEER: "POST: jobs/*/scale jobs/*/unpin jobs/*/limits jobs/*/suspend jobs/*/resume jobs/*/cancel "

@@ -1,7 +1,8 @@
-"""Commands about the services themselves: up, down, dashboard, services, restart, configure and serve."""
+"""Commands about the services themselves: up, down, dashboard, services, restart, configure, serve, alerts."""
 
 import contextlib
 import os
+from importlib.resources import files
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -13,7 +14,7 @@ from ebbtide.cli import output
 from ebbtide.cli.options import IN_FILE, Number, cluster_option, json_option, replicated_option, with_client
 from ebbtide.cli.output import Bar
 from ebbtide.client import Client, ClientError
-from ebbtide.client.access import CLUSTER_VARIABLE, DEFAULT_DIRECTORY, find_cluster
+from ebbtide.client.access import CLUSTER_VARIABLE, DEFAULT_DIRECTORY, find_cluster, read_access
 from ebbtide.cluster import ClusterError
 from ebbtide.cluster.services import Service, find_service, locked
 
@@ -43,6 +44,13 @@ def _config(file: Path | None, place: Path | None) -> "ClusterConfig":
     return structs.replace(existing.config if existing else ClusterConfig(), directory=str(directory))
 
 
+def _addresses(directory: Path) -> list[str] | None:
+    try:
+        return read_access(directory).addresses
+    except ClientError:  # `up` writes that file anew
+        return None
+
+
 def _note_outdated(cluster: "Cluster") -> None:
     if cluster.outdated:
         names = " ".join(cluster.outdated)
@@ -70,6 +78,7 @@ def up(file: Path | None, replicated: bool, speed: float | None, place: Path | N
 
     config = _config(file, place)
     config = structs.replace(config, replicated=replicated or config.replicated, speed=speed or config.speed)
+    before = _addresses(Path(config.directory))
     with Bar("Starting") as bar:
         cluster = start(config, bar.show)
     cloud = config.cloud
@@ -96,6 +105,11 @@ def up(file: Path | None, replicated: bool, speed: float | None, place: Path | N
         output.remark(f"`ebbtide down` suspended {output.count(waiting, 'job')}. To go on: ebbtide resume --all")
     if find_cluster().resolve() != cluster.directory:
         output.remark(f"For other commands to find it: export {CLUSTER_VARIABLE}={cluster.directory}")
+    if before not in (None, now := _addresses(cluster.directory)):
+        output.remark(
+            f"The controllers' addresses have changed. Put these under `addresses` in each user's client file, or in "
+            f"your proxy: {', '.join(now or [])}. Until then, users send their tokens to whoever has the old ports."
+        )
     _note_outdated(cluster)
     _note_warnings({service.name: cluster.warning(service) for service in cluster.services()})
 
@@ -172,6 +186,12 @@ def dashboard(client: Client, open_it: bool, as_json: bool) -> None:
         click.echo(url)
     if open_it:
         click.launch(url)
+
+
+@click.command()
+def alerts() -> None:
+    """Print alerting rules for Prometheus."""
+    click.echo(files("ebbtide.cluster").joinpath("alerts.yml").read_text(), nl=False)
 
 
 def _state(cluster: "Cluster", service: Service, local: bool) -> str:

@@ -30,6 +30,7 @@ COMMANDS = {
         "list": "status:list_jobs",
         "status": "status:status",
         "explain": "status:explain",
+        "ranks": "status:ranks",
         "logs": "logs:logs",
         "result": "results:result",
         "storage": "storage:storage",
@@ -65,6 +66,7 @@ COMMANDS = {
         "restart": "cluster:restart",
         "configure": "cluster:configure",
         "serve": "cluster:serve",
+        "alerts": "cluster:alerts",
     },
     "Simulate, replay and audit": {
         "simulate": "lab:simulate",

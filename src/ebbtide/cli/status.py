@@ -1,4 +1,4 @@
-"""Commands that show jobs: list, status, explain and logs."""
+"""Commands that show jobs: list, status, explain and ranks."""
 
 from typing import get_args
 
@@ -241,6 +241,33 @@ def explain(client: Client, job: str, as_json: bool) -> None:
             for decision in why.decisions
         ),
     )
+
+
+@click.command()
+@job_argument
+@json_option
+@with_client
+def ranks(client: Client, job: str, as_json: bool) -> None:
+    """Show each rank's CPU, memory and waits. The slowest, which waits least, comes first."""
+    found = client.ranks(job)
+    if as_json:
+        return output.print_json(found)
+    if not found.ranks:
+        return output.remark(f"{job} has no figures. A running job has them once it has iterated for a few seconds.")
+    output.print_table(
+        [">RANK", "MACHINE", ">WORKER", ">CPU", ">WAITS-FOR-RANKS", ">WAITS-FOR-CORE", ">MEMORY"],
+        (
+            [
+                one.rank,
+                one.machine,
+                one.seat,
+                *(f"{part:.0%}" for part in (one.cpu, one.waiting, one.core_wait)),
+                size_text(one.memory_bytes),
+            ]
+            for one in sorted(found.ranks, key=lambda one: (round(one.waiting, 2), -one.cpu))
+        ),
+    )
+    output.remark(f"The figures are {output.duration(found.age_s)} old.")
 
 
 def _repeats(decision: api.Decision) -> str:

@@ -1,12 +1,13 @@
 """Finds a cluster, and reads the addresses and credentials with which a client reaches its controllers."""
 
 import os
+import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from ebbtide.base.cluster_files import ACCESS_FILE
 from ebbtide.base.tomlfile import read_folder_setting
@@ -15,6 +16,7 @@ from ebbtide.client.errors import ClientError
 CLUSTER_VARIABLE = "EBBTIDE_CLUSTER"
 DEFAULT_DIRECTORY = ".ebbtide"
 FORMAT = 1
+_ADDRESS = re.compile(r"https?://([\w.-]+|\[[\w:.%]+\])(:\d{1,5})?(/[\w.~%+-]+)*", re.ASCII)
 # What `read_folder_setting` must know of `ClusterConfig`, which lies in a higher layer. A test keeps the two alike.
 CLUSTER_FILE_KEYS = (
     "directory",
@@ -34,9 +36,9 @@ CLUSTER_FILE_KEYS = (
 class Access(Struct, frozen=True):
     """The contents of a cluster's client.json, or of a user's client file."""
 
-    addresses: list[str]  # "http://127.0.0.1:PORT" or "https://HOST:PORT", one for each controller
+    addresses: list[str]  # one for each controller, such as "https://HOST:PORT", or a proxy's with a path
     token: str
-    ca_pem: str | None = None  # the authority behind the controllers' certificates
+    ca_pem: str | None = None  # the authority behind the controllers' certificates; None trusts the host's
     format: int = FORMAT
 
 
@@ -66,7 +68,10 @@ def read_access(place: Path) -> Access:
         raise ClientError(f"cannot read {path}: {error}") from None
     if access.format != FORMAT:
         raise ClientError(f"{path} has format {access.format}, and this version of Ebbtide reads format {FORMAT}")
-    return access
+    addresses = [address.strip().rstrip("/") for address in access.addresses]
+    if not (addresses and all(map(_ADDRESS.fullmatch, addresses))):
+        raise ClientError(f"`addresses` in {path} must list addresses such as https://HOST:PORT or https://HOST/PATH")
+    return structs.replace(access, addresses=addresses)
 
 
 @contextmanager

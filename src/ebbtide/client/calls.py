@@ -302,6 +302,10 @@ class Client(DataCalls):
     def resizes(self, job: str) -> list[api.Resize]:
         return self._get(job_path(job, "resizes"), list[api.Resize])
 
+    def ranks(self, job: str) -> api.Ranks:
+        """Each rank's processor time, memory and waits, over the job's latest few seconds."""
+        return self._get(job_path(job, "ranks"), api.Ranks)
+
     def seats(self, job: str) -> list[api.TaskView]:
         """The job's tasks: its worker and coordinator processes."""
         return self._get(job_path(job, "seats"), list[api.TaskView])

@@ -33,6 +33,7 @@ SILENT_WAIT_S = 10.0  # a request waits for longer than this only while its cont
 
 LARGE_BODY_BYTES = 256 << 10
 _LEAST_MOVED_BYTES = 4096
+_PASSING_AT_A_PROXY = (408, 429, 502, 503, 504)
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -89,7 +90,7 @@ class Transport:
                 try:
                     status, reply = self._once(address, method, path, body, key, try_s + silent_s, keep_waiting)
                 except ssl.SSLCertVerificationError as error:
-                    failures[address] = f"its certificate is not this cluster's ({error.verify_message})"
+                    failures[address] = f"the client file's `ca_pem` rejects its certificate ({error.verify_message})"
                 except (OSError, http.client.HTTPException) as error:
                     timed_out |= isinstance(error, TimeoutError)
                     failures[address] = getattr(error, "strerror", None) or str(error) or type(error).__name__
@@ -97,12 +98,7 @@ class Transport:
                     if status < 300:
                         self.leader = self._answered = address
                         return reply
-                    problem = _problem(status, reply)
-                    if status < 500:
-                        raise RefusedError(status, problem.error, problem.code)
-                    if status != 503:
-                        raise ClientError(problem.error)
-                    failures[address] = problem.error
+                    failures[address] = _passing_trouble(address, status, reply)
             detail = "; ".join(f"{address}: {failure}" for address, failure in failures.items())
             if time.monotonic() >= deadline:
                 raise UnreachableError(f"no controller answered within {self.patience_s:g} s ({detail})")
@@ -152,7 +148,7 @@ class Transport:
         try:
             if body is not None:
                 headers["Content-Length"] = str(memoryview(body).nbytes)
-            connection.request(method, path, None, headers)
+            connection.request(method, url.path + path, None, headers)
             line = _Line(connection.sock, keep_waiting)
             line.send(body or b"")
             response = http.client.HTTPResponse(cast(socket.socket, line))
@@ -195,11 +191,22 @@ class _Line(io.RawIOBase):
                     raise
 
 
-def _problem(status: int, reply: bytes) -> Problem:
+def _passing_trouble(address: str, status: int, reply: bytes) -> str:
+    """Why a request is worth repeating. Raises the error if it is not.
+
+    A reply that is not a controller's is never a refusal: a proxy's 404 must not be taken to mean that a job is gone.
+    """
     try:
-        return msgspec.json.decode(reply, type=Problem)
+        problem = msgspec.json.decode(reply, type=Problem)
     except msgspec.DecodeError:
-        return Problem(f"the server answered with HTTP status {status}")
+        text = f"it answered with HTTP status {status}, and not as a controller does"
+        if status in _PASSING_AT_A_PROXY:
+            return text
+        advice = "must accept bodies of 64 MiB" if status == 413 else "must pass on all below this address"
+        raise ClientError(f"{address}: {text}. A proxy {advice}") from None
+    if status != 503:
+        raise RefusedError(status, problem.error, problem.code) if status < 500 else ClientError(problem.error)
+    return problem.error
 
 
 def parse(reply: bytes, kind: type[T]) -> T:

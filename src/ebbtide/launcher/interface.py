@@ -439,6 +439,7 @@ class Usage:
     on_core_s: float = 0.0  # the part of `timings` that lies within `spans`
     stale_files: Sequence[str] = ()
     empty_rank_bytes: int = 0
+    uses: Mapping[int, tuple[float, float]] = field(default_factory=dict)  # by rank
 
 
 @dataclass(frozen=True)

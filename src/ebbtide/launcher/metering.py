@@ -43,6 +43,7 @@ class _Account:
     clocks: dict[int, float] = field(default_factory=dict)  # of its processes, as last read
     cpu_s: float = 0.0
     cpu_at_round_s: float = 0.0
+    active_at_round_s: float = 0.0
     cpu_at_activity_s: float = 0.0
     polled_at_activity_s: float = 0.0
     memory_bytes: int = 0
@@ -57,6 +58,7 @@ class _Round(NamedTuple):
     clock_s: float  # since the rank began
     waits: int
     sent_bytes: int  # to other workers, estimated from how many of its partners are there
+    use: tuple[float, float]  # as in `Usage.uses`
 
 
 class Meter:
@@ -123,6 +125,7 @@ class Meter:
             turns=use.turns if core.only_sleeps else min((one.waits for one in rounds.values()), default=0) or 1,
             sent_bytes=sum(one.sent_bytes for one in rounds.values()),
             memory_bytes=memory_bytes,
+            uses={rank: one.use for rank, one in rounds.items()},
             spans=use.spans,
             on_core_s=max(on_core_s, 0.0),
             empty_rank_bytes=RING_BYTES + min((one.empty_bytes for one in self._residents.values()), default=0),
@@ -170,8 +173,9 @@ class Meter:
     def _end_round(self, resident: Resident) -> _Round:
         account, port = self._accounts[resident.rank], resident.ports.fabric
         before, account.counters = account.counters, (now := port.counters())
-        spent = account.own_time.end_round(before, now, account.cpu_s - account.cpu_at_round_s)
-        account.cpu_at_round_s = account.cpu_s
+        cpu_s, active_s = account.cpu_s - account.cpu_at_round_s, resident.active_s() - account.active_at_round_s
+        spent = account.own_time.end_round(before, now, cpu_s)
+        account.cpu_at_round_s, account.active_at_round_s = account.cpu_s, account.active_at_round_s + active_s
         partners = account.partners = port.take_partners() or account.partners
         leaving = sum(other not in self._residents for other in partners) / len(partners) if partners else 1.0
         timings = [spent.computed_s]
@@ -183,6 +187,7 @@ class Meter:
             clock_s=spent.clock_s,
             waits=now.waits - before.waits,
             sent_bytes=round((now.bytes_sent - before.bytes_sent) * leaving),
+            use=(cpu_s - (now.wait_cpu_s - before.wait_cpu_s), active_s - (now.wait_s - before.wait_s)),
         )
 
     def _read_memory(self) -> int:

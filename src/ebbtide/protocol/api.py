@@ -382,6 +382,25 @@ class TaskView(Struct, frozen=True):
     state: Literal["joining", "member", "leaving", "lost"]  # the coordinator in charge is a member
 
 
+class RankView(Struct, frozen=True):
+    """How one rank has spent the job's latest few seconds."""
+
+    rank: int
+    seat: int  # its worker's task
+    machine: str  # empty if that worker has gone since
+    memory_bytes: int
+    cpu: float  # cores, outside its waits for other ranks
+    waiting: float  # the part of the time for which it waited for other ranks, in MPI or between steps
+    core_wait: float  # the part for which its worker waited for a shared core
+
+
+class Ranks(Struct, frozen=True):
+    """Empty until the job has iterated for a few seconds in its attempt, and under this leader."""
+
+    ranks: list[RankView]
+    age_s: float  # the figures come only as iterations end
+
+
 class Scale(Struct, frozen=True, forbid_unknown_fields=True):
     """A request to pin a job's size."""
 

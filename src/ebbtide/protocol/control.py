@@ -270,3 +270,6 @@ class JobReport(Struct, frozen=True, tag=True):
     wants_copies: bool = False  # saving alone would lose too much work in a crash, or cost too much
     copy: CopyRef | None = None  # a fast copy that is whole but not yet recorded
     ending_s: float = 0.0  # the real seconds that storing the job's end is expected to take
+    # Now and then, five little-endian float32 for each rank: its task, its bytes of memory, and the parts of the latest
+    # seconds for which it used a processor, did not wait for other ranks, and its worker waited for a core.
+    ranks: bytes = b""

@@ -350,6 +350,7 @@ class Done(_Message, frozen=True):
     ending: Ending | None = None  # why the program is cut short, in every round from then on
     stale_files: list[str] = []  # a few that lie outside the job's directory, and have not followed it
     empty_rank_bytes: int = 0  # the part of each of `sizes` that the rank had before its work began
+    uses: bytes = b""  # float32 seconds of each owned block outside its waits for others: processor time, and wall time
 
 
 class Blocked(_Message, frozen=True):

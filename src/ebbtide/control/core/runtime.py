@@ -161,6 +161,8 @@ class BlockRuntime:
         job.pass_over(report.unreachable)  # first, since the same report may free them
         progress = (report.seen, report.settled, report.declined)
         job.update_members(now, Membership(report.task, *progress, report.members, report.holding))
+        if report.ranks:
+            job.tasks.rank_use = now, report.ranks
         job.update_phase(now, report.phase)
         if (report.seen, report.phase) != self._announced:
             self._announced = (report.seen, report.phase)

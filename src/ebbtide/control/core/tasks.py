@@ -51,6 +51,7 @@ class TaskSet:
         self.by_number = record.seats
         self.members: list[int] = []  # as the runtime last said
         self.addresses: dict[int, str] = {}  # of the tasks that listen
+        self.rank_use = (0.0, b"")  # the newest `JobReport.ranks` of the attempt, and when it came
         self._job, self._full_id = plain_id(full_id), full_id
         self._outbox = outbox
         self._agents = agents
@@ -166,7 +167,7 @@ class TaskSet:
 
     def free_all(self, now: float) -> None:
         """Safe only in the same write that raises the job's attempt number or ends the job."""
-        self.members, self._last = [], None
+        self.members, self._last, self.rank_use = [], None, (0.0, b"")
         if self.by_number:
             self._free(now, list(self.by_number))
         self.record.unheard_since = None

@@ -4,6 +4,7 @@ from ebbtide.model.load import Load
 from ebbtide.protocol.control import JobReport, Loss
 from ebbtide.runtime.actions import Note, SendReport
 from ebbtide.runtime.coordinator.attempt import Attempt
+from ebbtide.runtime.coordinator.rank_use import RankUse
 
 LOAD_AGE_S = 3.0  # in policy seconds, since on a sped-up cluster the policy cannot wait for the next heartbeat
 LEAST_LOAD_AGE_S = 0.1
@@ -14,6 +15,7 @@ class Reporter:
 
     def __init__(self, attempt: Attempt, speed: float, now: float) -> None:
         self.holding: set[int] = set()  # the tasks that the controller may not free
+        self.rank_use = RankUse(attempt.spec.blocks)
         self._attempt = attempt
         self._started_at: float | None = None
         self._stopped_at: float | None = None
@@ -103,6 +105,7 @@ class Reporter:
             broken=broken,
             failed=failed,
             loss=self._loss(attempt.loss) if failed and attempt.loss else None,
+            ranks=self.rank_use.take(),
             lacks_upload=attempt.lacks_upload,
             wants_copies=checkpointer.copies.is_wanted,
             copy=checkpointer.copies.offer,

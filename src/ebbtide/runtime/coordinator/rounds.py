@@ -16,8 +16,8 @@ class EpochLayout:
     def __init__(self, epoch: Epoch) -> None:
         self.epoch = epoch
         self.owners = np.array(epoch.owners, np.int32)
-        self._by_task = np.argsort(self.owners, kind="stable")
-        tasks, self._starts, self._counts = np.unique(self.owners[self._by_task], return_index=True, return_counts=True)
+        self.by_task = np.argsort(self.owners, kind="stable")
+        tasks, self._starts, self._counts = np.unique(self.owners[self.by_task], return_index=True, return_counts=True)
         self.members: list[int] = tasks.tolist()
 
     def timings(self, dones: dict[int, Done]) -> tuple[NDArray[np.float32], float]:
@@ -25,7 +25,7 @@ class EpochLayout:
         joined = b"".join([dones[task].timings for task in self.members])
         by_task = np.frombuffer(joined, np.float32).reshape(len(self.owners), -1)
         by_block = np.empty_like(by_task)
-        by_block[self._by_task] = by_task
+        by_block[self.by_task] = by_task
         return by_block.T, float(np.add.reduceat(by_task, self._starts).max(axis=0).sum())
 
 

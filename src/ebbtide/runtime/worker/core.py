@@ -367,6 +367,7 @@ class Worker:
             sent_bytes=usage.sent_bytes,
             memory_bytes=usage.memory_bytes,
             empty_rank_bytes=usage.empty_rank_bytes,
+            uses=np.array([usage.uses.get(rank, (0, 0)) for rank in self._mine], np.float32).tobytes(),
             progressed=self._has_progressed or not self._is_program,
             statuses={rank: ended.status for rank, ended in self._ended.items()},
             outsiders=[rank for rank, ended in self._ended.items() if not ended.used_mpi],

@@ -5,7 +5,7 @@ const POLL_MS = 1000;
 const CALL_MS = 10000;
 const STALE_S = 4; // figures older than this are not called live
 const ASK_AGAIN = "If another controller leads now, ebbtide dashboard prints its address.";
-const TOKEN = "ebbtide-token";
+const TOKEN = `ebbtide-token ${location.pathname}`; // one proxy may serve several clusters
 
 class CallError extends Error {
   constructor(status, message) {
@@ -16,10 +16,11 @@ class CallError extends Error {
 
 async function api(path) {
   const headers = { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN) ?? "")}` };
-  const reply = await fetch(`/v1/${path}`, { headers, signal: AbortSignal.timeout(CALL_MS) }).catch(() => {
+  const noAnswer = () => {
     throw new CallError(0, `The controller does not answer, or the cluster is down. ${ASK_AGAIN}`);
-  });
-  const body = await reply.json();
+  };
+  const reply = await fetch(`v1/${path}`, { headers, signal: AbortSignal.timeout(CALL_MS) }).catch(noAnswer);
+  const body = await reply.json().catch(noAnswer); // a proxy answers in its place with a page of its own
   if (reply.ok) return body;
   throw new CallError(reply.status, reply.status === 503 ? `${body.error}. ${ASK_AGAIN}` : body.error);
 }

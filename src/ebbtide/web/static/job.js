@@ -26,6 +26,7 @@ class JobView {
       ],
       "Nothing has been decided yet.",
     );
+    this.ranks = new RankCard();
     this.eventsCard = card("Decisions", "newest first", this.events.node);
     this.log = h("pre", { class: "log" });
     this.logCard = fill(card("Log", `the last ${LOG_LINES} lines`, this.log), { hidden: "" }, []);
@@ -45,6 +46,7 @@ class JobView {
         card("Slack", "seconds to spare against the promised time", this.slack.node),
         card("Saves and rollbacks", "iterations; a red line marks a rollback", this.saves.node),
       ),
+      this.ranks.node,
       card("Why this size", "", this.why),
       this.eventsCard,
       this.logCard,
@@ -61,7 +63,7 @@ class JobView {
       this.log.replaceChildren();
     }
     const logs = why.job.is_outline ? { lines: [], next: 0 } : this.api(`logs?after=${this.logAfter}`, id);
-    return Promise.all([why, this.api("series", id), logs]);
+    return Promise.all([why, this.api("series", id), logs, ENDED.has(why.job.state) ? { ranks: [] } : this.api("ranks", id)]);
   }
 
   async refresh() {
@@ -71,7 +73,7 @@ class JobView {
     this.missing.hidden = !!replies;
     this.details.hidden = !replies;
     if (!replies) return;
-    const [why, series, logs] = replies;
+    const [why, series, logs, ranks] = replies;
     const job = why.job;
     speed = series.speed;
     redraw(this.clocks, speed, speedNote);
@@ -92,6 +94,7 @@ class JobView {
     redraw(this.why, answers, () => answers.flatMap(([term, text]) => [h("dt", {}, term), h("dd", {}, text)]));
     this.showTiles(job);
     this.showCharts(job, series.samples);
+    this.ranks.show(ranks);
     this.events.show(why.decisions.toReversed());
     this.showLogs(logs);
   }
@@ -101,7 +104,7 @@ class JobView {
     const pinned = job.pinned === null ? "" : `, pinned at ${job.pinned}`;
     const tiles = [
       ["Workers", sizeText(job), `fixed size ${limits.workers}, limits ${limits.min_workers}–${limits.max_workers}${pinned}`],
-      ["Cores", coresText(job), job.claim === null ? "one for each worker" : "guaranteed; it may borrow idle ones"],
+      ["Cores", coresText(job), job.claim === null ? `${job.width > 1 ? job.width : "one"} for each worker` : "guaranteed; it may borrow idle ones"],
       ["Iteration", number(job.iteration), `${number(job.saved ?? 0)} saved, after ${timeText(job)}`],
       ["Slack", duration(job.slack_s), `${speed === 1 ? "" : "in cloud time; "}may take ${number(limits.stretch, 2)}× its fixed-size time`, job.slack_s < 0 ? "bad" : ""],
       ["Resizes and moves", number(job.resizes), count(job.rollbacks, "rollback")],
@@ -121,7 +124,7 @@ class JobView {
     ]);
     this.size.show([
       line("workers", (sample) => sample.workers, "sea", { step: true }),
-      line("cores", coresOf, "iris", { step: true, area: true }),
+      line("cores", (sample) => coresOf({ ...sample, width: job.width }), "iris", { step: true, area: true }),
       line("fixed size", () => job.limits.workers, "muted", { dashed: true }),
       rollbacks,
     ]);

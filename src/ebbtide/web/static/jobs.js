@@ -10,7 +10,7 @@ const isResizing = (job) => job.wanted && job.wanted !== job.workers && !ENDED.h
 const sizeText = (job) => (isResizing(job) ? `${job.workers} → ${job.wanted}` : number(job.workers));
 const joined = (...parts) => parts.filter(Boolean).join("; ");
 const timeText = (job) => cloudTime(job.time_s || null);
-const coresOf = (job) => job.claim ?? job.workers;
+const coresOf = (job) => job.claim ?? job.workers * (job.width ?? 1);
 const coresText = (job) => number(coresOf(job), Number.isInteger(coresOf(job)) ? 0 : 1);
 
 let speed = 1; // the cluster's, which each view sets as it refreshes

@@ -31,6 +31,7 @@ ROUTES = [
     Route("GET", f"{_JOB}/series", Right.SEE, jobs.series),
     Route("GET", f"{_JOB}/resizes", Right.READ, jobs.resizes),
     Route("GET", f"{_JOB}/seats", Right.READ, jobs.tasks),
+    Route("GET", f"{_JOB}/ranks", Right.SEE, jobs.ranks),
     Route("POST", f"{_JOB}/scale", Right.STEER, jobs.scale),
     Route("GET", _JOB + "/scale/{key}", Right.READ, jobs.scale_status),
     Route("POST", f"{_JOB}/unpin", Right.STEER, jobs.unpin),

@@ -1,5 +1,6 @@
 """Routes that read or change one existing job."""
 
+import struct
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import TypeVar
@@ -62,6 +63,17 @@ async def resizes(call: Call) -> list[api.Resize]:
 
 async def tasks(call: Call) -> list[api.TaskView]:
     return views.tasks(call.core, call.job)
+
+
+async def ranks(call: Call) -> api.Ranks:
+    tasks, (at, table), found = call.job.tasks.by_number, call.job.tasks.rank_use, []
+    for rank, (task, memory_bytes, cpu, busy, core_wait) in enumerate(struct.iter_unpack("<5f", table)):
+        machine = tasks[int(task)].machine if task in tasks else ""
+        waiting, core_wait = (round(min(max(part, 0.0), 1.0), 3) for part in (1 - busy, core_wait))
+        found.append(
+            api.RankView(rank, int(task), machine, int(memory_bytes), round(max(cpu, 0.0), 3), waiting, core_wait)
+        )
+    return api.Ranks(found, call.now - at if found else 0.0)
 
 
 async def scale(call: Call) -> api.ScaleStatus:
