@@ -113,6 +113,19 @@ def test_work_that_is_booked_late_fills_the_time_in_which_its_core_seemed_to_wai
         assert clocks(ranks) == [400] * 3
 
 
+def test_ranks_that_run_out_of_turn_share_their_cores_gap_and_send_from_within_it():
+    with Puppets(5) as ranks:
+        ranks.place([0] * 5, [0] * 5, fixed_size=FixedSize([0, 0, 0, 1, 2]))
+        ranks.tell_all(SUM)
+        ranks.answers()
+        ranks.ask(3, "work(400), world.send(0, 0)")
+        ranks.ask(0, "world.recv(), work(100)")
+        ranks.ask(1, "work(100), work(100), world.send(0, 4)")
+        ranks.ask(2, "work(100), work(200)")
+        ranks.ask(4, "world.recv()")
+        assert clocks(ranks) == [500, 200, 600, 400, 200]
+
+
 def test_computing_counts_as_work_and_waiting_does_not():
     with Puppets(2) as ranks:
         ranks.ports[1].set_waiting(Waiting(spin_s=1000))

@@ -44,7 +44,7 @@ PLACE = struct.Struct("=3i2H16s")  # box, its worker's first box, node, address 
 BOXES_AT, BOX_BYTES = 68 << 10, 1 << 10
 RINGS_AT, RING_BYTES = BOXES_AT + MAX_RANKS * BOX_BYTES, 512 << 10
 # Within a box:
-ALLOWED_WORK_AT, IS_LIVE_AT, COUNTERS_AT, PARTNERS_AT = 208, 512, 520, 768
+ALLOWED_WORK_AT, IS_LIVE_AT, COUNTERS_AT, PARTNERS_AT = 200, 512, 520, 768
 
 
 def unpack_counters(data: bytes) -> Counters:

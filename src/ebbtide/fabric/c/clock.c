@@ -36,7 +36,6 @@ static PER_THREAD struct {
 bool is_threaded;
 EXPORT int64_t ebbtide_library_cpu_ns; /* in waits and calls; a Python job takes it off its processor time */
 static int64_t network_free_ns; /* when the rank's last message to another machine would have left */
-static int64_t seen_unused_ns;
 
 static int64_t read_clock(clockid_t which) {
     struct timespec time;
@@ -66,8 +65,33 @@ static struct lap end_lap(enum activity activity) {
     return (struct lap){wall_ns, activity == PROGRAM ? clamp(cpu_ns, 0, wall_ns) : cpu_ns};
 }
 
-/* Work is booked when it ends. Meanwhile another rank of the core may have moved the core's clock on to a message's
- * arrival, over time that only seemed unused. The work fills that time first. */
+/* Puts as much of the work as fits into a gap on the core's clock, and returns the rest. */
+static int64_t fill(struct gap* gap, int64_t work_ns) {
+    int64_t free_ns = gap->start_ns, start_ns, end_ns;
+    do {
+        start_ns = larger(free_ns, own->counters.clock_ns);
+        end_ns = smaller(start_ns + work_ns, gap->end_ns);
+        if (end_ns <= start_ns) return work_ns;
+    } while (!atomic_compare_exchange_weak(&gap->start_ns, &free_ns, end_ns));
+    own->counters.clock_ns = end_ns;
+    return work_ns - (end_ns - start_ns);
+}
+
+/* The newest gap is the last. Ranks that race here can only lose or repeat a gap. */
+static void note_gap(struct gap gaps[GAPS], int64_t start_ns, int64_t end_ns) {
+    struct gap* last = &gaps[GAPS - 1];
+    if (start_ns - last->end_ns < SHORT_LAP_NS) {
+        last->start_ns += start_ns - last->end_ns;
+    } else {
+        if (end_ns - start_ns < SHORT_LAP_NS) return;
+        for (struct gap* gap = gaps; gap < last; gap++) gap->start_ns = gap[1].start_ns, gap->end_ns = gap[1].end_ns;
+        last->start_ns = start_ns;
+    }
+    last->end_ns = end_ns;
+}
+
+/* Work is booked when it ends, and ranks that float run in any order. So another rank of the core may have moved the
+ * core's clock on to a message's arrival, over a gap that only seemed unused. The work fills such gaps first. */
 static void advance(int64_t work_ns) {
     struct counters* counters = &own->counters;
     if (!segment) {
@@ -75,12 +99,15 @@ static void advance(int64_t work_ns) {
         return;
     }
     struct box* core = &segment->boxes[segment->places[settings.rank].core_box];
-    int64_t filled_ns = clamp(core->core_unused_ns - seen_unused_ns, 0, work_ns);
+    if (work_ns && counters->clock_ns < core->gaps[GAPS - 1].end_ns) {
+        for (struct gap* gap = core->gaps; gap < core->gaps + GAPS; gap++) work_ns = fill(gap, work_ns);
+        if (!work_ns) return;
+    }
     int64_t free_ns = core->core_clock_ns, start_ns;
-    do start_ns = larger(free_ns - filled_ns, counters->clock_ns);
+    do start_ns = larger(free_ns, counters->clock_ns);
     while (!atomic_compare_exchange_weak(&core->core_clock_ns, &free_ns, start_ns + work_ns));
     counters->clock_ns = start_ns + work_ns;
-    seen_unused_ns = start_ns == free_ns ? core->core_unused_ns : (core->core_unused_ns += start_ns - free_ns);
+    if (start_ns > free_ns) note_gap(core->gaps, free_ns, start_ns);
 }
 
 static void count_library(int64_t cpu_ns) {
@@ -169,7 +196,7 @@ void clock_receive(struct arrival arrival, int64_t bytes) {
 EXPORT void ebbtide_add_work(int64_t nanoseconds) {
     lock();
     struct lap lap = end_lap(PROGRAM);
-    int64_t added_ns = larger(nanoseconds, 0); /* booked in one piece, since only the first fills a core's unused time */
+    int64_t added_ns = larger(nanoseconds, 0);
     count_work((struct lap){lap.wall_ns + added_ns, lap.cpu_ns + added_ns}, clamp(-nanoseconds, 0, lap.cpu_ns));
     thread.turn_ns = 0; /* the block has left MPI, so a sleep that follows is no part of its last wait */
     unlock();

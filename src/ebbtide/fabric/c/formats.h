@@ -42,6 +42,9 @@ struct place {
     unsigned char address[16];
 };
 
+enum { GAPS = 3 };
+struct gap { _Atomic int64_t start_ns, end_ns; };
+
 /* One rank's part of the segment, other than its ring. All zeros is a closed box. */
 struct box {
     _Alignas(CACHE_LINE) _Atomic uint64_t head; /* where the next record goes; plus 1 if the box is open */
@@ -51,7 +54,8 @@ struct box {
     _Alignas(CACHE_LINE) _Atomic uint32_t asleep;
     _Atomic uint64_t bell; /* the address of the socket that wakes the rank, if it sleeps on sockets */
     _Alignas(CACHE_LINE) _Atomic int64_t core_clock_ns; /* clock.c explains these three */
-    _Atomic int64_t core_unused_ns, allowed_work_ns;
+    _Atomic int64_t allowed_work_ns;
+    struct gap gaps[GAPS];
     _Alignas(CACHE_LINE) _Atomic uint64_t waiters[MAX_RANKS / 64]; /* the boxes of ranks that could not write here */
     uint64_t is_live;                                              /* the counters are up to date */
     struct counters counters;
@@ -67,5 +71,5 @@ struct segment {
 };
 
 _Static_assert(sizeof(struct box) == 1024 && offsetof(struct box, is_live) == 512, "formats.py relies on this");
-_Static_assert(offsetof(struct box, allowed_work_ns) == 208, "formats.py relies on this");
+_Static_assert(offsetof(struct box, allowed_work_ns) == 200, "formats.py relies on this");
 _Static_assert(offsetof(struct segment, boxes) == 68 << 10 && sizeof(struct order) == 168, "formats.py relies on this");
