@@ -1,0 +1,43 @@
+# 400 jobs of both kinds on separate hosts
+
+## The questions
+
+| run | what it answers |
+| --- | --- |
+| `benchmarks.controller_scale.separate` on 45 hosts of one core | Do 16 slots of real processes fit one core and 4 GiB, through rollbacks? Is it clean enough to pay for the next? |
+| The same on 975 | With 400 jobs, real links and a real store, and the leader and machines killed: is any job late or wrong, or any machine leaked? |
+| `benchmarks.copies` on 8 and 32 | Does the rate of fast copies grow with the machines? What do they cost, and what does a dead machine? |
+
+## What one host can carry
+
+One job of 16 workers on one core, with a folder for a store, in iterations of 4 s. One run each; the cluster's services shared that core.
+
+| job | start, s | the first checkpoint, MiB a rank | each later one |
+| --- | --- | --- | --- |
+| The replay's MPI program, in Python | about 10, and 12 more for its first save | 20, and 23 more since it fell within the imports | 0.6 |
+| The same exchanges in C (`ring.c`) | 3 | 3.4 | 0.1 |
+| A Python job, one rank a worker | 12 | 8.7 | 1.3 to 2.4 |
+| The same with two | 16 | 8.5 | 1.2 to 2.3 |
+
+The full run has 14,300 workers. With programs in Python, their first checkpoints alone would be 300 GB, so programs are in C.
+A program's sleeps hold no core, and a policy would shrink it for nothing, which would flatter the bill. So it keeps a slot for each rank.
+
+## Choices
+
+| choice | taken | rejected |
+| --- | --- | --- |
+| Machines | The simulated cloud's hosts. It has boots of 30 to 90 s, a bill, faults and a way to fetch histories, and 0.2.0 was measured so. | `ebbtide join`, which has none of those. |
+| The driver | `ebbtide replay`, judged by the yardstick. Ebbtide's own verdict is given beside it, since that also counts starts and ends. | A new one. |
+| The store | An S3 service that scales out (SeaweedFS, with one copy). | Garage. Three nodes on one core, beside etcd, saved nothing of 37 workers in two minutes, and timed out on each other. On more cores it would do better, but each write has every node sync, and it keeps three copies for 630 s. The full run writes about 1,200 objects a second. That is arithmetic, and no trial. |
+| Saves | Every 24 s. | The default of 10 s, at which the Python jobs would write about 1 GB a second. |
+| Spares | As many machines as the faults take. | None. A program that had lost a machine then waited 90 s for a boot. |
+| Ranks of a Python job | One a worker, so it cannot outgrow its fixed size. | Two. The baseline then gained 6 to 8 s in each iteration of 4 s, so the policy believed in slack that it lacked. |
+
+## What the trials found
+
+**A worker kept five times its rank after a rollback.** A host with 26 restored ranks of 28 MiB held 4.5 GB. Each worker had 140 MiB, against 52 before the rollback.
+The tracer's thread held the closure that had restored the rank, and with it the image. And workers inherit their ranks' settings of `malloc`, under which the heap kept 70 MiB of freed
+chunks. With both mended a worker holds 49 MiB. The two were not measured apart.
+
+**`no-leak` failed every run on a team's own hosts,** since no cloud had billed their machines. Skipping it there would have left the promise unchecked. A line at the claim and one at the
+end would not do, since a killed host writes no end. So a host notes every 2 s which machine it holds, and a silence of 10 s is not billed, as in `ebbtide cost`.
