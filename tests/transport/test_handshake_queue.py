@@ -9,7 +9,20 @@ from tests.transport.ends import End, controller, on_uvloop, until
 
 
 @on_uvloop
-async def test_one_caller_is_served_a_turn_and_none_that_has_left():
+async def test_handshakes_get_a_third_of_a_busy_loop(monkeypatch):
+    queue, served, others_s = HandshakeQueue(), [], [0.0]
+    monkeypatch.setattr(acceptor, "monotonic", lambda: others_s[0] + len(served) / 1024)
+    for number in range(30):
+        queue.enter(lambda number=number: served.append(number))
+    for turn_s, expected in (8 / 1024, 4), (0.0, 5), (4 / 1024, 7), (5.0, 18):
+        others_s[0] += turn_s
+        await asyncio.sleep(0)
+        assert served == list(range(expected))
+
+
+@on_uvloop
+async def test_one_caller_is_served_a_turn_and_none_that_has_left(monkeypatch):
+    monkeypatch.setattr(acceptor, "monotonic", lambda: 0.0)
     queue, served = HandshakeQueue(), []
     calls = [lambda number=number: served.append(number) for number in range(4)]
     for call in calls:

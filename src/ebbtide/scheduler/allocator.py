@@ -53,7 +53,9 @@ class Allocator:
     def plan(self, now: float, ledger: Ledger, demands: Sequence[Demand]) -> Plan:
         return finish(self.planning(now, ledger, demands))
 
-    def planning(self, now: float, ledger: Ledger, demands: Sequence[Demand]) -> Work[Plan]:
+    def planning(
+        self, now: float, ledger: Ledger, demands: Sequence[Demand], only_recoveries: bool = False
+    ) -> Work[Plan]:
         """`plan` as a generator that yields between slices of work. Its arguments must not change until it ends."""
         demands = with_few_cuts(demands)
         sizes = Sizes(ledger)
@@ -77,7 +79,7 @@ class Allocator:
 
         swaps_wait = now - self._lacked_room_at < SWAP_ROOM_S
         need = Need(supply, match, allowed, stuck, gathering, swaps_wait, occupancy)
-        if self._provisioner.is_adding_for_blocked_jobs:
+        if self._provisioner.is_adding_for_blocked_jobs or only_recoveries:
             self._consolidator.cancel()
         else:
             self._consolidator.consolidate(supply, need, tenants, occupancy)
@@ -88,7 +90,7 @@ class Allocator:
         for tenant in (tenant for tenant in tenants if tenant.sharing.may_lodge):
             tenant.is_packed = not tenant.is_scattered(supply.slots) and closed.keys().isdisjoint(tenant.workers)
         placement = Placement(supply, occupancy, closed, tenants)
-        may_balance = yield from placement.run()
+        may_balance = yield from placement.run(only_recoveries)
         plan = Plan(waits=match.waits + self._all_waits(placement, tenants), is_urgent=placement.is_urgent)
         plan.backfilled, plan.preempted = match.queue.backfilled, match.queue.preempted
         is_due = now - self._balanced_at >= BALANCE_EVERY_S or any(t.reasons and not t.whole for t in tenants)

@@ -42,7 +42,7 @@ class Placement:
         homes = {machine for host in hosts for machine in host.workers}
         self._picker = Picker(occupancy, supply.last_resort, homes)
 
-    def run(self) -> Work[bool]:
+    def run(self, only_recoveries: bool = False) -> Work[bool]:
         """Returns False if it stopped early, in which case the free cores are owed to jobs that it did not reach."""
         supply, closed, effort = self._supply, self._closed, self._effort
         ready = [t for t in self._tenants if not t.demand.busy and t.demand.size]
@@ -52,6 +52,8 @@ class Placement:
             if sum(tenant.size for tenant in recovering) >= MANY_RECOVERING:
                 return self._skip(ready)
         self._occupancy.offer(machine for machine in supply.usable() if machine.id not in closed)
+        if only_recoveries:
+            return self._skip(ready)
         yield
         running = [
             t

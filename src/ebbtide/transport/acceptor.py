@@ -18,6 +18,7 @@ _RETRY_S = 0.2
 _FULL_S = 0.005
 _MOST_WAITING = 32  # further callers wait in the kernel
 _ENTRIES_A_TURN = 8
+_LONGEST_SERVING_S = 0.01
 _CROWDED_AFTER_S = 1.0
 _LULL_S = 0.5
 
@@ -27,7 +28,7 @@ log = logging.getLogger(__name__)
 class HandshakeQueue:
     """Where callers wait for their handshake, at a listener that has other things to do.
 
-    One caller is served in each turn of the event loop, so handshakes get all of an idle loop and little of a busy one.
+    Handshakes get all of an idle loop and a third of a busy one, and at least one is served in each turn.
     A caller that hangs up while it waits costs next to nothing.
     """
 
@@ -60,14 +61,19 @@ class HandshakeQueue:
     def _schedule(self) -> None:
         if self._waiting and not self._serving:
             self._serving = True
-            asyncio.get_running_loop().call_soon(self._serve_one)
+            asyncio.get_running_loop().call_soon(self._serve_some, monotonic())
 
-    def _serve_one(self) -> None:
-        self._serving = False
-        if serve := next(iter(self._waiting), None):
-            self.leave(serve)
+    def _serve_some(self, waited_since: float) -> None:
+        ends_at = monotonic() + min((monotonic() - waited_since) / 2, _LONGEST_SERVING_S)
+        try:
+            while serve := next(iter(self._waiting), None):
+                self.leave(serve)
+                serve()
+                if monotonic() >= ends_at:
+                    break
+        finally:
+            self._serving = False
             self._schedule()
-            serve()
 
 
 class Acceptor:

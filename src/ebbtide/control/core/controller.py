@@ -579,7 +579,7 @@ class Controller:
         for job in [self.active[id] for id in ids]:
             with self._changing(now, job):
                 job.roll_back(now)
-                self.planner.request_pass(urgent=True)
+                self.planner.request_pass(urgent=not job.has_tasks)
             yield
 
     def _build_messages(self) -> Work[None]:

@@ -63,7 +63,7 @@ class Planner:
         self._speed = speed
         self._idle_every_s = 1 / speed - tick_s / 2
         self._allocator = Allocator()
-        self._planned_at = 0.0
+        self._planned_at = detector.began_at  # of the last pass that was not only for recoveries
         self._owed = True  # a requested pass has yet to be made
         self._is_hurried = False
         self._queue_depth = _LOOKAHEAD
@@ -97,9 +97,12 @@ class Planner:
             yield from self._order_queue(now)
             return
         every_s = _BEHIND_PACE_S if self._detector.is_behind(now) else 0.0 if self._owed else self._idle_every_s
-        if is_swamped and not self._machines.ledger.by_state[State.DRAINING]:
-            every_s = SWAMPED_PACE_S
-        if self._is_urgent or now - self._planned_at >= max(every_s, self._pace_s):
+        is_put_off = is_swamped and now - self._planned_at < SWAMPED_PACE_S
+        if is_put_off and not self._machines.ledger.by_state[State.DRAINING]:
+            if self._is_urgent:
+                yield from self.plan(now, only_recoveries=True)
+        elif self._is_urgent or now - self._planned_at >= max(every_s, self._pace_s):
+            self._planned_at, self._owed = now, False
             yield from self.plan(now)
 
     def _order_queue(self, now: float) -> Work[list[Job]]:
@@ -120,8 +123,8 @@ class Planner:
         self._ordered = [job for job in order if job not in hidden]
         return self._ordered
 
-    def plan(self, now: float) -> Work[None]:
-        self._planned_at, self._owed, self._is_urgent = now, False, False
+    def plan(self, now: float, only_recoveries: bool = False) -> Work[None]:
+        self._is_urgent = False
         self.passes += 1
         plan = None
         if self._is_deep:
@@ -136,7 +139,7 @@ class Planner:
         with self._outbox.containing("the allocator"):
             demands = yield from each(lambda job: self._demand(now, job, places), seen)
             ledger, at = self._machines.ledger, now * self._speed
-            plan = yield from self._allocator.planning(at, ledger, list(filter(None, demands)))
+            plan = yield from self._allocator.planning(at, ledger, list(filter(None, demands)), only_recoveries)
         if plan is not None:
             blocked = sum(wait.cause is Cause.ADMISSION for wait in plan.waits)
             self._queue_depth = waiting - blocked + _LOOKAHEAD
