@@ -472,7 +472,7 @@ class Controller:
             )
             if job.has_tasks:
                 job.await_runtime(now)
-                self._judge_losses(job)
+                self._judge_losses(now, job)
         in_use = [machine for job in self.active.values() for machine in job.tasks.machines()]
         # A commit that was cut short may have recorded tasks on a machine, and not that it had come up.
         self.ledger.were_up(now * self.setup.speed, in_use)
@@ -565,12 +565,13 @@ class Controller:
 
     def _lose_task(self, now: float, job: Job, number: int, why: str, blame: Blame) -> None:
         if job.lose_task(number, why, blame):
-            self._judge_losses(job)
+            self._judge_losses(now, job)
             self.follow_up(now, job)
 
-    def _judge_losses(self, job: Job) -> None:
+    def _judge_losses(self, now: float, job: Job) -> None:
         if broken := self._runtimes[job.id].fatal_loss():
             job.break_attempt(broken)
+            job.search.may_end_attempt(now, job.record.term, job.work.resume_point)  # or it takes two roll calls
 
     def _close_roll_calls(self, now: float) -> Work[None]:
         ids, absent = self._roll_calls.close(now)
