@@ -109,6 +109,39 @@ async def test_a_leader_whose_replies_come_late_stops_answering_before_a_standby
     await second.close()
 
 
+@pytest.mark.parametrize("writes_late", [False, True])
+async def test_records_that_a_standby_read_early_serve_only_if_none_has_changed(etcd, monkeypatch, writes_late):
+    spec = msgspec.structs.replace(etcd.stores.records, prefix=f"early-{writes_late}/", lease_s=2.0)
+    first, second, read_pages, reads = open_records(spec), open_records(spec), etcd_gateway.read_pages, []
+
+    async def no_heartbeats(*_):
+        await asyncio.Event().wait()
+
+    with monkeypatch.context() as silent:
+        silent.setattr("ebbtide.store.etcd._LeaderTerm._send_heartbeats", no_heartbeats)
+        old = await first.lead("old")
+        await old.commit({"job": b"early"})
+
+    async def reading(*arguments):
+        reads.append(arguments)
+        async for page in read_pages(*arguments):
+            yield page
+        if writes_late and len(reads) == 1:
+            await old.commit({"job": b"late"})
+
+    async def vacant_once_read(wait=second._wait_for_vacancy):
+        vacancy = await wait()
+        await second._early
+        return vacancy
+
+    monkeypatch.setattr(etcd_gateway, "read_pages", reading)
+    monkeypatch.setattr(second, "_wait_for_vacancy", vacant_once_read)
+    assert await (await second.lead("new")).load("") == {"job": b"late" if writes_late else b"early"}
+    assert len(reads) == 1 + writes_late
+    await first.close()
+    await second.close()
+
+
 async def forget_a_write(rig: Rig, how: str) -> None:
     """Members 0 and 1 confirm a write that 2 misses. Then the power fails, and 1 loses its copy."""
     await write(rig, "early")

@@ -9,17 +9,20 @@ step. So neither a deposed controller nor a delayed request can change anything.
 to take over, and until when a leader answers from its memory. The standby counts the lease from when it first saw a
 heartbeat, and the leader from when it sent that heartbeat, so the leader falls silent first.
 
+A standby reads the records while it waits out a silent leader's lease. It uses that copy if its digest is still etcd's.
+
 etcd's leases are not used. etcd renews them all whenever it elects a leader of its own, which would delay the takeover
 from a dead controller.
 """
 
 import asyncio
+import contextlib
 import itertools
 import logging
 import ssl
 import time
 import uuid
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
 import aiohttp
@@ -28,8 +31,8 @@ from msgspec import Struct
 
 from ebbtide.store import etcd_gateway
 from ebbtide.store.etcd_gateway import Pair, Range, TooLargeError, Transaction
-from ebbtide.store.record_checks import CheckedTerm
-from ebbtide.store.records import DeposedError, EtcdSpec, Leadership, RecordsError, Step, prefix_end
+from ebbtide.store.record_checks import DIGEST, CheckedTerm
+from ebbtide.store.records import PREPARE_AFTER_S, DeposedError, EtcdSpec, Leadership, RecordsError, Step, prefix_end
 
 FORMAT = 2  # 1 had no checksums
 POLL_S = 0.2
@@ -70,6 +73,19 @@ def _get(key: bytes, **options: Any) -> Operation:
 
 def _fence(term: int, step: int) -> bytes:
     return b"%020d/%020d" % (term, step)
+
+
+async def _read_records(spec: EtcdSpec, run: Callable[[list[Operation]], Awaitable[Transaction]]) -> dict[str, bytes]:
+    folder = _key(spec, "records/")
+
+    async def read(start: bytes, limit: int) -> Range:
+        return (await run([_get(start, range_end=prefix_end(folder), limit=limit)])).ranges[0]
+
+    return {
+        pair.key.removeprefix(folder).decode(errors="replace"): pair.value
+        async for page in etcd_gateway.read_pages(read, folder)
+        for pair in page
+    }
 
 
 class _Members:
@@ -147,6 +163,7 @@ class EtcdRecords:
         self._leader_key = _key(spec, "leader")
         self._term: _LeaderTerm | None = None
         self.leader_silent_s = 0.0
+        self._early: asyncio.Task[dict[str, bytes]] | None = None
 
     @property
     def trouble(self) -> str | None:
@@ -167,9 +184,11 @@ class EtcdRecords:
             # An earlier attempt may have won, and its reply been lost.
             if reply.succeeded or [pair.value for pair in reply.ranges[0].kvs] == [claim]:
                 self._term = _LeaderTerm(self._spec, self._members, holder, sent_at)
+                self._term.early, self._early = self._early, None
                 return self._term
 
     async def close(self) -> None:
+        self._read_early(False)
         if self._term is not None:
             await self._term.resign()
         await self._members.close()
@@ -182,11 +201,24 @@ class EtcdRecords:
             # A long gap was etcd's outage or our own pause, and says little about the leader.
             self.leader_silent_s = self.leader_silent_s + min(now - asked, 2 * POLL_S) if revision == seen else 0.0
             seen, asked = revision, now
+            self._read_early(self.leader_silent_s >= PREPARE_AFTER_S)
             ours_and_over = self._term is not None and self._term.holder == holder and self._term.over.is_set()
             if not holder.token or ours_and_over or self.leader_silent_s >= self._spec.lease_s:
                 return holder.number, revision
             await asyncio.sleep(POLL_S)
         return 0, 0
+
+    def _read_early(self, is_wanted: bool) -> None:
+        async def read() -> dict[str, bytes]:
+            with contextlib.suppress(RecordsError):  # the leader term reads again, and names the cause
+                return await _read_records(self._spec, lambda page: self._members.transact([], page, []))
+            return {}
+
+        if is_wanted and self._early is None:
+            self._early = asyncio.create_task(read())
+        elif self._early is not None and not is_wanted:
+            self._early.cancel()
+            self._early = None
 
     async def _read_leader(self) -> list[Pair]:
         return (await self._members.transact([], [_get(self._leader_key)], [])).ranges[0].kvs
@@ -209,6 +241,8 @@ class _LeaderTerm(CheckedTerm):
         self.holder = holder
         self.number = holder.number
         self.over = asyncio.Event()
+        self.early: asyncio.Task[dict[str, bytes]] | None = None  # the records as they were read before this term
+        self._spec = spec
         self._members = members
         self._leader_key = _key(spec, "leader")
         self._fence_key = _key(spec, "fence")
@@ -226,17 +260,19 @@ class _LeaderTerm(CheckedTerm):
         return not self.over.is_set() and _now() < self._renewed_at + self._certain_s
 
     async def read_copy(self, number: int) -> dict[str, bytes]:
-        """We are the only writer, so the pages agree with each other."""
-
-        async def read(start: bytes, limit: int) -> Range:
-            page = [_get(start, range_end=prefix_end(self._records), limit=limit)]
-            return (await self._transact([], page, only=number - 1 if number else None)).ranges[0]
-
-        return {
-            pair.key.removeprefix(self._records).decode(errors="replace"): pair.value
-            async for page in etcd_gateway.read_pages(read, self._records)
-            for pair in page
-        }
+        """We are the only writer, so the pages agree. Should those of an early copy not, its digest shows that."""
+        early, self.early = self.early, None
+        if early is not None:
+            try:
+                await asyncio.wait([early, self._heartbeat], return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                copy = {} if early.cancel() else early.result()
+            digests = (await self._transact([], [_get(self._records + DIGEST.encode())])).ranges[0].kvs
+            if [pair.value for pair in digests] == [copy.get(DIGEST)]:
+                return copy
+        return await _read_records(
+            self._spec, lambda page: self._transact([], page, only=number - 1 if number else None)
+        )
 
     async def write_steps(self, steps: Sequence[Step]) -> None:
         for step in steps:

@@ -9,6 +9,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
+PREPARE_AFTER_S = 1.5  # of the leader's silence, a standby prepares to lead
 MAX_STEP_WRITES = 100
 MAX_STEP_BYTES = 1 << 20
 

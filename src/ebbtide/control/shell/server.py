@@ -30,7 +30,7 @@ from ebbtide.control.shell.ownership import Ownership
 from ebbtide.control.shell.scrubber import Scrubber
 from ebbtide.store import sqlite
 from ebbtide.store.backends import open_blobs, open_records
-from ebbtide.store.records import DeposedError, EtcdSpec, Leadership, Records, RecordsError, SqliteSpec
+from ebbtide.store.records import PREPARE_AFTER_S, DeposedError, EtcdSpec, Leadership, Records, RecordsError, SqliteSpec
 from ebbtide.transport import link
 from ebbtide.transport.acceptor import Acceptor, HandshakeQueue
 from ebbtide.transport.authority import Authority
@@ -39,7 +39,6 @@ from ebbtide.transport.network import Network
 from ebbtide.transport.sockets import is_loopback, listen, split_address
 
 _MAX_REPORT_BYTES = 16 << 20
-_EXPECT_AFTER_S = 1.5  # of the leader's silence. A peer then waits for the rest of the lease without hanging up
 _RESIGN_S = 3.0
 _AFTER_TROUBLE_S = 1.0
 _AFTER_RESIGNING_S = 5.0  # so that a standby wins
@@ -137,7 +136,7 @@ class _Candidate:
 
     def admits(self) -> bool:
         """Whether this controller leads, or may be about to."""
-        return self._has_won or (self._is_standing_by and self._records.leader_silent_s >= _EXPECT_AFTER_S)
+        return self._has_won or (self._is_standing_by and self._records.leader_silent_s >= PREPARE_AFTER_S)
 
     def connect(self, new: link.Link) -> None:
         (self.leader.connections.connect if self.leader else self.early_links.hold)(new)
