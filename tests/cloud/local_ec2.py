@@ -37,6 +37,7 @@ class LocalEc2:
         self._tokens = {}
         self.room = 1000
         self.errors = defaultdict(list)  # by action: error codes, keys of REPLIES, or "lost" to act and then fail
+        self.lacks = lambda form: None  # the code with which to refuse a new launch
         self.calls = []
         self.disrupted = False  # some other zone of the region is
         self.checks = {}  # by instance: the results of its "instance" and "system" reachability checks
@@ -46,6 +47,7 @@ class LocalEc2:
         form = request.form.to_dict()
         with self._lock:
             self.calls.append(form)
+            self.signature = request.headers["Authorization"]  # of the last call
             waiting = self.errors[form.get("Action")]
             error = waiting.pop(0) if waiting else None
             if error in REPLIES:
@@ -60,11 +62,13 @@ class LocalEc2:
             return refusal("InternalError")
         if form.get("Action") != "RunInstances":
             return self._forward(request, form)
-        token = form["ClientToken"]
-        assert len(token) <= 64
+        assert len(form["ClientToken"]) <= 64
+        token = form["ClientToken"], form.get("SubnetId")  # it holds only within a zone
         if token in self._tokens:
             first, reply = self._tokens[token]
             return reply if form == first else refusal("IdempotentParameterMismatch")
+        if code := self.lacks(form):
+            return refusal(code)
         granted = min(int(form["MaxCount"]), self.room)
         if granted < int(form["MinCount"]):
             return refusal("InsufficientInstanceCapacity")
@@ -95,7 +99,7 @@ class LocalEc2:
         session = boto3.Session(DUMMY, DUMMY, region_name=REGION)
         self.client = session.client("ec2", endpoint_url=url)
         session.client("iam", endpoint_url=url).create_instance_profile(InstanceProfileName="machine")
-        vpc = self.client.create_vpc(CidrBlock="10.0.0.0/16")["Vpc"]["VpcId"]
+        self.vpc = vpc = self.client.create_vpc(CidrBlock="10.0.0.0/16")["Vpc"]["VpcId"]
         self._spec = Ec2Spec(
             region=REGION,
             image="ami-12345678",

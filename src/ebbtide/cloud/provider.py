@@ -1,5 +1,6 @@
 """What the controller needs from a cloud. Every call is scoped to one deployment."""
 
+import re
 from collections.abc import Sequence
 from typing import Protocol
 
@@ -37,6 +38,15 @@ class Instance(Struct, frozen=True):
     enlisted: bool = False  # it has marked itself as booted; the reaper ends old machines that lack this mark
     slots: int = 0  # 0 stands for the pool's `slots_per_machine`
     queued: str = ""  # why it has yet to start, if it waits in a queue. `launched_at` is then when it was asked for
+
+
+def with_choice(token: str, choice: int) -> str:
+    """A token says which of `ProviderSpec.choices` it is for, so that a repeat by any leader asks for the same one."""
+    return f"{token}-c{choice}" if choice else token
+
+
+def choice_of(token: str) -> int:
+    return int(found[1]) if (found := re.search(r"-c(\d+)$", token)) else 0
 
 
 class Provider(Protocol):

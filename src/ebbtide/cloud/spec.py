@@ -1,8 +1,14 @@
 """Which cloud to use, as settings files state it."""
 
-from typing import Annotated, ClassVar, Self
+import re
+from itertools import product, starmap
+from typing import Annotated, ClassVar, Literal, NamedTuple, Self
 
 from msgspec import Meta, Struct, structs
+
+MOST_CHOICES = 32  # each takes a second to try, and a shortage is forgotten unless it is confirmed within a minute
+
+_Several = Annotated[list[str], Meta(min_length=1)]
 
 
 class ProviderSpec(Struct, frozen=True, tag_field="kind", forbid_unknown_fields=True):
@@ -15,6 +21,11 @@ class ProviderSpec(Struct, frozen=True, tag_field="kind", forbid_unknown_fields=
     is_remote: ClassVar[bool] = False  # its machines never share a controller's loopback address or disk
     lists_late: ClassVar[bool] = True  # a new machine may be missing from its listings for a while
     place_key: ClassVar[str | None] = None  # the setting that says where machines are, which cannot change under them
+
+    @property
+    def choices(self) -> int:
+        """In how many ways a machine can be asked for. The ledger tries them in order: see `provider.with_choice`."""
+        return 1
 
     def for_cluster(self, slots_per_machine: int, directory: str) -> Self:
         """This table of a cluster file, with what it takes from the rest of the file."""
@@ -58,14 +69,17 @@ class Ec2Spec(ProviderSpec, frozen=True, kw_only=True, tag="ec2"):
     place_key = "region"
 
     region: str
-    image: str  # an AMI with cloud-init, systemd and `ebbtide[ec2]`
-    instance_type: str
-    subnet: str  # just one, since a launch token holds only within a zone
-    security_groups: Annotated[list[str], Meta(min_length=1)]
-    instance_profile: str  # lets a machine mark itself as enlisted
+    launch_template: str | None = None  # its id or name. It may give any of the five settings after its version
+    launch_template_version: Annotated[int, Meta(ge=1)] | Literal["$Default", "$Latest"] = "$Default"
+    image: str | None = None  # an AMI with cloud-init, systemd and `ebbtide[ec2]`
+    instance_type: str | _Several | None = None
+    subnet: str | _Several | None = None
+    security_groups: _Several | None = None
+    instance_profile: str | None = None  # lets a machine mark itself as enlisted
     metadata_url: Annotated[str, Meta(pattern="^http://")]  # where a machine finds its instance metadata service
     slots_per_machine: Annotated[int, Meta(ge=1)] = 16
     spot: bool = False
+    on_demand_fallback: bool = False  # with `spot`
     python: str = "python3"  # on the image
     directory: str = "/var/lib/ebbtide"  # on the image
     tags: dict[str, str] = {}
@@ -78,6 +92,46 @@ class Ec2Spec(ProviderSpec, frozen=True, kw_only=True, tag="ec2"):
             raise ValueError("give both `access_key` and `secret_key`, or neither")
         if any(key.startswith("ebbtide:") for key in self.tags):
             raise ValueError('`tags` that begin with "ebbtide:" are reserved')
+        needed = ("image", "instance_type", "subnet", "security_groups", "instance_profile")
+        if not self.launch_template and (missing := [key for key in needed if not getattr(self, key)]):
+            raise ValueError(f"give `{missing[0]}`, or a `launch_template` that has it")
+        if self.on_demand_fallback and not self.spot:
+            raise ValueError("`on_demand_fallback` needs `spot = true`")
+        if len(types := _listed(self.instance_type)) > 1 and len({_class_of(name or "") for name in types}) > 1:
+            raise ValueError(
+                "jobs move only among like processors, so each `instance_type` must have the same generation, "
+                'maker and size, as "c7a.4xlarge" and "m7a.4xlarge" do'
+            )
+        if self.choices > MOST_CHOICES:
+            raise ValueError(f"subnets, instance types and markets make {self.choices} choices, over {MOST_CHOICES}")
+
+    @property
+    def offers(self) -> list["Offer"]:
+        """The preferred comes first. A zone's are all tried before the next's, since ranks in two zones talk slowly."""
+        markets = [True, False] if self.on_demand_fallback else [self.spot]
+        return list(starmap(Offer, product(_listed(self.subnet), markets, _listed(self.instance_type))))
+
+    @property
+    def choices(self) -> int:
+        return len(self.offers)
 
     def for_cluster(self, slots_per_machine: int, directory: str) -> Self:
         return structs.replace(self, slots_per_machine=slots_per_machine)
+
+
+class Offer(NamedTuple):
+    """One way to ask EC2 for machines. None leaves a setting to the launch template."""
+
+    subnet: str | None
+    is_spot: bool
+    instance_type: str | None
+
+
+def _listed(given: str | list[str] | None) -> list[str | None]:
+    return list(dict.fromkeys(given)) if isinstance(given, list) else [given]
+
+
+def _class_of(instance_type: str) -> tuple[str, ...]:
+    """Its generation, its processor's maker and its size. Older names have no letter for Intel."""
+    found = re.fullmatch(r"[a-z]+(\d+)([agi]?)[a-z-]*\.([\w-]+)", instance_type)
+    return (found[1], found[2] or "i", found[3]) if found else (instance_type,)

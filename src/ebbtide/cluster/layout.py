@@ -224,6 +224,7 @@ class FolderWriter:
             spare_machines=config.pool.spare_machines,
             boot_s=max(config.cloud.longest_boot_s, AGENT_START_S * config.speed),
             launches_per_s=provider.launches_per_s,
+            choices=provider.choices,
             own_hosts=isinstance(provider, HostsSpec),
         )
         for number, (host, api_port, link_port) in enumerate(places):

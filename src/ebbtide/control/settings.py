@@ -70,6 +70,7 @@ class PoolSettings(Struct, frozen=True, forbid_unknown_fields=True):
     spare_machines: int = 0
     boot_s: float = 90.0  # the longest expected boot, in policy seconds, until boots have been measured
     launches_per_s: float = 2.0
+    choices: int = 1  # as in `ProviderSpec`
     own_hosts: bool = False  # machines are hosts that join, each with its own number of slots
 
 

@@ -11,8 +11,16 @@ from collections.abc import Iterable, Mapping, Sequence
 import msgspec
 
 from ebbtide.arithmetic.fingerprint import Fingerprint
-from ebbtide.cloud.provider import CloudError, NoCapacityError, NoneLeftError, RejectedError, ThrottledError
-from ebbtide.scheduler.ledger_pacing import CallErrors, CallRate, Capacity, backing_off, next_trial_at
+from ebbtide.cloud.provider import (
+    CloudError,
+    NoCapacityError,
+    NoneLeftError,
+    RejectedError,
+    ThrottledError,
+    choice_of,
+    with_choice,
+)
+from ebbtide.scheduler.ledger_pacing import CallErrors, CallRate, Capacity, Fallback, backing_off, next_trial_at
 from ebbtide.scheduler.ledger_records import (
     LAUNCHES,
     MACHINES,
@@ -70,6 +78,7 @@ class Ledger:
 
         self._stem, self._tokens_made = stem, 0
         self._rate = CallRate(now)
+        self._fallback = Fallback()
         self._by_token: Counter[str] = Counter()
         self._called_at: dict[str, float] = {}  # launches whose latest call is unanswered
         self._in_doubt: dict[str, float] = {}  # launches that may have been carried out, and when at the latest
@@ -289,9 +298,10 @@ class Ledger:
             self._record_sighting(now, sighting)
         launch = self._forget_launch(token)
         if launch and len(machines) < launch.count:
-            self._refused(now, f"the cloud granted {len(machines)} of {launch.count} machines")
+            self._refused(now, token, f"the cloud granted {len(machines)} of {launch.count} machines")
         elif launch:
             self.capacity.granted(self.held, launch.count)
+            self._fallback.granted()
 
     def launch_failed(self, now: float, token: str, error: CloudError) -> None:
         if token not in self.launches:
@@ -305,7 +315,7 @@ class Ledger:
             if not isinstance(error, NoneLeftError):
                 self.capacity.refused_whole(now, count)
             if count == 1 or isinstance(error, NoneLeftError):
-                self._refused(now, f"the cloud has no machines: {error}", str(error))
+                self._refused(now, token, f"the cloud has no machines: {error}", str(error))
             return
         self._rate.failed(now, error)
         self._note(now, None, "launch-failed", f"launch {token}: {error}")
@@ -389,7 +399,8 @@ class Ledger:
         waiting = len(self.launches) > len(self._called_at) or len(self.launches) >= MOST_OPEN_LAUNCHES
         if count and not waiting and now >= self._merge_until and self._rate.ready(now, self.settings):
             self._tokens_made += 1
-            launch = Launch(f"{self._stem}-{self._tokens_made}", count, now, plan.launch_reason)
+            token = with_choice(f"{self._stem}-{self._tokens_made}", self._fallback.choice(now))
+            launch = Launch(token, count, now, plan.launch_reason)
             self._record_launch(launch)
             self._merge_until = now + MERGE_S
             self._note(now, None, "launch", f"asking for {count} machines: {plan.launch_reason}")
@@ -591,7 +602,11 @@ class Ledger:
             self._dirty[LAUNCHES + token] = None
         return launch
 
-    def _refused(self, now: float, text: str, reason: str = "") -> None:
+    def _refused(self, now: float, token: str, text: str, reason: str = "") -> None:
+        if not self._fallback.refused(now, choice_of(token), self.settings.choices):
+            if self.capacity.ceiling is None:
+                self._note(now, None, "fallback", f"{text}; the next launch asks for another zone, type or market")
+            return
         held = self.held - self.unanswered
         if self.capacity.ceiling != held:
             self._note(now, None, "no-capacity", f"{text}; we hold {held}")

@@ -17,6 +17,7 @@ class PoolSettings(Struct, frozen=True, forbid_unknown_fields=True):
     lease_s: float = 90.0  # a machine with no controller and no live job powers off after this long
     launch_burst: int = 5  # the cloud's limit on launch calls
     launches_per_s: float = 2.0
+    choices: int = 1  # as in `ProviderSpec`
     list_every_s: float = 3.0
     listing_lag_s: float = 15.0  # the longest that the cloud's listing may trail the truth
     call_timeout_s: float = 10.0  # a cloud call with no answer by then is made again
@@ -24,7 +25,7 @@ class PoolSettings(Struct, frozen=True, forbid_unknown_fields=True):
 
     def __post_init__(self) -> None:
         positive = ("slots_per_machine", "billing_s", "launch_burst", "launches_per_s", "list_every_s")
-        for name in (*positive, "call_timeout_s"):
+        for name in (*positive, "call_timeout_s", "choices"):
             if not getattr(self, name) > 0:
                 raise ValueError(f"{name} must be above 0, not {getattr(self, name)}")
         for name in ("quota", "boot_s", "min_spare_slots", "release_margin_s", "notice_s", "listing_lag_s"):

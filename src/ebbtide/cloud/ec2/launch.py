@@ -6,6 +6,7 @@ from typing import Any
 
 import msgspec
 
+from ebbtide.cloud.provider import choice_of
 from ebbtide.cloud.spec import Ec2Spec
 from ebbtide.protocol.agent_settings import Bootstrap
 
@@ -30,25 +31,31 @@ class GuestSettings(msgspec.Struct, frozen=True, kw_only=True):
 def run_request(spec: Ec2Spec, deployment: str, token: str, count: int, bootstrap: Bootstrap) -> dict[str, Any]:
     tags = {"Name": f"ebbtide-{deployment}", **spec.tags, DEPLOYMENT_TAG: deployment, TOKEN_TAG: token}
     tag_list = [{"Key": key, "Value": value} for key, value in sorted(tags.items())]
+    offer = spec.offers[choice_of(token) % spec.choices]
     request: dict[str, Any] = {
         # Client tokens have at most 64 characters, and are shared by every deployment of the account.
         "ClientToken": hashlib.sha256(f"{deployment}\0{token}".encode()).hexdigest(),
         "MinCount": 1,
         "MaxCount": count,
         "ImageId": spec.image,
-        "InstanceType": spec.instance_type,
-        "SubnetId": spec.subnet,
+        "InstanceType": offer.instance_type,
+        "SubnetId": offer.subnet,
         "SecurityGroupIds": spec.security_groups,
-        "IamInstanceProfile": {"Name": spec.instance_profile},
+        "IamInstanceProfile": spec.instance_profile and {"Name": spec.instance_profile},
         "InstanceInitiatedShutdownBehavior": "terminate",
         "MetadataOptions": {"HttpTokens": "required", "HttpPutResponseHopLimit": 1},
         "TagSpecifications": [{"ResourceType": kind, "Tags": tag_list} for kind in ("instance", "volume")],
         "UserData": user_data(spec, bootstrap),  # boto3 encodes it
     }
-    if spec.spot:
+    if template := spec.launch_template:
+        key = "LaunchTemplateId" if template.startswith("lt-") else "LaunchTemplateName"
+        request["LaunchTemplate"] = {key: template, "Version": str(spec.launch_template_version)}
+        # Whatever the template says, a machine must be able to read its notices, and to be ended.
+        request["MetadataOptions"]["HttpEndpoint"], request["DisableApiTermination"] = "enabled", False
+    if offer.is_spot:
         options = {"SpotInstanceType": "one-time", "InstanceInterruptionBehavior": "terminate"}
         request["InstanceMarketOptions"] = {"MarketType": "spot", "SpotOptions": options}
-    return request
+    return {key: value for key, value in request.items() if value is not None}
 
 
 def user_data(spec: Ec2Spec, bootstrap: Bootstrap) -> str:

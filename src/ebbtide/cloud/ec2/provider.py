@@ -113,6 +113,8 @@ class Ec2Provider:
     async def _call(self, call: Callable[[], T]) -> T:
         try:
             return await asyncio.get_running_loop().run_in_executor(self._threads, self._with_credentials, call)
+        except CloudError:
+            raise
         except ClientError as error:
             raise _kind(error)(str(error)) from error
         except (NoCredentialsError, CredentialRetrievalError, ParamValidationError) as error:
@@ -127,6 +129,8 @@ class Ec2Provider:
             # The token has launched before, perhaps under settings that have since been changed.
             if _code(error) in _TOKEN_SPENT and (earlier := list(self._describe(_tagged(TOKEN_TAG, token)))):
                 return earlier
+            if _code(error) == "Unsupported" and self._spec.choices > 1:  # not every zone has every type
+                raise NoneLeftError(str(error)) from error
             raise
         self._seen.update(item["InstanceId"] for item in reply["Instances"])
         return [Instance(item["InstanceId"], token, item["LaunchTime"].timestamp()) for item in reply["Instances"]]

@@ -258,6 +258,7 @@ class Machines:
             quota=limits.max_machines,
             boot_s=self._given.boot_s,
             launches_per_s=self._given.launches_per_s,
+            choices=self._given.choices,
             min_spare_slots=limits.spare_machines * (self.hosts.usual_slots() if self.hosts else slots),
             # Calls and an agent's start take real time, however fast the policy's clock runs.
             lease_s=ABANDONED_S * self._speed,
