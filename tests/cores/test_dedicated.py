@@ -1,5 +1,6 @@
 """Real jobs on a machine that weighs their ranks."""
 
+import asyncio
 import os
 import signal
 
@@ -50,6 +51,25 @@ async def test_ranks_are_nicer_than_what_serves_them_and_a_move_takes_none_of_th
     job.claim = None
     await machine.until(lambda: list(map(nice, ranks_of(machine, job))) == [nice(0)] * 4)
     await machine.advance(job, 5)
+
+
+@pytest.mark.skipif(not niceness.can_undo(), reason="it needs root, or `ulimit -e 20`")
+async def test_a_guest_runs_in_idle_time_yet_gets_its_claim_and_is_no_guest_after_a_move_or_alone(machine):
+    def policies(job):
+        return set(map(os.sched_getscheduler, ranks_of(machine, job)))
+
+    host = machine.submit("host", 2, 1.0, {"blocks": 4, "slow_from": 1, "slow_s": 1e3})
+    guest = machine.submit("guest", 2, 1.0, {"blocks": 4, "block_s": 0.05}, lag_s=-100)
+    await machine.advance(host, 1)
+    await machine.advance(guest, 3)
+    await machine.until(lambda: (policies(host), policies(guest)) == ({os.SCHED_OTHER}, {os.SCHED_IDLE}))
+    of_host, of_guest = await asyncio.gather(machine.cores_used(host, 4), machine.cores_used(guest, 4))
+    assert of_guest > 0.4 * of_host  # by weight alone, it would get a fiftieth
+    machine.move("guest", 2)
+    await machine.until(lambda: guest.report.settled == 2)
+    machine.cancel("host")
+    await machine.until(lambda: policies(guest) == {os.SCHED_OTHER})
+    await machine.advance(guest, 2)
 
 
 async def test_floating_ranks_leave_a_whole_core_alone_and_return_to_it(machine):

@@ -3,7 +3,7 @@
 import pytest
 
 from ebbtide.base.history import History
-from ebbtide.launcher.cores.floating import SHORT_FOR_S, STALE_S, Floating, Reading
+from ebbtide.launcher.cores.floating import IDLE_STEPS, SHORT_FOR_S, STALE_S, Floating, Reading
 from ebbtide.launcher.cores.table import WHOLE, Cores, CoreTable
 
 CPUS = [10, 11, 12]
@@ -58,11 +58,21 @@ def test_more_ranks_give_a_job_no_more_weight(dedicated):
     assert sum(1.25**-steps for steps in nice(eight)) == pytest.approx(1.25 ** -nice(one)[0], rel=0.15)
 
 
-@pytest.mark.parametrize("slacks_s", [(-1, 0, 1), (10, 20, 40), (1000, 2000, 4000)])
+@pytest.mark.parametrize("slacks_s", [(-1, 0, 1), (4, 8, 16)])
 def test_a_job_is_the_nicer_the_more_slack_it_has_beside_the_others(dedicated, slacks_s):
     workers = [worker(dedicated, job, slack_s) for job, slack_s in enumerate(slacks_s)]
     (urgent,), (usual,), (relaxed,) = map(nice, workers)
     assert 0 <= urgent < usual - 2 < relaxed - 4 <= 15
+
+
+@pytest.mark.parametrize(
+    ("host_s", "other_s", "is_guest"),
+    [(-50, 19, False), (-50, 21, True), (40, 79, False), (40, 81, True), (1000, 1900, False), (1000, 2100, True)],
+)
+def test_a_job_with_far_more_slack_than_another_runs_only_in_idle_time(dedicated, host_s, other_s, is_guest):
+    host, other = worker(dedicated, 1, host_s), worker(dedicated, 2, other_s)
+    assert nice(host)[0] < min(nice(other)[0] - 2, 20)
+    assert (nice(other) == [IDLE_STEPS]) == is_guest
 
 
 def test_a_job_is_nicer_beyond_its_claim(dedicated):

@@ -12,7 +12,7 @@ from time import perf_counter
 import msgspec
 from msgspec import Struct
 
-from ebbtide.base import linux
+from ebbtide.base import linux, niceness
 from ebbtide.directory.noting import CONSTRUCTING
 from ebbtide.directory.rank_files import RankFiles
 from ebbtide.directory.shipped import SHIPPED_AT
@@ -22,6 +22,7 @@ from ebbtide.fabric.placement import Segment
 from ebbtide.launcher import endings, interface
 from ebbtide.launcher.background import Background
 from ebbtide.launcher.commands import command_for, why_no_python
+from ebbtide.launcher.cores.floating import IDLE_STEPS
 from ebbtide.launcher.cores.worker_core import WorkerCore
 from ebbtide.launcher.hooks import Hooks
 from ebbtide.launcher.ports import Ports, SavedPorts
@@ -248,12 +249,14 @@ class Resident:
         with suppress(OSError):  # the rank has ended, or has given up its own right
             if self._nicer_by == 0:
                 self._own_nice = os.getpriority(os.PRIO_PROCESS, self.process.pid)
-            self._nicer_by = steps
+            was_idle, self._nicer_by = self._nicer_by == IDLE_STEPS, steps
             for thread in self.process.threads():
                 if is_keeper := linux.thread_name(thread) == KEEPER:
                     self._weighed_mpi_pid = self._mpi_pid
                 with suppress(ProcessLookupError):
                     os.setpriority(os.PRIO_PROCESS, thread, self._own_nice + (0 if is_keeper else steps))
+                    if was_idle or steps == IDLE_STEPS:
+                        niceness.set_idle(thread, steps == IDLE_STEPS and not is_keeper)
 
     def follow_pause(self) -> None:
         """Stands still while the worker's core is paused. The thaw skips the queue, where an operation may await it."""

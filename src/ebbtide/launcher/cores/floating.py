@@ -1,9 +1,9 @@
 """Ranks that share cores *float*: the kernel runs them on any CPU that no worker keeps whole. Their worker steers it.
 
 The kernel shares a CPU by its threads' weights, which fall by a fifth with each step of niceness. On a dedicated
-machine, a rank is the nicer the less it computes, and the more slack its job has. On any machine, a worker that is
-beyond its claim pauses its ranks while one that is within its claim goes short.
-See journal/cores-through-the-kernel.md.
+machine, a rank is the nicer the less it computes, and the more slack its job has. A job with far more slack than
+another is a *guest*, whose ranks run only in idle time. On any machine, a worker that is beyond its claim pauses its
+ranks while one that is within its claim goes short. See journal/cores-through-the-kernel.md and journal/guests.md.
 """
 
 import math
@@ -22,6 +22,9 @@ MEMORY_S = 2.0  # of the average that says how busy a rank is; it spans an itera
 USE_STEPS, LEAST_USE = 4.5, 0.1
 SLACK_STEPS = 5  # for each factor of e between a job's slack and that of the machine's others, up to one either way
 BEYOND_CLAIM_STEPS = 4
+IDLE_STEPS = 40  # stands for SCHED_IDLE, since no nice value is that far from another
+# A guest has twice the slack of the machine's most urgent job, and at least 20 s. Equals do better to share by weight.
+GUEST_LOG_RATIO, LEAST_HOST_LOG_SLACK = math.log(2), math.asinh(10)
 
 SHORT_SHARE = 0.75  # a worker goes short if it gets less than this much of its due, while it could compute
 LEAST_WAIT_S = 0.01  # and has waited for this long between two looks
@@ -73,7 +76,10 @@ class Floating:
         table, place = self._table, self._place
         if not table.weighs_ranks:
             return {}
-        ease = table.log_slack[place] - float(np.asarray(table.log_slack)[np.asarray(table.floats_until) > now].mean())
+        own, everyone = table.log_slack[place], np.asarray(table.log_slack)[np.asarray(table.floats_until) > now]
+        if own > max(everyone.min(), LEAST_HOST_LOG_SLACK) + GUEST_LOG_RATIO:
+            return dict.fromkeys(self._uses, IDLE_STEPS)
+        ease = own - float(everyone.mean())
         steps = SLACK_STEPS * (1 + min(max(ease, -1), 1)) + BEYOND_CLAIM_STEPS * (not table.is_eligible(place, now))
         return {rank: round(steps - USE_STEPS * math.log(max(use, LEAST_USE))) for rank, use in self._uses.items()}
 
