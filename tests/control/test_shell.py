@@ -11,6 +11,7 @@ import msgspec
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from ebbtide.control.core.archiver import Archiver
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.shell.connections import PeerConnections
 from ebbtide.control.shell.early_links import EarlyLinks
@@ -226,3 +227,8 @@ async def test_an_odd_expect_header_is_a_malformed_request(rig, path):
     with contextlib.closing(writer):
         writer.write(b"GET %s HTTP/1.1\r\nHost: here\r\nExpect: \xff\r\n\r\n" % path)
         assert (await reader.readline()).split()[1] == b"400"
+
+
+async def test_a_submission_does_not_list_all_jobs(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Archiver, "view", None)
+    await rig.ok("POST", "/v1/jobs", SUBMISSION)

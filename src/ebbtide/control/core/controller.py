@@ -162,7 +162,7 @@ class Controller:
         self._roll_calls = RollCalls(outbox, self.detector, tuning.roll_call_s)
         self.storage = Storage(outbox, self.jobs, self.active)
         self._store_room = StoreRoom(self.active)
-        self._given_up = GivenUpSearch(outbox, self.active)
+        self._given_up = GivenUpSearch(outbox, self.planner.front)
         self.packages = MachinePackages()
         self.archiver = Archiver(
             outbox, loaded, stem, self.jobs, self.storage, self._describe, self._load, self._unload
@@ -173,6 +173,7 @@ class Controller:
             outbox, tuning, ages, self.archiver, self.accounts, self._lingering, self.uploads, *deleted
         )
         self._store_request_ended = self._logs_saved = False
+        self._counted_at_pass = -1
         self._launch_specs: dict[str, LaunchSpec] = {}  # kept, since issuing credentials is slow
         self._ticked_at = self._clock_sealed_at = self._clock_recorded_at = now
         self._take_over(now, specs, loaded)
@@ -359,7 +360,9 @@ class Controller:
         if self.fleet_series.due(now, self.setup.speed):
             self.fleet_series.add(self.fleet_sample(now))
         self._outages.tick()
-        self.accounts.count_fixed_cores(self.planner.front())
+        if self._counted_at_pass != self.planner.passes:  # a pass comes with each start, and after each end
+            self._counted_at_pass = self.planner.passes
+            self.accounts.count_fixed_cores(self.planner.front())
         self.accounts.tick(now, self._outages.is_settled(now))
 
     def step(self, now: float, unread_since: float = math.inf) -> Batch:

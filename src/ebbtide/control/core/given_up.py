@@ -1,7 +1,7 @@
 """Looks for checkpoints and code that jobs found missing, since the store may only have been incomplete for a while."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Iterable
 
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.outbox import Outbox
@@ -13,9 +13,9 @@ EVERY_S = 2.0
 class GivenUpSearch:
     """Asks the store about one job at a time. A job whose checkpoint is whole again goes on from that."""
 
-    def __init__(self, outbox: Outbox, active: Mapping[str, Job]) -> None:
+    def __init__(self, outbox: Outbox, jobs: Callable[[], Iterable[Job]]) -> None:
         self._outbox = outbox
-        self._active = active
+        self._jobs = jobs
         self._asked_at: dict[str, float] = {}
         self._next_at = -math.inf
 
@@ -23,7 +23,7 @@ class GivenUpSearch:
         if now < self._next_at:
             return
         self._next_at = now + EVERY_S
-        wanted = {id: request for id, job in self._active.items() if (request := _request_for(job))}
+        wanted = {job.id: request for job in self._jobs() if (request := _request_for(job))}
         self._asked_at = {id: self._asked_at.get(id, -math.inf) for id in wanted}
         if wanted:
             id = min(wanted, key=self._asked_at.__getitem__)

@@ -148,7 +148,7 @@ class Planner:
             if self._has_unseen and not blocked:
                 self._owed, self._order_at = True, now
             yield from self._carry_out(now, plan, seen)
-            while blocked and self._unexplained:
+            while blocked and self._unexplained and not only_recoveries:
                 reason = f"the quota is reserved, and it is behind over {blocked - 1} waiting jobs"
                 if (job := self._unexplained.pop()).record.state == "queued":
                     job.set_wait(now, Wait(job.id, Cause.ADMISSION, job.record.limits.workers, reason))

@@ -173,19 +173,18 @@ def fleet(
     """Each list has at most `limit` jobs, of those whose name, id, state or owner contains the lower-case `text`."""
     ledger, by_state, at = core.ledger, core.ledger.by_state, now * core.setup.speed
 
-    def rank(job: Job) -> tuple[float, bool]:
-        return math.inf if (slack_s := job.slack_s(now)) is None else slack_s, not _has_started(job)
-
-    def waits(job: Job) -> bool:
-        return job.record.state == "queued" or bool(job.sizing.wait and job.wanted > summaries.workers(job))
-
-    active = list(core.active.values())
-    running, waiting = sum(job.record.state == "running" for job in active), sum(map(waits, active))
-    found = [job for job in active if caller.may(Right.SEE, job)]
-    if text:
-        found = [job for job in found if text in f"{job.spec.name} {job.id} {job.record.state} {job.owner}".lower()]
-    yield
-    queue, jobs = list(filter(waits, found)), sorted(found, key=rank)
+    active, running, waiting = list(core.active.values()), 0, 0
+    ranks: dict[Job, tuple[float, bool]] = {}
+    queue = []
+    for job in active:
+        state = job.record.state
+        waits = state == "queued" or bool(job.sizing.wait and job.wanted > summaries.workers(job))
+        running, waiting = running + (state == "running"), waiting + waits
+        if caller.may(Right.SEE, job) and (not text or text in f"{job.spec.name} {job.id} {state} {job.owner}".lower()):
+            ranks[job] = math.inf if (slack_s := job.slack_s(now)) is None else slack_s, not _has_started(job)
+            queue += [job] * waits
+        yield
+    jobs = sorted(ranks, key=ranks.__getitem__)
     omitted = len(queue[limit:] + jobs[limit:]) if limit is not None else 0
     queue, jobs = queue[:limit], jobs[:limit]
     shown = dict(

@@ -255,8 +255,10 @@ class LeaderTerm:
             if batch.steps:
                 recorded_at = self.now()
                 batch.steps[0] |= self._clock.reading()  # last in its step, so that a full step is still atomic
+                self._inbox.gives_way = True
                 with self._timings.commit.time():
                     await self._leadership.commit(*batch.steps)
+                self._inbox.gives_way = False
                 self._timings.written.inc(sum(len(value or b"") for step in batch.steps for value in step.values()))
             self.core.committed(recorded_at)
             await in_slices(self._release(batch, handoffs))

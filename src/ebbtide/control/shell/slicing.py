@@ -42,6 +42,7 @@ class Inbox:
 
     def __init__(self, clock: Callable[[], float]) -> None:
         self.lock = asyncio.Lock()
+        self.gives_way = False  # set while something else needs many quick turns of the event loop
         self._clock = clock
         self._reports: deque[tuple[float, Callable[[], object]]] = deque()
         self._requests: deque[tuple[float, Callable[[], object]]] = deque()
@@ -65,7 +66,7 @@ class Inbox:
         while True:
             await self._posted.wait()
             async with self.lock:
-                ends_at = _slice_end(self.behind_s)
+                ends_at = _slice_end(0.0 if self.gives_way else self.behind_s)
                 while calls or others:
                     if others:
                         calls, others = others, calls

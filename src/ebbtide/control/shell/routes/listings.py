@@ -96,12 +96,13 @@ async def storage(call: Call) -> api.StoreUse:
 
 async def store_use(call: Call, count: int) -> api.StoreUse:
     """How full the checkpoint store is, and the `count` ended jobs that store the most, of those the caller sees."""
-    core, view = call.core, call.core.archiver.view()
+    core = call.core
     reported = await call.stored(call.leader.resources.blobs.space)
     used = core.stored_bytes()
     space = tightest(reported, core.setup.tuning.store_capacity_gib, used)
     largest = []
     if count:
+        view = core.archiver.view()  # only here, since it lists every job, and every submission asks
         seen = (job for job in core.archiver.ended.values() if call.caller.may(Right.SEE, job))
         ended = sorted(seen, key=lambda job: -(core.storage.bytes_of(job) or 0))
         largest = [call.summary(job) for job in ended[:count]]
