@@ -58,13 +58,13 @@ async def test_a_guest_runs_in_idle_time_yet_gets_its_claim_and_is_no_guest_afte
     def policies(job):
         return set(map(os.sched_getscheduler, ranks_of(machine, job)))
 
-    host = machine.submit("host", 2, 1.0, {"blocks": 4, "slow_from": 1, "slow_s": 1e3})
+    host = machine.submit("host", 2, 0.2, {"blocks": 4, "slow_from": 1, "slow_s": 1e3})
     guest = machine.submit("guest", 2, 1.0, {"blocks": 4, "block_s": 0.05}, lag_s=-100)
     await machine.advance(host, 1)
     await machine.advance(guest, 3)
     await machine.until(lambda: (policies(host), policies(guest)) == ({os.SCHED_OTHER}, {os.SCHED_IDLE}))
     of_host, of_guest = await asyncio.gather(machine.cores_used(host, 4), machine.cores_used(guest, 4))
-    assert of_guest > 0.4 * of_host  # by weight alone, it would get a fiftieth
+    assert of_guest > 0.4 * of_host  # by weight alone it would get a fiftieth; a busy host takes from it first
     machine.move("guest", 2)
     await machine.until(lambda: guest.report.settled == 2)
     machine.cancel("host")

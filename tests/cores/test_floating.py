@@ -112,3 +112,21 @@ def test_a_worker_beyond_its_claim_pauses_only_while_another_jobs_goes_short_wit
     worker(fair, 4, ranks=[(0.4, 0.6)])
     assert greedy.must_pause(NOW) and not modest.must_pause(NOW)
     assert not greedy.must_pause(NOW + SHORT_FOR_S)
+
+
+def test_a_worker_that_has_been_held_back_saves_up_no_claim(fair):
+    hog = worker(fair, 1, share=0.25, ranks=[(0.1, 0.9)])
+    hog.observe(NOW + 100, {0: Reading(10.0, 90.0)})
+    hog.observe(NOW + 101, {0: Reading(11.0, 90.0)})
+    for _ in CPUS:
+        keep_whole(fair)
+    assert hog.must_pause(NOW + 101)
+
+
+def test_a_workers_own_time_is_charged_but_never_more_than_its_ranks_use(fair):
+    busy, idle = (worker(fair, job, share=0.25, ranks=[(0.25, 0)]) for job in (1, 2))
+    busy.observe(NOW + 1, {0: Reading(0.45, 0)}, serving_s=0.1)
+    idle.observe(NOW + 1, {0: Reading(0.3, 0)}, serving_s=1.0)
+    for _ in CPUS:
+        keep_whole(fair)
+    assert busy.must_pause(NOW + 1) and not idle.must_pause(NOW + 1)

@@ -14,7 +14,7 @@ import numpy as np
 from ebbtide.launcher.cores.table import NOBODY, CoreTable
 
 LOOK_EVERY_S = 0.25
-PAUSE_S = 0.1  # a worker that is beyond its claim looks this often
+PAUSE_S = 0.1  # a worker that is beyond its claim, or nearly so, looks this often
 STALE_S = 1.0  # a worker that has not looked for this long no longer counts
 MEMORY_S = 2.0  # of the average that says how busy a rank is; it spans an iteration, with its serial phase
 
@@ -51,8 +51,11 @@ class Floating:
     def begin(self, now: float, readings: dict[int, Reading]) -> None:
         self._looked_at, self._readings = now, readings
 
-    def observe(self, now: float, readings: dict[int, Reading]) -> float:
-        """Charges the ranks' use since the last look. Returns how much less a core of their own would have taken."""
+    def observe(self, now: float, readings: dict[int, Reading], serving_s: float = 0.0) -> float:
+        """Charges the ranks' use since the last look. Returns how much less a core of their own would have taken.
+
+        The worker's own `serving_s` is charged too, but for no more than the ranks' use, so no claim goes on it alone.
+        """
         table, place, passed_s = self._table, self._place, max(now - self._looked_at, 1e-6)
         kept, used_s, longest_s, uses = math.exp(-passed_s / MEMORY_S), 0.0, 0.0, {}
         for rank, reading in readings.items():
@@ -64,7 +67,10 @@ class Floating:
         self._looked_at, self._readings, self._uses = now, readings, uses
         table.log_slack[place], table.floats_until[place] = math.asinh(self.slack_s), now + STALE_S
         uncharged = min((now - table.charged_at[place]) / passed_s, 1.0)  # each new priority settles all earlier use
-        table.charged_until[place] += uncharged * used_s / table.share[place]
+        # What it leaves unused is not saved up, or a worker that a busy host has held back would later take all cores.
+        unsaved_until = min(table.charged_until[place] + uncharged * passed_s, now - LOOK_EVERY_S)
+        charged_s = uncharged * (used_s + min(serving_s, used_s)) / table.share[place]
+        table.charged_until[place] = max(table.charged_until[place] + charged_s, unsaved_until)
         # Weights keep some ranks waiting on purpose. Without them, pauses are the only way to favour a job.
         due = min(table.share[place], 1.0) if table.weighs_ranks else 1.0
         if used_s < SHORT_SHARE * due * longest_s and longest_s - used_s > LEAST_WAIT_S:
@@ -91,4 +97,7 @@ class Floating:
         return NOBODY not in table.holder or any(table.is_eligible(int(other), now) for other in are_short.nonzero()[0])
 
     def next_look_s(self, now: float) -> float:
-        return LOOK_EVERY_S if self._table.is_eligible(self._place, now) else PAUSE_S
+        """Sooner if one core's computing would use up what the worker has in hand."""
+        table, place = self._table, self._place
+        in_hand_s = (now - table.charged_until[place]) * table.share[place] * table.is_eligible(place, now)
+        return min(max(in_hand_s, PAUSE_S), LOOK_EVERY_S)

@@ -9,7 +9,7 @@ sleeping   its job is a replay, whose sleeps pass only while the worker has a co
 import asyncio
 import os
 from collections.abc import Mapping
-from time import perf_counter
+from time import perf_counter, process_time
 from typing import NamedTuple, Protocol
 
 from ebbtide.autoscale.priority import Priority
@@ -72,7 +72,7 @@ class WorkerCore:
         self._is_running = self._is_member = self._is_held = self._floats = False
         self._sleeping_since: float | None = None
         self._timer: asyncio.TimerHandle | None = None
-        self._borrowed_s = self._slept_s = self._cpu_s = self._hindered_at_round_s = 0.0
+        self._borrowed_s = self._slept_s = self._cpu_s = self._own_cpu_s = self._hindered_at_round_s = 0.0
         self._borrows_from_s: float | None = 0.0  # the ranks' processor time when the worker's last turn ended
 
     @property
@@ -168,8 +168,8 @@ class WorkerCore:
         self._set_timer(gap_s and max(gap_s, TIMER_S))
 
     def _look(self) -> None:
-        now = perf_counter()
-        self._queued_s += self._floating.observe(now, self._tenants.readings())
+        now, before_s, self._own_cpu_s = perf_counter(), self._own_cpu_s, process_time()
+        self._queued_s += self._floating.observe(now, self._tenants.readings(), self._own_cpu_s - before_s)
         self._pin(*self._table.shared_cpus() or self._table.floating_cpus)  # whole cores may fill a machine for a while
         self._tenants.weigh({} if self._is_held else self._floating.niceness(now))  # or it would be in their images
         self._pause(not self._is_held and self._floating.must_pause(now))  # a paused rank could not drain
