@@ -10,7 +10,7 @@ from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from os import getpid
-from time import perf_counter
+from time import clock_getres, perf_counter
 from typing import NamedTuple
 
 from ebbtide.base import linux
@@ -20,7 +20,7 @@ from ebbtide.job.process.position import Position
 from ebbtide.launcher.cores.floating import Reading
 from ebbtide.launcher.cores.probe import Probe
 from ebbtide.launcher.cores.table import CoreTable
-from ebbtide.launcher.cores.worker_core import WorkerCore
+from ebbtide.launcher.cores.worker_core import CoreUse, WorkerCore
 from ebbtide.launcher.interface import Activity, Usage
 from ebbtide.launcher.own_time import OwnTime
 from ebbtide.launcher.resident import Resident
@@ -31,6 +31,7 @@ SAMPLE_EVERY_S = 0.1  # on average: a fixed interval could fall in step with the
 LONGEST_SAMPLE_GAP_S, MISSED_SHARE = 0.4, 0.01
 POLLING_SHARE = 0.5  # a rank that spends this much of its processor time in fruitless polls is not computing
 ONE_TURN_S = 0.001  # the last turn of a loop of polls and sleeps is counted as a poll only at the next
+TICK_S = clock_getres(6)  # of CLOCK_MONOTONIC_COARSE. Another process's processor clock lags by up to this as it runs
 BLOCKED_S = 0.5  # a rank counts as blocked once it has waited in vain for this long
 
 
@@ -67,6 +68,7 @@ class Meter:
         self._residents, self._cores, self._threads = residents, cores, threads
         self._accounts: dict[int, _Account] = {}
         self._cpu_s = self._busy_s = self._read_memory_at = 0.0
+        self._cpu_at_round_s = self._unread_s = 0.0
         self._probe = Probe()
         self._awake_s = 0.0  # for how long samples have found no rank asleep, and none has arrived
         self._sample()
@@ -98,7 +100,9 @@ class Meter:
         }
 
     def usage(self, iteration: int, core: WorkerCore) -> Usage:
+        cpu_s = self.cpu_s() - self._cpu_at_round_s  # both readings lie within the round, since programs run on
         use, now = core.account(iteration), perf_counter()
+        self._cpu_at_round_s = self._cpu_s
         rounds = {rank: self._end_round(resident) for rank, resident in self._residents.items()}
         timings = {rank: one.timings for rank, one in rounds.items()}
         work_s = sum(map(sum, timings.values()))
@@ -106,7 +110,7 @@ class Meter:
             used_s, on_core_s = use.held_s, use.slept_s
         else:  # a worker with a whole core keeps it through its ranks' waits, which other jobs could have had
             used_s = sum(one.used_s for one in rounds.values()) if core.is_whole else use.held_s + use.borrowed_s
-            on_core_s = work_s - use.borrowed_s
+            on_core_s = self._within_spans_s(min(work_s, cpu_s / self._threads), use)
         memory_bytes = self._read_memory() if now - self._read_memory_at > READ_MEMORY_EVERY_S else 0
         probe_s = None if core.only_sleeps else self._probe.take_reading()
         return Usage(
@@ -166,6 +170,15 @@ class Meter:
             self._probe.sample()
         self._awake_s += (gap_s := sample_gap_s(self._awake_s))
         asyncio.get_running_loop().call_later(gap_s * random.uniform(0.5, 1.5), self._sample)
+
+    def _within_spans_s(self, work_s: float, use: CoreUse) -> float:
+        """Leaves out what was borrowed, and what was done in the last round's spans but not yet on the clocks then.
+
+        That is at most a tick, and only time that those spans had left over, so no excess can build up unseen.
+        """
+        within_s = work_s - use.borrowed_s - (TICK_S if use.borrowed_s else self._unread_s)
+        self._unread_s = min(max(use.held_s - within_s, 0.0), TICK_S)
+        return within_s
 
     def _has_neighbours(self) -> bool:
         return len({job for pid, job in zip(self._cores.pid, self._cores.job, strict=True) if pid}) > 1

@@ -146,7 +146,9 @@ class WorkerCore:
         has_one_cpu = self.is_whole and self._threads == 1 and turns.core is not None and bool(self._table.cpus)
         pools = self.may_pool and has_one_cpu
         self._table.pools[turns.place] = pools
-        self._count_borrowing(now, holds and not pools)
+        if (pools or not holds) and self._borrows_from_s is None:
+            # The turn ended at `now`, and the ranks may have run ever since.
+            self._borrows_from_s = self._tenants.cpu_s() - (perf_counter() - now)
         floated, self._floats = self._floats, self._is_member and turns.core is None and not self.only_sleeps
         if self._floats:
             if not floated:
@@ -161,6 +163,9 @@ class WorkerCore:
             self._pin(self._table.cpus[turns.core], *(self._table.pooled_cpus(turns.place) if pools else ()))
         elif floated or (holds and len(self.cpus) > 1):
             self._pin(linux.current_cpu())
+        if holds and not pools and self._borrows_from_s is not None:  # until they were pinned, the ranks had any CPU
+            self._borrowed_s += self._tenants.cpu_s() - self._borrows_from_s
+            self._borrows_from_s = None
         self._pause(False)
         gap_s = LOOK_EVERY_S if pools else None  # a worker that waits for a core is woken by `Turns`
         if holds and self._sleeps:
@@ -187,14 +192,6 @@ class WorkerCore:
             for rank, slept_s in self._sleeps.advance(held_s):
                 self._slept_s += slept_s
                 self._tenants.wake(rank, slept_s)
-
-    def _count_borrowing(self, now: float, holds: bool) -> None:
-        if holds and self._borrows_from_s is not None:
-            self._borrowed_s += self._tenants.cpu_s() - self._borrows_from_s
-            self._borrows_from_s = None
-        elif not holds and self._borrows_from_s is None:
-            # The turn ended at `now`, and the ranks may have run ever since.
-            self._borrows_from_s = self._tenants.cpu_s() - (perf_counter() - now)
 
     def _pause(self, is_paused: bool) -> None:
         if is_paused != self.is_paused:
