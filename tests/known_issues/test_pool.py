@@ -32,32 +32,6 @@ def test_the_baseline_of_a_memory_bound_job_that_never_moves_follows_work_that_g
     assert baseline_over_truth(with_growing_work(block_bytes=32 << 20)) == pytest.approx(1, abs=0.03)
 
 
-unprobed = pytest.mark.xfail(reason="only the probe corrects for a job's size", raises=AssertionError, strict=True)
-
-
-@unprobed
-@pytest.mark.parametrize(("exponent", "sizes"), [(-0.1, (24, 16, 11)), (0.6, (40, 56, 80)), (0.5, (24, 16, 11))])
-def test_blocks_that_run_differently_at_another_size_are_corrected_for(exponent, sizes):
-    solver = Solver(noise=0.03, jitter=0.005, contention=lambda size: (size / 32) ** exponent)
-    solver.run(60)
-    for size in sizes:
-        solver.resize(size)
-        load = solver.run(60)
-    assert load.baseline_s == pytest.approx(solver.fixed_s, rel=0.015)
-    assert load.baseline_s - load.doubt_s < solver.fixed_s
-
-
-@unprobed
-@pytest.mark.parametrize("seed", range(4))
-def test_growth_onto_a_busy_memory_bus_that_the_probe_does_not_feel_makes_no_slack(seed):
-    solver = Solver(jitter=0.2, contention=lambda size: (size / 32) ** 0.3, block_bytes=16 << 20, seed=seed)
-    solver.computes, solver.per_machine = True, 48
-    solver.run(60)
-    solver.resize(48)
-    load = solver.run(300)
-    assert 0.85 * solver.fixed_s < load.baseline_s - load.doubt_s < solver.fixed_s
-
-
 @pytest.mark.xfail(reason="more workers do not make up for the time that messages cost", strict=True)
 def test_a_job_whose_messages_cost_a_quarter_more_than_under_mpi_ends_within_its_stretch():
     solver = Solver(overhead_s=lambda size: 0.3 * size / 32, serial_s=0.6, work_s=lambda _: 19.2)

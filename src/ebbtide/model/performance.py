@@ -8,6 +8,7 @@ import math
 import statistics
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -187,8 +188,12 @@ class PerformanceModel:
         sample = self._filter.batch(seen) if usable else None
         if sample and (wall_s >= SAMPLE_S or not self._check_machines(layout, sample, usable=True)):
             self._add_sample(layout, sample)
+            if units is None:  # a program's unit is as long at any size, so it has no jump to learn from
+                speeds = state.speeds
+                state.contention.learn(layout.size, timer.fixed_size, sample.work_s, speeds.level, speeds.luck)
+        state.contention.count(layout.size, timer.fixed_size, count * fixed_s, state.speeds.slowdown)
         self._core_losses_s = losses_s = timer.core_losses_s(seen, compute_s, self._floats)
-        doubt_s = fixed_s * state.speeds.doubt(timer.fixed_size / layout.size) + core_losses.DOUBT * losses_s
+        doubt_s = fixed_s * state.speeds.doubt + core_losses.DOUBT * losses_s
         state.baseline.add(count * fixed_s, count * (serial_s + messages_s + losses_s), count * doubt_s)
         if units is None:  # a program's rounds differ by where they happen to cut its steps, which is no error
             state.baseline.add_noise(fixed_s)
@@ -220,11 +225,13 @@ class PerformanceModel:
     def load(self) -> Load:
         state, layout, averages, usage = self._state, self._layout, self._averages, self._usage
         size, serial_block = layout.size if layout else 0, self._timer.phases.serial_block
+        fixed, contention = self._timer.fixed_size, state.contention
+        (added_s, doubt_s), factor = contention.correction_s(fixed), partial(contention.factor, fixed=fixed)
         return Load(
             iterations=state.baseline.iterations,
             size=size,
-            baseline_s=state.baseline.total_s,
-            doubt_s=state.baseline.doubt_s(state.fixed_jitter.mean),
+            baseline_s=state.baseline.total_s + added_s,
+            doubt_s=state.baseline.doubt_s(state.fixed_jitter.mean) + doubt_s,
             wall_s=state.wall_s,
             lost_s=state.lost_s,
             setup_s=state.setup_s,
@@ -234,13 +241,13 @@ class PerformanceModel:
             samples=state.samples,
             settled=averages.samples_at_size,
             iteration_s=state.iteration_s.mean + averages.core_wait_s.mean,
-            work_s=state.work_s,
+            work_s=state.work_s / factor(size or fixed),
             serial_s=state.serial_s.mean,
             overhead_s=state.overhead_s.mean,
             credit_s=state.baseline.messages_s(state.last_compute_s) + self._core_losses_s,
-            share=averages.share.mean,
+            share=averages.share.mean * factor(size or fixed),
             fixed_share=state.fixed_share.mean,
-            curve=self._forecast.curve,
+            curve=self._forecast.scaled(factor) if any(contention.exponents) else self._forecast.curve,
             miss=state.miss.mean or 1.0,
             pause_s=self._repartitioner.pause_s(len(state.weights.mean) / 4, size or self._timer.fixed_size),
             start_s=state.start_s,
@@ -355,6 +362,8 @@ class PerformanceModel:
         passes = max(self._usage.turns / layout.size, 1.0) if state.speeds.machines else 0.0
         state_bytes = self._repartitioner.state_bytes
         state.speeds.describe(state_bytes / timer.fixed_size, passes * state_bytes / state.work_s)
+        is_denser = min(int(np.bincount(layout.task_hosts).max()), timer.machine_cores) > timer.fixed_size
+        state.contention.expect(state.speeds.cache_part, state.speeds.memory_bound and is_denser)
         if self._forecast.is_stale(weights):
             self._recalibrate()
         self._repartitioner.check_balance(layout)

@@ -10,7 +10,7 @@ import math
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from statistics import median, median_low, pvariance
+from statistics import median, median_low
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,7 +29,6 @@ STREAMING_BYTES_PER_S = 2e8  # a worker that goes through a larger state faster 
 # How far a job's speed follows the memory's, and not the core's. For a memory-bound job that rises with its state.
 LEAST_MEMORY_PART, MOST_MEMORY_PART, UNCACHED_BYTES = 0.05, 0.9, 48 << 20
 SLOWDOWN_DOUBT = 0.25  # of what is taken out for neighbours, since no job feels them just as the probe does
-EVICTION_DOUBT = 0.09  # times the logarithm of the state on a core, over that at fixed size: 6% at half the size
 
 
 @dataclass
@@ -90,7 +89,7 @@ class Speeds:
         self.recent.add(core, memory, RECENT, weight)
         if is_alone or self.usual.readings < FIRST_READINGS:
             self.usual.add(core, memory, MEMORY, weight)
-            miss = self._felt(self.recent) - self._felt(self.usual)
+            miss = self.level - self._felt(self.usual)
             self.wander += (miss * miss - self.wander) * weight / min(self.usual.readings, MEMORY)
             self.slowdown = 1.0
         else:
@@ -101,10 +100,10 @@ class Speeds:
 
         Believing every slowdown and no speed-up would hold each job to the luckier of its machines.
         """
-        luck = pvariance(map(self._felt, self.machines.values())) + WANDER_SEEN * self.wander
+        luck = self.luck
         most = self._felt(Speed(math.log(NEIGHBOURS_CORE), math.log(NEIGHBOURS_MEMORY)))
         belief = most**2 / (most**2 + 12 * luck)  # any cost up to `most` is as likely as another
-        seen = self._felt(self.recent) - self._felt(self.usual)
+        seen = self.level - self._felt(self.usual)
         since = median(self._felt(speed) - self._felt(self.arrivals[name]) for name, speed in self.machines.items())
         beyond = since - math.log(WANDER) - math.sqrt(luck / len(self.machines))
         return max(min(expected + belief * (seen - expected), most), beyond, 0.0)
@@ -117,13 +116,21 @@ class Speeds:
         part = min(bytes_a_worker / UNCACHED_BYTES, 1.0) ** 2 if self.memory_bound else 0.0
         self.memory_part = max(MOST_MEMORY_PART * part, LEAST_MEMORY_PART)
 
-    def doubt(self, crowding: float) -> float:
-        """The part of the job's corrected times that may still be slowness, with `crowding` times the state on a core.
+    @property
+    def doubt(self) -> float:
+        """The part of the job's corrected times that may still be slowness."""
+        return SLOWDOWN_DOUBT * (1 - 1 / self.slowdown)
 
-        Ranks that take turns on a core evict each other's data, which the probe cannot feel.
-        """
-        evictions = EVICTION_DOUBT * self.cache_part**2 * math.log(max(crowding, 1.0))
-        return evictions + SLOWDOWN_DOUBT * (1 - 1 / self.slowdown)
+    @property
+    def level(self) -> float:
+        """The logarithm of the probe's time on the job's median machine, lately."""
+        return self._felt(self.recent)
+
+    @property
+    def luck(self) -> float:
+        """The variance of that logarithm between the job's machines, and between distant minutes."""
+        felt = list(map(self._felt, self.machines.values()))
+        return float(np.var(felt)) + WANDER_SEEN * self.wander if felt else 0.0
 
     def forget(self) -> None:
         self.machines, self.slowdown = {}, 1.0

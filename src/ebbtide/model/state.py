@@ -13,6 +13,7 @@ from msgspec import Struct, field
 from numpy.typing import NDArray
 
 from ebbtide.model.baseline import Baseline
+from ebbtide.model.contention import Contention
 from ebbtide.model.core_losses import CoreLosses
 from ebbtide.model.slow_machines import SlowMachines
 from ebbtide.model.speeds import Speeds
@@ -94,6 +95,7 @@ class ModelState(Struct):
     baseline: Baseline = field(default_factory=Baseline, name="shadow")
     slow_machines: SlowMachines = field(default_factory=SlowMachines, name="machines")
     speeds: Speeds = field(default_factory=Speeds, name="probes")
+    contention: Contention = field(default_factory=Contention, name="size_effect")
     core_losses: CoreLosses = field(default_factory=CoreLosses)
     pauses: Pauses = field(default_factory=Pauses)
     wall_s: float = 0.0
