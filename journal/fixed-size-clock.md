@@ -69,7 +69,7 @@ rests on these few solvers. A linear one gave `tokamak` 0.4, since each block's 
 | option | judgment |
 | --- | --- |
 | Believe 10% of any slowdown, as before | That is the whole allowance. Beside neighbours, the first 12% now comes out. |
-| Fit a power of the size to the jumps at resizes, as before | It cannot see neighbours, and a program's units have no jump. Deleted. Its doubt for a shrunk job stays: 6% at half the size. |
+| Fit a power of the size to the jumps at resizes, as before | It cannot see neighbours, and a program's units have no jump. Deleted, and [later restored](baseline-on-rented-machines.md#the-size-of-the-job) beside the probe. |
 | Spells on whole cores | In a prototype one spell was off by 13 to 43%, and twenty by 2 to 12%. Not built. |
 | Compare like iterations across placements | The same noise, and a program has no iterations. Not built. |
 | One probe at each round's end | The mean of four workers read 93, 155, 107, 80 and 83 µs while the work was steady. |
@@ -114,8 +114,7 @@ On twelve rented machines the baselines added up to 0.92 of `mpiexec`'s times, n
 minute to minute. Taking out every slowdown, and no speed-up, held each job to the luckier of its first machine and its present ones.
 
 So now nothing is taken out while a job is alone at its fixed size. Elsewhere at most 12% of the probe's time in cache is, and 60% of that from memory. More goes only if the median machine has
-slowed since the job came to it, by more than that and 10% together. This has been tried only on made-up timings. Two things that the run suggested are not built: the pool's median speed as
-the reference, and restoring the wait for the slowest core, which ranks that float over all cores average away.
+slowed since the job came to it, by more than that and 10% together. This has been tried only on made-up timings. The next run showed [further causes](baseline-on-rented-machines.md).
 
 ## What is left
 

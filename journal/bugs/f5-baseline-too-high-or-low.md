@@ -21,7 +21,6 @@ with no tests of their own:
 - With eight blocks a core, `krylov`'s baseline is still 43% too high, and other solvers' up to 15%.
 - Beside a process that streams through memory on the same cores, two programs' baselines were 22% and 31% too high.
 
-That clock also replaced a fit to the jumps at resizes, which had held the error to 1.5% on made-up timings. Blocks that slow down as the job grows from 32 to 80
-workers, unfelt by the probe, now give a baseline 27% too high. After a shrink it is from 18% too low to 4.5% too high.
+[Later changes](../baseline-on-rented-machines.md) mended baselines that were too low on uneven machines, and too high for ranks that float or that slow down after a resize.
 
-**Tests.** `tests/autoscale/test_real_cores.py`, and for the open parts `tests/known_issues/test_pool.py`.
+**Tests.** `test_real_cores.py`, `test_uneven_cores.py` and `test_contention.py` in `tests/autoscale`, and for the open parts `tests/known_issues/test_pool.py`.

@@ -37,7 +37,7 @@ def on_uneven_cores(core_spread, floats=True, blocks=72, shape=None, stolen=0.0,
 
 @pytest.mark.parametrize("core_spread", [0.0, 0.1, 0.2])
 @pytest.mark.parametrize("seed", range(2))
-def test_ranks_that_float_earn_most_of_the_wait_for_the_slowest_core_and_no_more(core_spread, seed):
+def test_ranks_that_float_earn_most_of_the_wait_for_the_slowest_core(core_spread, seed):
     baseline, cautious = on_uneven_cores(core_spread, seed=seed)
     wait = 1.42 * core_spread  # for the slowest of eight, which is that many standard deviations out
     assert (1 + 0.65 * wait) / (1 + wait) - 0.001 < baseline < 1.01 and cautious < 1

@@ -18,6 +18,18 @@ MUTANTS = [
         ("model/speeds.py", "min(expected + belief * (seen - expected), most)", "0.0"),
     ),
     mutant(
+        "probe-noise-believed",
+        "The probe's own noise is not taken for uneven cores",
+        "tests/autoscale/test_uneven_cores.py::test_ranks_that_float_earn_most_of_the_wait_for_the_slowest_core",
+        ("model/core_losses.py", "other.value - same.value - chance", "other.value - chance"),
+    ),
+    mutant(
+        "size-believed",
+        "Blocks that slow down at another size earn no slack",
+        "tests/autoscale/test_contention.py::test_blocks_that_run_differently_at_another_size_are_corrected_for",
+        ("model/performance.py", "total_s + added_s", "total_s"),
+    ),
+    mutant(
         "light-block-stands-in",
         "Work that grows in light blocks is not multiplied into heavy ones",
         SHARED + "work_that_grows_around_a_hot_spot_is_not_taken_for_a_slow_core",
