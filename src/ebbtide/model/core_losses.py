@@ -2,7 +2,8 @@
 
 A virtual machine's cores run fast or slow for seconds at a time, and its host takes them away for moments. `mpiexec`
 waits for the slowest core. Ranks that float visit all cores, so their times average that wait away. Both losses are
-measured by the probe alone, so no change in the job's work can pass for one. See journal/baseline-on-rented-machines.md.
+measured by the probe alone, so no change in the job's work can pass for one.
+See journal/baseline-on-rented-machines.md.
 """
 
 import math
