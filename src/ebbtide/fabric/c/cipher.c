@@ -1,7 +1,6 @@
 /* AES-256-GCM and HMAC-SHA-256 from OpenSSL's libcrypto, which is loaded at run time so that the build needs none. */
 #include "fabric.h"
 #include <dlfcn.h>
-#include <errno.h>
 #include <link.h>
 #include <stdlib.h>
 #include <string.h>
@@ -47,14 +46,11 @@ void cipher_load(void) {
 }
 
 void cipher_require(void) {
-    errno = ELIBACC;
-    if (!is_loaded) die("links between machines need OpenSSL's libcrypto, so install that");
+    if (!is_loaded) die(ELIBACC, "links between machines need OpenSSL's libcrypto, so install that");
 }
 
 static void check(bool has_worked) {
-    if (has_worked) return;
-    errno = EPROTO;
-    die("libcrypto has failed");
+    if (!has_worked) die(EPROTO, "libcrypto has failed");
 }
 
 void keyed_hash(const unsigned char key[KEY_BYTES], const void* text, size_t size, unsigned char hash[KEY_BYTES]) {

@@ -84,7 +84,7 @@ static void note_gap(struct gap gaps[GAPS], int64_t start_ns, int64_t end_ns) {
         last->start_ns += start_ns - last->end_ns;
     } else {
         if (end_ns - start_ns < SHORT_LAP_NS) return;
-        for (struct gap* gap = gaps; gap < last; gap++) gap->start_ns = gap[1].start_ns, gap->end_ns = gap[1].end_ns;
+        for (struct gap* gap = gaps; gap < last; gap++) gap[0] = gap[1];
         last->start_ns = start_ns;
     }
     last->end_ns = end_ns;
@@ -175,19 +175,15 @@ int64_t clock_leave(bool waited) {
 
 void clock_attach(void) { advance(0); }
 
-struct arrival clock_send(int to, int64_t bytes) {
+int64_t clock_send(int to, int64_t bytes) {
     advance(CALL_NS);
-    struct arrival arrival = {own->counters.clock_ns};
-    if (segment && segment->places[to].node != segment->places[settings.rank].node) {
-        network_free_ns = larger(network_free_ns, arrival.clock_ns) + bytes * 8 / NETWORK_BITS_PER_NS;
-        arrival.clock_ns = network_free_ns + NETWORK_NS;
-    }
-    return arrival;
+    if (!segment || segment->places[to].node == segment->places[settings.rank].node) return own->counters.clock_ns;
+    network_free_ns = larger(network_free_ns, own->counters.clock_ns) + bytes * 8 / NETWORK_BITS_PER_NS;
+    return network_free_ns + NETWORK_NS;
 }
 
-void clock_receive(struct arrival arrival, int64_t bytes) {
-    struct counters* counters = &own->counters;
-    counters->clock_ns = larger(counters->clock_ns, arrival.clock_ns);
+void clock_receive(int64_t arrival_ns, int64_t bytes) {
+    own->counters.clock_ns = larger(own->counters.clock_ns, arrival_ns);
     advance(CALL_NS + bytes / COPY_BYTES_PER_NS);
 }
 

@@ -25,6 +25,7 @@
 #pragma once
 #include "direct.h"
 #include "formats.h"
+#include <errno.h>
 #include <stdbool.h>
 #include <sys/uio.h>
 
@@ -47,7 +48,7 @@ bool is_lock_wanted(void);
 void call_keeper(void); /* there is work that must get done even if the program now leaves MPI */
 void wake_keeper(void);
 void report(enum report_kind kind, int64_t first, int64_t second, int64_t third);
-_Noreturn void die(const char* what);
+_Noreturn void die(int error, const char* what);
 void* allocate(size_t bytes);
 
 /* hooks.c */
@@ -91,16 +92,13 @@ void end_wait(void);
 void wake(struct box* box);
 
 /* clock.c */
-struct arrival { /* when a message would arrive under an ideal MPI */
-    int64_t clock_ns;
-};
 extern bool is_threaded; /* more than one of the program's threads has called */
 int64_t now_ns(void);
 int64_t clock_enter(void);       /* returns the processor time that the program has worked since its last call */
 int64_t clock_leave(bool waited); /* returns the time */
 void clock_attach(void);
-struct arrival clock_send(int to, int64_t bytes);
-void clock_receive(struct arrival arrival, int64_t bytes);
+int64_t clock_send(int to, int64_t bytes); /* returns when the message would arrive under an ideal MPI */
+void clock_receive(int64_t arrival_ns, int64_t bytes);
 
 /* inbox.c */
 extern struct segment* segment; /* NULL unless the rank is attached */
@@ -110,6 +108,7 @@ void inbox_close(void);
 void inbox_forget(void);
 int64_t inbox_put(int box, const struct iovec parts[2]); /* takes as many bytes as fit now */
 bool inbox_poll(void);
+void copy_part(char* to, const char* from, int64_t size, int64_t bytes_to_come); /* which include this part */
 
 /* link.c */
 extern int link_poller; /* -1 while the rank needs no sockets */

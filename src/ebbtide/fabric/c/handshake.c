@@ -11,7 +11,6 @@
  * There is one exception: a callee that has answered must stay, even in a drain, since records may be on their way.
  */
 #include "fabric.h"
-#include <errno.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <stdlib.h>
@@ -175,7 +174,7 @@ void dial(int rank) {
 static bool greet(struct handshake* shake, enum purpose purpose) {
     struct greeting greeting = {shake->transcript.caller, shake->transcript.call_number};
     if (purpose != CONFIRM) {
-        if (getrandom(greeting.nonce, NONCE_BYTES, 0) != NONCE_BYTES) die("cannot get random bytes");
+        if (getrandom(greeting.nonce, NONCE_BYTES, 0) != NONCE_BYTES) die(errno, "cannot get random bytes");
         memcpy(shake->transcript.nonces[purpose], greeting.nonce, NONCE_BYTES);
     }
     hash_for(shake, purpose, greeting.proof);
@@ -255,7 +254,7 @@ static void advance(struct handshake* shake) {
 static void take_call(void) {
     int accepted = accept4(listener, NULL, NULL, SOCK_NONBLOCK | SOCK_CLOEXEC);
     if (accepted >= 0) advance(begin(accepted, AWAITS_HELLO));
-    else if (errno == EMFILE || errno == ENFILE) die("cannot accept a link from another rank");
+    else if (errno == EMFILE || errno == ENFILE) die(errno, "cannot accept a link from another rank");
 }
 
 void handshakes_poll(void) {

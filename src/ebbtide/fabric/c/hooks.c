@@ -2,7 +2,6 @@
  * an integer or a pointer, so it can be passed on as one machine word. Fortran's bindings call the PMPI_ names. */
 #include "fabric.h"
 #include <dlfcn.h>
-#include <errno.h>
 #include <string.h>
 #include <sys/mman.h>
 
@@ -25,9 +24,8 @@ static void* find_in_mpi(const char* name) {
 }
 
 static void* find_once(void* _Atomic* cache, const char* name) {
-    if (*cache || (*cache = find_in_mpi(name))) return *cache;
-    errno = ENOSYS;
-    die(name);
+    if (!*cache && !(*cache = find_in_mpi(name))) die(ENOSYS, name);
+    return *cache;
 }
 
 #define HOOK(name, real_name, before, after)                                              \
@@ -72,9 +70,8 @@ ALL(Alltoall, g) ALL(Alltoallv, i) ALL(Alltoallw, i)
 static bool has_large_forms(word counts) {
     static _Atomic enum { UNKNOWN, YES, NO } answer;
     if (answer == UNKNOWN) answer = find_in_mpi("PMPI_Bcast_c") ? YES : NO;
-    if (answer == YES || counts <= INT32_MAX) return answer == YES;
-    errno = EOVERFLOW;
-    die("a count is too large for this MPI");
+    if (answer == NO && counts > INT32_MAX) die(EOVERFLOW, "a count is too large for this MPI");
+    return answer == YES;
 }
 
 #define LARGE(name, communicator, counts) \

@@ -8,6 +8,9 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <unistd.h>
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
 
 enum { IS_OPEN = 1, LARGEST_RECORD = 32 << 10 }; /* small enough that the reader's copy overlaps the writer's next */
 enum { WARM_BYTES = 8 << 10 }; /* beyond this an empty ring starts again, so that its pages stay few and cached */
@@ -29,6 +32,20 @@ static struct record* record_at(int box, uint64_t position) {
 }
 
 static int64_t footprint(int64_t size) { return (sizeof(struct record) + size + CACHE_LINE - 1) & -CACHE_LINE; }
+
+/* All but the end of a long message is stored past the caches, which spares fetching each line before it is written:
+ * from the reader's core for a ring, and from memory for its destination. See journal/slowest-cores.md. */
+void copy_part(char* to, const char* from, int64_t size, int64_t bytes_to_come) {
+    int64_t at = 0;
+#ifdef __SSE2__
+    if (bytes_to_come > RING_BYTES) {
+        memcpy(to, from, at = smaller(-(uintptr_t)to % CACHE_LINE, size));
+        for (; at + 16 <= size; at += 16) _mm_stream_si128((void*)(to + at), _mm_loadu_si128((void*)(from + at)));
+        _mm_sfence();
+    }
+#endif
+    memcpy(to + at, from + at, size - at);
+}
 
 static bool can_write(struct box* box, uint64_t head, int64_t size) {
     if (!(head & IS_OPEN) || box->generation != settings.generation) return false;
@@ -59,7 +76,7 @@ int64_t inbox_put(int index, const struct iovec parts[2]) {
     record->from = settings.rank;
     record->size = size;
     memcpy(record->bytes, parts[0].iov_base, first);
-    if (size > first) memcpy(record->bytes + first, parts[1].iov_base, size - first);
+    if (size > first) copy_part(record->bytes + first, parts[1].iov_base, size - first, parts[1].iov_len);
     record->stamp = position ^ segment->salt;
     wake(box);
     return size;
@@ -95,7 +112,7 @@ bool inbox_poll(void) {
 void inbox_open(int descriptor) {
     segment_bytes = lseek(descriptor, 0, SEEK_END);
     segment = mmap(NULL, segment_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
-    if (segment == MAP_FAILED) die("cannot map the machine's shared memory");
+    if (segment == MAP_FAILED) die(errno, "cannot map the machine's shared memory");
     own_index = segment->places[settings.rank].box;
     struct box* box = &segment->boxes[own_index];
     box->counters = stand_in.counters;

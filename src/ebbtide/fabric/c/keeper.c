@@ -5,7 +5,6 @@
  */
 #include "fabric.h"
 #include "libfabric_abi.h"
-#include <errno.h>
 #include <poll.h>
 #include <pthread.h>
 #include <signal.h>
@@ -31,21 +30,21 @@ static int alarm_timer = -1; /* -1 while the rank is detached */
 static bool is_alarm_set, is_draining, is_leaving;
 static uint32_t drain_serial;
 
-_Noreturn void die(const char* what) {
-    dprintf(STDERR_FILENO, "ebbtide: rank %d: %s: %m\n", settings.rank, what);
+_Noreturn void die(int error, const char* what) {
+    dprintf(STDERR_FILENO, "ebbtide: rank %d: %s: %s\n", settings.rank, what, strerror(error));
     _exit(FAILURE_STATUS);
 }
 
 void* allocate(size_t bytes) {
     void* memory = malloc(bytes);
-    if (!memory) die("has no room for a message");
+    if (!memory) die(errno, "has no room for a message");
     return memory;
 }
 
 void report(enum report_kind kind, int64_t first, int64_t second, int64_t third) {
     struct report message = {VERSION, kind, {first, second, third}, own->counters};
     while (send(CONTROL_FD, &message, sizeof message, MSG_NOSIGNAL) < 0)
-        if (errno != EINTR) die("cannot reach its worker");
+        if (errno != EINTR) die(errno, "cannot reach its worker");
 }
 
 /* The lock */
@@ -92,7 +91,7 @@ static void leave_placement(void) {
 
 static void attach(const unsigned char key[KEY_BYTES], int segment_descriptor, int listener) {
     if (alarm_timer < 0) alarm_timer = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC);
-    if (alarm_timer < 0) die("cannot make a timer");
+    if (alarm_timer < 0) die(errno, "cannot make a timer");
     inbox_open(segment_descriptor);
     close(segment_descriptor);
     clock_attach();
@@ -128,10 +127,9 @@ static void receive_order(struct order* order, int descriptors[2]) {
     do got = recvmsg(CONTROL_FD, &message, MSG_CMSG_CLOEXEC);
     while (got < 0 && errno == EINTR);
     if (got >= 0) errno = got ? EPROTO : EPIPE;
-    if (got != sizeof *order || order->version != VERSION) die("cannot take orders from its worker");
+    if (got != sizeof *order || order->version != VERSION) die(errno, "cannot take orders from its worker");
     if (!descriptors || order->kind != ATTACH) return;
-    errno = EMFILE;
-    if (message.msg_flags & MSG_CTRUNC) die("cannot take its placement");
+    if (message.msg_flags & MSG_CTRUNC) die(EMFILE, "cannot take its placement");
     memcpy(descriptors, CMSG_DATA(&rights.head), 2 * sizeof(int));
 }
 
@@ -212,7 +210,7 @@ static void start_keeper(void) {
     pthread_sigmask(SIG_SETMASK, &all, &before); /* the program's signals are for its own threads */
     /* Thread-local variables come out of the stack, and a Fortran program's may not fit in a small one. */
     if (pthread_create(&keeper, &small_stack, keep, NULL) && (errno = pthread_create(&keeper, NULL, keep, NULL)))
-        die("cannot start a thread");
+        die(errno, "cannot start a thread");
     pthread_sigmask(SIG_SETMASK, &before, NULL);
     pthread_attr_destroy(&small_stack);
 }

@@ -7,7 +7,6 @@
  */
 #include "fabric.h"
 #include <dlfcn.h>
-#include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
 #include <string.h>

@@ -6,7 +6,6 @@
  * in the table, so the rank can neither use another path nor detach.
  */
 #include "fabric.h"
-#include <errno.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/epoll.h>
@@ -47,7 +46,7 @@ bool has_unsent_records(void) { return awaiting_room_count; }
 
 void watch_socket(int poller, int operation, int socket, uint32_t events, void* owner) {
     struct epoll_event event = {events, {.ptr = owner}};
-    if (epoll_ctl(poller, operation, socket, &event)) die("cannot watch a socket");
+    if (epoll_ctl(poller, operation, socket, &event)) die(errno, "cannot watch a socket");
 }
 
 /* A child that is being spawned may hold a copy of the socket, which would keep it in the poller. */
@@ -196,7 +195,7 @@ void links_open(void) {
     uint64_t address; /* given only a family, the kernel picks a free abstract address, of eight bytes in all */
     if (link_poller < 0 || bell < 0 || bind(bell, &(struct sockaddr){AF_UNIX}, sizeof(sa_family_t)) ||
         getsockname(bell, (struct sockaddr*)&address, &(socklen_t){sizeof address}))
-        die("cannot open a socket");
+        die(errno, "cannot open a socket");
     own->bell = address;
     watch_socket(link_poller, EPOLL_CTL_ADD, bell, EPOLLIN, NULL);
 }

@@ -2,7 +2,6 @@
  * One that arrives before its receive is "early", and is kept in private memory. MPICH limits their size. */
 #include "fabric.h"
 #include "libfabric_abi.h"
-#include <errno.h>
 #include <stdlib.h>
 #include <string.h>
 
@@ -11,7 +10,7 @@ enum { SOCKET_TURNS = 16 }; /* while the inbox is busy, the sockets are polled o
 struct envelope {
     uint64_t tag, data;
     int64_t size;
-    struct arrival arrival;
+    int64_t arrival_ns;
     uint32_t channel;
 };
 
@@ -152,7 +151,7 @@ static bool matches(const struct transfer* receive, int from, uint64_t tag) {
 static void complete_receive(struct operation* receive) {
     if (receive->envelope.size > receive->asked.size) receive->error = FI_ETRUNC;
     if (receive->asked.channel != DIRECT) return append(&completed, receive);
-    clock_receive(receive->envelope.arrival, receive->envelope.size);
+    clock_receive(receive->envelope.arrival_ns, receive->envelope.size);
     open_direct_receives--;
     release(receive);
 }
@@ -191,9 +190,10 @@ void stream_arrived(int from, const char* bytes, int64_t size) {
     for (int64_t taken; size; size -= taken, bytes += taken) {
         struct operation* into = stream->incoming;
         if (into) {
-            taken = smaller(size, into->envelope.size - into->done_bytes);
+            int64_t to_come = into->envelope.size - into->done_bytes;
+            taken = smaller(size, to_come);
             int64_t fitting = smaller(taken, into->asked.size - into->done_bytes);
-            if (fitting > 0) memcpy(into->asked.buffer + into->done_bytes, bytes, fitting);
+            if (fitting > 0) copy_part(into->asked.buffer + into->done_bytes, bytes, fitting, to_come);
             into->done_bytes += taken;
             own->counters.bytes_taken += taken;
         } else {
@@ -288,7 +288,7 @@ bool take_completion(bool failed, struct fi_cq_err_entry* entry) {
     int64_t size = smaller(done->asked.size, envelope->size);
     if (!(flags & FI_SEND)) {
         flags |= is_tagged ? FI_RECV | FI_REMOTE_CQ_DATA : FI_RECV;
-        if (!failed) clock_receive(envelope->arrival, done->asked.flags & FI_PEEK ? 0 : size);
+        if (!failed) clock_receive(envelope->arrival_ns, done->asked.flags & FI_PEEK ? 0 : size);
     }
     if (done->error != ENOMSG) note_mpi_at_work();
     *entry = (struct fi_cq_err_entry){.op_context = done->asked.context, .flags = flags, .len = size,

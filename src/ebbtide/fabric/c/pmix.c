@@ -2,7 +2,6 @@
  * a server. Nothing is exchanged: an address is a rank number, and all else that ranks publish is alike. */
 #include "fabric.h"
 #include <dlfcn.h>
-#include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -18,7 +17,7 @@ static int users;
 static int say(const char* line) {
     char reply[200];
     dprintf(PMI_FD, "%s\n", line);
-    if (TEMP_FAILURE_RETRY(read(PMI_FD, reply, sizeof reply)) <= 0) die("cannot reach its worker");
+    if (TEMP_FAILURE_RETRY(read(PMI_FD, reply, sizeof reply)) <= 0) die(errno, "cannot reach its worker");
     return SUCCESS;
 }
 

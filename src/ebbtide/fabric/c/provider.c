@@ -2,7 +2,6 @@
  * An address is a rank number. MPI builds its one-sided calls from these messages. */
 #include "fabric.h"
 #include "libfabric_abi.h"
-#include <errno.h>
 #include <stdlib.h>
 #include <string.h>
 
