@@ -37,6 +37,7 @@ from ebbtide.store import blobs
 
 _LABEL_LENGTH = struct.Struct("<Q")
 _NO_FILES = memoryview(b"")
+_BEYOND_MOULD_BYTES = 8 << 20  # what a small rank usually has that its mould lacks
 
 
 class _Label(Struct, frozen=True):
@@ -113,6 +114,8 @@ class Departures:
             if resident.process and resident.is_alive and not lacks:
                 is_large = sum(map(linux.private_bytes, resident.pids())) > MOST_BYTES  # or most will be left out
                 plan.described = await resident.process.prepare(plan.buffer if is_large else None)
+                with suppress(OSError):  # it only spares the pause the finding of fresh pages
+                    await asyncio.to_thread(plan.buffer.reserve, _BEYOND_MOULD_BYTES)
             if resident.process and resident.is_alive and request.wants_sample:
                 sample = await resident.process.sample() or NO_IMAGE
         enclosed = await asyncio.to_thread(
