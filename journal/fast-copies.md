@@ -51,6 +51,18 @@ The first two copies take up to 0.7 s more, for fresh pages, so they do not coun
 **The target of 1% is missed when every core is busy and all state changes.** One run lost 2.0%. At 25 s, 1% is 250 ms. The capture takes 40, hashing 35, a plain
 copy 35, and the partner about 150 at best, so even a perfect local copy would only just reach it. Copies every 50 s would, and would double the work lost.
 
+A second look measured the floor, in processor milliseconds for 256 MiB on a very busy host (four to seven times each):
+
+| part | now | the least that it could be |
+| --- | --- | --- |
+| the capture | 64-66 | the same; a plain copy takes 33-36 |
+| hashing | 64-73 | 31-33, in one call |
+| the own keeper | 169-177 | 0, if it took over the capture's memory |
+| the partner | 272-300 | about 240: a socket takes 131-138, and the cipher 53-55 at each end |
+
+So the capture and the partner alone take 300 ms of the 250 that are allowed. A Unix socket in place of loopback gained nothing (134-140). Sorting the hashes before a keeper looks them up gains 9 ms in each keeper,
+or 3% of a copy, and was left out. Only a job whose state does not all change in 25 s, or that leaves its cores some idle time, can stay under 1%.
+
 ## The rate
 
 Each machine receives what it sends, so links limit a machine and not the fleet. With 66 MiB a worker and links of 200 Mbit/s, 2 machines copied 44 MiB/s and 8 copied 144,
@@ -79,6 +91,20 @@ and the job went back to its save. In the simulation that is iteration 5, where 
 
 The first version counted those 45 s from when the allocator had picked the machine. It drops its pick after each missed minute, so the count began again, and a job whose store hung held the machine for ever.
 The test of the limit found that. Replacing at once whenever a holder is merely silent was rejected: a new leader hears its agents one by one, so every large job would copy at each takeover.
+
+## Saving the copy of a job that stops
+
+A job that failed in a step went back minutes, though its newest copy was still in memory when the controller heard of the failure.
+
+| option | outcome |
+| --- | --- |
+| The controller stores the copy | It would carry every byte of a job, while it leads the fleet. |
+| One more attempt, which restores the copy and saves at once | It covers every case, but may wait for a boot, needs new states for a job that has failed and yet runs, and deletes the failed attempt's last lines. |
+| Workers save their own last capture | A dead machine's ranks are missing, and a move or the next capture has replaced others. |
+| **The workers that are left read the ranks from the keepers, and save them** | Chosen. The controller is unchanged, and a dead worker only means another round among the rest. |
+
+The first three were weighed on paper. The price is that a failure is reported one save later, or 3 minutes later while the store is down. Keepers now also hold where a block's state lies in its image, which only a save needs.
+The first version wrote the index that workers build on under the key of an ordinary save, which a second round wrote again. The simulation's store, which takes each key once, found that.
 
 ## How it was checked
 

@@ -17,6 +17,9 @@ Only the last 256 removed names and 256 missed ones are kept, or a new scratch f
 
 **The price.** A program that opens one fixed name in every rank with `O_RDWR | O_CREAT`, meaning one file for each node, is now stopped. Its calls are those of one that shares a map.
 
+Two further rules were weighed on paper, and would each stop right programs. One stops a rank that reads its own file back after a message, if another has made that name with other contents. That is also what a
+scratch file for each node looks like. The other counts a block's missed name in `TMPDIR`, which is also how a block finds that it has no cache yet.
+
 ## A folder that a rank looks for
 
 In private mode `if not exists: mkdir` made the folder in every rank. Calling that a need would stop the commonest habit there is. So a lookup of a missing name now asks the coordinator's table of first makers,

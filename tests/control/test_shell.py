@@ -5,6 +5,7 @@ import contextlib
 import os
 import time
 from pathlib import Path
+from unittest import mock
 
 import aiohttp
 import msgspec
@@ -17,6 +18,7 @@ from ebbtide.control.shell.connections import PeerConnections
 from ebbtide.control.shell.early_links import EarlyLinks
 from ebbtide.control.shell.server import serve
 from ebbtide.protocol import api
+from ebbtide.scheduler.ledger import Ledger
 from ebbtide.store import sqlite
 from ebbtide.transport.authority import Authority
 from ebbtide.transport.identity import client_context
@@ -115,6 +117,8 @@ async def test_a_job_is_steered_and_every_view_matches_its_type(rig: Rig) -> Non
         s.name: s.value for f in text_string_to_metric_families(await rig.ok("GET", "/metrics")) for s in f.samples
     }
     assert (samples["ebbtide_slots_used"], samples["ebbtide_errors_total"], samples["ebbtide_leading"]) == (6, 0, 1)
+    with mock.patch.object(Ledger, "billed_minutes", return_value=0.0):  # as when the cloud corrects an end
+        assert "ebbtide_billed_machine_seconds_total 0.0" not in await rig.ok("GET", "/metrics")
     assert await rig.ok("POST", "/v1/teardown?wait=40") == {
         "cancelled": [],
         "machines_left": [],

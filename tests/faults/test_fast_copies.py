@@ -3,6 +3,7 @@
 import sys
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from ebbtide.cloud.simulated.messages import KillMachine
@@ -70,17 +71,44 @@ def assert_diary_is_right(scenario, tmp_path, rollbacks):
     assert audit(scenario.cluster.history).complaints == []
 
 
-def test_a_job_that_fails_keeps_the_lines_that_only_its_copies_hold(start_diary, tmp_path):
+def test_a_job_that_fails_saves_its_copy_and_keeps_every_line(start_diary, tmp_path):
     scenario = start_diary(iterations=10**6)  # it runs off the end of its array
-    await_unsaved_copy(scenario)
+    before, client, job = await_unsaved_copy(scenario), scenario.client, scenario.job
     (tmp_path / "brake").unlink()
-    assert "IndexError" in scenario.client.wait(scenario.job, 120).error
-    lines = scenario.client.logs(scenario.job, saved=True)
-    assert "".join(line.text for line in lines if line.rank == 0).split() == list(map(str, range((9 << 20) // 10_007)))
-    assert (
-        scenario.client._get(f"/v1/jobs/{scenario.job}/printed?unsaved=1", dict)["ref"]["iteration"]
-        > scenario.status.saved
-    )
+
+    def assert_fails_with_every_line():
+        assert "IndexError" in client.wait(job, 120).error
+        lines = client.logs(job, saved=True)
+        assert "".join(line.text for line in lines if line.rank == 0).split() == list(
+            map(str, range((9 << 20) // 10_007))
+        )
+
+    assert_fails_with_every_line()
+    saved = scenario.status.saved
+    assert saved == scenario.recorded("controller", "copy")[-1]["iteration"] >= before.copied
+    words = [np.arange(9 << 20, dtype=np.uint64) + block for block in range(2)]
+    for at in range(0, saved * 10_007, 10_007):
+        total = sum(int(own[at]) % 1009 for own in words)
+        for own in words:
+            own[at + 10_007] += total
+    assert all(np.array_equal(client.state(job, block)["words"], words[block]) for block in range(2))
+    client.resume(job)
+    assert_fails_with_every_line()
+    assert scenario.recorded("controller", "term")[-1]["restore"]["iteration"] == saved
+    assert scenario.status.rollbacks == 0
+    scenario.cluster.down()
+    assert audit(scenario.cluster.history).complaints == []
+
+
+def test_a_job_that_stops_unsaved_keeps_the_lines_that_only_its_copies_hold(start_diary):
+    scenario = start_diary(iterations=10**6)
+    before = await_unsaved_copy(scenario)
+    scenario.client.teardown(0, save=False)
+    eventually(lambda: scenario.status.state == "suspended")
+    ref = scenario.client._get(f"/v1/jobs/{scenario.job}/printed?unsaved=1", dict)["ref"]
+    assert ref["iteration"] >= before.copied > scenario.status.saved
+    numbers = "".join(line.text for line in scenario.client.logs(scenario.job) if line.rank == 0).split()
+    assert numbers == list(map(str, range(len(numbers)))) and len(numbers) >= ref["iteration"]
 
 
 def test_a_job_on_one_machine_outlives_it_and_then_the_loss_of_every_copy(start_diary, tmp_path):

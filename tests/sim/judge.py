@@ -363,7 +363,7 @@ class Judge:
         old, job.record = job.record, new
         begins = new.restore_copy.ref if new.restore_copy else new.restore
         job.attempts.setdefault(new.term, Attempt(begins and begins.iteration))
-        if new.state == "failed":
+        if new.state == "failed" and not ("bug" in job.asked and "a bug" in new.error):
             demand("typo" in job.asked and "a typo" in new.error, "%s failed: %s", name, new.error)
             demand((new.checkpoints or [job.origin])[-1].stopped, "a typo has cost %s its last iterations", name)
         if new.request != job.requests[-1]:

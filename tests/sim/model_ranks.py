@@ -386,6 +386,12 @@ class WorkerShell(TaskShell):
                 self.in_background(lambda: self._store(action))
             case actions.StoreUnsaved():
                 self.in_background(lambda: self.core.on_unsaved_stored(action))
+            case actions.StoreKept(coordinator, order):
+
+                def rescue():
+                    self.core.on_kept_stored(coordinator, self._writer.rescue(self.checkpoints, order))
+
+                self.after(self.upload_s, self.in_background, rescue)
             case actions.FetchRanks():
                 self.in_background(
                     lambda: self.core.on_fetched(*fetch(self.checkpoints, self.keepers, action, operator.call))

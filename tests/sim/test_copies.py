@@ -4,7 +4,9 @@ from itertools import pairwise
 
 import pytest
 
+from ebbtide.launcher import interface as ranks
 from ebbtide.runtime.coordinator import copies
+from ebbtide.runtime.coordinator.rescue import RESCUE_S
 from tests.sim.copies import DAMAGES, damage
 from tests.sim.world import World
 
@@ -247,6 +249,58 @@ def test_a_job_on_one_machine_uses_another_jobs_and_does_not_keep_it_billed(tell
     assert story.record.state == "running"
     assert list(world.cloud.agents[story.machines[0]].keepers) == [story.job]
     world.finish()
+
+
+def fail_in_a_step(story):
+    story.world.judge.jobs[story.job].asked.add("bug")
+    worker = next(task for task in story.world.tasks() if task.order.role == "worker")
+    worker.ranks._tell(ranks.Failed("ValueError: a bug"))
+
+
+@pytest.mark.parametrize("model", ["python", "state only"])
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_job_that_fails_saves_its_copy_and_resumes_from_that(model, is_restored, tell):
+    story = tell(iterations=60, model=model)
+    copy, world = story.await_copies(3), story.world
+    assert copy.ref.iteration > story.record.saved
+    if is_restored:
+        world.faults.crash_task()
+        story.await_recovery()
+    fail_in_a_step(story)
+    world.until(lambda: story.record.state == "failed", within_s=15)
+    assert (story.record.saved, story.record.error) == (copy.ref.iteration, "ValueError: a bug")
+    world.client.ask("resume", story.job)
+    assert story.await_recovery() == copy.ref.iteration
+    world.finish()
+
+
+@pytest.mark.parametrize("model", ["python", "program"])
+def test_a_job_that_loses_a_machine_while_it_is_suspended_saves_its_copy(model, tell):
+    story = tell(workers=6, iterations=100, model=model)
+    copy, world = story.await_copies(3), story.world
+    coordinator = next(task for task in world.tasks() if task.order.role == "coordinator")
+    world.client.ask("suspend", story.job)
+    world.until(lambda: world.told("copied")[-1]["iteration"] > copy.ref.iteration)
+    world.faults.crash_machine(next(machine for machine in story.machines if machine != coordinator.host))
+    world.until(lambda: story.record.state == "suspended", within_s=25)
+    assert story.record.saved == copy.ref.iteration
+    world.client.ask("resume", story.job)
+    world.finish()
+    assert story.record.restore.iteration == copy.ref.iteration
+
+
+@pytest.mark.parametrize("trouble", ["damage", "no store"])
+def test_a_failure_is_reported_though_its_copy_cannot_be_saved(trouble, tell):
+    story = tell(iterations=60)
+    copy, saved = story.await_copies(3), story.record.saved
+    if trouble == "damage":
+        for machine in copy.holders:
+            story.spoil(machine, "flipped")
+    else:
+        story.upload_s = 1000
+    fail_in_a_step(story)
+    story.world.until(lambda: story.record.state == "failed", within_s=15 + RESCUE_S * (trouble == "no store"))
+    assert (story.record.saved, story.record.error) == (saved, "ValueError: a bug")
 
 
 def test_a_slow_save_publishes_nothing_of_the_copies_that_overtook_it(tell):

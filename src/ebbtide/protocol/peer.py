@@ -188,6 +188,16 @@ class SaveCopy(_Message, frozen=True):
     save: SaveOrder
 
 
+class RescueCopy(_Message, frozen=True):
+    """The attempt has ended. Store these ranks of its fast copy from their keepers, and answer with `Rescued`."""
+
+    number: int
+    iteration: int
+    kept: list[KeptRank]
+    keepers: dict[str, str]  # as in `Go`
+    previous: list[Extent]  # as in `SaveOrder`
+
+
 class SaveFinalStates(_Message, frozen=True):
     """Every block voted to stop, after `iteration` whole iterations. Save them before `result` has a chance to fail."""
 
@@ -398,6 +408,11 @@ class Part(_Message, frozen=True):
     mapped: dict[str, Span] = {}  # see `KeepOrder.with_mapped`
 
 
+class Rescued(_Message, frozen=True):
+    number: int
+    part: Part | None  # None if a rank, or a file that it maps, cannot be had
+
+
 class SaveDelayed(_Message, frozen=True):
     """The checkpoint store refuses or does not answer. The worker keeps trying."""
 
@@ -515,6 +530,8 @@ PeerMessage = (
     | Halt
     | SaveStates
     | SaveCopy
+    | RescueCopy
+    | Rescued
     | SaveFinalStates
     | Finish
     | AllConcluded

@@ -11,7 +11,7 @@ from ebbtide.job.printed import Printout
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.launcher.interface import Order, RankCopy
 from ebbtide.protocol.control import JobReport
-from ebbtide.protocol.peer import Go, KeepOrder, Move, PeerMessage, Place, Prefetch, SaveOrder
+from ebbtide.protocol.peer import Go, KeepOrder, Move, PeerMessage, Place, Prefetch, RescueCopy, SaveOrder
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.checkpoint import Draft, Manifest, Piece
 
@@ -87,6 +87,14 @@ class StoreUnsaved:
 
 
 @dataclass(slots=True)
+class StoreKept:
+    """Upload ranks that keepers hold. Answered by `on_kept_stored`."""
+
+    coordinator: int
+    order: RescueCopy
+
+
+@dataclass(slots=True)
 class Show:
     """Pass what a rank has printed to the job's live log."""
 
@@ -159,5 +167,7 @@ class Sweep:
 CoordinatorAction = (
     Send | Connect | Note | SendReport | FetchManifest | Commit | WriteMarker | DiscardRolledBack | Sweep
 )
-WorkerAction = Send | Connect | Note | SendPayload | OrderRanks | StorePart | StoreUnsaved | Show | FetchRanks
+WorkerAction = (
+    Send | Connect | Note | SendPayload | OrderRanks | StorePart | StoreUnsaved | StoreKept | Show | FetchRanks
+)
 Action = WorkerAction | CoordinatorAction

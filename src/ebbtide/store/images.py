@@ -69,8 +69,9 @@ class SavedRank(Struct, frozen=True):
 class ImageWriter:
     """Stores one worker's images, checkpoint after checkpoint. A call blocks, and may be repeated after an error."""
 
-    def __init__(self, attempt: int) -> None:
-        self._attempt = attempt
+    def __init__(self, attempt: int, base_suffix: str = "") -> None:
+        """`base_suffix` tells a further try at saving one boundary from the first, since no key is written twice."""
+        self._attempt, self._base_suffix = attempt, base_suffix
         self._indexes: dict[str, ImageIndex] = {}  # those last stored, by their checksums, to save reading them
 
     def store(
@@ -90,7 +91,7 @@ class ImageWriter:
         mapped = {file.sha256: file for rank in ranks.values() for file in rank.image.files}
         # Ranks that have loaded something new have much in common that is not stored yet: the files, and their data.
         has_loaded = bool(mapped.keys() - _files_of(known).keys())
-        base_key = checkpoints.base_key(iteration, self._attempt)
+        base_key = checkpoints.base_key(iteration, self._attempt) + self._base_suffix
         if has_loaded and not makes_base:
             known += _await_base(checkpoints.blobs, base_key, place=max(ranks) // len(ranks))
         new_key, files = partial(checkpoints.new_files_key, iteration, self._attempt), _files_of(known)

@@ -26,13 +26,14 @@ class Timings:
         self.written = Counter("ebbtide_commit_bytes", "Bytes of records committed", registry=registry)
         self.plan = Histogram("ebbtide_plan_seconds", "Passes of the allocator", buckets=_BUCKETS, registry=registry)
         self.errors = Counter("ebbtide_errors", "Errors contained to one job, machine or pass", registry=registry)
+        self.billed_s = 0.0  # the most so far. A bill falls when the cloud says that a machine died earlier
 
 
 class _State(Collector):
     """The metrics that are computed from the core's state at each scrape."""
 
-    def __init__(self, core: Controller | None, fleet: Fleet | None, reports: int) -> None:
-        self._core, self._fleet, self._reports = core, fleet, reports
+    def __init__(self, core: Controller | None, fleet: Fleet | None, reports: int, billed_s: float) -> None:
+        self._core, self._fleet, self._reports, self._billed_s = core, fleet, reports, billed_s
 
     def collect(self) -> Iterator[Metric]:
         core, fleet = self._core, self._fleet
@@ -75,7 +76,7 @@ class _State(Collector):
             yield GaugeMetricFamily(f"ebbtide_{name}", text, value)
         totals = core.ledger.totals
         counters = {
-            "billed_machine_seconds": ("Machine time billed", fleet.machine_minutes * 60),
+            "billed_machine_seconds": ("Machine time billed", self._billed_s),
             "machines_launched": ("Machines launched", totals.launched),
             "boots_failed": ("Machines that never came up", totals.failed_boots),
             "orphans": ("Machines found that no launch accounts for", totals.orphans),
@@ -109,4 +110,6 @@ def _by_state(name: str, text: str, counts: dict[str, int]) -> Metric:
 def render(
     timings: Timings, health: Health, core: Controller | None = None, fleet: Fleet | None = None, reports: int = 0
 ) -> bytes:
-    return b"".join(map(generate_latest, (timings.registry, _Troubles(health), _State(core, fleet, reports))))
+    timings.billed_s = max(timings.billed_s, fleet.machine_minutes * 60 if fleet else 0.0)  # a fall would mean a reset
+    state = _State(core, fleet, reports, timings.billed_s)
+    return b"".join(map(generate_latest, (timings.registry, _Troubles(health), state)))

@@ -145,7 +145,9 @@ def judge_attempts(checks: Checks, job: str, record: JobRecord, attempts: Mappin
             number in attempts, "job %s: attempt %d saved, and has left no record", job, number
         ):
             refs = [ref for ref in kept if ref["term"] == number]
-            _checkpoints(checks, attempts[number], refs, record.restores.get(number))
+            _checkpoints(
+                checks, attempts[number], refs, record.restores.get(number), record.restored_copies.get(number)
+            )
     deleted_before = run = 0
     for number, attempt in sorted(attempts.items()):
         if record.run_of(number) > run:
@@ -201,7 +203,9 @@ def judge_client(checks: Checks, events: list[Event], records: Mapping[str, JobR
             )
 
 
-def _checkpoints(checks: Checks, attempt: Attempt, refs: list[Event], restore: Event | None) -> None:
+def _checkpoints(
+    checks: Checks, attempt: Attempt, refs: list[Event], restore: Event | None, copy: Event | None
+) -> None:
     expect = checks["saved-whole"].expect
     offered = {(event["key"], event["iteration"], event["final"]) for event in attempt.lines_of["offer"]}
     offered |= {(one["key"], one["iteration"], False) for one in attempt.lines_of["copy_made"] if one["whole"]}
@@ -223,6 +227,8 @@ def _checkpoints(checks: Checks, attempt: Attempt, refs: list[Event], restore: E
             only_result = ref["final"] and iteration == restore["iteration"] and not attempt.lines_of["iteration"]
             expect(only_result, "%s took more steps, though it began after the job's last", attempt)
             continue
+        if copy and iteration == copy["iteration"] and attempt.lines_of["rescuing_copy"]:
+            continue  # it has saved the copy that it began from, which is judged with the attempt that made it
         epoch = attempt.epoch_of(iteration - 1)
         expect(
             epoch and (copies[iteration] == epoch.blocks or (ref["final"] and ends[iteration] == epoch.blocks)),

@@ -31,6 +31,7 @@ The other modules
     rounds.py        the iterations in progress, and which workers have finished them
     checkpointer.py  when to take a checkpoint, and the one in progress; unrecorded.py holds it until it is recorded
     copies.py        whether to make fast copies, how often, and on which machines
+    rescue.py        saves the newest copy of a job that has failed, or has crashed while it was being suspended
     holds.py         drains and captures the ranks, before a wave or a checkpoint is announced
     fences.py        the exchanges in which all ranks wait for each other, such as PMI's
     program.py       whether an MPI program gets anywhere, and its exit status

@@ -11,6 +11,7 @@ copy's manifest is stored, the members store its ranks and send a second `Part`.
 """
 
 import math
+import sys
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
@@ -131,6 +132,21 @@ class Checkpointer:
     def newest(self) -> Manifest | None:
         """The checkpoint or fast copy whose output and files the next one builds on."""
         return self.copies.schedule.tip or self.base
+
+    @property
+    def unsaved_copy(self) -> Manifest | None:
+        tip = self.copies.schedule.tip
+        return tip if tip and tip.kept and not (self.base and self.base.iteration >= tip.iteration) else None
+
+    @property
+    def saved_images(self) -> list[Extent]:
+        """Those that the next checkpoint may build on."""
+        extents = self.base.extents if self.base and self.base.term != ORIGIN_TERM else ()
+        return [extent for extent in extents if extent.kind == "image"]
+
+    @property
+    def is_committing(self) -> bool:
+        return any(save and not save.unstored for save in (self._save, self._copy))
 
     @property
     def output_links(self) -> bytes:
@@ -280,12 +296,17 @@ class Checkpointer:
         save = SaveOrder(INLINE_BYTES // len(machines), keep_from=self._keep_from)
         return [Send([task], SaveStates(iteration, save, keep)) for task, keep in orders.items()]
 
+    def begin_rescue(self, now: float, copy: Manifest, helpers: list[int]) -> list[Note | Send]:
+        """Begins to save a copy from its keepers, in place of all that is under way. See rescue.py."""
+        actions = self.give_up(before=sys.maxsize)
+        self._save, self._copy = _Save(copy.iteration, False, False, set(helpers), copy.gauge, now, of_copy=copy), None
+        return [*actions, Note("rescuing_copy", {"iteration": copy.iteration})]
+
     def share_out(self, save: SaveOrder, layout: EpochLayout) -> dict[int, SaveOrder]:
         """Each member's order. It names the last images of that member's ranks, so that only changes are stored."""
         previous: dict[int, list[Extent]] = {task: [] for task in layout.members}
-        for extent in self.base.extents if self.base and self.base.term != ORIGIN_TERM else ():
-            if extent.kind == "image":
-                previous[layout.epoch.owners[extent.block]].append(extent)
+        for extent in self.saved_images:
+            previous[layout.epoch.owners[extent.block]].append(extent)
         return {task: replace(save, previous=images, keep_from=self._keep_from) for task, images in previous.items()}
 
     def pace_upload(self, now: float, awaited: bool, moving: bool, leaving: bool, job_bytes: float) -> list[Send]:

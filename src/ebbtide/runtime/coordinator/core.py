@@ -77,6 +77,8 @@ class Coordinator:
         match message:
             case peer.FileUses():
                 failures.on_file_uses(sender, message)
+            case peer.Rescued():
+                failures.rescue.add(sender, message)
             case peer.OutputKept(number):
                 failures.file_checks.output_kept(sender, number)
             case _ if not attempt.live:
@@ -391,8 +393,7 @@ class Coordinator:
                 self._out += checkpointer.make_room(attempt.directive)
             boundaries.pace_upload(now)
             self._release_unneeded_tasks()
-        self._failures.check_files_before_blaming_job(now)
-        self._out += self._reporter.review(now, heartbeat, self._failures.checks_files)
+        self._out += self._reporter.review(now, heartbeat, self._failures.delays_report(now))
 
     def _release_unneeded_tasks(self) -> None:
         holding = self.attempt.needed() | self.attempt.reconfig.wanted_tasks()

@@ -17,6 +17,7 @@ from ebbtide.runtime.actions import Send
 from ebbtide.runtime.coordinator.attempt import Attempt
 from ebbtide.runtime.coordinator.file_checks import FileChecks
 from ebbtide.runtime.coordinator.program import DEADLOCK_S, DEADLOCK_STATUS
+from ebbtide.runtime.coordinator.rescue import Rescue
 from ebbtide.runtime.coordinator.watchdog import Deadlock, Stall, Watchdog
 from ebbtide.store.checkpoint import Draft, Manifest
 from ebbtide.store.trees import ELSEWHERE
@@ -29,8 +30,7 @@ class Failures:
 
     def __init__(self, attempt: Attempt, now: float) -> None:
         self.watchdog = Watchdog(now, attempt.spec.stall_s)
-        self.checks_files = False  # before a failure is reported, since a missing file of another rank may explain it
-        self.file_checks = FileChecks(attempt.out)
+        self.file_checks, self.rescue = FileChecks(attempt.out), Rescue(attempt)
         self._attempt, self._reconfig = attempt, attempt.reconfig
         self._broken_link: tuple[str, float] | None = None  # between two ranks: the cause, and when it was heard of
 
@@ -48,6 +48,7 @@ class Failures:
         if attempt.phase == "succeeded" and task == reconfig.layout.epoch.coordinator:
             attempt.broken = attempt.broken or Broken(cause)
         self.file_checks.lose(task)
+        self.rescue.lose(task)
         if not attempt.live:
             return
         needed = attempt.needed()
@@ -107,15 +108,21 @@ class Failures:
     def on_file_uses(self, sender: int, answer: peer.FileUses) -> None:
         self._on_clash(self.file_checks.add(sender, answer))
 
-    def check_files_before_blaming_job(self, now: float) -> None:
+    def delays_report(self, now: float) -> bool:
+        """Whether the attempt's end must wait: for a better cause, or for its fast copy to be saved."""
+        attempt = self._attempt
+        return bool(attempt.failed or attempt.broken) and (self._checks_files(now) or self.rescue.delays_report(now))
+
+    def _checks_files(self, now: float) -> bool:
         """If some ranks' notes are missing, only another attempt can tell whether the job itself is at fault."""
         attempt = self._attempt
         blames_job = bool(attempt.failed or (attempt.broken and attempt.broken.blame == "job"))
         must_check = blames_job and attempt.phase in ("running", "finishing")
-        self.checks_files = must_check and self.file_checks.delays_failure(now, self._reconfig.layout.members)
-        if must_check and not self.checks_files and self.file_checks.unanswered and attempt.failed:
+        is_waiting = must_check and self.file_checks.delays_failure(now, self._reconfig.layout.members)
+        if must_check and not is_waiting and self.file_checks.unanswered and attempt.failed:
             doubt = f"task {min(self.file_checks.unanswered)} has not said whether another rank's file explains this"
             attempt.failed, attempt.broken = None, Broken(f"{doubt}: {attempt.failed}", blame="job")
+        return is_waiting
 
     def _on_clash(self, clash: Clash | None) -> None:
         attempt = self._attempt

@@ -54,10 +54,10 @@ class Reporter:
         worker_bytes = self._load.state_bytes / self._attempt.spec.limits.workers
         self._attempt.checkpointer.copies.judge_state(worker_bytes)
 
-    def review(self, now: float, heartbeat: bool, checks_files: bool) -> list[Note | SendReport]:
+    def review(self, now: float, heartbeat: bool, is_delayed: bool) -> list[Note | SendReport]:
         """Returns a report if anything has changed since the last one, or if `heartbeat` is set.
 
-        No failure is reported while the coordinator `checks_files` for a better cause.
+        The attempt's end is not reported while it `is_delayed`.
         """
         attempt = self._attempt
         reconfig, checkpointer, phase = attempt.reconfig, attempt.checkpointer, attempt.phase
@@ -66,8 +66,8 @@ class Reporter:
         seen = max(reconfig.assignment.number if reconfig.assignment else 0, reconfig.settled)
         offer, has_newer = checkpointer.unrecorded.offer, checkpointer.unrecorded.newest is not None
         # Reporting a failure ends the job at once, so that waits until the newest checkpoint can be offered with it.
-        failed = None if has_newer or checks_files else attempt.failed
-        broken = None if checks_files else attempt.broken
+        failed = None if has_newer or is_delayed else attempt.failed
+        broken = None if is_delayed else attempt.broken
         is_immovable = reconfig.is_immovable(now, attempt.holds.unsavable is not None)
         trouble = is_immovable, checkpointer.trouble, attempt.holds.unsavable, attempt.stale_files, broken, failed
         times = self._started_at, self._load_read_at

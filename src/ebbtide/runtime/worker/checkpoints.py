@@ -23,7 +23,7 @@ from ebbtide.store.checkpoint import CheckpointReader, CheckpointStore, Extent, 
 from ebbtide.store.chunks import ChunkReader, in_background
 from ebbtide.store.image_index import decode_index
 from ebbtide.store.images import ImageWriter, SavedRank, StoredImage
-from ebbtide.store.mapped_files import store_for_all_jobs
+from ebbtide.store.mapped_files import ChangedFileError, store_for_all_jobs
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.store.trees import ELSEWHERE, SavedTree
 
@@ -33,14 +33,26 @@ Retry = Callable[[Callable[[], None]], None]
 class PartWriter:
     """Stores one worker's parts, checkpoint after checkpoint."""
 
-    def __init__(self, order: TaskOrder, keepers: Keepers) -> None:
-        self._attempt, self._images = order.term, ImageWriter(order.term)
-        self._task, self._keepers = order.task, keepers
+    def __init__(self, order: TaskOrder, keepers: Keepers, base_suffix: str = "") -> None:
+        self._attempt, self._images = order.term, ImageWriter(order.term, base_suffix)
+        self._order, self._task, self._keepers = order, order.task, keepers
         self._kept: tuple[int, Given] | None = None  # the last copy's iteration, so that a repeat sends nothing
 
     def store(self, checkpoints: CheckpointStore, part: StorePart) -> peer.Part:
         """Returns the message for the coordinator."""
         return self._keep(checkpoints, part, part.keep) if part.keep else self._store(checkpoints, part)
+
+    def rescue(self, checkpoints: CheckpointStore, order: peer.RescueCopy) -> peer.Rescued:
+        """Stores ranks from their keepers, one at a time, since the worker may have no memory for more."""
+        writer, extents = PartWriter(self._order, self._keepers, str(order.number)), []
+        try:
+            for kept in order.kept:
+                part = StorePart(order.iteration, peer.SaveOrder(0, order.previous))
+                part.copies = [read_kept(self._keepers, order.keepers, kept)]
+                extents += writer.store(checkpoints, part).extents
+        except (DamagedError, ChangedFileError, FileNotFoundError):
+            return peer.Rescued(order.number, None)
+        return peer.Rescued(order.number, peer.Part(order.iteration, extents, [], 0.0, tuple(OPTIONAL)))
 
     def _keep(self, checkpoints: CheckpointStore, part: StorePart, keep: peer.KeepOrder) -> peer.Part:
         if self._kept is None or self._kept[0] != part.iteration:

@@ -27,6 +27,7 @@ class _Label(Struct, frozen=True, array_like=True):
     files: list[MappedFile] = []
     record: bytes = b""
     variables: bytes | None = None
+    state: list[int | bytes | tuple[int, int]] | None = None  # as in `SavedRank`, with a run of zeros as its length
 
 
 @dataclass
@@ -82,17 +83,20 @@ def _hashes_and_rest(body: Image) -> tuple[bytes, bytes]:
 
 
 def _encode(copy: RankCopy) -> tuple[Image, bytes]:
+    variables = None if copy.variables is None else bytes(copy.variables)
     if saved := copy.saved:
-        body, label = saved.image, _Label(saved.image.head, saved.image.files, saved.record)
+        state = None if saved.state is None else [len(one) if one == bytes(len(one)) else one for one in saved.state]
+        body, label = saved.image, _Label(saved.image.head, saved.image.files, saved.record, variables, state)
     else:
         assert copy.state is not None
-        variables = None if copy.variables is None else bytes(copy.variables)
         body, label = Image(b"", copy.state, []), _Label(variables=variables)
     return body, msgspec.msgpack.encode(label)
 
 
 def _decode(kept: KeptRank, body: Image, label: _Label) -> RankCopy:
+    variables = None if label.variables is None else memoryview(label.variables)
     if kept.is_image:
         image = structs.replace(body, head=label.head, files=label.files)
-        return RankCopy(kept.rank, SavedRank(image, record=label.record))
-    return RankCopy(kept.rank, None, body.pages, None if label.variables is None else memoryview(label.variables))
+        state = None if label.state is None else [bytes(one) if isinstance(one, int) else one for one in label.state]
+        return RankCopy(kept.rank, SavedRank(image, state, label.record), variables=variables)
+    return RankCopy(kept.rank, None, body.pages, variables)

@@ -27,7 +27,17 @@ from ebbtide.job.spec import Ending
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import TaskOrder
-from ebbtide.runtime.actions import FetchRanks, Note, OrderRanks, Send, Show, StorePart, StoreUnsaved, WorkerAction
+from ebbtide.runtime.actions import (
+    FetchRanks,
+    Note,
+    OrderRanks,
+    Send,
+    Show,
+    StoreKept,
+    StorePart,
+    StoreUnsaved,
+    WorkerAction,
+)
 from ebbtide.runtime.worker.moves import MoveEvent, Moves
 from ebbtide.runtime.worker.unsaved import UnsavedOutput
 from ebbtide.store.checkpoint import Piece
@@ -106,6 +116,8 @@ class Worker:
         if isinstance(message, peer.KeepOutput):
             answer = Send([sender], peer.OutputKept(message.number))
             self._out.append(StoreUnsaved(self.iteration, self._unsaved.transcript.unsaved(), answer))
+        elif isinstance(message, peer.RescueCopy):
+            self._out.append(StoreKept(sender, message))
         elif isinstance(message, peer.AskFileUses):
             self._out.append(Send([sender], peer.FileUses(message.number, self._file_uses())))
         if self.state is State.ENDED:
@@ -249,6 +261,9 @@ class Worker:
 
     def on_unsaved_stored(self, stored: StoreUnsaved) -> None:
         self._out.append(stored.answer)
+
+    def on_kept_stored(self, coordinator: int, answer: peer.Rescued) -> None:
+        self._out.append(Send([coordinator], answer))
 
     def on_store_delayed(self, cause: Trouble) -> None:
         self._tell_coordinator(peer.SaveDelayed(cause))

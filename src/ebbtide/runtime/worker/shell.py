@@ -13,7 +13,16 @@ from ebbtide.job.process.position import Position, tracker
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import HEARTBEAT_S
-from ebbtide.runtime.actions import Action, FetchRanks, OrderRanks, SendPayload, Show, StorePart, StoreUnsaved
+from ebbtide.runtime.actions import (
+    Action,
+    FetchRanks,
+    OrderRanks,
+    SendPayload,
+    Show,
+    StoreKept,
+    StorePart,
+    StoreUnsaved,
+)
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.shell import Shell
 from ebbtide.runtime.store_io import BackgroundStore
@@ -121,6 +130,8 @@ class WorkerShell(Shell):
                 io.upload(part.iteration, lambda store: self._store(store, part), None if part.keep else part.size)
             case StoreUnsaved() as unsaved:
                 io.start(lambda store: self._store_unsaved(store, unsaved))
+            case StoreKept(coordinator, order):
+                io.start(lambda store: io.answer(core.on_kept_stored, coordinator, self._writer.rescue(store, order)))
             case FetchRanks() as wanted:
                 read = partial(fetch, keepers=self._keepers, wanted=wanted, retry=io.retrying_store().retry)
                 self._fetching = io.start(lambda store: io.answer(core.on_fetched, *read(store)))

@@ -1,0 +1,71 @@
+"""Saves the newest fast copy of an attempt whose end will stop the job, since a stopped job keeps no copy.
+
+That is a failure, or a crash during a suspension. The workers that are left read the ranks from their keepers and store
+them, and the end is reported once that checkpoint is on offer. If anything goes wrong, the job only loses the copy.
+"""
+
+import math
+
+import numpy as np
+
+from ebbtide.protocol import peer
+from ebbtide.runtime.actions import Commit, Send
+from ebbtide.runtime.coordinator.attempt import Attempt
+from ebbtide.runtime.coordinator.copies import near_their_copies
+from ebbtide.store.checkpoint import Manifest
+
+RESCUE_S = 180.0  # the longest that the report waits, while the job holds its machines
+
+
+class Rescue:
+    """Begins again, with the other workers, each time that one is lost."""
+
+    def __init__(self, attempt: Attempt) -> None:
+        self._attempt, self._checkpointer = attempt, attempt.checkpointer
+        self._lost: set[int] = set()
+        self._awaited: set[int] = set()
+        self._number = 0
+        self._ends_at = math.inf
+
+    def lose(self, task: int) -> None:
+        self._lost.add(task)
+
+    def delays_report(self, now: float) -> bool:
+        """Call it once the attempt has ended, and the cause is settled."""
+        self._ends_at = min(self._ends_at, now + RESCUE_S)
+        helpers = set(self._attempt.reconfig.layout.members) - self._lost if self._stops_job else set()
+        if now >= self._ends_at or not helpers or (copy := self._checkpointer.unsaved_copy) is None:
+            self._ends_at = -math.inf
+            return False
+        if not self._checkpointer.is_committing and (not self._awaited or self._awaited & self._lost):
+            self._begin(now, copy, sorted(helpers))
+        return True
+
+    def add(self, task: int, answer: peer.Rescued) -> None:
+        if answer.number != self._number or task not in self._awaited:
+            return
+        self._awaited.remove(task)
+        if answer.part is None:
+            self._ends_at = -math.inf
+        elif draft := self._checkpointer.add(task, answer.part):
+            self._attempt.out.append(Commit(draft))
+
+    @property
+    def _stops_job(self) -> bool:
+        attempt, broken = self._attempt, self._attempt.broken
+        if attempt.phase != "running" or attempt.loss or attempt.lacks_upload:
+            return False
+        is_suspending = bool(attempt.directive and attempt.directive.save_now)
+        return not (broken.damaged or broken.lost_copy or broken.clash) and is_suspending if broken else True
+
+    def _begin(self, now: float, copy: Manifest, helpers: list[int]) -> None:
+        out, checkpointer = self._attempt.out, self._checkpointer
+        machines = {task: self._attempt.reconfig.places[task].machine for task in helpers}
+        owners = near_their_copies(np.resize(np.array(helpers, np.int32), len(copy.kept)), machines, copy.kept)
+        self._number, self._awaited = self._number + 1, set(helpers)
+        out += checkpointer.begin_rescue(now, copy, helpers)
+        for task in helpers:
+            kept = [rank for rank in copy.kept if owners[rank.rank] == task]
+            previous = [extent for extent in checkpointer.saved_images if owners[extent.block] == task]
+            keepers = checkpointer.copies.sources(machines[task], kept)
+            out.append(Send([task], peer.RescueCopy(self._number, copy.iteration, kept, keepers, previous)))
