@@ -42,6 +42,7 @@ AMORTISED = 30.0  # a job with too little slack for those moves may share once i
 # On uneven machines, a job may lodge on others' once its slack would last out the wait for one of its own, and until
 # only this part of that is left.
 LODGING_SLACK = 0.3
+HOME_ROOM = 0.15  # of its use is then claimed besides: a few jobs keep only 6.5 to 7.4 of a machine's 8 cores busy
 SPREAD = 0.25  # of a machine's cores: a job that takes more at once waits longer for them
 
 
@@ -106,7 +107,7 @@ class Adaptive:
             target_s = wait_s * max(1 - needed / safe, 0.0) + SPARE_SLACK_S + MARGIN * situation.elapsed_s
             catching_up = min(1 / SAFE_PART - min(slack_s, 0.0) / FEEDBACK_S, FASTEST)
             # However much slack it has, it claims its use: cores that it gives up may never be had again.
-            pace = 1 + max((target_s - slack_s) / FEEDBACK_S, BAND)
+            pace = 1 + max((target_s - slack_s) / FEEDBACK_S, HOME_ROOM if situation.is_uneven else BAND)
             most = min(max(safe, needed * catching_up), MOST_CORES * fixed)
             return max(min(needed * pace, most), safe / fixed * least_workers(slack_s), 1e-3)
 
