@@ -38,6 +38,9 @@ An OpenMP sum of sines, one rank on two cores of a busy host, in alternating run
 
 The host's noise is larger than the difference between the first two rows. The estimates of the fixed-size time were 18, 21 and 20 s, so they erred towards the deadline.
 
+With two ranks on two machines, the same program kept `mpiexec`'s bits through a drain, a killed worker and a shrink. With every job given two threads, and machines
+twice the slots, 200 seeds of the simulation broke no promise and overbooked no machine. That was one trial, and is not among the tests.
+
 ## Its own Python
 
 | Option | Why it lost, or won |

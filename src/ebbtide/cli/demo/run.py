@@ -65,8 +65,8 @@ class Turn:
 
     def _submit(self, solver: Solver) -> api.JobStatus:
         if solver.is_python_job:
-            return self._client.submit(TARGET, solver.params, name=solver.name, workers=solver.workers)
-        return self._client.run(solver.command, solver.workers, name=solver.name, directory=PROGRAMS)
+            return self._client.submit(TARGET, solver.params, name=solver.name, workers=solver.workers, threads=1)
+        return self._client.run(solver.command, solver.workers, name=solver.name, directory=PROGRAMS, threads=1)
 
     @property
     def over(self) -> bool:

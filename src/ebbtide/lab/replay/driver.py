@@ -75,6 +75,7 @@ class Driver:
             "max_workers": min(job.max_workers, ranks),
             "policy": self._policy,
             "policy_options": self._options,
+            "threads": 1,  # whatever OMP_NUM_THREADS says
             "submission_id": f"replay-{self._run_id}-{number}",
         }
         with tempfile.TemporaryDirectory() as folder:
