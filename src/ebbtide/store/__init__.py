@@ -14,6 +14,7 @@ The checkpoint store holds large objects, which are never overwritten:
     redundancy, chunks  checksums and repair: by a second copy, or by parity; `scrub` writes lost copies again
     checkpoint          a job's checkpoints; `markers` names those that no controller has recorded
     images              ranks' images, as changed pages and mapped files; `image_index` is their stored description
+    shared_chunks       the base image, which a machine's workers fetch once for all
     mapped_files        the libraries that images need, which jobs share
     published           a checkpoint's result and output, as clients read them
     bundle              a job's large input files; `streamed_input` is a program's standard input

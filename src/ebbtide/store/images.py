@@ -30,6 +30,7 @@ from ebbtide.base.linux import return_free_heap
 from ebbtide.base.memory import fresh_bytes
 from ebbtide.job import values
 from ebbtide.snapshot.image import HASH, PAGE_BYTES, Image, KnownHashes, Numbers
+from ebbtide.store import shared_chunks
 from ebbtide.store.blobs import Blobs, Buffer, StoreFullError
 from ebbtide.store.checkpoint import CheckpointReader, CheckpointStore, Extent, Piece
 from ebbtide.store.chunks import CHUNK_BYTES, Span, in_background, put_chunked
@@ -287,8 +288,19 @@ class StoredImage:
         return self.read_together([self])[0]
 
     @staticmethod
-    def read_together(images: Sequence["StoredImage"]) -> list[Image]:
-        """Images of one checkpoint. What several of them need, such as the base, is fetched once."""
+    def read_together(images: Sequence["StoredImage"], shared: Path | None = None) -> list[Image]:
+        """Images of one checkpoint. What several of them need is fetched once.
+
+        An image's first stream is the job's base. Workers that name the same `shared` folder fetch that once in all.
+        """
+        bases = {one for image in images for one in image._index.streams[:1]}
+
+        def read(stream: Span, part: Span) -> memoryview:
+            chunks = images[0]._reader.chunks
+            if shared and stream in bases and stream.length <= shared_chunks.MOST_BYTES:
+                return shared_chunks.read_shared(chunks, shared, stream, part)
+            return chunks.read(part)
+
         tables = [image._index.rows for image in images]
         flats = [fresh_bytes(len(rows) * PAGE_BYTES) for rows in tables]
         needs = defaultdict[tuple[Span, int], list[_Need]](list)  # by stream and chunk
@@ -297,7 +309,7 @@ class StoredImage:
                 for chunk, slots in _by_chunk(rows, number):
                     needs[stream, chunk].append(_Need(flat, slots, rows["page"][slots]))
         parts = [_covering(stream, group) for (stream, _), group in needs.items()]
-        contents = in_background(partial(images[0]._reader.chunks.read, part) for part in parts)
+        contents = in_background(partial(read, stream, part) for (stream, _), part in zip(needs, parts, strict=True))
         for part, group, data in zip(parts, needs.values(), contents, strict=True):
             for flat, slots, places in group:
                 _as_pages(flat)[slots] = _as_pages(data)[places - part.offset // PAGE_BYTES]

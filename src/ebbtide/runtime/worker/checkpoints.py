@@ -116,7 +116,7 @@ def _digest(tree: SavedTree, reader: ChunkReader) -> str:
 
 
 def fetch(
-    reader: CheckpointReader, keepers: Keepers, wanted: FetchRanks, retry: Retry
+    reader: CheckpointReader, keepers: Keepers, wanted: FetchRanks, retry: Retry, shared: Path | None = None
 ) -> tuple[Restore, dict[int, memoryview]]:
     """Also returns how far each rank had printed.
 
@@ -134,7 +134,8 @@ def fetch(
         copies = [replace(copy, constant=data.get(("constant", copy.rank))) for copy in kept]
     elif wanted.uses_images:
         stored = list(in_background(partial(StoredImage, reader, by_rank[rank], rank) for rank in wanted.ranks))
-        copies = list(map(partial(_whole_copy, retry), wanted.ranks, stored, StoredImage.read_together(stored)))
+        images = StoredImage.read_together(stored, shared)
+        copies = list(map(partial(_whole_copy, retry), wanted.ranks, stored, images))
     else:
         copies = [
             RankCopy(rank, None, data["state", rank], data.get(("variables", rank)), data.get(("constant", rank)))

@@ -133,7 +133,8 @@ class WorkerShell(Shell):
             case StoreKept(coordinator, order):
                 io.start(lambda store: io.answer(core.on_kept_stored, coordinator, self._writer.rescue(store, order)))
             case FetchRanks() as wanted:
-                read = partial(fetch, keepers=self._keepers, wanted=wanted, retry=io.retrying_store().retry)
+                retry, shared = io.retrying_store().retry, self._context.scratch.parent / "base"
+                read = partial(fetch, keepers=self._keepers, wanted=wanted, retry=retry, shared=shared)
                 self._fetching = io.start(lambda store: io.answer(core.on_fetched, *read(store)))
 
     def _store(self, checkpoints: CheckpointStore, part: StorePart) -> None:
