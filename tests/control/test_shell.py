@@ -16,10 +16,12 @@ from ebbtide.control.core.archiver import Archiver
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.shell.connections import PeerConnections
 from ebbtide.control.shell.early_links import EarlyLinks
+from ebbtide.control.shell.ownership import Ownership
 from ebbtide.control.shell.server import serve
 from ebbtide.protocol import api
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.store import sqlite
+from ebbtide.store.records import RecordsError
 from ebbtide.transport.authority import Authority
 from ebbtide.transport.identity import client_context
 from ebbtide.transport.sockets import split_address
@@ -236,3 +238,25 @@ async def test_an_odd_expect_header_is_a_malformed_request(rig, path):
 async def test_a_submission_does_not_list_all_jobs(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(Archiver, "view", None)
     await rig.ok("POST", "/v1/jobs", SUBMISSION)
+
+
+async def test_a_standby_forgets_why_it_once_could_not_lead(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def says_empty() -> bool:
+        return "it is empty" in (await rig.ask("GET", "/v1/jobs", at=second))[1]["error"]
+
+    async def load_unless_second(self: Ownership, leadership, load=Ownership.load):
+        if self._settings.name == second.name:
+            raise RecordsError("it is empty")
+        return await load(self, leadership)
+
+    first, second = rig.settings
+    monkeypatch.setattr(Ownership, "load", load_unless_second)
+    monkeypatch.setattr("ebbtide.control.shell.server._REFUSAL_HOLDS_S", 1.0)
+    await rig.stop(first.name)
+    await rig.start(second, leading=False)
+    async with asyncio.timeout(30):
+        while not await says_empty():
+            await asyncio.sleep(0.02)
+        await rig.start(first, leading=True)
+        while await says_empty():
+            await asyncio.sleep(0.02)

@@ -41,6 +41,7 @@ from ebbtide.transport.sockets import is_loopback, listen, split_address
 _MAX_REPORT_BYTES = 16 << 20
 _RESIGN_S = 3.0
 _AFTER_TROUBLE_S = 1.0
+_REFUSAL_HOLDS_S = 10.0  # once another controller has led for this long, our own cause for refusing is out of date
 _AFTER_RESIGNING_S = 5.0  # so that a standby wins
 
 log = logging.getLogger(__name__)
@@ -147,10 +148,12 @@ class _Candidate:
         log.info("%s stands by", resources.settings.name)
         leadership: Leadership | None = None
         pause_s = _AFTER_TROUBLE_S
+        forgetting = asyncio.get_running_loop().call_later(_REFUSAL_HOLDS_S, setattr, self._health, "refusal", None)
         try:
             self._is_standing_by = True
             leadership = await self._records.lead(resources.settings.name)
             self._has_won = True
+            forgetting.cancel()
             loaded = await self._ownership.load(leadership)
             self._health.refusal = None
             try:
@@ -185,6 +188,7 @@ class _Candidate:
         finally:
             self.leader, self._has_won, self._is_standing_by = None, False, False
             self.early_links.close()
+            forgetting.cancel()
             self._ownership.end_term()
             if leadership is not None:
                 resources.history.note("deposed", leader=leadership.number)
