@@ -64,7 +64,7 @@ Alone on four cores, with a spin of 20 µs for ranks that float. The kernel even
 | `antenna` | 1.07, 1.09 | | 1.03 | 1.03 |
 | `groundwater` | 1.21, 1.30 | | 1.22 | 1.18 |
 
-A job with whole cores is still pinned. Letting it float over its own cores was not built.
+So a job's whole cores are now [pooled](pooled-cores.md).
 
 ## What failed, or was left
 
