@@ -8,6 +8,9 @@
 | The same on 975 | With 400 jobs, real links and a real store, and the leader and machines killed: is any job late or wrong, or any machine leaked? |
 | `benchmarks.copies` on 8 and 32 | Does the rate of fast copies grow with the machines? What do they cost, and what does a dead machine? |
 
+One host cannot answer these. The ranks of the full run need some 500 GiB, and stand-ins show nothing of the store's load, of ranks' links or of restores.
+Fast copies on one host all share its memory bus. The full run is made only after a clean rehearsal.
+
 ## What one host can carry
 
 One job of 16 workers on one core, with a folder for a store, in iterations of 4 s. One run each; the cluster's services shared that core.
@@ -41,3 +44,25 @@ chunks. With both mended a worker holds 49 MiB. The two were not measured apart.
 
 **`no-leak` failed every run on a team's own hosts,** since no cloud had billed their machines. Skipping it there would have left the promise unchecked. A line at the claim and one at the
 end would not do, since a killed host writes no end. So a host notes every 2 s which machine it holds, and a silence of 10 s is not billed, as in `ebbtide cost`.
+
+## The first rehearsal
+
+It had 18 jobs on 45 virtual machines of one core, and was not clean. Seventeen jobs were right, and took at most 1.04 times their stated costs, or 1.10 with their starts and ends.
+The audit was clean, the slowest pass took 0.1 s, and no machine had under 1.8 GiB free. But all three faults on machines hit the largest job, of 109 workers, and it was cancelled at the time limit.
+
+| that job lost | s |
+| --- | --- |
+| Three restarts | 82 |
+| Work since its checkpoints, and noticing the faults | 56 |
+| Checkpoints and other overhead | about 25 |
+| Three moves that emptied machines | 6 |
+| It was allowed | 124 |
+
+Its own account called 76 s "overhead and pauses", which hid that a restore counts as the first iteration's time. The same restore took 5 to 6 s on one host with a folder for a store, so the cause was
+in the bytes. Each worker fetched the job's base image for itself: 25 of its 32 MiB, sixteen times on each machine, and all from the few store hosts that held it.
+
+| option | outcome |
+| --- | --- |
+| Fast copies for small jobs too | They would spare the store altogether, but cost every job memory and processor time. Not tried. |
+| Keeping every stream on the machine's disk | A large rank would be written out once more, for no reader. Not tried. |
+| **The first worker leaves the base in the job's folder** | Built (`store/shared_chunks.py`). Each reader checks it against the manifest, and a later attempt finds it there. Over S3 between namespaces, 16 workers on one core were restored in 5.2 and 5.6 s. We have no such figure without it. |
