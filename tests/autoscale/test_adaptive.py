@@ -259,6 +259,15 @@ def test_on_uneven_machines_a_job_keeps_its_size_and_may_lodge_only_while_it_has
     assert last.size == 32 and not (last.sharing and last.sharing.may_lodge)
 
 
+def test_on_uneven_machines_a_job_that_is_far_ahead_claims_all_that_it_keeps_busy_until_it_lodges():
+    advised = Advised(is_uneven=True, machines=4)
+    real = advised.solver.model.load
+    advised.solver.model.load = lambda: replace(load := real(), baseline_s=2 * load.baseline_s)
+    at_home = advised.run(900)[-1].sharing.claim
+    advised._load["machines"] = 12
+    assert at_home > 16 > 10 > advised.run(20)[-1].sharing.claim
+
+
 def test_a_job_that_is_spread_comes_together_once_the_machines_prove_uneven():
     advised = Advised()
     assert advised.run(300)[-1].size > 32

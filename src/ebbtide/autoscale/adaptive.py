@@ -63,6 +63,7 @@ class Adaptive:
     _decided_at: float = field(default=0.0, init=False)
     _claim: float | None = field(default=None, init=False)  # that it has asked for; None for whole cores
     _mode: Mode = field(default=Mode.WHOLE, init=False)
+    _fewest_machines: float = field(default=math.inf, init=False)  # that it has been on
     _may_lodge: bool = field(default=False, init=False)
     _reconfigured_at: float = field(default=-math.inf, init=False)
     _losing_since: float = field(default=0.0, init=False)
@@ -112,6 +113,10 @@ class Adaptive:
             return max(min(needed * pace, most), safe / fixed * least_workers(slack_s), 1e-3)
 
         may_share, used = self._may_share(load, situation, slack_s), self._trend.used
+        self._fewest_machines = min(self._fewest_machines, load.machines)
+        if situation.is_uneven and load.machines <= self._fewest_machines:
+            # At home it lends only what stands idle. A lodger that slowed it would add as much to the bill as it saved.
+            used = max(used, self._trend.used_s / self._trend.wall_s)
         # Whole cores beyond the fixed size are scattered over others' machines, and sharing soon makes them needless.
         may_grow = not lends or situation.now < self._whole_until
         self._overheads.measure(load, situation, self._mode, self._recent)
@@ -141,7 +146,7 @@ class Adaptive:
                 why = "are needed to keep it on time" if math.isinf(price) or is_faster else "cost less"
                 config, self._reconfigured_at, verdict = best, situation.now, f"{best.workers} workers {why}"
             self._mode = config.mode
-            self._claim = None if config.mode is Mode.WHOLE else min(claim_for(self._trend.used), config.workers)
+            self._claim = None if config.mode is Mode.WHOLE else min(claim_for(used), config.workers)
 
         sharing = self._sharing(load, situation, config.workers, self._claim) if self._claim else None
         if sharing:

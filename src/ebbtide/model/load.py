@@ -19,6 +19,7 @@ class Load(Struct, frozen=True):
 
     iterations: int = 0  # observed so far
     size: int = 0  # the workers that ran the newest one
+    machines: int = 0  # that they were on
     baseline_s: float = 0.0  # total: the baseline, which is what the job so far would have taken under `mpiexec`
     doubt_s: float = 0.0  # how much of `baseline_s` may be error
     reference_s: float | None = None  # the whole job's fixed-size time, if its owner has given that

@@ -257,6 +257,7 @@ class PerformanceModel:
             turn_s=(state.work_s + state.serial_s.mean) / int(usage.turns) if usage.turns else 0.0,
             sent_bytes=float(usage.sent_bytes),
             worker_bytes=int(self._worker_bytes),
+            machines=len(layout.names) if layout else 0,
             probed_machine=(probed := layout.names[layout.hosts[0]] if layout else ""),
             probe_s=state.speeds.core_s(probed),
             memory_bound=state.speeds.memory_bound,
