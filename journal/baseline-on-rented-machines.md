@@ -73,6 +73,18 @@ Ranks that float run out of turn, so the clock came to follow the wall. A replay
 | `oilfield` | 1.01 | 1.12 | 1.00 | 1.01 |
 | `seismic` | 1.04 | 1.17 | 1.00 | 1.02 |
 
+## Results on real cores
+
+`benchmarks.baseline`, with three workers on four cores of that VM, and one run in each of four settings. The median size of the error was **9.4%,** which misses the target of 5%.
+
+| solvers | runs | error: median (range) | remark |
+| --- | --- | --- | --- |
+| `tokamak`, `oilfield`, `shield` | 11 | +1% (-4 to +10) | |
+| `seismic`, `groundwater` | 8 | **+14%** (+7 to +47) | Their small blocks compute more slowly than large ones, which no run under Ebbtide shows. The worst had a process streaming on each core. |
+| `wildfire`, and the last of `shield` | 5 | **-26%** (-30 to -15) | Other work had come onto the same cores, and slowed `mpiexec` too. Waits for a core are not in the baseline. |
+
+No late run looked on time. That is weak evidence: in runs of 10 to 40 s, the start alone makes most jobs late by either measure.
+
 ## The size of the job
 
 Deleting the fit to the jumps at resizes was a mistake: blocks that slow down unfelt by the probe gave up to 27% of false slack. It is back, for what the probe leaves. A jump counts for less
