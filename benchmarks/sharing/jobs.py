@@ -25,7 +25,7 @@ class Program:
     def __init__(self, name: str, size: int, seconds: float, built: Path) -> None:
         self.name, self.size = name, size
         self._recipe = PROGRAMS[name].lasting(seconds, size)
-        self._folder = build(name, self._recipe, built)
+        self._folder = PROGRAMS[name].with_input(build(name, self._recipe, built), seconds)
 
     def config(self) -> JobConfig:
         command = outcomes.command_of(self._recipe, self._folder)

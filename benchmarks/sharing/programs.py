@@ -1,6 +1,7 @@
 """Unchanged public programs as jobs of any length, and their runs under `mpiexec`."""
 
 import os
+import re
 import shlex
 import shutil
 import subprocess
@@ -32,6 +33,16 @@ class Scalable:
     recipe: Recipe
     command: str
     steps_a_second: float  # under mpiexec with four ranks, or eight for LULESH, on the host of the journal's figures
+    steps_in: tuple[str, str] | None = None  # or else the input that has the steps, and what stands before them
+
+    def with_input(self, folder: Path, seconds: float) -> Path:
+        """The folder to run in, given the built one."""
+        if not self.steps_in:
+            return folder
+        (name, key), steps = self.steps_in, round(seconds * self.steps_a_second)
+        copy = shutil.copytree(folder, folder.with_name(f"{folder.name}-{steps}"), dirs_exist_ok=True)
+        (copy / name).write_text(re.sub(rf"{key}\d+", f"{key}{steps}", (folder / name).read_text()))
+        return copy
 
     def lasting(self, seconds: float, ranks: int) -> Recipe:
         columns = 2 if ranks % 2 == 0 else ranks
@@ -62,6 +73,14 @@ PROGRAMS = {
     ),
     # Balanced, with thousands of reductions a second.
     "tealeaf": Scalable(_TEALEAF, "sh tealeaf.sh {steps}", 7),
+    # Nothing has been tuned on these two.
+    "cloverleaf": Scalable(
+        RECIPES["cloverleaf"],
+        "sh -c './clover_leaf > /dev/null 2>&1 && if [ $PMI_RANK = 0 ]; then grep step: clover.out; fi'",
+        60,
+        ("clover.in", "end_step="),
+    ),
+    "espresso": Scalable(RECIPES["espresso"], "pw.x -i silicon.in", 0.2, ("silicon.in", "nstep=")),
 }
 
 
