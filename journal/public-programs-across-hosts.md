@@ -32,6 +32,8 @@ shared memory and no faults, and LULESH's eight ranks spun on four cores.
 | Debian's Quantum ESPRESSO (Fortran) | the same | 12, of 8 MB | 7 | 34 |
 | Debian's MrBayes | the same | 11 | 21 | 54 |
 
+**Debian 12 builds its `mb-mpi` without MPI,** as we found only later: it has no symbol of it. So MrBayes shows that ranks which never talk can be moved, and no more.
+
 MrBayes differed at first. It draws a seed and a stamp from the clock, and a rank says that it overwrites a file if rank 0 has been quicker. That differs from rank to rank
 under `mpiexec` too. Its input now sets the seed first, and the other two are struck out.
 
