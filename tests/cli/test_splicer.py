@@ -1,7 +1,17 @@
 """Saved and live output are joined with no silent gap or repeat."""
 
+from contextlib import nullcontext
+from unittest import mock
+
+import msgspec
+import pytest
+
+from ebbtide.client.errors import ClientError, UnreachableError
+from ebbtide.client.logs import LogReader
 from ebbtide.client.splicer import GAP_S, Splicer
 from ebbtide.job.printed import STDOUT, Printout
+from ebbtide.protocol import api
+from ebbtide.protocol.data import SavedPrintouts
 from ebbtide.runtime.transcript import Transcript
 from ebbtide.store.checkpoint import SHELF_EXTENTS, CheckpointStore, Draft
 from ebbtide.store.printed import read_printed
@@ -31,6 +41,17 @@ def test_live_output_waits_for_a_gap_to_be_saved_but_not_for_ever():
     assert texts(splicer.release(0, False)) == []
     assert texts([*splicer.saved(printed(0, b"a")), *splicer.release(1, False)]) == ["ab\n"]
     assert texts(splicer.release(1 + GAP_S, False)) == ["6 bytes of rank 0's output are missing here\n", "z\n"]
+
+
+@pytest.mark.parametrize("has_leader", [False, True])
+def test_a_log_waits_for_a_new_leader_but_not_for_the_store(has_leader):
+    page = api.Logs([api.LogLine.of(printed(0, b"a\n"))], 1, False, "")
+    answers = [page, UnreachableError("no answer"), "the job's status", SavedPrintouts(None, [], [], [], None)]
+    transport = mock.Mock(has_leader=lambda: has_leader)
+    transport.with_patience.return_value = transport
+    transport.request.side_effect = [one if isinstance(one, Exception) else msgspec.json.encode(one) for one in answers]
+    with pytest.raises(ClientError, match="just now") if has_leader else nullcontext():
+        assert texts(LogReader(transport, mock.Mock(id="job", state="running"), False, False)) == ["a\n"]
 
 
 def test_a_manifest_stays_small_and_a_follower_reads_only_what_is_new():

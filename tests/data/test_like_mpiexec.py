@@ -200,8 +200,9 @@ def test_no_line_is_lost_of_a_file_that_every_block_has_opened_anew(in_mode, tmp
 
 
 @pytest.mark.parametrize("mode", ["private"], indirect=True)
-def test_blocks_may_use_one_name_for_scratch(in_mode, tmp_path):
-    job = submit(in_mode, tmp_path, travelling.ScratchOfOneName)
+@pytest.mark.parametrize("kind", [travelling.ScratchOfOneName, travelling.Hdf5ScratchOfOneName])
+def test_blocks_may_use_one_name_for_scratch(in_mode, tmp_path, kind):
+    job = submit(in_mode, tmp_path, kind)
     status = complete(in_mode, job, tmp_path / "until", (SUSPEND, 1, 3))
     assert in_mode.result(job) == [status.iteration] * 4
 

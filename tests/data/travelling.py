@@ -80,6 +80,15 @@ class ScratchOfOneName(Four):
         return self.steps
 
 
+class Hdf5ScratchOfOneName(ScratchOfOneName):
+    def write(self, block, index, iteration):
+        block.allreduce(0)
+        with h5py.File("mesh.h5", "w") as file:
+            file["x"] = [index] * 4000
+        with h5py.File("mesh.h5") as file:
+            self.steps += int(file["x"][-1] == index)
+
+
 class WrittenUnseen(Four):
     """As by an installed package's compiled code."""
 

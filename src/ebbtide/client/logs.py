@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from ebbtide.client.errors import ClientError, DamagedDataError
+from ebbtide.client.errors import ClientError, DamagedDataError, UnreachableError
 from ebbtide.client.splicer import Splicer, remark
 from ebbtide.client.transport import POLL_S, Transport, job_path, parse
 from ebbtide.protocol import api
@@ -72,6 +72,10 @@ class LogReader:
         except ClientError as error:
             if self._saved_only:
                 raise
+            if isinstance(error, UnreachableError) and not waits and not transport.has_leader():
+                self._transport.request("GET", job_path(self._job.id), None, None)  # which waits for the next leader
+                yield from self._stored(checkpoint, with_unsaved)
+                return
             self._trouble = ClientError(f"the job's saved output cannot be read just now: {error}")
 
     def _read_store(self, transport: Transport, with_unsaved: bool) -> Iterator[api.LogLine]:

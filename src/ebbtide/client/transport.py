@@ -119,6 +119,9 @@ class Transport:
         except (OSError, http.client.HTTPException, msgspec.DecodeError):
             return None
 
+    def has_leader(self) -> bool:
+        return any(self._leads(address, FIRST_TRY_S) for address in self.access.addresses)
+
     def _leads(self, address: str, timeout_s: float) -> bool:
         return (health := self.health(address, timeout_s)) is not None and health.leading
 

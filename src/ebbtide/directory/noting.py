@@ -11,7 +11,7 @@ from ebbtide.directory.journal import TOP, names_below, pieces_between, read_pie
 from ebbtide.directory.node_names import POLLING_LOOKS
 from ebbtide.directory.saving import checksum_of
 from ebbtide.directory.sharing import Use, Uses
-from ebbtide.rank.intentions import IMPORT_FLAG, PATTERN_MARK
+from ebbtide.rank.intentions import HDF5_MARK, IMPORT_FLAG, PATTERN_MARK
 from ebbtide.snapshot.crossing import is_open
 from ebbtide.snapshot.file_events import Create, FileEvent, List, Lock, Open, Read, Remove, Rename, SetAttributes, Write
 from ebbtide.snapshot.setup import is_within
@@ -31,6 +31,7 @@ class _Recent:
     needs_other: bool = False  # before that, it depended on what was there
     is_updating: bool = False  # it did so by a descriptor that reads too, and may still be open
     has_written: bool = False
+    is_hdf5: bool = False  # HDF5 has written it anew, so no read, hole or lock is meant for another rank
 
 
 class Noter:
@@ -135,6 +136,10 @@ class Noter:
                 self._open(path, flags, restored)
             case Read(path) if os.path.basename(path).startswith(PATTERN_MARK):
                 self._patterns[os.path.dirname(path)] = os.path.basename(path).removeprefix(PATTERN_MARK)
+            case Read(path) if (name := os.path.basename(path)).startswith(HDF5_MARK):
+                path = os.path.join(os.path.dirname(path), name.removeprefix(HDF5_MARK))
+                self._open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, restored=False)
+                self._recent_of(path).is_hdf5 = True
             case Read(path, opened, watched):
                 # The job's code is loaded once MPI has started. MPI's start opens other names here, such as ucx.conf.
                 if opened and self._received_unasked is None and path.endswith((".py", ".pyc")):
@@ -148,15 +153,15 @@ class Noter:
                 self.note("imported" if flags & IMPORT_FLAG else "listed", path)
             case Create(path, folder, link_to, by_open):
                 self._create(path, folder, link_to, by_open)
-            case Lock(path, exclusive):
+            case Lock(path, exclusive) if not self._recent_of(path).is_hdf5:
                 self.note("locked" if exclusive else "locked to read", path)
             case Write(path, handle, start, end, append, unlinked, mapped) if start < end and not unlinked:
                 if append:
                     self.note("appended", path)
                 if mapped:  # so its contents may change unseen
                     self._recent_of(path).needs_other = True
-                if start > os.stat(handle).st_size:  # the hole is probably for other ranks' parts
-                    self.note("read", path)
+                if start > os.stat(handle).st_size and not self._recent_of(path).is_hdf5:
+                    self.note("read", path)  # the hole is probably for other ranks' parts
                 self.note("wrote", path)
             case SetAttributes(path) if not os.path.isdir(path):
                 self._look(path)
@@ -181,10 +186,10 @@ class Noter:
         if creates and flags & os.O_TRUNC:
             if not recent.needs_other:
                 self._take_back("read", path)
-            recent.is_own, recent.is_updating = True, reads
-            if reads:
+            recent.is_own, recent.is_updating = True, reads and not recent.is_hdf5
+            if recent.is_updating:
                 self.note("read", path)
-                self._maybe_open.add(path)
+            self._maybe_open.update([path] if reads else [])
             if self._looks.pop(path, 0) >= POLLING_LOOKS:  # it was not waiting, but about to write, as a linker is
                 self.uses.is_polling = max(self._looks.values(), default=0) >= POLLING_LOOKS
         elif reads or not (creates and flags & os.O_APPEND):

@@ -17,7 +17,7 @@ from ebbtide.directory.noting import Noter
 from ebbtide.directory.room import Room, check_result
 from ebbtide.directory.sharing import Use, Uses
 from ebbtide.directory.shipped import Shipped
-from ebbtide.rank.intentions import PATTERN_MARK
+from ebbtide.rank.intentions import MARKS
 from ebbtide.snapshot.crossing import is_open
 from ebbtide.snapshot.file_events import (
     END,
@@ -122,7 +122,7 @@ class RankFiles:
                 if (first := self.first_makers.of(self.journal.relative(folder))) and first.rank != self.rank:
                     with self.lock, naming_trouble(path):
                         self._make_folder(folder, noter, "assumed")
-            case Read(path) if not (os.path.lexists(path) or os.path.basename(path).startswith(PATTERN_MARK)):
+            case Read(path) if not (os.path.lexists(path) or os.path.basename(path).startswith(MARKS)):
                 self._settle_lookup(path, noter)
             case Rename(old, new) if os.path.isdir(old) and not (os.path.islink(old) or os.path.lexists(new)):
                 self._is_first(self.journal.relative(new), noter)

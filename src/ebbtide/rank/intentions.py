@@ -2,7 +2,8 @@
 
 In private mode, a rank that lists a folder needs every file that other ranks have written there, and one that asks for
 the length of a common log needs all its parts. The job then needs a shared file system. But an import needs only
-modules, `glob` needs only the names that match, and `open` has no use for the length that it asks for.
+modules, `glob` needs only the names that match, `open` has no use for the length that it asks for, and h5py has none
+for the old file that it opens before it writes one anew.
 
 `site/sitecustomize.py` runs this file in every Python that a rank starts. So it imports little and nothing of Ebbtide,
 and must work in Python 3.7.
@@ -26,6 +27,9 @@ if TYPE_CHECKING:
 IMPORT_FLAG = os.O_APPEND  # it means nothing for a folder, and the tracer sees it among the descriptor's flags
 # A lookup of this name, followed by a pattern, says that the next listing of its folder is only for the matches.
 PATTERN_MARK = ".ebbtide-matching-"
+# The same before a file's name says that HDF5 writes the file anew. It opens any old one first, and locks the new one.
+HDF5_MARK = ".ebbtide-hdf5-"
+MARKS = PATTERN_MARK, HDF5_MARK
 _LONGEST_NAME_BYTES = 255
 
 
@@ -130,9 +134,23 @@ def _change_pathlib(pathlib: Any) -> None:
     pathlib.Path.glob = glob
 
 
+def _change_h5py(files: Any) -> None:
+    plain = files.make_fid
+
+    @functools.wraps(plain)
+    def make_fid(name: Any, mode: str, userblock_size: Any, fapl: Any, *args: Any, **options: Any) -> Any:
+        if mode == "w" and fapl.get_driver() == files.h5fd.SEC2:  # with MPI's driver, ranks do write one file
+            folder, last = os.path.split(os.fsdecode(name))
+            os.path.lexists(os.path.join(folder, HDF5_MARK + last))
+        return plain(name, mode, userblock_size, fapl, *args, **options)
+
+    files.make_fid = make_fid
+
+
 _CHANGES: dict[str, Callable[[Any], None]] = {
     "glob": _change_glob,
     "pathlib": _change_pathlib,
+    "h5py._hl.files": _change_h5py,
     "importlib.metadata": lambda module: setattr(module, "os", _OsWith(_marked_listing)),
     "pkgutil": lambda module: setattr(module, "os", _OsWith(_possible_modules)),
 }
@@ -143,8 +161,8 @@ class _ChangingFinder:
 
     def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
         spec = PathFinder.find_spec(name, path) if name in _CHANGES else None
-        standard = os.path.join(os.path.dirname(functools.__file__), *name.split("."))
-        if not (spec and spec.origin and spec.origin.startswith(standard) and type(spec.loader) is SourceFileLoader):
+        home = "" if name.startswith("h5py.") else os.path.join(os.path.dirname(functools.__file__), *name.split("."))
+        if not (spec and spec.origin and spec.origin.startswith(home) and type(spec.loader) is SourceFileLoader):
             return None
         spec.loader = _ChangingLoader(name, spec.origin)
         return spec
