@@ -65,4 +65,4 @@ in the bytes. Each worker fetched the job's base image for itself: 25 of its 32 
 | --- | --- |
 | Fast copies for small jobs too | They would spare the store altogether, but cost every job memory and processor time. Not tried. |
 | Keeping every stream on the machine's disk | A large rank would be written out once more, for no reader. Not tried. |
-| **The first worker leaves the base in the job's folder** | Built (`store/shared_chunks.py`). Each reader checks it against the manifest, and a later attempt finds it there. Over S3 between namespaces, 16 workers on one core were restored in 5.2 and 5.6 s, against 7.0 to 7.4 without it. Bytes cost far less there than between the virtual machines. |
+| **The first worker leaves the base in the job's folder** | Built (`store/shared_chunks.py`). Each reader checks it against the manifest, and a later attempt finds it there. Over S3 between namespaces, 16 workers on one core were restored in 5.2 and 5.6 s, against 7.0 to 7.4 without it. Other work shared the cores during the latter, so that comparison proves little. |
