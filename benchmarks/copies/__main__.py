@@ -37,7 +37,7 @@ from tests.campaign.injector import Injector
 JOB = f"{Path(__file__).with_name('job.py')}:Stir"
 WARM_COPIES = 2  # these find fresh memory, and the first is also saved
 WAKE_ITERATIONS = 3  # a copy may still slow these many, since other blocks' delays reach block 0 later
-AFTER_S = 45.0  # the job's iterations outlast `--seconds` by this much, for the kill
+AFTER_S = 120.0  # the job's iterations outlast `--seconds` by this much, since the kill waits for up to two copies
 
 
 class Trial:
@@ -60,9 +60,11 @@ class Trial:
             time.sleep(0.5)
         if len(self._copies) < WARM_COPIES + 2:
             sys.exit(f"the job made only {len(self._copies)} fast copies; give it more --seconds or --mib")
-        gap_s = statistics.median(later - at for (at, _), (later, _) in pairwise(self._copies.values()))
-        figures, iteration_s = self._steady_figures(gap_s)
-        figures |= self._lose_machine(gap_s, iteration_s)
+        gaps_s = [later - at for (at, _), (later, _) in pairwise(self._copies.values())]
+        figures, iteration_s = self._steady_figures(statistics.median(gaps_s))
+        print("before the kill:", json.dumps(figures), file=sys.stderr, flush=True)
+        # Gaps vary, and a kill just after the next copy would show almost no lost work.
+        figures |= self._lose_machine(min(gaps_s[WARM_COPIES:]), iteration_s)
         until("the last iteration", lambda: self._status().iteration >= self._iterations, 0.1)
         ended_at = time.monotonic()
         status = self._client.wait(self._job)
