@@ -54,6 +54,17 @@ The price is that a new job, or a new priority, may take that long to get its pl
 | Batches of 24,000 tasks for rollbacks, not 8,000 | It should save about 4 s, and double the slowest pass. Its one run shared its cores with a campaign, and no batch filled. |
 | Less effort in a pass | About 0.13 s of a pass is spent before it decides anything, so smaller passes would resize fewer jobs a second. |
 
+## Other runs of the final code
+
+[Performance](../docs/performance.md#the-controller) has one run of each size, at load averages of 150 to 230. These two are left out there, since other work used the same four cores throughout.
+
+| run | beside it | slowest pass | `status` at p99, by phase | every job iterates again |
+| --- | --- | --- | --- | --- |
+| 400 jobs | three test clusters that had been left running | 0.54 s | 41 to 1,397 ms | 16 s |
+| 1,200 jobs, `--crash-only`, with batches of 24,000 tasks | a campaign, which starved the stand-ins | 1.38 s | 183 and 1,702 ms | 56 s |
+
+The slowest pass is no better than before. The recovery of 1,200 jobs fell from 54 s to 31 s on this host. The earlier 35 s were on 12 cores of another processor, and do not compare.
+
 ## What is left
 
 The profile is flat. In a recovery, reports and links take about 45% of the leader's time, and eight batches of rollbacks follow one another at 1.3 s each, of which planning
