@@ -119,6 +119,22 @@ while LAMMPS's read low, so the later job was not favoured.
 Jobs that cannot gain are balanced ones, such as CoMD and TeaLeaf at 0.85 to 0.95 busy, though they can fill others' gaps. Nor can one that polls with `MPI_Test`, which never sleeps.
 Within one machine, the rate of waits is no obstacle by itself.
 
+### Later, by plain alternation
+
+These ran on an Intel VM, after [guests](guests.md) were added, which change nothing for jobs with equal slack. Every answer was right.
+
+| jobs | length, s | floor | bill over floor | stretches |
+| --- | --- | --- | --- | --- |
+| three of droplet 4 | 30 | 0.55 | 1.32 | 1.03, 0.98, 1.104 |
+| | | 0.56 | 1.28 | 1.00, 1.03, 1.04 |
+| | | 0.55 | 1.37 | 1.07, 1.05, 1.10 |
+| droplet 4, droplet 4, miniAMR 4 | 14 to 19 | 0.53 | 1.54 | 1.13, 1.06, 1.21 |
+| | | 0.53 | 1.57 | 1.06, 1.11, 1.12 |
+| held out: CloverLeaf 3, Quantum ESPRESSO 4 and 3, **with a test suite on the same CPUs** | 13 to 37 | 0.62 | 2.61 | 1.56, 1.20, 1.37 |
+
+The last row shows only that the answers are right; the held-out mix has no clean timing. One more run of the first mix shared a CPU with tests, and gave 1.43, with stretches of 0.67 to 1.53.
+Some jobs spent 1.1 s outside their iterations, and the others 0.2. That is 3% of these short runs, and the slowest job of each run of the first mix was among them. Its cause was not found.
+
 ## Claims
 
 Weights cannot bound a job with many threads, and without the right there are none. So a worker that is beyond its claim pauses while one within its claim goes short.
@@ -132,5 +148,5 @@ A worker may use twice what it used in the last iteration. A cap of two seconds 
 
 ## Not tried
 
-Control groups, which would weigh a job as a whole; machines of more than eight cores; and the final code on MrBayes, Quantum ESPRESSO and CloverLeaf, which are held out.
+Control groups, which would weigh a job as a whole, and machines of more than eight cores.
 The simulator still models turns in strict order, as a sleeping replay takes them, and not weights or the kernel's idle time.
