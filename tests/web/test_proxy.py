@@ -130,6 +130,8 @@ def test_the_page_works_under_a_path_and_says_when_its_controller_is_away(page, 
         page.goto(f"{client.dashboard_url()}&job={job}")
     assert "/ebbtide/1/" in page.url
     expect(page.locator(".log")).to_contain_text("hello")
+    page.get_by_role("link", name="Fleet").click()
+    expect(page.get_by_role("link", name="tally").first).to_be_visible()
     cluster.down()
     expect(page.get_by_role("alert")).to_contain_text("does not answer")
 
@@ -141,7 +143,7 @@ def test_a_wrong_client_file_gets_its_cause(proxied):
     with pytest.raises(ClientError, match="404, and not as a controller") as raised:
         Client.connect(edited(proxied, addresses=[address.replace("/ebbtide/", "/tide/")])).job("mine")
     assert not isinstance(raised.value, RefusedError)
-    with pytest.raises(UnreachableError, match="ca_pem"):
+    with pytest.raises(UnreachableError, match=r"no `ca_pem`.*SSL_CERT_FILE"):
         Client.connect(edited(proxied, ca_pem=None), patience_s=0).jobs()
     with pytest.raises(ClientError, match="must list addresses"):
         Client.connect(edited(proxied, addresses=[address.removeprefix("https://")]))

@@ -34,6 +34,7 @@ SILENT_WAIT_S = 10.0  # a request waits for longer than this only while its cont
 LARGE_BODY_BYTES = 256 << 10
 _LEAST_MOVED_BYTES = 4096
 _PASSING_AT_A_PROXY = (408, 429, 502, 503, 504)
+_WITHOUT_CA_PEM = "the client file has no `ca_pem`, and this host's list of authorities, or SSL_CERT_FILE,"
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -90,7 +91,8 @@ class Transport:
                 try:
                     status, reply = self._once(address, method, path, body, key, try_s + silent_s, keep_waiting)
                 except ssl.SSLCertVerificationError as error:
-                    failures[address] = f"the client file's `ca_pem` rejects its certificate ({error.verify_message})"
+                    judge = "the client file's `ca_pem`" if self.access.ca_pem else _WITHOUT_CA_PEM
+                    failures[address] = f"{judge} rejects its certificate ({error.verify_message})"
                 except (OSError, http.client.HTTPException) as error:
                     timed_out |= isinstance(error, TimeoutError)
                     failures[address] = getattr(error, "strerror", None) or str(error) or type(error).__name__

@@ -59,7 +59,7 @@ class FleetView {
     this.someEnded ||= fleet.unfinished < this.fleet?.unfinished || (!fleet.omitted && this.fleet?.jobs.some((job) => !unfinished.has(job.id)));
     this.unfinished = unfinished;
     if (slow || fleet.unfinished !== this.fleet.unfinished) {
-      const health = fetch("/health").then((reply) => reply.json());
+      const health = fetch("health").then((reply) => reply.json());
       [this.history, this.health] = await Promise.all([this.api("fleet/series"), health]);
       this.slowAt = performance.now();
     }
