@@ -64,7 +64,7 @@ def uncordon(client: Client, host: str) -> None:
     """Let jobs use a cordoned host again."""
     _check_is_listed(client, host)
     client.uncordon(host)
-    click.echo(f"{host} is not cordoned.")
+    click.echo(f"{host} has no cordon now, so jobs may use it.")
 
 
 def _check_is_listed(client: Client, host: str, advice: str = "") -> None:
