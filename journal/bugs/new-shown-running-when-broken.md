@@ -11,4 +11,7 @@ after its silence.
 **Fix.** A broken job whose search takes over 2 s is shown as `recovering`, with the cause. A machine whose agent is not in touch says that
 it may be gone. Its jobs already said that they had not reported; nothing more is known so soon.
 
-**Test.** The last two of `tests/control/test_outages.py`.
+**A gap in that fix,** found by a check under load. The 2 s began again under each new leader, so a job that had been dead for a minute was "running" after each takeover.
+An inherited attempt that is broken, and has not reported, now shows as `recovering` at once. A job also stays so between the end of the search and its rollback.
+
+**Tests.** Those of `tests/control/test_outages.py` whose names have `is_not_shown`.

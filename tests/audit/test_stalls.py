@@ -3,7 +3,7 @@
 import pytest
 
 from ebbtide.lab.audit.attempts import Attempt, Worker
-from ebbtide.lab.audit.capacity import judge_attempt
+from ebbtide.lab.audit.capacity import judge_attempt, restarts
 from ebbtide.lab.audit.checks import new_checks
 from ebbtide.lab.audit.records import JobRecord
 
@@ -26,3 +26,19 @@ def test_a_job_may_wait_for_its_checkpoints_only_after_its_last_iteration(is_las
 @pytest.mark.parametrize("machine", ["own", "another"])
 def test_a_fault_in_the_clouds_history_excuses_only_the_jobs_on_its_machine(machine):
     assert is_blamed(False, [{"t": 5.0, "what": "pause_machine", "machine": machine}]) == (machine != "own")
+
+
+@pytest.mark.parametrize(
+    ("lines", "restarted_at", "is_excused"),
+    [
+        ([("requested", "own")], 6.0, True),
+        ([("requested", "own")], 45.0, False),
+        ([("requested", "own")], None, False),
+        ([("requested", "another")], 6.0, False),
+        ([("requested", "own"), ("ended", "own")], 6.0, False),
+    ],
+)
+def test_a_clouds_restart_excuses_only_the_jobs_whose_machines_died_with_it(lines, restarted_at, is_excused):
+    first = [{"e": kind, "t": 0.0, "machine": machine} for kind, machine in lines]
+    second = [{"e": "host_joined", "t": restarted_at}] if restarted_at else []
+    assert is_blamed(False, restarts([second, first])) != is_excused

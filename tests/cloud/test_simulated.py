@@ -51,11 +51,11 @@ class Bench:
         nobody.bind(("127.0.0.1", 0))  # never listens: the agents' dials are refused
         self.bootstrap = Bootstrap([f"127.0.0.1:{nobody.getsockname()[1]}"], AUTHORITY.issue("launch-t"))
 
-    def spawn(self, module, name, settings):
+    def spawn(self, module, name, settings, cwd=None):
         path = self.folder / f"{name}.json"
         path.write_bytes(msgspec.json.encode(settings))
         with open(self.folder / f"{name}.log", "ab") as log:
-            process = subprocess.Popen([sys.executable, "-m", module, path], stderr=log)
+            process = subprocess.Popen([sys.executable, "-m", module, path], stderr=log, cwd=cwd)
         self._stack.callback(process.wait)
         self._stack.callback(process.terminate)
         return process
@@ -271,6 +271,31 @@ async def test_no_process_outlives_the_cloud(bench, ending):
     await cloud.strike(m.PauseMachine(ids[0], 600))
     bench.process.send_signal(ending)
     await until(lambda: not any(map(state, [bench.process.pid, *agents])))
+
+
+async def test_no_agent_outlives_a_cloud_that_is_killed_as_it_starts_one(bench):
+    dying = bench.folder / "dying.py"
+    dying.write_text(
+        "import os, pathlib, runpy\n"
+        "from ebbtide.cloud.agent_process import Site\n"
+        "def die(site, line):\n"
+        f"    pathlib.Path({str(bench.folder / 'pid')!r}).write_text(line)\n"
+        "    os._exit(1)\n"
+        "Site.tell_killer = die\n"
+        "runpy.run_module('ebbtide.cloud.simulated', run_name='__main__')\n"
+    )
+    spawn = bench.spawn
+    bench.spawn = lambda module, *rest: spawn("dying", *rest, cwd=bench.folder)
+    cloud = await bench.start()
+    with contextlib.suppress(CloudError):
+        await cloud.launch("t", 1, bench.bootstrap)
+    await until(lambda: bench.process.poll() is not None)
+    agent = int((bench.folder / "pid").read_text())
+    try:
+        await until(lambda: not state(agent), timeout_s=10)
+    except TimeoutError:
+        os.kill(agent, signal.SIGKILL)
+        raise
 
 
 class Relay:

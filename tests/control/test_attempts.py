@@ -277,6 +277,17 @@ def test_the_history_shows_a_notice_before_the_move_that_it_causes(world: World)
     assert order.index("draining") < order.index("assignment")
 
 
+def test_the_history_shows_a_rollback_before_the_release_that_it_allows(world: World) -> None:
+    job = world.start(4)
+    (machine,) = {task.machine for task in world.tasks(job)}
+    world.commands.drain(world.now, world.key(), machine)
+    for task in [*world.tasks(job), *world.tasks(job, "coordinator")]:
+        world.kill_task(job, task)
+    world.until(lambda: machine not in world.cloud.live)
+    order = [facts["kind"] if event == "pool" else event for event, facts in world.notes]
+    assert order.index("draining") < order.index("term") < order.index("releasing")
+
+
 def test_a_predecessors_late_report_frees_nothing_and_does_not_put_it_back_in_charge(world: World) -> None:
     job = world.start(4)
     old, machine = world.coordinator(job), world.tasks(job, "coordinator")[0].machine

@@ -169,6 +169,25 @@ def test_a_broken_job_is_not_shown_as_running_while_the_store_is_away(world):
     assert status.reason.endswith("the store is down")
 
 
+def test_a_broken_job_is_not_shown_as_running_again_by_a_new_leader_or_as_the_store_returns(world):
+    job = world.start()
+    world.blobs.down = True
+    world.kill_machine(world.tasks(job)[0].machine)
+    world.run(20)
+    crash(world)
+    world.take_over()
+    shown = set()
+
+    def has_rolled_back():
+        shown.add((status := world.status(job)).state)
+        world.blobs.down = world.now < back_at
+        return status.term == 2
+
+    back_at = world.now + 5
+    world.until(has_rolled_back)
+    assert shown == {"recovering"}
+
+
 def test_what_was_shown_between_two_pulses_is_not_taken_back(world):
     job = world.start()
     world.run(20)

@@ -70,6 +70,13 @@ def die_with_parent() -> None:
     _checked(_libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0))
 
 
+def die_with(parent: int) -> None:
+    """For a `preexec_fn`. The parent may have died since the fork."""
+    die_with_parent()
+    if os.getppid() != parent:
+        os._exit(1)
+
+
 def raise_file_limit() -> None:
     """The usual soft limit of 1,024 descriptors is too few for a process that talks to a whole fleet."""
     _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import os
 import signal
@@ -113,6 +114,7 @@ class AgentProcess:
             cwd=self._disk,
             env={**os.environ, **ENVIRONMENT, **variables},  # without ENVIRONMENT, the agent would start itself again
             start_new_session=True,
+            preexec_fn=functools.partial(linux.die_with, os.getpid()),  # the site's killer learns of it only later
         )
 
     async def _end_with_lease(self) -> None:

@@ -393,8 +393,10 @@ class Ledger:
         """Records a plan's releases and its launch. The next `step` makes the calls."""
         self._unwanted = plan.too_many_coming
         self._released_alive.update(self.reachable.intersection(plan.release))
+        notes, earlier = self._next.notes, len(self._next.notes)
         for machine, reason in plan.release.items():
             self.lost(now, machine, reason)
+        notes[earlier:] = [msgspec.structs.replace(note, is_planned=True) for note in notes[earlier:]]
         count = min(plan.launch, self.room(now)) if plan.launch else 0
         waiting = len(self.launches) > len(self._called_at) or len(self.launches) >= MOST_OPEN_LAUNCHES
         if count and not waiting and now >= self._merge_until and self._rate.ready(now, self.settings):

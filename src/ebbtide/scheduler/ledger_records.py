@@ -98,6 +98,7 @@ class Note(Struct, frozen=True):
     machine: str | None
     kind: str
     text: str
+    is_planned: bool = False  # a release that follows from what jobs have given up, and so comes after that
 
 
 class Actions(Struct):

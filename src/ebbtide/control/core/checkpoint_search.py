@@ -31,8 +31,11 @@ class CheckpointSearch:
     def found_store_down(self) -> bool:
         return self.failed is not None and self.failed.is_down
 
+    def began_long_ago(self, now: float) -> bool:
+        return self._request is not None and now - self._began_at > 2 * RETRY_S
+
     def is_slow(self, now: float) -> bool:
-        return self.is_under_way and now - self._began_at > 2 * RETRY_S
+        return self.is_under_way and self.began_long_ago(now)
 
     def is_current(self, now: float) -> bool:
         """Whether the coordinator has just said that it has no checkpoint beyond those that it has reported."""

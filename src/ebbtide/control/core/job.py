@@ -201,6 +201,11 @@ class Job:
         """Whether its attempt has broken, and cannot be rolled back until the checkpoint store answers."""
         return self.broken is not None and self.search.is_slow(now)
 
+    def is_rollback_overdue(self, now: float) -> bool:
+        """Whether its attempt has broken, and not just now: under this leader, it never ran or the search was slow."""
+        is_unheard = self.record.term == self._inherited_attempt and self.phase is None
+        return self.broken is not None and (is_unheard or self.search.began_long_ago(now))
+
     def attempt_s(self, now: float) -> float:
         """For how long the current attempt has held its tasks. After a takeover, this may be too little."""
         return self.tasks.run_seconds(now) - self._run_s_before_attempt

@@ -195,10 +195,11 @@ class Outbox:
         batch, self._batch = self._batch, Batch()
         batch.steps, batch.changed = _pack(groups), list(self._changed)
         batch.launch, batch.terminate, batch.list_now = ledger.launch, ledger.terminate, ledger.list_now
-        # The history must show what befell a machine before what was decided because of it.
-        batch.notes[:0] = [
-            ("pool", {"machine": one.machine, "kind": one.kind, "text": one.text}) for one in ledger.notes
-        ]
+        # The history shows causes first: what befell machines, then what jobs did, then the releases that followed.
+        pool: dict[bool, list[tuple[str, dict[str, object]]]] = {False: [], True: []}
+        for one in ledger.notes:
+            pool[one.is_planned].append(("pool", {"machine": one.machine, "kind": one.kind, "text": one.text}))
+        batch.notes = [*pool[False], *batch.notes, *pool[True]]
         self._taken = {name for name, _ in self._sealed}
         self._sealed, self._last, self._changed = [], {}, {}
         return batch

@@ -52,9 +52,10 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
         preemptions=record.preemptions,
         awaits=len(record.awaits),
     )
-    if job.broken and job.awaits_store(now) and record.state != "suspending":  # the rollback is not recorded yet
-        reason = f"attempt {record.term} has broken ({job.broken.cause:.300}), and waits for the checkpoint store"
-        reason += _store_trouble(job)
+    if job.broken and job.is_rollback_overdue(now) and record.state != "suspending":
+        reason = f"attempt {record.term} has broken ({job.broken.cause:.300})"
+        if job.search.is_under_way:
+            reason += f", and waits for the checkpoint store{_store_trouble(job)}"
         return structs.replace(summary, state="recovering", workers=0, reason=reason)
     return summary
 

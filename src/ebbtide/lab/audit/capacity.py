@@ -55,6 +55,16 @@ def refusals(clouds: list[Event]) -> list[float]:
     return sorted(event["t"] for event in clouds if event["e"] == "launch" and len(event["machines"]) < event["count"])
 
 
+def restarts(clouds: list[list[Event]]) -> list[Event]:
+    """A fault for each machine that a simulated cloud still had when it died, at the time of the next cloud's start."""
+    faults = []
+    for run, following in pairwise(sorted(filter(None, clouds), key=lambda events: events[0]["t"])):
+        ended = {event["machine"] for event in run if event["e"] == "ended"}
+        held = {event["machine"] for event in run if event["e"] == "requested"} - ended
+        faults += [{"t": following[0]["t"], "machine": machine} for machine in held]
+    return faults
+
+
 def _stopping_s(record: JobRecord, since: float, until: float) -> float:
     """The part of this time in which the controller was stopping the job, which then stands still."""
     lines = [event for event in record.events if event["e"] == "stopping"]

@@ -60,7 +60,8 @@ class _Audit:
         Incarnations(committed).rename([*tasks, *_joined(agents), *client_lines])
         self._jobs = records.by_job(committed)
         self._injected = [event for event in injector_lines if event["e"] == "fault"]
-        self._judge_jobs(committed, cloud_lines, client_lines, _joined(agents), injector_lines)
+        lines = [events for _, events in clouds]
+        self._judge_jobs(committed, lines, client_lines, _joined(agents), injector_lines)
 
         for head, events in agents:
             self._cores.read(head, events)
@@ -81,19 +82,19 @@ class _Audit:
         requests.judge_launches(checks, committed, cloud_lines)
         capacity.judge_sizes(checks, committed)
         machines.judge_releases(checks, committed, _joined(self._read("reaper")), agents, self._used)
-        lines, hosts = [events for _, events in clouds], _joined(self._read("host"))
+        hosts = _joined(self._read("host"))
         self._leak_s = machines.judge_leaks(checks, committed, lines, agents, self._used, self._history.last_t, hosts)
 
     def _judge_jobs(
         self,
         committed: list[Event],
-        cloud_lines: list[Event],
+        clouds: list[list[Event]],
         client_lines: list[Event],
         agents: list[Event],
         injector_lines: list[Event],
     ) -> None:
         checks, history = self._checks, self._history
-        files = defaultdict(list)
+        files, cloud_lines = defaultdict(list), [event for events in clouds for event in events]
         for file in (*history.by_role["coordinator"], *history.by_role["worker"]):
             files[file.head["job"]].append(file)
         starts, ends = _per_job(agents, "seat_started"), _per_job(agents, "seat_ended")
@@ -107,6 +108,7 @@ class _Audit:
         deaths |= {(job, event["seat"]): event["t"] for job, events in ends.items() for event in events}
         refused, end = capacity.refusals(cloud_lines), history.last_t
         struck = [*self._injected, *(event for event in cloud_lines if event["e"] == "fault")]
+        struck += capacity.restarts(clouds)
         for job in sorted({*files, *self._jobs}):
             with self._parsing(f"job {job}"):
                 record, attempts = self._jobs[job], self._read_attempts(job, files[job])

@@ -194,13 +194,6 @@ class Launcher(Generic[S]):
         *beside: Callable[[], Awaitable[object]],
     ) -> None:
         """Runs a program until it exits or a coroutine `beside` it returns. The program dies with this process."""
-        parent = os.getpid()
-
-        def die_with_parent() -> None:
-            linux.die_with_parent()
-            if os.getppid() != parent:
-                os._exit(1)
-
         server = await asyncio.create_subprocess_exec(
             *command,
             cwd=self.folder,
@@ -209,7 +202,7 @@ class Launcher(Generic[S]):
             stderr=asyncio.subprocess.PIPE,
             limit=1 << 24,
             pass_fds=[self._lock],  # so that a successor waits until this server is really gone
-            preexec_fn=die_with_parent,
+            preexec_fn=functools.partial(linux.die_with, os.getpid()),
         )
         self.server_pid = server.pid
 
