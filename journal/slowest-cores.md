@@ -41,7 +41,7 @@ A copy every 30 s costs 1%, and the first checkpoint 1.5 s. `aquifer` waits only
 | 300 µs | 1.23 | 0.91 | 0.70 |
 | 1 ms | 1.19 | 0.93 | 0.76 |
 
-Pooling a job's cores evens them out where spells are long. At 0.7 ms, sleeps and moves cost what it gains, and `krylov`, at 0.1 ms, took 1.7 times as long as pinned. A first, smaller sweep had favoured
+[Pooling a job's cores](pooled-cores.md) evens them out where spells are long. At 0.7 ms, sleeps and moves cost what it gains, and `krylov`, at 0.1 ms, took 1.7 times as long as pinned. A first, smaller sweep had favoured
 300 µs for `groundwater`, which was noise.
 
 | idea | outcome |
@@ -71,6 +71,12 @@ copies first, again by turns within one job of 8 ranks. Cells are its time over 
 We had expected the reader's side to matter, since its destination is cold. It pays only together with the writer's. Our reading, for want of counters in a VM: the writer must first take each line of the ring from the reader's
 cache, which is slow between chiplets. The last 512 KiB of a message still go through the caches, so halos are as they were.
 
+### Only in exchanges with many
+
+We first did so for every long message. A ping-pong of 4 MiB, which fits in the last cache, then fell from 7.7 GB/s to 4.3 and 2.4 on the Xeon, where MPICH has 6.4. So a rank now does it only while it has unsent bytes for
+three or more others, as in a Python job's `Alltoall`. An MPI that exchanges long parts pair by pair gets the plain copies, so the manual gives the earlier commit's figure for the unchanged `transpose`.
+The runs below had the first rule, and `transpose` has not been timed with this one.
+
 ## The pause of a resize
 
 A growth from 96 to 120 workers, on the quiet VM, in ms. All four moves came before or with the job's first checkpoint.
@@ -83,3 +89,22 @@ A growth from 96 to 120 workers, on the quiet VM, in ms. All four moves came bef
 
 No one part is the 30 to 110 ms that the target needs. The mover's buffer now gets its pages before the pause, which takes those 4 ms out. Two changes could do the rest, and neither is built: watching a mover's writes from `Prepare` on,
 which would spare the hashing, and making its namespaces ahead.
+
+## Before and after
+
+The two commits took turns on 32-core VMs. Between them came pooling, the stores past the caches, and the mover's buffer. Cells are each run's iterating time over `mpiexec`'s.
+
+| | 9ace5b2b | 92cf08a9 |
+| --- | --- | --- |
+| `groundwater` | 1.07, 1.40, and one run that we cut off after 120 s | 1.45, 1.41, 1.29 |
+| `seismic` | 1.28, 0.99, 0.92 | 0.79, 0.69, 0.80 |
+| `krylov`, unchanged | 0.65, 1.36, 1.77 | 1.06, 1.40, 0.97 |
+| `krylov`, eight blocks a core | 1.49, 2.67, 3.94 | 3.39, 3.91, 2.77 |
+| `transpose`, unchanged | 1.16, 1.13, 1.11; 1.46, 1.19, 1.05 | 1.24, 1.06, 1.14; 1.12, 1.08, 1.06 |
+| `transpose`, a Python job | 1.21, 1.17, 1.18; 1.32, 1.15, 0.94 | 1.08, 1.09, 1.08; 1.21, 1.19, 1.09 |
+| the pause of a growth to 120 workers, ms | 343, 246, 234 | 245, 217, 234 |
+
+Only `seismic`'s gain lies outside the earlier range. `mpiexec`'s own `krylov` took from 0.74 to 1.94 s an iteration, so the evidence for the stores is the turns within one job.
+Whole runs of `groundwater` lose more than those turns show. Their first checkpoint explains about 0.05 of that, and the rest is not explained: the turns' reference also runs under the runtime.
+
+Across two hosts, `mpiexec` hung in all six trials in which three such benchmarks shared a VM, and in none that ran alone. We did not find out why.

@@ -77,6 +77,7 @@ bool has_completion(void);
 bool has_news(void);
 bool take_completion(bool failed, struct fi_cq_err_entry* entry); /* only if the oldest one is of that kind */
 bool has_backlog(void);
+bool is_sending_to_many(void);
 bool has_outgoing(int to);
 int find_early(const struct transfer* receive, uint64_t* tag); /* returns the sender, or -1 */
 struct transfer oldest_receive(void); /* from rank -1 with no tag, if there is none */

@@ -33,12 +33,12 @@ static struct record* record_at(int box, uint64_t position) {
 
 static int64_t footprint(int64_t size) { return (sizeof(struct record) + size + CACHE_LINE - 1) & -CACHE_LINE; }
 
-/* All but the end of a long message is stored past the caches, which spares fetching each line before it is written:
- * from the reader's core for a ring, and from memory for its destination. See journal/slowest-cores.md. */
+/* In an exchange with many ranks, long messages are stored past the caches, which spares fetching each line before it
+ * is written. A single message may fit in the caches, and would go at half the speed. See journal/slowest-cores.md. */
 void copy_part(char* to, const char* from, int64_t size, int64_t bytes_to_come) {
     int64_t at = 0;
 #ifdef __SSE2__
-    if (bytes_to_come > RING_BYTES) {
+    if (bytes_to_come > RING_BYTES && is_sending_to_many()) {
         memcpy(to, from, at = smaller(-(uintptr_t)to % CACHE_LINE, size));
         for (; at + 16 <= size; at += 16) _mm_stream_si128((void*)(to + at), _mm_loadu_si128((void*)(from + at)));
         _mm_sfence();

@@ -128,6 +128,7 @@ void post_send(struct transfer asked) {
 }
 
 bool has_backlog(void) { return backlog_count; }
+bool is_sending_to_many(void) { return backlog_count > 2; }
 bool has_outgoing(int to) { return streams[to].outgoing.first; }
 
 bool progress(void) {
