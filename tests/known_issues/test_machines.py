@@ -2,14 +2,10 @@
 
 import asyncio
 import math
-import os
-import signal
-import subprocess
 from types import SimpleNamespace
 
 import pytest
 
-from ebbtide.base import linux
 from ebbtide.cloud.reaper import FreezeTimer
 from ebbtide.cloud.spec import Ec2Spec
 from ebbtide.cluster import shutdown
@@ -54,13 +50,3 @@ def test_a_job_with_long_steps_that_loops_for_ever_loses_its_machines_within_two
 @pytest.mark.xfail(reason="a first long sleep cannot be told from a hang", strict=True)
 def test_a_job_that_first_sleeps_for_200_s_keeps_its_machines_with_no_controller():
     assert after_a_silent_step(80, computes_for_s=80) > 200
-
-
-@pytest.mark.xfail(reason="a process whose parent has ended is no longer below the worker", strict=True)
-def test_a_daemon_is_among_the_processes_that_lose_a_shared_core_with_their_worker():
-    script = "echo $(sleep 100 >/dev/null & echo $!); read line"
-    with subprocess.Popen(["sh", "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as worker:
-        daemon = int(worker.stdout.readline())
-        family = list(linux.with_descendants(worker.pid))
-        os.kill(daemon, signal.SIGKILL)
-    assert daemon in family

@@ -6,7 +6,6 @@ would take stops from the tracers.
 
 import asyncio
 import os
-import signal
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 from contextlib import suppress
@@ -141,7 +140,7 @@ class Rank:
     async def freeze(self) -> None:
         """Stops every thread. After `Unsavable` the rank runs on. It does nothing to a rank that is frozen or gone."""
         if isinstance(keeper := self._keeper, Untraced):
-            return keeper.signal(signal.SIGSTOP)
+            return keeper.freeze()
         frozen = asyncio.wrap_future(order := keeper.order(keeper.freeze))
         _wake_until_done(keeper.tree, order, first=True)
         with suppress(RankGone):
@@ -181,7 +180,7 @@ class Rank:
         if isinstance(self._keeper, Tracer):
             self._keeper.order(self._keeper.thaw)
         else:
-            self._keeper.signal(signal.SIGCONT)
+            self._keeper.thaw()
 
     async def kill(self) -> None:
         """Ends every process, and waits until they are gone. An operation under way raises `RankGone`."""
