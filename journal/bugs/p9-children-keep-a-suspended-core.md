@@ -1,6 +1,6 @@
 # A suspended worker's child programs went on computing
 
-Status: partly fixed
+Status: fixed
 
 **Found by** reading: the manual admitted it. They ran on a core that had been given to another job.
 
@@ -11,7 +11,14 @@ with a group of its own, and leaves one stopped for ever if it changes group bet
 
 **Since ranks are traced,** the worker freezes every process that a rank has started, daemons too. With that freeze taken out, a busy daemon ran in 100 looks of 100.
 
-**Still open.** On a host that forbids tracing, only the rank's process group is stopped, and a daemon has left both that and the rank's descendants. No fix was tried.
-`tests/known_issues/test_machines.py` shows it.
+**On a host that forbids tracing,** only the rank's process group was stopped. A daemon has left both that and the rank's descendants, so it was not metered either.
 
-**Test.** `tests/cores/test_daemons.py`.
+| option | outcome |
+| --- | --- |
+| Stop the orphans of the worker's supervisor | Nothing says which rank started one, and ranks are metered, frozen and killed one by one. |
+| Make the rank's first process a subreaper | Free, but a program that waits for all its children would then wait for its daemon, for ever. |
+| **Give each untraced rank a parent that adopts orphans** | Chosen, as a traced rank has one. It is a fork of the worker, and took about 7 MiB of private memory for each rank, which no job is charged for. |
+
+The daemon is now killed with its rank, as a traced one is, and no longer only with the worker. With `ptrace` denied, the test on shared cores fails without this and passes with it.
+
+**Tests.** `tests/cores/test_daemons.py` and `tests/snapshot/test_untraced.py`.

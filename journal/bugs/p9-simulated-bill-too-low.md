@@ -6,6 +6,8 @@ Status: open
 
 **Cause.** The host was overloaded, and the simulator has no model of a host's CPU. On quiet hosts the two differed by 2.3%.
 
+Nor does it show what [real solvers](../real-fleet.md#adaptive-on-real-machines) cost each other on shared cores. That part has no test of its own.
+
 **Why it is open.** A workload file says nothing of what else its hosts run. We tried to stand for a busy host with higher `charges`:
 
 | seconds a worker's iteration | 0.003 (the default) | 0.1 | 0.2 | 0.5 |

@@ -25,6 +25,6 @@ has about 45. That is why the old test stays too.
 nothing showed another plan to be better. In one run of the present plan, the only growth came in the last tenth.
 
 **Open.** Since ranks became processes, the demo's jobs [seldom shrink on four busy cores](../demo.md#the-third-form-beside-mpiexec), so its bill is
-above `mpiexec`'s. The old test is kept, as an expected failure that may pass.
+above `mpiexec`'s. The old test is kept, as an expected failure that may pass. On four cores of a host with a load average of 150 to 300, it failed once and passed once.
 
 **Tests.** `tests/cli/test_demo.py`, and `tests/known_issues/test_demo.py`.
