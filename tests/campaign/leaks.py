@@ -67,11 +67,14 @@ class LeakWatch:
 
     def _look_at(self, process: Process) -> None:
         maps = Path(f"/proc/{process.pid}/maps").read_text()
+        count, folder = len(segments_of(process.pid)), os.readlink(f"/proc/{process.pid}/cwd")
+        if not process.alive:  # a look at all takes seconds, so its id may be a stranger's by now
+            return
         self._segments.update(re.findall(r"/dev/shm/\S+", maps))
-        if (count := len(segments_of(process.pid))) > MAX_SEGMENTS:
+        if count > MAX_SEGMENTS:
             self.problems[process] = f"{process.describe()} has {count} segments of shared memory"
         # A job's processes work in its folder, which goes when their task or their machine does.
-        if (folder := os.readlink(f"/proc/{process.pid}/cwd")).endswith(" (deleted)"):
+        if folder.endswith(" (deleted)"):
             since = self._folder_gone_since.setdefault(process, time.monotonic())
             if time.monotonic() > since + GRACE_S:
                 self.problems[process] = f"{process.describe()} has outlived its folder, {folder}"
