@@ -86,10 +86,11 @@ class SerialChurn(Churn):
     def step(self, block, state):
         self.calls += 1
         state["words"][5] += np.uint64(self.calls)
-        self.spend(self.block_s * (1 + 2 * ((block.iteration + self.seed) // 15 % 2)))
+        block_s = self.block_s * os.path.exists(self.brake)
+        self.spend(block_s * (1 + 2 * ((block.iteration + self.seed) // 15 % 2)))
         done = super().step(block, state)
         if block.index == 0:
-            self.spend(20 * self.block_s)
+            self.spend(20 * block_s)
         if self.block_s:
             with open("trace.txt", "a") as trace:
                 trace.write(f"{block.index} {block.iteration}\n")

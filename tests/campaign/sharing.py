@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from threading import Event
 
 from ebbtide.base.history import History
 from ebbtide.launcher.cores.table import Cores, CoreTable
@@ -43,6 +44,10 @@ ON_FLOATING = {
 SLACK_LIMITS = {"stretch": 8.0, "min_workers": 4}
 ON_CLAIMS = "takeover_at_claim"
 AIMED_AT_SHARING = (*ON_CORES, *ON_FLOATING, ON_CLAIMS)
+# A job with default limits may share only once it has run for some 20 to 30 times as long as it took to start. Short
+# jobs that start in a crowd never do. So these lanes run long jobs, which get a head start on the crowd and the faults.
+LONG_LANES = 3
+HEAD_START_S = 180.0  # at most, for them and then for the computing jobs
 SHARING_ACTIONS = ("read a job's files", "read a job's printed lines")
 
 
@@ -53,21 +58,52 @@ def with_sharing_jobs(others: DrawPlan, slack: bool) -> DrawPlan:
     def draw_plan(draw: random.Random, iterations: int) -> JobPlan:
         if draw.random() < 0.3:
             return others(draw, iterations)
-        length = draw.randint(iterations // 4, iterations // 2)
-        params = {"blocks": BLOCKS, "iterations": length, "words": 64, "seed": draw.getrandbits(32)}
-        return JobPlan(SerialChurn, params, draw.randint(4, 8), "adaptive", secrets.token_hex(8), limits)
+        return _serial_churn(draw, draw.randint(iterations // 4, iterations // 2), limits)
 
     return draw_plan
+
+
+def _serial_churn(draw: random.Random, length: int, limits: dict[str, object], **more: object) -> JobPlan:
+    params = {"blocks": BLOCKS, "iterations": length, "words": 64, "seed": draw.getrandbits(32), **more}
+    return JobPlan(SerialChurn, params, draw.randint(4, 8), "adaptive", secrets.token_hex(8), limits)
 
 
 class SharingClients(SavedWorkClients):
     """Clients that leave a `SerialChurn`'s size to its policy most of the time, and check its files and its log."""
 
-    extra_lanes = COMPUTING_LANES
-
     def __init__(self, *arguments: object) -> None:
         self._sharing_jobs: set[str] = set()
+        self._brake = tempfile.NamedTemporaryFile()  # noqa: SIM115
+        self.extra_lanes = COMPUTING_LANES + (self._draw_long_job,) * LONG_LANES
+        self._long_ones_share, self._all_share = Event(), Event()
         super().__init__(*arguments)
+        try:
+            self._await_sharing(LONG_LANES)
+            self._long_ones_share.set()
+            self._await_sharing(len(self.extra_lanes))
+        finally:
+            self._long_ones_share.set()
+            self._all_share.set()
+
+    def finish(self) -> None:
+        self._brake.close()  # so the long jobs stop sleeping, and can end in the time that all jobs are given
+        super().finish()
+
+    def _draw_long_job(self, draw: random.Random, iterations: int) -> JobPlan:
+        return _serial_churn(draw, draw.randint(2 * iterations, 3 * iterations), {}, brake=self._brake.name)
+
+    def _await_sharing(self, count: int) -> None:
+        """Until this many jobs have shared cores, or ended. If none shares in time, `sharing_counts` may show it."""
+        seen, deadline = set(), time.monotonic() + HEAD_START_S
+        while len(seen) < count and time.monotonic() < deadline:
+            time.sleep(0.2)
+            jobs = self._retry(self._client.jobs)
+            seen |= {job.id for job in jobs if job.claim is not None or job.finished_at}
+
+    def _lane(self, number: int, draw_next: DrawPlan) -> None:
+        if draw_next != self._draw_long_job:
+            (self._long_ones_share if draw_next in COMPUTING_LANES else self._all_share).wait()
+        super()._lane(number, draw_next)
 
     def _submit(self, plan: JobPlan) -> str:
         job = super()._submit(plan)
@@ -75,6 +111,7 @@ class SharingClients(SavedWorkClients):
             self._history.note("computes", job=job)
         if computes or plan.kind is SerialChurn:
             self._sharing_jobs.add(job)
+        self._all_share.wait()
         return job
 
     def _send_request(self, job: str, size: int, asked: dict[str, int], draw: random.Random) -> None:
