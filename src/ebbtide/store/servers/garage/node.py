@@ -615,7 +615,7 @@ class GarageNode(Launcher[GarageSettings]):
     async def _fetch_blocks(self) -> bool:
         """Fetches missing blocks at full speed, since until then some data has one copy too few."""
         await self._admin.set("resync-tranquility", 0)
-        await self._admin.set("resync-worker-count", 4)
+        await self._admin.set("resync-worker-count", 8)  # the most that Garage allows; each has one block in flight
         await self._admin.retry_blocks()
         await self._admin.repair("blocks")
         quiet_polls = 0
