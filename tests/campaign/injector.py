@@ -35,6 +35,7 @@ class Injector:
 
     def __init__(self, cluster: Cluster, history: History) -> None:
         self.injected: Counter[str] = Counter()
+        self.problems: list[str] = []
         self.cluster, self.history = cluster, history
         self._speed = cluster.config.speed
 
@@ -161,7 +162,13 @@ class Injector:
         self.history.note("healed", victim=None)
 
     def await_stores(self) -> None:
-        wait_until_ready(plan_store_members(self.cluster.config), STORES_READY_S)
+        """Slow stores fail the campaign, but it goes on, since every answer is still worth checking."""
+        stores = plan_store_members(self.cluster.config)
+        try:
+            wait_until_ready(stores, STORES_READY_S)
+        except TimeoutError as error:
+            self.problems.append(str(error))
+            wait_until_ready(stores, 3 * STORES_READY_S)
 
     def record(self, what: str, at: float, victim: str | None, aim: str | None = None, **facts: object) -> None:
         self.injected[what] += 1

@@ -127,7 +127,7 @@ def _run_under_faults(
         say("no more faults; the jobs must now end, and the machines go")
         load.finish()
     say(f"{len(load.completed)} jobs checked against undisturbed runs in {time.monotonic() - began:.0f} s")
-    return load.problems
+    return load.problems + (injector.problems if injector else [])
 
 
 def undeleted_objects(cluster: Cluster, deleted: set[str]) -> list[str]:
