@@ -63,7 +63,7 @@ class Storm:
         if local:
             lanes += [self._on_controllers, self._on_everything] + [self._on_stores] * self._cluster.config.replicated
         lanes += self._extra_lanes() + [self._on_all_controllers] * bool(outages_s)
-        lanes += [self._on_drains, self._on_restores] * local
+        lanes += [self._on_drains, self._on_restores, self._on_moves_of_programs] * local
         self._threads = ThreadPoolExecutor(len(lanes))
         self._lanes = [
             self._threads.submit(self._repeat, lane, random.Random(f"{seed}/faults/{number}"))
@@ -152,6 +152,26 @@ class Storm:
             handoff = draw.random() < 0.7 and self._client.next_handoff(2.0, resize_only=False, phase="preparing")
             jobs = [handoff.job] if handoff else [job.id for job in self._client.jobs(["running"])]
             self._on_ranks(draw, "drain", jobs, "coordinator", ("hold", "resumed", "hold_refused", "broken"))
+
+    def _on_moves_of_programs(self, draw: random.Random) -> None:
+        """These are few, and their drains short. So it watches all programs at once, with its victims known."""
+        what, for_s = draw.choice(["kill_rank", "pause_worker"]), draw.choice([0.3, 2.0, 6.0])
+        programs = {one["job"] for one in self._injector.recorded("injector", "expected", program=True)}
+        with self._skip_if_down(), contextlib.ExitStack() as stack:
+            watched = []
+            for job in (job.id for job in self._client.jobs(["running"]) if job.id in programs):
+                tasks = [task for task in self._client.seats(job) if task.state == "member" and task.pid]
+                if workers := [task for task in tasks if task.role == "worker"]:
+                    for path in self._injector.files("coordinator", job=job):
+                        watched.append((job, draw.choice(workers), tail := stack.enter_context(path.open("rb"))))
+                        tail.seek(0, 2)
+            deadline = time.monotonic() + FIRST_ORDER_S
+            while time.monotonic() < deadline and not self._over.wait(0.002 if watched else 1.0):
+                for job, victim, tail in watched:
+                    if b'"purpose":"move"' in tail.read():
+                        if self._injector.task(what, job, victim, for_s, name=f"{what}_in_drain"):
+                            self._over.wait(draw.uniform(0.0, 200 * self._gap_s))
+                        return
 
     def _on_restores(self, draw: random.Random) -> None:
         with self._skip_if_down():
