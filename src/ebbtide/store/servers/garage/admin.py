@@ -1,5 +1,6 @@
 """This node's Garage: its configuration, and its admin API."""
 
+import asyncio
 import json
 from collections.abc import Mapping
 from typing import Any, TypeVar
@@ -115,6 +116,8 @@ class Admin:
             headers={"Authorization": f"Bearer {token}"},
             timeout=aiohttp.ClientTimeout(total=CALL_S),
         )
+        self._asking = asyncio.Lock()
+        self._next_status: asyncio.Task[Cluster] | None = None  # a call that has yet to begin
 
     async def call(self, name: str, body: object = None, **query: str) -> bytes:
         method = "GET" if body is None else "POST"
@@ -130,7 +133,19 @@ class Admin:
         return reply
 
     async def cluster(self) -> Cluster:
-        return msgspec.json.decode(await self.call("GetClusterStatus"), type=Cluster)
+        """The answer to a call that began after this one. See journal/garage-under-load.md.
+
+        Callers share calls, since Garage checks the token of each with Argon2, and serves nothing else on that thread.
+        """
+        if self._next_status is None:
+            self._next_status = asyncio.create_task(self._ask_status())
+            self._next_status.add_done_callback(lambda call: call.cancelled() or call.exception())  # all may have left
+        return await asyncio.shield(self._next_status)
+
+    async def _ask_status(self) -> Cluster:
+        async with self._asking:
+            self._next_status = None
+            return msgspec.json.decode(await self.call("GetClusterStatus"), type=Cluster)
 
     async def acknowledged_layout(self) -> int:
         """The newest version that all nodes know, and that every write in progress follows."""
