@@ -5,6 +5,7 @@ import pytest
 from ebbtide.scheduler.ledger_records import Sighting, State
 from ebbtide.scheduler.plan import Cause
 from tests.scheduler.rig import SLOTS, Pool
+from tests.scheduler.test_sharing import homes
 
 REASON = "waits in the queue (Resources)"
 
@@ -147,3 +148,11 @@ def test_a_job_keeps_its_workers_until_a_long_notice_has_nearly_run_out(pool, qu
     assert (job.size, queue.asked) == (2 * SLOTS, 3)
     pool.run(30)
     assert job.size == SLOTS and other not in queue.machines
+
+
+def test_a_new_job_takes_what_others_lend_once_a_machine_of_its_own_is_long_in_the_queue(pool):
+    homes(pool, [5.0] * 4)
+    cloud, queue = pool.cloud.running, Queue(pool)
+    queue.machines = {id: Sighting(id, machine.token, pool.now) for id, machine in cloud.items()}
+    job = pool.submit("new", SLOTS)
+    assert pool.until(lambda: job.size, within_s=120) > 30 and queue.asked == 1

@@ -102,6 +102,15 @@ def test_a_new_job_is_not_scattered_over_what_those_that_stay_together_lend() ->
     assert len(pool.start("new", SLOTS).grants[0].workers) == 1
 
 
+def test_a_new_job_takes_what_others_lend_in_a_mixed_pool_where_no_machine_is_launched_for_it() -> None:
+    pool = Pool()
+    pool.delivers = lambda: "x"
+    homes(pool, [5.0] * 4)
+    pool.delivers = lambda: "y"
+    pool.start("other", SLOTS)
+    pool.start("new", SLOTS)
+
+
 def test_a_job_that_stays_together_leaves_a_slow_machine_whole() -> None:
     pool = Pool()
     job, *_ = homes(pool, [5.0] * 5)

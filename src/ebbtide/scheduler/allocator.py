@@ -89,7 +89,7 @@ class Allocator:
 
         for tenant in (tenant for tenant in tenants if tenant.sharing.may_lodge):
             tenant.is_packed = not tenant.is_scattered(supply.slots) and closed.keys().isdisjoint(tenant.workers)
-        placement = Placement(supply, occupancy, closed, tenants)
+        placement = Placement(supply, occupancy, closed, tenants, match.mixed)
         may_balance = yield from placement.run(only_recoveries)
         plan = Plan(waits=match.waits + self._all_waits(placement, tenants), is_urgent=placement.is_urgent)
         plan.backfilled, plan.preempted = match.queue.backfilled, match.queue.preempted

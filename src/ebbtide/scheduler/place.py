@@ -30,15 +30,20 @@ GIVE_UP_S = 30.0  # this long before a preemption, workers that have nowhere to 
 class Placement:
     """One pass of placement. It changes the tenants' workers, and lists the jobs that must wait."""
 
-    def __init__(self, supply: Supply, occupancy: Occupancy, closed: dict[str, str], tenants: Sequence[Tenant]) -> None:
-        """`closed` gives the machines that are to be emptied, each with the reason."""
+    def __init__(
+        self, supply: Supply, occupancy: Occupancy, closed: dict[str, str], tenants: Sequence[Tenant], is_mixed: bool
+    ) -> None:
+        """`closed` gives the machines that are to be emptied, each with the reason. `is_mixed` is as in `Match`."""
         self.waits: list[Wait] = []
         self.queued = 0.0  # the cores that they wait for
         self.stranded = 0.0  # the part of those with no room anywhere, for a start, a recovery or a preemption
         self._supply, self._occupancy, self._closed, self._tenants = supply, occupancy, closed, tenants
         self.is_urgent = False  # jobs that have to leave a machine were not all reached
         self._effort = occupancy.effort
-        hosts = (t for t in tenants if t.is_packed and not t.whole) if supply.coming or not supply.is_full else ()
+        # A new job waits for machines of its own only if they come soon. A mixed pool adds none while it has the cores.
+        is_slow = any(supply.now - first.launched_at > supply.ledger.settings.boot_s for first in supply.in_queue[:1])
+        may_wait = not is_slow and (supply.coming or not (supply.is_full or is_mixed))
+        hosts = (t for t in tenants if t.is_packed and not t.whole) if may_wait else ()
         homes = {machine for host in hosts for machine in host.workers}
         self._picker = Picker(occupancy, supply.last_resort, homes)
 
