@@ -218,6 +218,7 @@ def _checkpoints(
         # A program's final checkpoint has no copies. Each of its ranks must have ended instead.
         for event in worker.lines_of["finishing"]:
             ends[event["iteration"]][task] = event.get("ended") if event["after"] == event["iteration"] - 1 else None
+    rescued = {event["iteration"] for event in attempt.lines_of["rescuing_copy"]}
     for ref in refs:
         iteration = ref["iteration"]
         expect((ref["key"], iteration, ref["final"]) in offered, "%s never stored %s", attempt, ref["key"])
@@ -227,7 +228,8 @@ def _checkpoints(
             only_result = ref["final"] and iteration == restore["iteration"] and not attempt.lines_of["iteration"]
             expect(only_result, "%s took more steps, though it began after the job's last", attempt)
             continue
-        if copy and iteration == copy["iteration"] and attempt.lines_of["rescuing_copy"]:
+        is_rescue = iteration in rescued and not (ref["final"] or ref.get("stopped") or "holders" in ref)
+        if is_rescue and copy and iteration == copy["iteration"]:
             continue  # it has saved the copy that it began from, which is judged with the attempt that made it
         epoch = attempt.epoch_of(iteration - 1)
         expect(
