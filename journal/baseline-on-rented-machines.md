@@ -95,3 +95,6 @@ as far as the probe moved with it, or the machines differ, since a resize is als
 It failed 3 of 32 rounds of a program that never rests, by up to 3 ms. The worker closed the round's spans and then read the clocks, while the ranks ran on. And the kernel updates another process's clock only at
 its ticks, so up to 4 ms of one round showed in the next. Now both readings lie within the round, and a lag is set against what the last round's spans had left over, up to a tick.
 A tolerance in the audit would have been simpler, but would pass that much in every round. No call that we know of reads another process's clock exactly.
+
+The first form of this forgave too much. A Python job's worker gives its core up between rounds, which counted as borrowing, so every round lost a tick: 40 ms of work were reported as 36, and 1 ms as none.
+Its ranks stand still then, and their clocks are exact. So a lag is now forgiven only where ranks were running as their clocks were read.

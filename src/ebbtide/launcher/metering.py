@@ -174,10 +174,11 @@ class Meter:
     def _within_spans_s(self, work_s: float, use: CoreUse) -> float:
         """Leaves out what was borrowed, and what was done in the last round's spans but not yet on the clocks then.
 
-        That is at most a tick, and only time that those spans had left over, so no excess can build up unseen.
+        That is at most a tick, and only time that those spans had left over, so no excess can build up unseen. Only a
+        running rank's clock lags, so nothing is forgiven where the ranks stood still.
         """
-        within_s = work_s - use.borrowed_s - (TICK_S if use.borrowed_s else self._unread_s)
-        self._unread_s = min(max(use.held_s - within_s, 0.0), TICK_S)
+        within_s = work_s - use.borrowed_s - (TICK_S if use.ran_borrowing else self._unread_s)
+        self._unread_s = min(max(use.held_s - within_s, 0.0), TICK_S) if use.runs_on else 0.0
         return within_s
 
     def _has_neighbours(self) -> bool:

@@ -53,6 +53,8 @@ class CoreUse(NamedTuple):
     waited_s: float
     turns: int
     spans: list[tuple[float, float]]
+    ran_borrowing: bool = False  # the ranks were let run while it held no core, or had pooled it
+    runs_on: bool = False  # they are running as the round ends
 
 
 class WorkerCore:
@@ -74,6 +76,7 @@ class WorkerCore:
         self._timer: asyncio.TimerHandle | None = None
         self._borrowed_s = self._slept_s = self._cpu_s = self._own_cpu_s = self._hindered_at_round_s = 0.0
         self._borrows_from_s: float | None = 0.0  # the ranks' processor time when the worker's last turn ended
+        self._ran_borrowing = False
 
     @property
     def is_whole(self) -> bool:
@@ -118,7 +121,9 @@ class WorkerCore:
         waited_s += hindered_s - self._hindered_at_round_s
         self._cpu_s, self._borrowed_s, self._hindered_at_round_s = cpu_s, 0.0, hindered_s
         slept_s, self._slept_s = self._slept_s, 0.0
-        return CoreUse(held_s, slept_s, borrowed_s, waited_s, turns, spans)
+        runs_on = self._is_running or self._is_held  # ranks in a hold drain, and take copies
+        ran_borrowing, self._ran_borrowing = self._ran_borrowing, runs_on and self._borrows_from_s is not None
+        return CoreUse(held_s, slept_s, borrowed_s, waited_s, turns, spans, ran_borrowing, runs_on)
 
     def _hindered_s(self) -> float:
         return self._queued_s + self._paused_s + (perf_counter() - self._paused_at if self.is_paused else 0.0)
@@ -146,6 +151,7 @@ class WorkerCore:
         has_one_cpu = self.is_whole and self._threads == 1 and turns.core is not None and bool(self._table.cpus)
         pools = self.may_pool and has_one_cpu
         self._table.pools[turns.place] = pools
+        self._ran_borrowing |= (pools or not holds) and (self._is_running or self._is_held)
         if (pools or not holds) and self._borrows_from_s is None:
             # The turn ended at `now`, and the ranks may have run ever since.
             self._borrows_from_s = self._tenants.cpu_s() - (perf_counter() - now)
