@@ -43,7 +43,8 @@ def test_the_first_program(tmp_path):
     (tmp_path / "solver").write_text(SOLVER)
     (tmp_path / "solver").chmod(0o755)
     try:
-        printed = shell(listings("README.md", "sh")[1], tmp_path)
+        with_quick_boots = listings("README.md", "sh")[1].replace("ebbtide up", "ebbtide up --speed 20")
+        printed = shell(with_quick_boots, tmp_path)
     finally:
         run_command("down", "-C", tmp_path / ".ebbtide", cwd=tmp_path, status=None)
     assert "4 ranks" in printed and "/#token=" in printed and "Warning" not in printed

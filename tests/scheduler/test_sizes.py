@@ -102,3 +102,13 @@ def test_jobs_get_their_sizes_and_no_host_stays_that_they_could_do_without(seed)
         pool.run(400)
         assert [job.size for job in jobs] == [job.wants for job in jobs]
         assert sum(pool.held_sizes) - sum(job.size for job in jobs) < min(pool.held_sizes)
+
+
+def test_a_wide_worker_says_why_scattered_slots_do_not_serve():
+    pool = Hosts([4, 4, 2])
+    job = pool.start("a", 2, least=2, width=3)
+    pool.ledger.drain(pool.now, "m0", "repairs")
+    pool.run(30)
+    assert "each worker needs 3 free slots on one machine" in pool.wait_of(job).reason
+    pool.join(3)
+    pool.until(lambda: "m0" not in pool.held)

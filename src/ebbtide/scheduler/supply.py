@@ -123,6 +123,8 @@ class Supply:
         demand, obstacle, held, quota = tenant.demand, self.obstacle, self.ledger.held, self.quota
         numbers = f"{missing:.4g} slots {what or f'for {size} workers'}; {free:.4g} are free"
         numbers += f", {self.coming} are on their way"
+        if demand.width > 1:
+            numbers += f"; each worker needs {demand.width} free slots on one machine"
         if demand.barred in self.up:
             numbers += f"; it does not use {demand.barred}, where it keeps failing"
         if ahead:
