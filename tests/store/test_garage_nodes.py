@@ -120,6 +120,33 @@ def writes(blobs: Blobs) -> bool:
     return True
 
 
+def test_a_settled_store_answers_listings_and_absences_without_costly_admin_calls(tmp_path):
+    calls = tmp_path / "calls"
+    note_calls_of_requests = f"""
+import contextvars
+from ebbtide.store.servers.garage.admin import Admin
+from ebbtide.store.servers.garage.front import S3Proxy
+in_request, call, handle = contextvars.ContextVar("in_request", default=False), Admin.call, S3Proxy._handle
+async def noting_handle(self, request):
+    in_request.set(True)
+    return await handle(self, request)
+def noting_call(self, name, *rest, **query):
+    if in_request.get():
+        open({str(calls)!r}, "w").close()
+    return call(self, name, *rest, **query)
+S3Proxy._handle, Admin.call = noting_handle, noting_call
+"""
+    with running(tmp_path, "garage", without=note_calls_of_requests) as rig:
+        blobs = through(rig, 0)
+
+        def needs_no_call():
+            calls.unlink(missing_ok=True)
+            assert blobs.keys("job/") == [] and answer(blobs, "job/absent") == "missing"
+            return not calls.exists()
+
+        eventually(needs_no_call, "requests need no admin call")
+
+
 def test_every_disk_is_emptied_in_turn(tmp_path):
     with running(tmp_path, "garage", hosts=("localhost", "127.0.0.2", "127.0.0.3")) as rig:
         blobs = through(rig, 0, 1, 2)

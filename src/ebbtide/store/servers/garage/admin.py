@@ -108,7 +108,10 @@ def configuration(settings: GarageSettings, data: str, token: str) -> str:
 
 
 class Admin:
-    """A client for the admin API of the Garage on this node."""
+    """A client for the admin API of the Garage on this node.
+
+    Garage checks the token of each `call` with Argon2, which takes tens of milliseconds of CPU. Keep calls rare.
+    """
 
     def __init__(self, socket: str, token: str) -> None:
         self.session = aiohttp.ClientSession(
@@ -131,6 +134,14 @@ class Admin:
         if answer.status != 200:
             raise GarageError(f"{name}: {reply[:300].decode(errors='replace')}")
         return reply
+
+    async def ping(self) -> None:
+        """Returns once Garage has answered, whatever it says of its health. This route checks no token."""
+        try:
+            async with self.session.get("http://localhost/health") as answer:
+                await answer.read()
+        except (aiohttp.ClientError, OSError) as error:
+            raise GarageError(f"Garage does not answer: {error!r}") from error
 
     async def cluster(self) -> Cluster:
         """The answer to a call that began after this one. See journal/garage-under-load.md.

@@ -61,6 +61,7 @@ class GarageNode(Launcher[GarageSettings]):
         self._ids = dict(zip(settings.peers, settings.node_ids, strict=True))
         self._report = NodeReport()
         self._asked_at: float | None = None  # when Garage was asked a question that it has yet to answer
+        self._polled_layout = 0  # the version that Garage gave in its last answer to `_keep_connected`
         self._table_sync = TableSync()
         self._connections = Connections()
         self._unreadable = asyncio.Event()
@@ -87,7 +88,8 @@ class GarageNode(Launcher[GarageSettings]):
 
         async def ping() -> bool:
             with contextlib.suppress(GarageError):
-                return bool(await self._admin.cluster())
+                await self._admin.ping()
+                return True
             return False
 
         return {
@@ -146,7 +148,7 @@ class GarageNode(Launcher[GarageSettings]):
                 self._unreadable.wait,
             )
         finally:
-            self._report, self._connections = NodeReport(), Connections()
+            self._report, self._connections, self._polled_layout = NodeReport(), Connections(), 0
             self._table_sync.abort()
             with contextlib.suppress(OSError):  # replaces a stale log if this disk is copied over an earlier copy
                 (self.data / admin.JOURNAL).touch(0o600)
@@ -273,7 +275,20 @@ class GarageNode(Launcher[GarageSettings]):
         if nodes > len(self.settings.peers):
             raise GarageError(f"the store has {nodes} nodes, more than {name} knows; copy its newest settings.json")
 
+    def _settled_nodes(self) -> Mapping[str, NodeState] | None:
+        """The nodes' states, if Garage's view could not change them: all are current, in a layout that cannot grow."""
+        peers, newest = self.settings.peers, self.layout().newest
+        reports = {peer.name: self._connections.to(self._ids[peer]).confirmed for peer in peers}
+        reports[self.settings.me.name] = self._report
+        is_final = len(newest.nodes) == len(peers) and newest.number == self._polled_layout  # see `_may_grow`
+        if is_final and all(one and one.current and one.layout == newest.number for one in reports.values()):
+            return {name: NodeState(report, True, newest.number) for name, report in reports.items()}
+        return None
+
     async def observe_nodes(self) -> Mapping[str, NodeState]:
+        await self._admin.ping()  # meanwhile this process reads what Garage has logged, such as a new connection
+        if settled := self._settled_nodes():
+            return settled
         cluster = await self._cluster()
         self._check_membership()
         layout, members = cluster.layout_version, self._members
@@ -511,7 +526,7 @@ class GarageNode(Launcher[GarageSettings]):
                 self._asked_at = self._asked_at or time.monotonic()
                 with contextlib.suppress(GarageError):
                     cluster = await self._admin.cluster()
-                    self._asked_at, self.failed_starts = None, 0
+                    self._asked_at, self.failed_starts, self._polled_layout = None, 0, cluster.layout_version
                     for peer in self.settings.others:
                         if not cluster.connected(self._ids[peer]) and (peer not in dialling or dialling[peer].done()):
                             dialling[peer] = group.create_task(dial(peer))
@@ -550,9 +565,8 @@ class GarageNode(Launcher[GarageSettings]):
         while True:
             await asyncio.sleep(1.0)
             with contextlib.suppress(GarageError, OSError):
-                version = (await self._admin.cluster()).layout_version
                 saved = parse(self._layout_file()) or NO_LAYOUT
-                wrong_looks = wrong_looks + 1 if saved.newest.number < version else 0
+                wrong_looks = wrong_looks + 1 if saved.newest.number < self._polled_layout else 0
                 if wrong_looks > 1:
                     await self._admin.call("RevertClusterLayout", {})  # drops only staged changes
 
