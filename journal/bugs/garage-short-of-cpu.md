@@ -1,0 +1,15 @@
+# A Garage that is short of CPU saves and recovers slowly
+
+Status: partly fixed
+
+**Found by** an independent check under load (a model), on a host with about six runnable threads to a core. Small jobs took 15 to 35 s to store a first checkpoint or their end. A node took
+20 to 150 s to serve after a restart. Through a series of such faults, submissions and reads failed for over a minute, and a deleted job's key stayed busy. Nothing was lost.
+
+**Causes.** Nearly half of Garage's time went on hashing the launchers' admin token. [That is fixed](../garage-under-load.md) while all nodes are current.
+Of what is left, a log of all requests shows uploads first. Three nodes spend 0.28 s of CPU on 8 MiB. Jobs that first save in the same seconds each upload their libraries,
+so 357 MiB went in for packs that hold 137. First saves still took 10 to 40 s on four such cores, against 18 to 43 s before, in one run each.
+
+**Still open.** Those repeated uploads: [waiting for another job](first-checkpoint-is-slow.md) would depend on a worker that may be dead. A node that catches up still polls the admin
+API some 15 times a second, and asks the other nodes for their tables in turn. The share of each in its recovery has not been measured, and nor has any of this on quiet cores.
+
+**Tests.** `tests/store/test_garage_nodes.py::test_a_settled_store_answers_listings_and_absences_without_costly_admin_calls`, and for the uploads `tests/known_issues/test_stores.py`.
