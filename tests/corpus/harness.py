@@ -259,7 +259,10 @@ def _judge_together(client, names, meanwhile):
         left = zip(names, plain, trial.fetch(client, job), trial.elsewhere, strict=True)
         error = client.job(job).error or ""
         client.delete(job)
-    return {member[0]: _verdict(*member, error, refusal) for member in left}, None
+    verdicts = {member[0]: _verdict(*member, error, refusal) for member in left}
+    if error and all(verdict.word in ("right", "unmoved") for verdict in verdicts.values()):
+        return Verdict("stopped", error), trial.blamed_in(error)
+    return verdicts, None
 
 
 def judge(client, names, meanwhile=lambda: None):
