@@ -52,7 +52,7 @@ Three smaller rules came from the same runs. Their gains were not measured singl
 | --- | --- | --- |
 | 1, stopped after 5 minutes | 5d39674c, with the plain fair share | Twelve machines for eleven jobs, nine of them out of slack. Over the first three minutes' work, the jobs took 1.10 times `mpiexec`'s time, and their baselines added up to 0.92 of it. Two expected their ends to take 40 s to store, from a first upload that was paced. |
 | 2, stopped after 15 minutes | ee8ec75b, with nice values, the rules above and a bounded correction for neighbours | The VMs were of an older kind, on which `Flame` would have needed hours. Beginning to share cost most jobs 10 to 25 s. By minute 8 all eight that shared had slack. The pool held 10 to 12 machines, and had billed 176 minutes: no saving. |
-| 3 | bbf140e5 | It held its whole quota of 12 machines from minute 6. After 27 minutes it had billed 319, where a machine for each job would have billed about 300. Seven jobs were late by their own baselines. |
+| 3 | bbf140e5 | It held its whole quota of 12 machines from minute 6. After 27 minutes it had billed 319, where a machine for each job would have billed about 300. Seven jobs were late by their own baselines. It ended at 365, or 1.07 of references from other VMs, with four late. |
 
 Where the cores went, in run 2:
 
@@ -67,7 +67,7 @@ Where the cores went, in run 2:
 
 ## What should come next
 
-None of this is built.
+This was the plan after run 3. [What was built instead](uneven-machines.md) spreads no job on such machines.
 
 1. **Stop sharing where it does not pay.** A job should go back to one machine of its own if spreading has not made it faster. Today it gets whole cores on several, which is no better. Until then `adaptive` can cost more than `fixed`.
 2. **Spread in one move.** Each half of a swap must fit by itself, so jobs mix two workers at a time, over two minutes. Meanwhile their claims are equal and their use is not, so guests land on the busiest machines.

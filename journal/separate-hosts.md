@@ -66,3 +66,22 @@ in the bytes. Each worker fetched the job's base image for itself: 25 of its 32 
 | Fast copies for small jobs too | They would spare the store altogether, but cost every job memory and processor time. Not tried. |
 | Keeping every stream on the machine's disk | A large rank would be written out once more, for no reader. Not tried. |
 | **The first worker leaves the base in the job's folder** | Built (`store/shared_chunks.py`). Each reader checks it against the manifest, and a later attempt finds it there. Over S3 between namespaces, 16 workers on one core were restored in 5.2 and 5.6 s, against 7.0 to 7.4 without it. Other work shared the cores during the latter, so that comparison proves little. |
+
+## The second rehearsal
+
+The same workload, faults and limits, on new machines, with the base fetched once (a991a9dc). All 18 jobs were right, none was late by the yardstick, and the audit was clean. The two that faults hit took 1.14 and 1.15 times their stated costs, which its 30 s for each hit excuses.
+The others took at most 1.04. Ebbtide's own verdict, which counts starts and ends and excuses nothing, called three late, of which one had not been hit. The bill was 319 machine-minutes, 0.92 of dedicated machines.
+
+## Fast copies on 8 and 32 machines
+
+VMs of two cores, one for the worker and one for the network's tunnel, with 256 MiB a worker and real compute. One run each.
+
+| | 8 | 32 |
+| --- | --- | --- |
+| From a boundary until its copy is whole, after the first two | 2.7 to 3.7 s | 5.2 to 9.0 s |
+| The rate | 682 MiB/s | about 1,260, or 1.85 times as much |
+| Time lost to copies | 4.5% | not printed; the job took 1.42 times its baseline, for a cause that we did not record |
+| Iterating again, after a machine froze | 10.5 s | not measured: the job ended before the kill |
+
+A copy is whole when the slowest pair has finished, and these VMs differ by a factor of two. That probably explains the rate, but was not shown. The kill on 8 machines fell just after a copy, so it lost 1 s of work, where the worst case is the interval of 32 s.
+Both faults of the benchmark are mended, and it was not run again.

@@ -9,6 +9,6 @@ Status: partly fixed
 by [a lower cap, and by their own shrinks](p4-caps-and-shrinks-cut-claims.md).
 
 **Still open.** A solver with eight blocks a core that waits 200 times an iteration takes 1.37 times its baseline even at fixed size. Jobs with
-long serial phases lose time when they are spread. [The runs](../fleet-of-processes.md) show what the policy should do about that.
+long serial phases lose time beside others. On uneven machines they are no longer spread, but [one still took 1.14 times `mpiexec`'s time](../uneven-machines.md#on-twelve-machines).
 
 **Tests.** `tests/scheduler/test_allocator.py` for the idle machines, and `tests/known_issues/test_pool.py`.
