@@ -1,5 +1,6 @@
 """Whole replays, on real processes."""
 
+import asyncio
 import json
 import signal
 import subprocess
@@ -8,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from benchmarks.fleet.run import read_statement
 from ebbtide.cluster import CloudConfig, ClusterConfig, up
 from ebbtide.cluster.processes import marked
 from ebbtide.lab.replay.answers import Answers
@@ -116,7 +118,11 @@ def test_a_cluster_that_is_up_stays_up_and_its_hosts_hand_over_their_history(tmp
         kept.write_text("0" * 32)
         second = replay(workload(job("a")), "fixed", cluster=cluster)
         assert second.jobs[0].answer_ok is False and second.jobs[0].finished_s is not None
-        assert second.details["machines"] == 2 and 2 <= second.machine_minutes <= 4
+        statement = asyncio.run(read_statement(cluster))
+        minutes = [machine.minutes(statement.now_s) for machine in statement.machines]
+        assert second.details["machines"] == 2 and len(minutes) == 4
+        assert (first.machine_minutes, second.machine_minutes) == (sum(minutes[:2]), sum(minutes[2:]))
+        assert second.longest_leak_s < 120 and second.machines_left == 0
 
 
 def test_an_interrupted_replay_leaves_no_process(tmp_path):
