@@ -85,7 +85,7 @@ The guess above, that it needed more cores, was wrong. We recorded the policy's 
 
 With `--slack` the sharing jobs have a stretch of 8 and at least 4 workers. So they narrow and spread on shared cores, and only a pin widens them.
 The checks are the same, but the workload is easier: it avoids the third cause, which is the system's, and pins at 2 or 3 workers are refused.
-It at first replaced the jobs with default limits. After an independent review (by a model), plain `--sharing` has those again. **It has not passed since ranks became processes.**
+It at first replaced the jobs with default limits. After an independent review (by a model), plain `--sharing` has those again. **It had not passed since ranks became processes.**
 Each run had embedded stores and five busy cores.
 
 | seed | options | faults | jobs checked | verdict |
@@ -97,3 +97,30 @@ Each run had embedded stores and five busy cores.
 We also ran two jobs that really compute, with a serial phase, on quiet cores at real speed and the default stretch, once. The Python job began to share within 50 s, and
 widened from 2 workers to 4, on a claim of 1.5 cores. An MPI program of two ranks had not begun after 140 s. It gained only 3 s of slack in 100 s, where the
 stretch allows 10, and we have not found why.
+
+## A head start for long jobs
+
+The third cause above is a rule of the policy, and the campaign's jobs could never meet it. Among so many faults a job with default limits has no slack, so it shares only after
+30 times its start. Twelve jobs that start at once on busy cores take 15 s each, and have about a minute of work. So the test asked for what the policy is meant to refuse.
+
+| option | outcome |
+| --- | --- |
+| Price sharing by measured moves, once there are some | Not built. Moves took 0.1 to 0.5 s where starts took 14 to 20 s, so it would help. But it changes when every job of a fleet begins to share, and we had no fleet on which to measure that. |
+| Add three long jobs with default limits | Not enough (seed 9103). They started in the crowd, and only one job shared. |
+| **Also start them first,** and then the computing jobs, and hold the rest and the faults until those share | Chosen. Their starts took 1.1 to 1.4 s, and each aimed fault struck (9104). The other jobs, the faults and the checks are as before. On starved cores even a lone start takes 14 s, and the head start runs out (9108). |
+
+Neither 9103 nor 9104 struck a program in the drain of a move, which is over before the usual lane has found its victim. A further lane now watches only for those, and struck 10 in 9107.
+Beside another campaign, the watch for leaks blamed its cluster for the other's files. We infer a reused process id, since ids wrapped every 40 s. It now checks the process again after reading.
+
+All runs had `--faults 300` and shared their cores with other work. No answer that was checked was wrong, and the audit held in each run but 9106, which was not audited.
+Those that [the stores](garage-under-load.md) stopped did not check their unfinished jobs.
+
+| seed | options | code | faults | jobs checked | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 9101 | | f6a29eb | 218 | 6 | **stopped:** a Garage node took over 180 s to catch up |
+| 9102 | `--sharing` | f6a29eb | 301 | 8 | **stopped,** as above. No claim had changed when we looked, half way. |
+| 9103 | `--sharing --embedded`, with long jobs | a991a9d | 300 | 37 | **failed** 8 checks of coverage, and the false leak |
+| 9104 | `--sharing`, with the head start | 714df10 | 301 | 10 | **stopped,** as above |
+| 9105 | | 714df10 | 300 | 12 | **stopped,** as above |
+| 9106 | `--large` | with 8 workers for a refill | 118 | 1 | ended by hand, to fix Garage, whose nodes kept timing out |
+| 9107 | `--large` | with shared calls, as c898d66 | 302 | 24 | **failed** only for [one slow refill](bugs/garage-refills-slowly-under-writes.md). It met its coverage, on 97,084 facts. |
