@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 import signal
 import subprocess
 import sys
@@ -122,6 +123,7 @@ def test_a_cluster_that_is_up_stays_up_and_its_hosts_hand_over_their_history(tmp
         minutes = [machine.minutes(statement.now_s) for machine in statement.machines]
         assert second.details["machines"] == 2 and len(minutes) == 4
         assert (first.machine_minutes, second.machine_minutes) == (sum(minutes[:2]), sum(minutes[2:]))
+        assert max(minutes[2:]) <= math.ceil(second.jobs[0].finished_s / 60) + 1, "a machine outstayed its job"
         assert second.longest_leak_s < 120 and second.machines_left == 0
 
 
