@@ -112,7 +112,7 @@ The third cause above is a rule of the policy, and the campaign's jobs could nev
 Neither 9103 nor 9104 struck a program in the drain of a move, which is over before the usual lane has found its victim. A further lane now watches only for those, and struck 10 in 9107.
 Beside another campaign, the watch for leaks blamed its cluster for the other's files. We infer a reused process id, since ids wrapped every 40 s. It now checks the process again after reading.
 
-All runs had `--faults 300` and shared their cores with other work. No answer that was checked was wrong, and the audit held in each run but 9106, which was not audited.
+All runs had `--faults 300`, and all but the last shared their cores with other work. No answer that was checked was wrong, and the audit held in each run but 9106, which was not audited.
 Those that [the stores](garage-under-load.md) stopped did not check their unfinished jobs.
 
 | seed | options | code | faults | jobs checked | verdict |
@@ -124,3 +124,5 @@ Those that [the stores](garage-under-load.md) stopped did not check their unfini
 | 9105 | | 714df10 | 300 | 12 | **stopped,** as above |
 | 9106 | `--large` | with 8 workers for a refill | 118 | 1 | ended by hand, to fix Garage, whose nodes kept timing out |
 | 9107 | `--large` | with shared calls, as c898d66 | 302 | 24 | **failed** only for [one slow refill](bugs/garage-refills-slowly-under-writes.md). It met its coverage, on 97,084 facts. |
+| 9108 | `--sharing` | c898d66 | 300 | 39 | **failed** 2 checks of coverage: no fault struck a Python job's floating ranks, and no holder lost its core. Six jobs shared cores. |
+| 9109 | on 16 cores that were idle | ff64bb5 | 300 | 33 | clean, on 94,287 facts |
