@@ -85,3 +85,27 @@ VMs of two cores, one for the worker and one for the network's tunnel, with 256 
 
 A copy is whole when the slowest pair has finished, and these VMs differ by a factor of two. That probably explains the rate, but was not shown. The kill on 8 machines fell just after a copy, so it lost 1 s of work, where the worst case is the interval of 32 s.
 Both faults of the benchmark are mended, and it was not run again.
+
+## 199 jobs on 485 machines
+
+A thousand machines could not be had, so the run used 485, with the jobs in proportion: 100 programs and 99 Python jobs, of 7,140 workers. It was made once, on 98b422cf. Its 14 store hosts had 72 cores.
+
+| | |
+| --- | --- |
+| Right answers | 199 of 199 |
+| The audit, of 2.1 million lines | clean |
+| Machines | 451 at most, and none left; none outlived its use by over 7.1 s |
+| Faults | 3 workers, the leader and 3 machines killed, and a machine cut off: 7 rollbacks of 7 jobs |
+| **Late by the yardstick** | **2** |
+| **Late by Ebbtide's own verdict** | **13,** of which no fault had hit 8. Those took 1.10 to 1.13; the worst of the others took 1.38. |
+| Iterations' time over their stated costs, if not hit | 1.015 in the median, and 1.095 at most |
+| **Starts later than the yardstick allows** | **8.** The last began 115 s after its submission. |
+| The bill | 5,071 machine-minutes, or 0.875 of dedicated machines |
+| The allocator's slowest pass; `status` at p99 | 0.11 s; 216 ms |
+
+**So it was not clean.** Seven of the eight that were late unhit are Python jobs. They lost 20 to 31 s to their starts and ends, with sixteen interpreters starting on one core, and 26 to 43 s to overhead, in jobs of ten minutes.
+Most of the saving is from packing whole cores: few jobs earned the slack to share, and at most 16 did at once.
+
+**The first saves came as a stampede.** About 50 jobs had saved nothing three minutes after their start. Then one store host ran out of memory, at 13 GiB, and its volume server was killed, which was no planned fault.
+The remaining saves were done within a minute of that, so they had probably been waiting for that host. We started the server again after two minutes. With one copy of each object, a job that needed its data could not restart meanwhile.
+That may be why one job lost 149 s to a single rollback; we did not trace it. Nothing limits how many jobs store their first images at once.

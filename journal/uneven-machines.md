@@ -41,6 +41,8 @@ Three rules came with it, for any job that is packed:
 - A new job does not start in the gaps that such jobs lend. It has no slack yet.
 - A scattered one moves to an empty machine in one step, and not by swaps.
 
+On the simulator's even machines, `desk` still bills 268 machine-minutes. `thrash` rose from 8,862 to 8,928, through these rules or the changes to the baseline that came with them; we did not separate the two.
+
 ## On twelve machines
 
 One run, on d57a5cad with `HOME_ROOM` added. The references came from the same twelve VMs (AMD EPYC, family 25), in the 38 minutes before it. The quota was 12.

@@ -11,4 +11,6 @@ by [a lower cap, and by their own shrinks](p4-caps-and-shrinks-cut-claims.md).
 **Still open.** A solver with eight blocks a core that waits 200 times an iteration takes 1.37 times its baseline even at fixed size. Jobs with
 long serial phases lose time beside others. On uneven machines they are no longer spread, but [one still took 1.14 times `mpiexec`'s time](../uneven-machines.md#on-twelve-machines).
 
+Short jobs also end late [when hundreds start at once](../separate-hosts.md#199-jobs-on-485-machines). And where other programs take half of a host's processors, a job that shares can get far less than its claim.
+
 **Tests.** `tests/scheduler/test_allocator.py` for the idle machines, and `tests/known_issues/test_pool.py`.
