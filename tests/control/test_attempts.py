@@ -325,12 +325,12 @@ def test_a_kill_that_is_first_seen_as_a_broken_link_counts_only_against_its_mach
     job = world.start(6)
     victim = world.tasks(job)[0]
     world.coordinator(job).broken = Broken("task 2 lost its link to task 1")
-    world.until(lambda: world.noted("term") or world.core.jobs[job].broken)
+    world.until(lambda: world.noted("term") or world.core.jobs[job].attempt.broken)
     world.run(0.2)
     world.kill_task(job, victim)
     world.until(lambda: recovered(world, job))
     assert [lost["machine"] for lost in world.noted("lost")] == [victim.machine]
-    assert world.core.jobs[job]._suspects._failures.keys() == {victim.machine}
+    assert world.core.jobs[job].restarts.suspects._failures.keys() == {victim.machine}
 
 
 def fail_start(world: World, job: str) -> float:

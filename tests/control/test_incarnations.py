@@ -5,6 +5,7 @@ import pytest
 
 from ebbtide.base.history import History
 from ebbtide.control.core import records, uploads
+from ebbtide.control.core.job_events import reports
 from ebbtide.control.core.outbox import Discard
 from ebbtide.job.spec import CheckpointRef, JobSpec, Limits
 from ebbtide.protocol.api import job_id
@@ -38,7 +39,7 @@ def test_a_deleted_job_that_was_cut_off_does_not_answer_for_the_next_with_its_id
     assert not world.core.job_report(world.now, ghost.name, report)
     as_new = msgspec.structs.replace(report, job=world.core.jobs[job].full_id)
     assert not world.core.job_report(world.now, ghost.name, as_new)
-    world.core.jobs[job].record_checkpoint(world.now, ghost.offer)
+    reports.record_checkpoint(world.core.jobs[job], world.now, ghost.offer)
 
     agent = world.agents[world.tasks(job)[0].machine]
     printed = msgspec.structs.replace(agent.report(), logs=[LogChunk(ghost.order.job, 1, "from the past\n", 1)])

@@ -15,6 +15,7 @@ from ebbtide import control
 from ebbtide.control.core import lifecycle, records
 from ebbtide.control.core.commands import ConflictError
 from ebbtide.control.core.job import Job
+from ebbtide.control.core.job_events import recovery, reports
 from ebbtide.control.core.lifecycle import TRANSITIONS, TransitionError
 from ebbtide.control.core.outbox import AbandonedError, Adopt, Outbox
 from ebbtide.control.core.tasks import Membership
@@ -39,14 +40,14 @@ def test_only_one_method_changes_a_jobs_state() -> None:
         if isinstance(node, ast.Attribute) and isinstance(node.ctx, ast.Store)
         if ast.unparse(node).endswith("record.state")
     ]
-    assert writers == [("job.py", "_move")]
+    assert writers == [("job.py", "move")]
 
 
 def test_a_transition_that_the_table_lacks_is_refused_and_changes_nothing(world: World) -> None:
     job = world.core.jobs[world.submit()]
     before = records.encode(job.record)
     with pytest.raises(TransitionError, match="FAIL cannot happen to a job that is queued"), job.transaction(world.now):
-        job.fail(world.now, "it has never run")
+        recovery.fail(job, world.now, "it has never run")
     assert records.encode(job.record) == before
 
 
@@ -134,7 +135,14 @@ def test_an_error_at_any_point_of_a_jobs_change_is_undone_and_the_job_goes_on(mo
     def state_of(job: Job) -> tuple[object, ...]:
         orders = {order for machine in world.agents for order in world.core.agents.ordered(machine)}
         stored = records.encode(job.record), records.encode(job.tasks.record)
-        return *stored, orders, job.broken, job.phase, list(job.tasks.members), dict(job.tasks.addresses)
+        return (
+            *stored,
+            orders,
+            job.attempt.broken,
+            job.attempt.phase,
+            list(job.tasks.members),
+            dict(job.tasks.addresses),
+        )
 
     @contextlib.contextmanager
     def transaction(job: Job, now: float, real=Job.transaction) -> Iterator[None]:
@@ -218,12 +226,16 @@ class GangRuntime:
     def receive(self, now: float, report: JobReport) -> bool:
         job, assignment = self.job, self.job.tasks.record.assignment
         ranks, iteration = list(assignment.workers), job.record.iteration + 1
-        job.update_members(now, Membership(report.task, assignment.number, assignment.number, None, ranks, ranks))
-        job.update_phase(now, "running")
-        job.update_progress(now, iteration, running_s=0.0)
+        reports.update_members(
+            job, now, Membership(report.task, assignment.number, assignment.number, None, ranks, ranks)
+        )
+        reports.update_phase(job, now, "running")
+        reports.update_progress(job, now, iteration, running_s=0.0)
         if iteration % 5 == 0:
             key = f"jobs/{job.id}/{iteration}"
-            job.record_checkpoint(now, CheckpointRef(iteration, job.record.term, key, "sum", final=iteration == 15))
+            reports.record_checkpoint(
+                job, now, CheckpointRef(iteration, job.record.term, key, "sum", final=iteration == 15)
+            )
         return True
 
     def fatal_loss(self) -> Broken | None:

@@ -14,7 +14,7 @@ from ebbtide.base.work import finish
 from ebbtide.cluster import Cluster
 from ebbtide.control.core import failure_detector, planning, records, rollcall, uploads, views
 from ebbtide.control.core.commands import BusyError
-from ebbtide.control.core.job import Job
+from ebbtide.control.core.job_events import allocation
 from ebbtide.control.core.machine_packages import MachinePackages
 from ebbtide.control.core.outbox import Adopt, Discard
 from ebbtide.control.core.sizing import Sizing
@@ -78,10 +78,10 @@ def test_a_machine_gets_one_set_of_orders_for_all_batches_of_rollbacks(world: Wo
 
 def test_a_pass_sees_only_the_front_of_a_long_queue_which_still_moves_up_in_order(monkeypatch) -> None:
     monkeypatch.setattr(planning, "_LOOKAHEAD", 2)
-    world, asked, demand = World(max_machines=5), set(), Job.demand
+    world, asked, demand = World(max_machines=5), set(), allocation.demand
     jobs = [world.submit() for _ in range(20)]
     world.until(lambda: world.status(jobs[4]).state == "running")
-    monkeypatch.setattr(Job, "demand", lambda job, now: asked.add(job.id) or demand(job, now))
+    monkeypatch.setattr(allocation, "demand", lambda job, now: asked.add(job.id) or demand(job, now))
     world.run(3)
     assert asked == set(jobs[:7])
     assert all("waiting job" in world.status(job).reason for job in jobs[6:])

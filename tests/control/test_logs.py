@@ -8,6 +8,7 @@ from msgspec import structs
 from ebbtide.agent.logs import RESENT_HEARTBEATS, TASK_BYTES, UNSENT_CHARS, Logs
 from ebbtide.client.splicer import Splicer
 from ebbtide.control.core.controller import Controller
+from ebbtide.control.core.job_events import reports
 from ebbtide.control.core.job_log import TAIL_CHARS
 from ebbtide.job.printed import STDOUT, Printout
 from ebbtide.job.spec import CheckpointRef
@@ -69,7 +70,9 @@ def test_a_release_waits_for_the_last_lines_but_not_for_ever(world: World, tasks
     agent.obey = lambda orders: []  # so it goes on listing its tasks
     world.until(lambda: ledger.paid_s(world.now, ledger.machines[machine]) < 3, 61)
     world.commands.drain(world.now, world.key(), machine)
-    world.core.jobs[job].record_checkpoint(world.now, CheckpointRef(100, 1, f"jobs/{job}/100", "sum", final=True))
+    reports.record_checkpoint(
+        world.core.jobs[job], world.now, CheckpointRef(100, 1, f"jobs/{job}/100", "sum", final=True)
+    )
     world.core.follow_up(world.now, world.core.jobs[job])
     world.run(2.5)
     assert machine in world.cloud.live

@@ -3,6 +3,7 @@
 import pytest
 
 from ebbtide.control.core.backoff import PROMPT_RETRIES
+from ebbtide.control.core.job_events import allocation
 from ebbtide.protocol.control import Broken
 from tests.control.world import SLOTS, World
 
@@ -24,7 +25,7 @@ def test_until_a_move_has_settled_the_allocator_is_told_which_workers_stay_if_it
     world.coordinator(job).frozen = True
     world.scale(job, 2 * SLOTS)
     world.until(lambda: world.status(job).phase == "preparing")
-    demand = world.core.jobs[job].demand(world.now)
+    demand = allocation.demand(world.core.jobs[job], world.now)
     assert (sum(demand.members.values()), demand.fallback) == (2 * SLOTS, {machine: 2})
 
 

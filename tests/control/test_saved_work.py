@@ -7,6 +7,7 @@ import pytest
 
 from ebbtide.control.core import checkpoint_search
 from ebbtide.control.core.commands import ConflictError, InvalidError
+from ebbtide.control.core.job_events import recovery, reports, stops
 from ebbtide.control.core.outbox import Adopt
 from ebbtide.job.spec import CheckpointRef, JobSpec, Limits
 from ebbtide.model.load import Load
@@ -267,7 +268,7 @@ def test_only_a_checkpoint_of_the_jobs_current_attempt_is_adopted(world: World, 
     world.until(lambda: searches(world))
     owner, term = "jother" if found == "another job's" else job, 1 if found == "an older attempt's" else 2
     ref = CheckpointRef(40, term, f"jobs/{owner}/state/x", "sum")
-    world.core.jobs[job].search_done(world.now, searches(world)[0], ref, None)
+    recovery.search_done(world.core.jobs[job], world.now, searches(world)[0], ref, None)
     world.core.follow_up(world.now, world.core.jobs[job])
     reach(world, job, "recovering", 2)
     assert world.status(job).saved == (40 if found == "its own" else 10)
@@ -332,10 +333,12 @@ def test_a_resume_finds_what_a_cancellation_did_not_wait_for(world: World, monke
 def test_a_stop_waits_for_a_checkpoint_that_the_job_has_not_run_past(world: World, cause) -> None:
     job = world.core.jobs[world.start()]
     world.until(lambda: job.record.saved)
-    job.stop(world.now, cause)
+    stops.stop(job, world.now, cause)
     for iteration, runs_on in (11, True), (12, False):
         assert job.record.state == "suspending"
-        job.record_checkpoint(world.now, CheckpointRef(iteration, 1, f"jobs/{job.id}/x", "sum"), runs_on=runs_on)
+        reports.record_checkpoint(
+            job, world.now, CheckpointRef(iteration, 1, f"jobs/{job.id}/x", "sum"), runs_on=runs_on
+        )
     assert job.is_stopped
 
 
@@ -344,10 +347,10 @@ def test_a_job_whose_step_outlasts_a_suspension_stops_at_the_checkpoint_before(w
     job = world.core.jobs[world.start()]
     world.coordinator(job.id).saves = False
     world.run(3)
-    job.stop(world.now, "request")
+    stops.stop(job, world.now, "request")
     if is_known_to_be_slow:
         job.sizing.load = Load(iterations=1, wall_s=1000.0)
-    job.record_checkpoint(world.now, CheckpointRef(9, 1, f"jobs/{job.id}/x", "sum"), runs_on=True)
+    reports.record_checkpoint(job, world.now, CheckpointRef(9, 1, f"jobs/{job.id}/x", "sum"), runs_on=True)
     assert job.is_stopped == is_known_to_be_slow
     world.run(302)
     assert (job.record.state, job.record.saved) == ("suspended", 9)
@@ -388,7 +391,7 @@ def test_a_resume_finds_what_a_stop_in_a_store_outage_could_not(world: World, mo
     world.blobs.down = True
     world.kill_machine(world.tasks(job)[0].machine)
     world.until(lambda: searches(world))
-    world.core.jobs[job].stop(world.now, cause, save=False)
+    stops.stop(world.core.jobs[job], world.now, cause, save=False)
     world.until(lambda: world.core.jobs[job].is_stopped, 90)
     world.flush()
     world.take_over()

@@ -77,7 +77,7 @@ def test_jobs_that_had_room_run_on_when_the_store_fills_even_under_a_new_leader(
 
 
 def test_a_new_leader_puts_back_no_running_job_that_a_full_store_has_kept_from_saving(world: World, monkeypatch):
-    monkeypatch.setattr("ebbtide.control.core.job.Job.record_checkpoint", lambda *_: None)
+    monkeypatch.setattr("ebbtide.control.core.job_events.reports.record_checkpoint", lambda *_: None)
     jobs = burst(world, monkeypatch, free_mib=1000)
     world.take_over()
     read_space(world, 0)

@@ -4,7 +4,6 @@ from tests.mutation.mutant import (
     BOUNDARIES,
     COORDINATOR,
     FAILURES,
-    JOB,
     MOVES,
     RECONFIGURATION,
     SEEDS,
@@ -211,6 +210,6 @@ MUTANTS = [
         "No machine boots for a job whose ranks have refused to move",
         "tests/control/test_unsavable.py::"
         "test_once_its_ranks_have_refused_to_move_no_machine_boots_for_it_until_they_may",
-        (JOB, "and self.sizing.is_immovable and", "and False and"),
+        ("control/core/job_events/allocation.py", "and job.sizing.is_immovable and", "and False and"),
     ),
 ]

@@ -1,6 +1,6 @@
 """Rules that keep a job's saved work until its owner deletes it, in the records and then in the archive."""
 
-from tests.mutation.mutant import BOUNDARIES, COMMANDS, JOB, SEEDS, WORK, mutant
+from tests.mutation.mutant import BOUNDARIES, COMMANDS, SEEDS, WORK, mutant
 
 ARCHIVE, SAVED_WORK = "tests/control/test_archive.py::test_", "tests/control/test_saved_work.py::test_"
 
@@ -43,7 +43,7 @@ MUTANTS = [
         "machines-blamed",
         "Lost machines never fail a job",
         SAVED_WORK + "lost_machines_never_fail_a_job_and_it_waits_longer_each_time",
-        (JOB, 'record.kills += blame == "kill"', 'record.kills += blame != "job"'),
+        ("control/core/job_events/recovery.py", 'record.kills += blame == "kill"', 'record.kills += blame != "job"'),
     ),
     mutant(
         "down-unsaved",

@@ -4,6 +4,7 @@
     outbox                     the output of each step, and the rule that it is recorded before it is acted on
     records, owner, keys       what is kept in the record store, and whose it is; idempotency keys
     lifecycle, job             a job's table of transitions, and the state machine that follows it
+    job_events, job_parts      what each event does to a job; what a leader knows of it beyond its records
     saved_work, stopping       a job's checkpoints, and its wait for one before it stops
     tasks, sizing, backoff     a job's processes, its policy, and its restarts
     checkpoint_search          finds checkpoints that were stored while no controller was listening
@@ -20,8 +21,8 @@
 
 The other modules keep job logs, archive and delete ended jobs, and build the API's views.
 
-A resize passes through them in this order. A report's load reaches the policy (`Job.update_load`). The allocator
-grants the size that the policy recommends (`Planner.plan`). The job records an assignment of tasks (`Job.grant`), and
-only then are agents and the runtime told. The runtime moves the work and reports which tasks it still needs, and only
-then are the others freed (`Job.update_members`).
+A resize passes through them in this order. A report's load reaches the policy (`loads.update_load`). The allocator
+grants the size that the policy recommends (`Planner.plan`). The job records an assignment of tasks
+(`allocation.grant`), and only then are agents and the runtime told. The runtime moves the work and reports which tasks
+it still needs, and only then are the others freed (`reports.update_members`).
 """

@@ -3,7 +3,7 @@
 Only the job's own crashes fail it soon. After trouble with machines, the network or a store, the job waits a little
 longer before each new attempt, and saves sooner in it, so that it makes progress between the faults. But each attempt
 may buy machines, so a job that they say they cannot start waits twice as long each time, and fails in the end.
-`Job` keeps the counts in its record, and these rules only read them.
+The counts are kept in the job's record.
 """
 
 from collections.abc import Iterable, Sequence
@@ -34,6 +34,17 @@ def most_to_blame(blames: Iterable[Blame], default: Blame) -> Blame:
     """A crash counts against the job even if a machine was lost in the same attempt."""
     order: tuple[Blame, ...] = ("job", "kill", "machine")
     return min(blames, key=order.index, default=default)
+
+
+def count_progress(record: JobRecord, iteration: int, is_program: bool) -> None:
+    """The job has saved or copied this iteration."""
+    if not (is_program and record.fruitless and iteration <= record.furthest):
+        reset(record)
+
+
+def reset(record: JobRecord) -> None:
+    record.setbacks, record.fruitless, record.kills, record.fruitless_s = 0, 0, 0, 0.0
+    record.failed_starts = 0
 
 
 def reason_to_give_up(record: JobRecord, max_rollbacks: int) -> str | None:

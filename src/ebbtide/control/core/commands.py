@@ -22,6 +22,7 @@ from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.dependencies import MOST_DEPENDENCIES
 from ebbtide.control.core.hosts import Hosts
 from ebbtide.control.core.job import Job
+from ebbtide.control.core.job_events import allocation, steering, stops
 from ebbtide.control.core.keys import SUBMIT
 from ebbtide.control.core.needs import explain_width, width_of
 from ebbtide.control.core.records import CLUSTER, CordonRecord, KeyRecord, SpecRecord, Start, UserRecord
@@ -265,7 +266,7 @@ class Commands:
                 return self._leave_unchanged(key, record, job)
             with self._carrying_out(key, record, job):
                 self._core.keys.conclude(now, job, "refused", f"replaced by a later request, for {workers} workers")
-                job.pin(now, workers, key)
+                steering.pin(job, now, workers, key)
 
         scale = self._once(now, key, f"scale {name} {workers}", carry_out).scale
         assert scale is not None
@@ -276,7 +277,7 @@ class Commands:
             job = self._unfinished(name)
             with self._carrying_out(key, record, job):
                 self._core.keys.conclude(now, job, "refused", "the job was unpinned first")
-                job.unpin(now)
+                steering.unpin(job, now)
 
         return self._job_of(self._once(now, key, f"unpin {name}", carry_out))
 
@@ -288,7 +289,7 @@ class Commands:
                 raise ConflictError(f"the job is pinned at {pinned} workers, outside these limits; unpin it first")
             self._check_priority(limits.priority, job.record.limits.priority)
             with self._carrying_out(key, record, job):
-                job.set_limits(now, limits)
+                steering.set_limits(job, now, limits)
 
         return self._job_of(self._once(now, key, f"limits {name} {change}", carry_out))
 
@@ -296,7 +297,7 @@ class Commands:
         def carry_out(record: KeyRecord) -> None:
             job = self._unfinished(name)
             with self._carrying_out(key, record, job):
-                job.stop(now, "request")
+                stops.stop(job, now, "request")
 
         return self._job_of(self._once(now, key, f"suspend {name}", carry_out))
 
@@ -323,8 +324,8 @@ class Commands:
             self.vet_after(awaited)
             with self._carrying_out(key, record, job):
                 for other in (other for other in awaited if other.ended):
-                    job.awaited_ended(now, other.id, other.record.state)
-                job.resume(now, limits, change.new_arithmetic)
+                    allocation.awaited_ended(job, now, other.id, other.record.state)
+                stops.resume(job, now, limits, change.new_arithmetic)
                 self._core.machines.reopen()
 
         action = f"resume {name}" + ("" if change == _NO_CHANGE else f" {change}")
@@ -338,7 +339,7 @@ class Commands:
             if job.ended:
                 return self._leave_unchanged(key, record, job)
             with self._carrying_out(key, record, job):
-                job.stop(now, "cancel")
+                stops.stop(job, now, "cancel")
 
         return self._job_of(self._once(now, key, f"cancel {name}", carry_out))
 
@@ -366,7 +367,7 @@ class Commands:
             if share.allow and len({user, *job.shared_with}) > MAX_SHARES:
                 raise ConflictError(f"a job can be shared with at most {MAX_SHARES} users")
             with self._carrying_out(key, record, job):
-                job.share(now, user, share.allow)
+                steering.share(job, now, user, share.allow)
 
         return self._job_of(self._once(now, key, f"share {name} {share}", carry_out))
 
@@ -496,7 +497,7 @@ class Commands:
             jobs = [job for job in core.active.values() if job.record.state != "suspended"]
             with core.outbox.all_or_nothing():
                 for job in (job for job in jobs if not job.ended):  # one job's end may cancel those that await it
-                    job.stop(now, "shutdown", save and job.id not in unsaved)
+                    stops.stop(job, now, "shutdown", save and job.id not in unsaved)
                     core.follow_up(now, job)
                 ours = [job.id for job in jobs if job.record.stop_cause == "shutdown"]
                 record.answer = msgspec.msgpack.encode(ours)

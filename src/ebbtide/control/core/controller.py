@@ -37,6 +37,7 @@ from ebbtide.control.core.failure_detector import TICK_S, FailureDetector, Heart
 from ebbtide.control.core.given_up import GivenUpSearch
 from ebbtide.control.core.hosts import Hosts
 from ebbtide.control.core.job import Job, JobContext
+from ebbtide.control.core.job_events import recovery, reports, stops
 from ebbtide.control.core.job_log import JobLog
 from ebbtide.control.core.keepers import Keepers
 from ebbtide.control.core.keys import Keys
@@ -236,7 +237,7 @@ class Controller:
                     found = outcome if isinstance(outcome, CheckpointRef) else None
                     if found:
                         self._outages.adopting(now, job, found)
-                    job.search_done(now, request, found, failed)
+                    recovery.search_done(job, now, request, found, failed)
                     self.follow_up(now, job)
                 case ProbeStore():
                     self._store_reach.probed(now, error)
@@ -245,12 +246,12 @@ class Controller:
                 case store_requests.FindCheckpoint():
                     self._given_up.done(now)
                     if isinstance(outcome, CheckpointRef) and (job := self.active.get(request.job)):
-                        job.found_again(now, outcome)
+                        recovery.found_again(job, now, outcome)
                         self.follow_up(now, job)
                 case store_requests.FindCode():
                     self._given_up.done(now)
                     if not failed and (job := self.active.get(request.job)):
-                        job.found_code()
+                        recovery.found_code(job)
                         self.follow_up(now, job)
                 case store_requests.Measure():
                     self.storage.done(now, outcome)
@@ -306,7 +307,7 @@ class Controller:
         self.keys.settle(now, job)
         self.storage.recount(job)
         self._keepers.follow(job)
-        if job.broken is not None and not job.search.is_under_way:
+        if job.attempt.broken is not None and not job.search.is_under_way:
             tasks = job.tasks
             self._roll_calls.open(job.id, tasks.machines(), len(tasks.by_number), awaits_cause=not tasks.lost())
         elif not job.has_tasks:
@@ -340,14 +341,14 @@ class Controller:
             self.ledger.lost(now * self.setup.speed, machine, f"it was silent for {tuning.silence_s:g} s or more")
             self._lose_machine(now, machine)
         for job in [self.active[id] for id in silence.jobs]:
-            if job.tasks.record.in_charge in job.loading:  # its machine is still fetching the job's files
-                job.await_runtime(now)
+            if job.tasks.record.in_charge in job.attempt.loading:  # its machine is still fetching the job's files
+                reports.await_runtime(job, now)
                 continue
-            job.break_attempt(Broken("no coordinator in charge was heard from in time"))
+            job.attempt.mark_broken(Broken("no coordinator in charge was heard from in time"))
             self.follow_up(now, job)
-        for job in [job for job in self.planner.front() if job.needs_tick(now)]:
+        for job in [job for job in self.planner.front() if stops.needs_tick(job, now)]:
             with self._changing(now, job):
-                job.tick(now)
+                stops.tick(job, now)
         self._set_heartbeats()
         self._given_up.tick(now)
         self._lingering.tick()
@@ -474,7 +475,7 @@ class Controller:
                 lost=list(job.tasks.lost()),
             )
             if job.has_tasks:
-                job.await_runtime(now)
+                reports.await_runtime(job, now)
                 self._judge_losses(now, job)
         in_use = [machine for job in self.active.values() for machine in job.tasks.machines()]
         # A commit that was cut short may have recorded tasks on a machine, and not that it had come up.
@@ -528,8 +529,8 @@ class Controller:
                 self.outbox.resend_directives([job.id])
                 if status.port:
                     job.tasks.set_address(status.task, join_address(report.host, status.port))
-                job.update_task(status, self._store_reach.cut_off_s(now, status))
-                if job.broken is not None:
+                recovery.update_task(job, status, self._store_reach.cut_off_s(now, status))
+                if job.attempt.broken is not None:
                     self.follow_up(now, job)
                 if status.ended is not None:
                     self._lose_task(now, job, status.task, status.ended, status.blame)
@@ -567,13 +568,13 @@ class Controller:
             self._lose_task(now, self.active[plain_id(order.job)], order.task, why, "machine")
 
     def _lose_task(self, now: float, job: Job, number: int, why: str, blame: Blame) -> None:
-        if job.lose_task(number, why, blame):
+        if recovery.lose_task(job, number, why, blame):
             self._judge_losses(now, job)
             self.follow_up(now, job)
 
     def _judge_losses(self, now: float, job: Job) -> None:
         if broken := self._runtimes[job.id].fatal_loss():
-            job.break_attempt(broken)
+            job.attempt.mark_broken(broken)
             job.search.may_end_attempt(now, job.record.term, job.work.resume_point)  # or it takes two roll calls
 
     def _close_roll_calls(self, now: float) -> Work[None]:
@@ -582,7 +583,7 @@ class Controller:
             self._doubt(machine)
         for job in [self.active[id] for id in ids]:
             with self._changing(now, job):
-                job.roll_back(now)
+                recovery.roll_back(job, now)
                 self.planner.request_pass(urgent=not job.has_tasks)
             yield
 

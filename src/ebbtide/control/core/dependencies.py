@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 
 from ebbtide.control.core.job import Job
+from ebbtide.control.core.job_events import allocation
 from ebbtide.control.core.outbox import Outbox
 
 MOST_DEPENDENCIES = 50_000  # in a cluster. Each costs a write of a job's record
@@ -41,7 +42,7 @@ class Dependencies:
             self._outbox.seal()  # the end is recorded before whatever follows from it
             for job in map(self._jobs.get, sorted(self._waiting.pop(id))):
                 if job and not job.ended and id in job.record.awaits:
-                    job.awaited_ended(now, id, other.record.state if other else None)
+                    allocation.awaited_ended(job, now, id, other.record.state if other else None)
                     if job.ended:
                         cancelled.append(job)
                         ids.append(job.id)

@@ -35,6 +35,6 @@ class GivenUpSearch:
 
 
 def _request_for(job: Job) -> FindCode | FindCheckpoint | None:
-    if job.awaits_code:
+    if job.restarts.awaits_code:
         return FindCode(job.id, job.code_key, job.submitted.code_checksum)
     return FindCheckpoint(job.id, ref) if (ref := job.wanted_back) else None

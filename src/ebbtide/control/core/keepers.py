@@ -46,19 +46,19 @@ class Keepers:
     def follow(self, job: Job, found: Iterable[str] = ()) -> None:
         """Tells agents whether to keep the job's copies, and the job where. `found` have just reported a keeper."""
         agents, recorded = self._agents, job.work.copy
-        chosen = set(job.tasks.held) if job.wants_copies else set()
+        chosen = set(job.tasks.held) if job.copies.are_wanted else set()
         if chosen and sum(map(self._will_last, job.tasks.assigned)) < HOLDERS:
             chosen.update(self._outsider(job))
         machines = chosen.union(recorded.holders if recorded else ())
-        if job.has_tasks and job.wants_copies is not False and not job.has_new_copy:
+        if job.has_tasks and job.copies.are_wanted is not False and not job.copies.has_new:
             machines.update(agents.keepers_of(job.full_id), found)
-        job.has_new_copy = False
+        job.copies.has_new = False
         agents.keep_copies(job.full_id, machines)
         addresses = {one: address for one in sorted(machines) if (address := agents.keeper_address(one, job.full_id))}
         lasting = frozenset(filter(self._will_last, addresses))
         going = frozenset(filter(self._is_going, recorded.holders if recorded else ()))
-        if (addresses, lasting, going) != (job.keepers, job.lasting_keepers, job.going_holders):
-            job.keepers, job.lasting_keepers, job.going_holders = addresses, lasting, going
+        if (addresses, lasting, going) != (job.copies.keepers, job.copies.lasting, job.copies.going):
+            job.copies.keepers, job.copies.lasting, job.copies.going = addresses, lasting, going
             self._outbox.resend_directives([job.id])
 
     def _is_going(self, machine: str) -> bool:

@@ -11,6 +11,7 @@ from msgspec import structs
 
 from ebbtide.control.core.ages import Ages
 from ebbtide.control.core.job import Job
+from ebbtide.control.core.job_events import steering
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import KeyRecord
 from ebbtide.control.settings import Tuning
@@ -65,7 +66,7 @@ class Keys:
         """Concludes the job's queued scaling request, if the job has that size on whole cores, or has ended."""
         request, tasks = self.request_of(job), job.tasks
         if request is None or request.state != "queued":
-            job.settle_pin(granted=request is None or request.state == "granted")  # format 1 left that undone
+            steering.settle_pin(job, granted=request is None or request.state == "granted")  # format 1 left that undone
         elif job.ended:
             self.conclude(now, job, "refused", f"the job ended first ({job.record.state})")
         elif len(tasks.members) == request.workers and tasks.record.claim is None and not tasks.in_flight:
@@ -79,7 +80,7 @@ class Keys:
         record = self.known[request.key]
         record.scale = structs.replace(request, state=state, reason=reason)
         self._outbox.write(job.id, f"keys/{request.key}", record)
-        job.settle_pin(granted=state == "granted")
+        steering.settle_pin(job, granted=state == "granted")
         self._outbox.note("concluded", key=request.key, job=job.id, state=state, reason=reason)
         self._outbox.mark_changed(job.id)
         job.log.decision(now, "request", f"the request for {request.workers} workers was {state}: {reason}")

@@ -7,6 +7,7 @@ sign of life, and go on only from evidence: a report, a checkpoint that was stor
 from collections.abc import Mapping
 
 from ebbtide.control.core.job import Job
+from ebbtide.control.core.job_events import stops
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import State
@@ -34,7 +35,7 @@ class Outages:
             for job in self._active.values():
                 job.tasks.stop_meter(alive_at + PULSE_S)  # clients may have been shown its meter until then
         for job in self._active.values():
-            job.excuse_outage(now, alive_at)
+            stops.excuse_outage(job, now, alive_at)
         self._unheard = list(self._active.values())
         self.tick()
 

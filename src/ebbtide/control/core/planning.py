@@ -11,6 +11,7 @@ from msgspec import structs
 from ebbtide.base.work import Work, each
 from ebbtide.control.core.failure_detector import SWAMPED_PACE_S, FailureDetector
 from ebbtide.control.core.job import Job
+from ebbtide.control.core.job_events import allocation
 from ebbtide.control.core.keepers import Keepers
 from ebbtide.control.core.machines import Machines
 from ebbtide.control.core.outbox import Outbox
@@ -113,7 +114,7 @@ class Planner:
         yield from tell_places(queued, self._use.cores)
         for job in takewhile(lambda job: not awaits_cores(job), order):
             if job.record.backfill:
-                job.end_backfill()
+                allocation.end_backfill(job)
         held = yield from self._hold_for_owners(now, queued)
         unseen = [job for job in queued if job not in held][self._queue_depth :]
         hidden = held.union(unseen)
@@ -151,11 +152,11 @@ class Planner:
             while blocked and self._unexplained and not only_recoveries:
                 reason = f"the quota is reserved, and it is behind over {blocked - 1} waiting jobs"
                 if (job := self._unexplained.pop()).record.state == "queued":
-                    job.set_wait(now, Wait(job.id, Cause.ADMISSION, job.record.limits.workers, reason))
+                    allocation.set_wait(job, now, Wait(job.id, Cause.ADMISSION, job.record.limits.workers, reason))
                 yield
 
     def _demand(self, now: float, job: Job, places: Mapping[Job, int]) -> Demand | None:
-        if demand := job.demand(now):
+        if demand := allocation.demand(job, now):
             demand.owner_quota = self._users.quota(job.owner)
             demand.turn = turn_of(now, job, places[job])
         return demand
@@ -175,12 +176,12 @@ class Planner:
             elif ahead[job.owner] >= quota.cores:
                 wait = Wait(job.id, Cause.OWNER_ADMISSION, need, f"jobs ahead of it wait for all of {quota}")
             else:
-                is_passed_over = (last and last.refused) or job.room_wait or job.work.owes_search
+                is_passed_over = (last and last.refused) or job.room.wait or job.work.owes_search
                 ahead[job.owner] += 0 if is_passed_over else need
                 continue
             held.add(job)
             if wait != last:
-                job.set_wait(now, wait)
+                allocation.set_wait(job, now, wait)
             yield
         return held
 
@@ -196,11 +197,11 @@ class Planner:
         for grant in plan.grants:
             job = self._jobs[grant.job]
             with self._outbox.containing(f"job {job.id}"), job.transaction(now):
-                job.grant(now, grant, plan.backfilled.get(job.id))
+                allocation.grant(job, now, grant, plan.backfilled.get(job.id))
             yield
         for name, other in plan.preempted.items():
             with self._changing(now, self._jobs[name]):
-                self._jobs[name].preempt(now, other)
+                allocation.preempt(self._jobs[name], now, other)
             yield
         yield from self._set_claims(now, {name: claim for name, claim in plan.claims.items() if name not in cuts})
         waits: dict[str, Wait] = {wait.job: wait for wait in reversed(plan.waits)}
@@ -208,7 +209,7 @@ class Planner:
             if wait.cause in (Cause.TOO_LARGE, Cause.ADMISSION, Cause.QUOTA):
                 waits[wait.job] = structs.replace(wait, reason=f"{wait.reason}; {_HOSTS_ARE_THE_QUOTA}")
         for job in seen:
-            job.set_wait(now, waits.get(job.id))
+            allocation.set_wait(job, now, waits.get(job.id))
             if job.id in waits:
                 yield
         self._keepers.spare_holders(now, plan)
@@ -219,7 +220,7 @@ class Planner:
 
     def _set_claims(self, now: float, claims: dict[str, float | None]) -> Work[None]:
         for name, claim in claims.items():
-            self._jobs[name].set_claim(now, claim)
+            allocation.set_claim(self._jobs[name], now, claim)
             yield
 
 

@@ -92,7 +92,7 @@ def turn_of(now: float, job: Job, place: int) -> Turn:
         is_preemptible=limits.preemptible,
         may_borrow=limits.preemptible and is_calm,
         yields_to=_yields_to(now, job) if limits.preemptible else None,
-        is_stopping=record.state == "suspending" and not job.unsavable,
+        is_stopping=record.state == "suspending" and not job.attempt.unsavable,
         is_backfilled=record.backfill is not None,
     )
 
@@ -100,8 +100,10 @@ def turn_of(now: float, job: Job, place: int) -> Turn:
 def _yields_to(now: float, job: Job) -> int | None:
     """Only a job that iterates and can save is preempted. A recovering one would lose its fast copy."""
     record, turn_s = job.record, job.context.tuning.turn_s
-    is_sound = record.state == "running" and not (job.broken or job.unsavable or job.save_trouble)
-    if not is_sound or job.phase in (None, "finishing") or now < record.spared_until:
+    is_sound = record.state == "running" and not (
+        job.attempt.broken or job.attempt.unsavable or job.attempt.save_trouble
+    )
+    if not is_sound or job.attempt.phase in (None, "finishing") or now < record.spared_until:
         return None
     ran_s = now - (record.term_began_at or now)
     if record.backfill or ran_s >= turn_s:
@@ -117,4 +119,4 @@ def _owners_order(job: Job) -> tuple[bool, int, float]:
 def _is_passed_over(job: Job) -> bool:
     """Whether it could not start even if its turn had come."""
     wait = job.sizing.wait
-    return bool(job.room_wait) or (wait is not None and wait.cause in (Cause.TOO_LARGE, Cause.OWNER_QUOTA))
+    return bool(job.room.wait) or (wait is not None and wait.cause in (Cause.TOO_LARGE, Cause.OWNER_QUOTA))

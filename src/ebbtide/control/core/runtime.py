@@ -12,6 +12,7 @@ from typing import Protocol
 
 from ebbtide.control.core import backoff
 from ebbtide.control.core.job import Job
+from ebbtide.control.core.job_events import loads, recovery, reports
 from ebbtide.control.core.job_log import RESIZES_A_PAGE
 from ebbtide.control.core.tasks import Membership
 from ebbtide.protocol.control import Broken, CopyPlan, Directive, JobReport, LaunchSpec, Phase
@@ -95,7 +96,7 @@ class BlockRuntime:
             report_every=job.context.heartbeats.jobs,
             claim=tasks.record.claim,
             lag_s=job.sizing.lag_s,
-            loading=bool(job.loading),
+            loading=bool(job.attempt.loading),
             shares_files=record.shares_files,
             limit_s=self._limit_s(),
             limit_from_start=record.term_began_at is None,
@@ -118,7 +119,7 @@ class BlockRuntime:
         if in_charge:
             self._apply(now, report)
         if report.broken and job.has_tasks:
-            job.break_attempt(report.broken)
+            job.attempt.mark_broken(report.broken)
         return True
 
     def fatal_loss(self) -> Broken | None:
@@ -131,9 +132,9 @@ class BlockRuntime:
         return CopyPlan(
             record.restore_copy,
             job.work.copy,
-            job.keepers,
-            job.lasting_keepers,
-            going=job.going_holders,
+            job.copies.keepers,
+            job.copies.lasting,
+            going=job.copies.going,
             every_s=backoff.save_every_s(record, job.context.tuning.save_every_s),
             between_failures_s=self._between_s(record.rollbacks),
             between_losses_s=self._between_s(record.lost_copies),
@@ -158,29 +159,29 @@ class BlockRuntime:
 
     def _apply(self, now: float, report: JobReport) -> None:
         job = self._job
-        job.pass_over(report.unreachable)  # first, since the same report may free them
+        recovery.pass_over(job, report.unreachable)  # first, since the same report may free them
         progress = (report.seen, report.settled, report.declined)
-        job.update_members(now, Membership(report.task, *progress, report.members, report.holding))
+        reports.update_members(job, now, Membership(report.task, *progress, report.members, report.holding))
         if report.ranks:
             job.tasks.rank_use = now, report.ranks
-        job.update_phase(now, report.phase)
+        reports.update_phase(job, now, report.phase)
         if (report.seen, report.phase) != self._announced:
             self._announced = (report.seen, report.phase)
             if report.phase in ("preparing", "switching"):
                 self._outbox.announce_handoff(job.id)
-        job.update_saving(now, report.save_trouble, report.offer is not None, report.is_storing)
-        job.update_stale_files(now, report.stale_files)
-        job.update_unsavable(now, report.unsavable)
+        reports.update_saving(job, now, report.save_trouble, report.offer is not None, report.is_storing)
+        reports.update_stale_files(job, now, report.stale_files)
+        reports.update_unsavable(job, now, report.unsavable)
         job.sizing.is_immovable, job.sizing.ending_s = report.is_immovable, report.ending_s
-        job.update_progress(now, report.iteration, report.running_s)
+        reports.update_progress(job, now, report.iteration, report.running_s)
         for change in report.changes[-RESIZES_A_PAGE:]:
-            job.record_resize(now, change)
-        job.wants_copies = report.wants_copies
+            reports.record_resize(job, now, change)
+        job.copies.are_wanted = report.wants_copies
         if report.copy is not None:
-            job.record_copy(report.copy)
+            reports.record_copy(job, report.copy)
         if report.offer is not None:
-            job.record_checkpoint(now, report.offer, report.running_s, report.runs_on)
+            reports.record_checkpoint(job, now, report.offer, report.running_s, report.runs_on)
         if report.failed is not None and job.has_tasks:  # the checkpoint may have ended the attempt
-            job.report_failure(now, report.failed, report.loss, report.lacks_upload)
+            recovery.report_failure(job, now, report.failed, report.loss, report.lacks_upload)
         if report.load is not None:
-            job.update_load(now, report.load)
+            loads.update_load(job, now, report.load)

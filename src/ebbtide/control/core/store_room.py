@@ -10,6 +10,7 @@ from collections.abc import Mapping
 
 from ebbtide.base.text import size_text
 from ebbtide.control.core.job import Job
+from ebbtide.control.core.job_events import allocation
 from ebbtide.control.core.storage import SPARE_CHECKPOINTS
 
 _AT_ONCE = SPARE_CHECKPOINTS + 1  # a job keeps two checkpoints while it writes the next
@@ -49,15 +50,17 @@ class StoreRoom:
         for_others = self._owed_bytes - self._counted.get(job.full_id, 0)
         needs, left = _owed_bytes(job), self._room_bytes - for_others
         if needs <= left or not for_others:
-            job.wait_for_room(now, None)
-        elif job.may_wait_for_room(now):
+            allocation.wait_for_room(job, now, None)
+        elif allocation.may_wait_for_room(job, now):
             what = f"it needs {size_text(needs)} of" if needs else "it waits for room in"
             reason = f"{what} the checkpoint store, where other jobs leave {size_text(int(max(left, 0)))}"
-            job.wait_for_room(now, f"{reason}; `ebbtide delete` makes room, and `ebbtide resume` starts it anyway")
+            allocation.wait_for_room(
+                job, now, f"{reason}; `ebbtide delete` makes room, and `ebbtide resume` starts it anyway"
+            )
         self._count(job)
 
     def _count(self, job: Job) -> None:
-        owed = 0 if job.room_wait else _owed_bytes(job)
+        owed = 0 if job.room.wait else _owed_bytes(job)
         self._owed_bytes += owed - self._counted.get(job.full_id, 0)
         self._counted[job.full_id] = owed
 

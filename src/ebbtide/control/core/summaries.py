@@ -52,8 +52,8 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
         preemptions=record.preemptions,
         awaits=len(record.awaits),
     )
-    if job.broken and job.is_rollback_overdue(now) and record.state != "suspending":
-        reason = f"attempt {record.term} has broken ({job.broken.cause:.300})"
+    if job.attempt.broken and job.is_rollback_overdue(now) and record.state != "suspending":
+        reason = f"attempt {record.term} has broken ({job.attempt.broken.cause:.300})"
         if job.search.is_under_way:
             reason += f", and waits for the checkpoint store{_store_trouble(job)}"
         return structs.replace(summary, state="recovering", workers=0, reason=reason)
@@ -85,7 +85,8 @@ def _how_to_resume(
 
 def _unsavable(job: Job) -> str | None:
     since = f"since iteration {job.work.saved_iteration}" if job.work.resume_point else "so far"
-    return job.unsavable and f"it cannot be saved ({job.unsavable}), so a stop would lose all its work {since}"
+    cause = job.attempt.unsavable
+    return cause and f"it cannot be saved ({cause}), so a stop would lose all its work {since}"
 
 
 def _reason(job: Job) -> str:
@@ -93,7 +94,7 @@ def _reason(job: Job) -> str:
         lines = (job.record.error or "").strip().splitlines()
         # A traceback begins with the place and ends with the cause.
         return " ".join(line[:150] for line in (lines[0], lines[-1])) if len(lines) > 1 else "".join(lines)[:300]
-    return obstacle(job) or job.stale_files or size_reason(job)
+    return obstacle(job) or job.attempt.stale_files or size_reason(job)
 
 
 def size_reason(job: Job) -> str:
@@ -109,17 +110,18 @@ def size_reason(job: Job) -> str:
 def obstacle(job: Job) -> str | None:
     """Why the job does not have the size that it wants, or None if nothing holds it up."""
     record, tasks, sizing = job.record, job.tasks, job.sizing
-    if stopped := _stop_reason(job) or job.room_wait:
+    if stopped := _stop_reason(job) or job.room.wait:
         return stopped
     if record.awaits:
         more = f" and {len(record.awaits) - 3} more" if len(record.awaits) > 3 else ""
         return f"it waits for {', '.join(record.awaits[:3])}{more} to complete"
-    if job.awaits_code:
+    if job.restarts.awaits_code:
         return f"it waits for its code to be back in the checkpoint store: {record.last_failure}"
     if job.work.owes_search:
         return f"it waits for the checkpoint store, which may hold later work of its last attempt{_store_trouble(job)}"
-    if job.save_trouble:
-        return f"{'it waits to save its end' if job.phase == 'finishing' else 'saving is delayed'}: {job.save_trouble}"
+    if job.attempt.save_trouble:
+        what = "it waits to save its end" if job.attempt.phase == "finishing" else "saving is delayed"
+        return f"{what}: {job.attempt.save_trouble}"
     if unsavable := _unsavable(job):
         return unsavable
     if record.failed_starts > 1:
@@ -132,9 +134,9 @@ def obstacle(job: Job) -> str | None:
     if not tasks.by_number:
         return "waiting for the allocator's next pass"
     if record.state != "running":
-        trouble = next((f", and waits for the store: {cause}" for cause in job.loading.values() if cause), "")
+        trouble = next((f", and waits for the store: {cause}" for cause in job.attempt.loading.values() if cause), "")
         return f"attempt {record.term} is starting on {job.size} workers{trouble}"
-    if job.phase is None:
+    if job.attempt.phase is None:
         return "its coordinator has not yet reported to this controller"
     if tasks.in_flight:
         return f"changing: {tasks.record.reason}"
@@ -151,7 +153,7 @@ def _stop_reason(job: Job) -> str | None:
     """Why the job is suspending or suspended, if it is."""
     record = job.record
     if record.state == "suspending":
-        trouble = f": {cause}" if (cause := job.save_trouble or _unsavable(job)) else ""
+        trouble = f": {cause}" if (cause := job.attempt.save_trouble or _unsavable(job)) else ""
         doing = "it waits for the checkpoint store" if job.search.is_under_way else "saving"
         ends = {"cancel": "is cancelled", "preempt": "is preempted"}.get(record.stop_cause or "", "suspends")
         return f"{doing} before it {ends}{trouble}"

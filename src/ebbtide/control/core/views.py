@@ -54,11 +54,11 @@ def status(core: Controller, now: float, job: Job) -> api.JobStatus:
         **structs.asdict(summary(core, now, job)),
         spec=job.spec,
         term=job.record.term,
-        phase=job.phase,
+        phase=job.attempt.phase,
         machines=dict(job.tasks.member_slots),
         error=job.record.error,
-        save_trouble=job.save_trouble.text if job.save_trouble else None,
-        is_store_full=job.is_store_full,
+        save_trouble=job.attempt.save_trouble.text if job.attempt.save_trouble else None,
+        is_store_full=job.attempt.is_store_full,
         copied=job.work.copy.ref.iteration if job.work.copy else None,
         copy_s=job.work.copy.took_s if job.work.copy else None,
         request=request and scale_status(job, request),
@@ -90,7 +90,7 @@ def tasks(core: Controller, job: Job) -> list[api.TaskView]:
     present = {*job.tasks.members, job.tasks.record.in_charge}
     newest = job.tasks.record.assignment
     named = {*newest.workers, newest.coordinator} if newest and job.tasks.in_flight else present
-    if job.phase == "switching":  # the new map is reported before the newcomers have their ranks
+    if job.attempt.phase == "switching":  # the new map is reported before the newcomers have their ranks
         present -= _newcomers(job)
     for number, task in job.tasks.by_number.items():
         state: TaskState = "leaving" if number not in named else "member" if number in present else "joining"
@@ -110,20 +110,22 @@ def _newcomers(job: Job) -> set[int]:
 
 def handoff(core: Controller, job: Job) -> api.HandoffView | None:
     assignment = job.tasks.record.assignment
-    if assignment is None or job.phase not in ("preparing", "switching"):
+    if assignment is None or job.attempt.phase not in ("preparing", "switching"):
         return None
     parties = sorted((task for task in tasks(core, job) if task.state != "lost"), key=lambda s: s.state == "member")
     sizes = job.size, job.size
     if job.tasks.in_flight:
         sizes = job.tasks.held.total() - len(_newcomers(job)), len(assignment.workers)
-    return api.HandoffView(job.id, job.spec.name, job.record.term, assignment.number, job.phase, *sizes, parties)
+    return api.HandoffView(
+        job.id, job.spec.name, job.record.term, assignment.number, job.attempt.phase, *sizes, parties
+    )
 
 
 def log_ended(core: Controller, now: float, job: Job) -> bool:
     """Whether no more lines can come. An agent sends a task's last lines before it stops listing the task."""
     if job.record.ended_at is None:
         return False
-    agents = filter(None, map(core.agents.known.get, job.former_slots))
+    agents = filter(None, map(core.agents.known.get, job.restarts.former_slots))
     return now - job.record.ended_at > LINGER_S or not any(task.job == job.full_id for a in agents for task in a.tasks)
 
 

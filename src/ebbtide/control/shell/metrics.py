@@ -59,7 +59,10 @@ class _State(Collector):
             "jobs_behind": ("Jobs with no slack left", sum(slack < 0 for slack in slacks)),
             "jobs_late": ("Unfinished jobs that are late, or will be", sum(bool(job.late) for job in fleet.jobs)),
             "jobs_ended_late": ("Ended jobs on record that were late", archived.late + ended_late),
-            "jobs_not_saving": ("Jobs whose saving is delayed", sum(job.save_trouble is not None for job in jobs)),
+            "jobs_not_saving": (
+                "Jobs whose saving is delayed",
+                sum(job.attempt.save_trouble is not None for job in jobs),
+            ),
             "least_slack_seconds": ("The least slack of any job", min(slacks, default=0.0)),
             "stored_bytes": ("What all jobs have in the checkpoint store", core.stored_bytes()),
             "boot_seconds": ("A cautious figure for a boot", fleet.boot_s),

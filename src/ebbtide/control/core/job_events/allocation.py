@@ -1,0 +1,191 @@
+"""What a job asks of the allocator, and what it does with the answer."""
+
+from ebbtide.control.core.job import Job
+from ebbtide.control.core.job_events import stops
+from ebbtide.control.core.lifecycle import Event
+from ebbtide.protocol.api import JobState
+from ebbtide.scheduler.plan import Demand, Grant, Ground, Stage, Wait, demand_of
+
+_GROUNDS = {
+    Ground.SPARE: "the jobs ahead of it will not need its cores",
+    Ground.TIME_LIMIT: "its time limit ends before those that the next job waits for",
+    Ground.PREEMPTIBLE: "it is preempted when a job ahead of it can use its cores",
+}
+
+
+def demand(job: Job, now: float) -> Demand | None:
+    """What the job asks of the allocator's next pass. None if it has no part of the quota."""
+    record, tasks = job.record, job.tasks
+    if record.state == "suspended" or record.awaits or job.room.wait or job.work.owes_search:
+        return None
+    pinned = record.granted_pin if record.pin_waits and not job.has_tasks else record.pinned
+    coordinator, others, members, busy = None, [], job.restarts.former_slots, False
+    stage = Stage.NEW if record.state == "queued" else Stage.RECOVERING
+    if job.has_tasks:
+        stage = Stage.RUNNING
+        members = tasks.assigned if tasks.in_flight else tasks.member_slots or tasks.held
+        in_charge = tasks.record.in_charge
+        coordinator = tasks.by_number[in_charge].machine
+        others = [tasks.by_number[number].machine for number in tasks.coordinators if number != in_charge]
+        unsteady = record.state != "running" or job.attempt.phase != "running" or job.attempt.broken is not None
+        busy = unsteady or tasks.in_flight or bool(others) or now < job.sizing.retry_at
+    # A job whose ranks cannot move wants what it has, so that no machine boots in vain.
+    stays = job.has_tasks and job.sizing.is_immovable and not tasks.in_flight
+    # But those on a preempted machine may be able to, and their loss would cost all the job's unsaved work.
+    stays = stays and not any(map(job.context.is_preempted, tasks.held))
+    demand = demand_of(
+        job.id,
+        job.limits_within_memory,
+        stage,
+        job.submitted.submitted_at * job.context.speed,
+        None if stays else job.sizing.recommendation,
+        members,
+        tasks.held,
+        coordinator,
+        other_coordinators=others,
+        busy=busy or stays,
+        size=None if stays and pinned != job.size else pinned,
+        anchored=not job.sizing.policy.rebalances,
+        memory_floor=record.memory_floor,
+        claim=tasks.record.claim,
+    )
+    if (width := job.width) > 1:  # it may have shared cores in an attempt on machines with more memory
+        demand.width, demand.sharing, demand.claim = width, None, None
+    demand.immovable = stays
+    demand.granted_pin = record.granted_pin or 0
+    demand.awaits_store = job.awaits_store(now)
+    advised = job.sizing.recommendation.size if job.sizing.recommendation else record.limits.workers
+    demand.regains = min(record.granted_pin or min(advised, record.limits.workers), demand.size)
+    if job.sizing.resize_reason and not record.pinned:
+        demand.reason = job.sizing.resize_reason
+    if pinned != record.granted_pin:
+        demand.size_before_pin = max(record.granted_pin or record.limits.workers, record.memory_floor)
+    if tasks.in_flight:
+        demand.fallback = tasks.fallback
+    demand.suspects, demand.barred = job.restarts.suspects.rank(now)
+    has_published = record.saved is not None and (record.kept_output or not record.set_aside)
+    if job.has_tasks or job.work.newest or has_published:  # otherwise any machine will do
+        demand.arithmetic = record.arithmetic
+    if not job.has_tasks:  # its workers must all be alike, since they may import a library at any time
+        demand.unused_libraries = job.work.unused_libraries
+    return demand.backing_off() if now < job.restarts.retry_at or job.restarts.awaits_code else demand
+
+
+def grant(job: Job, now: float, grant: Grant, backfill: Ground | None = None) -> None:
+    """Assigns tasks for a grant. For a job with tasks that begins a resize, and for one with none an attempt."""
+    record, had_tasks, before, claim_facts = job.record, job.has_tasks, job.size, _claim_facts(job, now)
+    assignment = job.tasks.assign(now, record.term, grant)
+    job.log.listen_to(job.tasks.machines())
+    job.outbox.note(
+        "assignment",
+        job=job.id,
+        term=record.term,
+        number=assignment.number,
+        workers=assignment.workers,
+        coordinator=assignment.coordinator,
+        coordinator_machine=grant.coordinator,
+        request=record.request if record.pinned == grant.size else None,
+        reason=grant.reason,
+        before=before,
+        wanted=job.wanted,
+        claim=grant.claim,
+        **claim_facts,
+    )
+    if record.arithmetic != grant.arithmetic:
+        record.arithmetic = grant.arithmetic
+        job.save()
+    if had_tasks:
+        job.log.decision(now, "grant", grant.reason)
+        return
+    job.begin_attempt(now)
+    if backfill:
+        record.backfill = backfill
+        job.log.decision(now, "backfill", f"it starts ahead of its turn, since {_GROUNDS[backfill]}")
+    if record.launched_at is None and record.started_at is None:
+        record.launched_at, record.suspended_at = now, None
+    begins = f"iteration {record.restore.iteration}" if record.restore else "setup"
+    if record.restore_copy:
+        begins = f"the fast copy of iteration {record.restore_copy.ref.iteration}"
+    record.copy = record.restore_copy  # a released one belongs to a history that this attempt replaces
+    job.log.event(now, "start", f"attempt {record.term} begins from {begins} on {grant.size} workers")
+
+
+def set_claim(job: Job, now: float, claim: float | None) -> None:
+    """Changes the cores that the job is guaranteed, and leaves its workers where they are."""
+    advice, claim_facts = job.sizing.recommendation, _claim_facts(job, now)
+    job.tasks.set_claim(now, claim)
+    job.outbox.note("claim", job=job.id, term=job.record.term, claim=claim, **claim_facts)
+    what = "a whole core for each worker" if claim is None else f"{claim:.1f} cores, shared by {job.size} workers"
+    job.log.decision(now, "claim", f"it now has {what}" + (f": {advice.reason}" if advice else ""))
+
+
+def set_wait(job: Job, now: float, wait: Wait | None) -> None:
+    """Takes the allocator's reason for not meeting the job's demand, if it has one."""
+    job.sizing.set_wait(wait)
+    if wait is not None:
+        job.log.decision(now, f"wait: {wait.cause.value}", wait.reason)
+    cannot_start = wait and wait.refused and not job.has_tasks
+    if cannot_start and job.asks_to_grow and not job.record.pin_waits:
+        job.record.pin_waits = True  # so it starts at its own size
+        job.save()
+
+
+def end_backfill(job: Job) -> None:
+    """No job waits ahead of this one any more."""
+    job.record.backfill = None
+    job.save()
+
+
+def preempt(job: Job, now: float, other: str) -> None:
+    """Saves the job and puts it back in the queue. If it cannot be saved, it runs on."""
+    job.log.event(now, "preempt", f"it is preemptible, and {other} is ahead of it and needs its cores")
+    stops.stop(job, now, "preempt")
+
+
+def awaited_ended(job: Job, now: float, other: str, state: JobState | None) -> None:
+    """A job that this one is to start after has ended. It has no state if it has been deleted since."""
+    if state == "completed":
+        job.record.awaits = tuple(id for id in job.record.awaits if id != other)
+        job.log.decision(now, "after", f"{other} has completed")
+        job.save()
+        job.context.request_pass()
+    else:
+        fate = "failed" if state == "failed" else f"was {state or 'deleted'}"
+        job.end(now, Event.CANCEL, f"it was to start after {other}, which {fate}")
+
+
+def may_wait_for_room(job: Job, now: float) -> bool:
+    """Whether the job is queued, or could go back to the queue at little cost."""
+    record = job.record
+    if job.room.is_ignored or (job.is_attempt_inherited and job.room.saved_at is None):
+        return False
+    unsaved_s = min(job.attempt_s(now), now - (job.room.saved_at or 0.0))
+    loses_little = unsaved_s < job.context.tuning.suspend_s and job.attempt.phase != "finishing"
+    may_go_back = record.state == "running" and loses_little and job.search.is_current(now)
+    return record.state == "queued" or (may_go_back and job.checkpoint_bytes > 0)
+
+
+def wait_for_room(job: Job, now: float, reason: str | None) -> None:
+    """Keeps the job queued, or with None lets it start. A job that runs gives up its attempt."""
+    if reason and job.has_tasks:
+        job.move(Event.STOP)
+        job.requeue(now, reason)
+        job.record.suspended_at = now
+    if bool(reason) != bool(job.room.wait):
+        job.log.event(now, "room", reason or "the checkpoint store has room for it")
+        job.outbox.mark_changed(job.id)
+        job.context.request_pass()
+    job.room.wait = reason
+    if not reason and job.record.admitted_bytes != job.checkpoint_bytes:
+        job.record.admitted_bytes = job.checkpoint_bytes
+        job.save()
+
+
+def _claim_facts(job: Job, now: float) -> dict[str, float]:
+    """For the audit, which checks that no claim is cut below both of these."""
+    if (asked := demand(job, now)) is None:
+        return {}
+    return {
+        "had_cores": min(asked.granted, sum(asked.members.values())),
+        "wanted_cores": asked.cores / asked.width,  # like the above, with a whole worker as one core
+    }

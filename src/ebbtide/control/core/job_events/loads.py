@@ -1,0 +1,67 @@
+"""Takes the loads that a job reports to its policy, which recommends a size."""
+
+from ebbtide.autoscale.policy import Situation
+from ebbtide.control.core.failure_detector import SWAMPED_PACE_S
+from ebbtide.control.core.job import Job
+from ebbtide.model.load import Load
+from ebbtide.model.reference import with_reference
+from ebbtide.store.chunks import with_parity
+
+# At most this share of the time that a job may lose is kept for storing its end, or a young job would seem far behind.
+_ENDING_SHARE = 0.5
+
+
+def update_load(job: Job, now: float, load: Load) -> None:
+    """Runs the job's policy if it is due. For a job that has just completed, records whether it was late."""
+    record, context = job.record, job.context
+    load = with_reference(load, record.limits, context.speed, record.state == "completed")
+    job.tasks.mark_baseline(now, record.shadow_s)
+    if load.baseline_s > record.shadow_s:
+        packing, kept = context.fixed_packing(job), record.shadow_s / load.baseline_s
+        record.fixed_packing = kept * (record.fixed_packing or packing) + (1 - kept) * packing
+    record.shadow_s = load.baseline_s
+    if load.state_bytes > 0 and (workers := job.size):
+        job.room.expected_bytes = workers * with_parity(load.state_bytes // workers)
+    if record.state == "completed":
+        with job.outbox.containing(f"job {job.id}"):  # a faulty load must not undo the completion
+            record.late = job.lateness_under(now, load)
+        if record.late:
+            job.log.event(now, "late", record.late)
+        return
+    is_due = job.sizing.is_due(now, load, context.speed, context.heartbeats.job_interval_s)
+    if context.detector.is_swamped(now):
+        is_due = now - max(job.sizing.decided_at, context.detector.began_at) >= SWAMPED_PACE_S
+    if is_due and record.state == "running" and job.tasks.members:
+        _run_policy(job, now, load)
+
+
+def _run_policy(job: Job, now: float, load: Load) -> None:
+    record, context, before = job.record, job.context, job.wanted
+    allowed_s = (record.limits.stretch - 1) * load.baseline_s
+    context.agents.add_probe(now, load.probed_machine, load.probe_s)
+    situation = Situation(
+        now=now * context.speed,
+        elapsed_s=job.time_s(now) * context.speed,
+        limits=job.limits_within_memory,
+        size=job.size,
+        asked=before,
+        boot_s=context.boot_s(),
+        slot_memory_bytes=context.sizes.slot_memory_bytes * job.width,
+        reserved_bytes=job.spec.rank_bytes * job.spec.blocks,
+        may_lend=job.width == 1,
+        claim=job.tasks.record.claim,
+        round_trip_s=context.agents.round_trip_s * context.speed,
+        ending_s=min(job.sizing.ending_s * context.speed, _ENDING_SHARE * allowed_s),
+        is_uneven=context.agents.evenness.is_uneven,
+    )
+    if situation.claim is not None:
+        job.tasks.charge_borrowed(now, load.used_s / context.speed)
+    # A faulty policy or load must not undo a checkpoint that came in the same report. The job keeps its size.
+    with job.outbox.containing(f"job {job.id}"):
+        record.memory_floor = situation.memory_floor(load)
+        job.sizing.decide(now, load, situation, None if record.pinned else job.log)
+        record.late = job.lateness(now, foretell=False)  # for the next leader, until the job reports to it
+    if job.wanted != before:
+        context.request_pass()
+    if load.iterations and job.log.sample_due(now, context.speed, load.work_s):
+        job.sample(now)

@@ -1,0 +1,211 @@
+"""A job's failures. An attempt is marked as broken, its machines answer a roll call, and then it is rolled back."""
+
+from collections.abc import Iterable
+
+from msgspec import structs
+
+from ebbtide.control.core import backoff, store_reach
+from ebbtide.control.core.job import TEXT_CHARS, Job
+from ebbtide.control.core.job_events import reports, stops
+from ebbtide.control.core.lifecycle import Event
+from ebbtide.control.core.outbox import Adopt
+from ebbtide.control.core.store_requests import Failed
+from ebbtide.directory.shared_folder import NO_SHARED_FOLDER
+from ebbtide.job.spec import CheckpointRef
+from ebbtide.protocol.control import Blame, Broken, Loss, TaskStatus
+
+_ERROR_CHARS = 16_000  # so that the job's record fits one write
+# A program's rounds end by the clock, so even a hung one ends a few more in each attempt. Those are no progress.
+_IDLE_ROUNDS = 10
+
+
+def lose_task(job: Job, number: int, why: str, blame: Blame) -> bool:
+    """Returns whether the loss is news. Whether the attempt survives it is for the runtime to say."""
+    if (task := job.tasks.lose(number, why, blame)) is None:
+        return False
+    _suspect(job, [task.machine])
+    job.attempt.loading.pop(number, None)
+    if blame == "job" and job.attempt.crash is None and why != task.lost:
+        job.attempt.crash = why
+    job.outbox.note("lost", job=job.id, term=job.record.term, seat=number, machine=task.machine, why=why)
+    return True
+
+
+def pass_over(job: Job, tasks: Iterable[int]) -> None:
+    """The machines of these tasks cannot serve the job, or cannot reach each other. The last is the likeliest."""
+    known, assignment = job.tasks.by_number, job.tasks.record.assignment
+    if assignment and (machines := [known[number].machine for number in tasks if number in known]):
+        job.restarts.suspects.shun(assignment.number, machines)
+        job.context.request_pass()
+
+
+def update_task(job: Job, status: TaskStatus, cut_off_s: float) -> None:
+    """`cut_off_s` is how long the task's calls to the store have failed while the controller's have not.
+
+    Leaving its machine costs the unsaved work, and may not help, so the job waits twice as long each time.
+    """
+    if status.ended is not None and status.blame == "machine":
+        job.attempt.was_refused = True
+        pass_over(job, [] if status.pid else [status.task])
+    job.attempt.loading.pop(status.task, None)
+    if status.loading:
+        job.attempt.loading[status.task] = status.store_trouble
+    if job.attempt.broken is None and cut_off_s > store_reach.PATIENCE_S * 2**job.restarts.left_for_store:
+        job.restarts.left_for_store += 1
+        pass_over(job, [status.task])
+        cause = f"{job.tasks.by_number[status.task].machine} cannot reach the checkpoint store"
+        job.attempt.mark_broken(Broken(f"{cause}, though the controller can: {status.store_trouble}"))
+
+
+def report_failure(job: Job, now: float, error: str, loss: Loss | None, lacks_upload: bool) -> None:
+    """Fails the job, unless the `loss` is that of an older release's checkpoint. Then the job starts again."""
+    record = job.record
+    if lacks_upload:
+        _await_code(job, now, error)
+        return
+    if loss is None or record.restore == job.submitted.origin:
+        fail(job, now, error)
+        return
+    record.rollbacks += 1
+    job.work.keep_output(loss.iteration, loss.output)
+    job.set_checkpoints_aside("older_release")
+    _try_again(job, now, f"it starts again, because {loss.what[:TEXT_CHARS]}")
+
+
+def roll_back(job: Job, now: float) -> None:
+    """Ends a broken attempt, unless the store must first be searched for checkpoints that were never reported."""
+    record, broken = job.record, job.attempt.broken
+    assert broken is not None
+    if not job.search.may_end_attempt(now, record.term, job.work.resume_point):
+        return
+    if not broken.damaged and (limit := job.limit_reached(now)):  # with no controller, that ends its machines
+        job.log.event(now, "limit", f"it has reached {limit}, and attempt {record.term} has ended: {broken.cause}")
+        stops.stop(job, now, "limit", save=False)
+        return
+    if broken.clash:
+        _share_files(job, now, broken)
+        return
+    lost = sorted(job.tasks.lost().items(), key=lambda item: item[1].blame != "job")
+    losses: dict[tuple[str, str | None], str] = {}  # one for each machine and cause
+    for number, task in lost:
+        losses.setdefault((task.machine, task.lost), f"task {number} on {task.machine}: {task.lost}")
+    cause = "; ".join([broken.cause, *list(losses.values())[:3]])
+    if broken.damaged and record.restore in record.checkpoints:
+        job.work.give_up(record.restore, broken)
+        job.outbox.note("damaged", job=job.id, key=record.restore.key)
+    elif broken.damaged and record.restore is not None and record.restore.is_origin:
+        fail(job, now, f"its copy of the state of job {job.submitted.from_job} is damaged: {cause}")
+        return
+    elif broken.lost_copy and record.copy and record.copy == record.restore_copy:
+        job.outbox.note("copy_lost", job=job.id, key=record.copy.ref.key)
+        job.work.lose_copy()
+        _try_again(job, now, f"its fast copy is lost: {cause}")  # this is still the same rollback
+        return
+    else:
+        _count_failure(job, now, backoff.most_to_blame((task.blame for _, task in lost), broken.blame))
+        if not lost:  # a stall or a broken link names no machine
+            _suspect(job, job.tasks.machines())
+    record.last_failure = cause[:TEXT_CHARS]
+    record.rollbacks += record.term_began_at is not None  # an attempt that never iterated has lost no work
+    if reason := backoff.reason_to_give_up(record, job.context.tuning.max_rollbacks):
+        fail(job, now, f"{reason}; the last: {cause}" + (f"\n{job.attempt.crash}" if job.attempt.crash else ""))
+        return
+    _try_again(job, now, cause)
+
+
+def fail(job: Job, now: float, error: str) -> None:
+    if len(error) > _ERROR_CHARS:
+        error = f"{error[: _ERROR_CHARS // 2]}\n...\n{error[-_ERROR_CHARS // 2 :]}"
+    job.end(now, Event.FAIL, error)
+
+
+def found_code(job: Job) -> None:
+    job.restarts.awaits_code = False
+    job.context.request_pass()
+
+
+def found_again(job: Job, now: float, ref: CheckpointRef) -> None:
+    """Goes forward to a checkpoint that was given up as missing, and is back in the store."""
+    if ref != job.wanted_back:
+        return
+    cause = f"the checkpoint of iteration {ref.iteration} is back in the store"
+    job.work.return_to(ref)
+    job.outbox.note("found_again", job=job.id, **structs.asdict(ref))
+    job.log.event(now, "adopt", cause)
+    job.next_attempt(now, Event.ROLL_BACK, cause)
+    job.context.request_pass()
+
+
+def search_done(job: Job, now: float, search: Adopt, found: CheckpointRef | None, failed: Failed | None) -> None:
+    job.search.answered(now, search, failed, is_stopping=job.record.state == "suspending")
+    if found is not None and found.term == job.work.saving_attempt:
+        job.log.event(now, "adopt", f"iteration {found.iteration} was saved while no controller was listening")
+        job.outbox.note("adopted", job=job.id, term=found.term, iteration=found.iteration)
+        reports.record_checkpoint(job, now, found, found.running_s)
+        if job.record.state == "completed":  # its time ended when it stored its result
+            job.record.suspended_s += now - (job.record.finished_at or now)
+        elif job.work.owes_search and job.work.resume_point != job.record.restore:
+            job.requeue(now, "a later checkpoint was found")  # only a new attempt may change where it begins
+
+
+def _await_code(job: Job, now: float, cause: str) -> None:
+    """The store may be being copied back, so the job waits with no machines until `GivenUpSearch` finds it."""
+    _count_failure(job, now, "machine")
+    job.record.last_failure = cause[:TEXT_CHARS]
+    job.record.rollbacks += job.record.term_began_at is not None
+    _try_again(job, now, cause)
+    job.restarts.awaits_code = job.record.stop_cause is None and not job.ended
+
+
+def _share_files(job: Job, now: float, broken: Broken) -> None:
+    """A rank has needed another rank's file. No checkpoint is affected, since each is checked before it is stored.
+
+    In a shared directory, that can only be a file of which several ranks had written parts of their own. Nothing
+    but a run from the start gives it whole.
+    """
+    record, cause = job.record, broken.cause[:TEXT_CHARS]
+    if job.context.shared is None:
+        fail(job, now, f"{cause}, {NO_SHARED_FOLDER}")
+    elif record.shares_files and record.restore == job.submitted.origin and record.restore_copy is None:
+        fail(job, now, f"{cause}, but the job that it starts from has that file only in parts")
+    else:
+        if record.shares_files:
+            job.work.keep_output(job.work.saved_iteration, broken.output)
+            job.set_checkpoints_aside("file_in_parts")
+        what = "starts again, to write it whole" if record.shares_files else "goes on in one shared directory"
+        record.shares_files = True
+        record.rollbacks += record.term_began_at is not None
+        _try_again(job, now, f"{cause}, so the job {what}")
+
+
+def _try_again(job: Job, now: float, cause: str) -> None:
+    record = job.record
+    job.log.event(now, "rollback", f"attempt {record.term} broke near iteration {record.iteration}: {cause}")
+    if record.stop_cause == "preempt":  # a suspension would give up its fast copy
+        stops.call_off(job, now, "the preemption is called off until it has recovered")
+    if record.state == "suspending":
+        stops.finish(job, now, cause)
+    else:
+        job.next_attempt(now, Event.ROLL_BACK, cause)
+        job.restarts.retry_at = now + backoff.delay_s(record, job.context.speed)
+
+
+def _count_failure(job: Job, now: float, blame: Blame) -> None:
+    """An attempt that got further than any before it clears the count of crashes and kills."""
+    record = job.record
+    if record.iteration > record.furthest:
+        record.furthest, record.fruitless, record.kills, record.fruitless_s = record.iteration, 0, 0, 0.0
+    elif blame == "job":
+        record.fruitless_s += job.attempt_s(now)
+    if job.spec.program and blame == "job":
+        record.furthest = max(record.furthest, record.iteration + _IDLE_ROUNDS)
+    record.setbacks += 1
+    record.fruitless += blame == "job"
+    record.kills += blame == "kill"
+    if blame == "machine" and record.term_began_at is None and job.attempt.was_refused:
+        record.failed_starts += 1
+
+
+def _suspect(job: Job, machines: list[str]) -> None:
+    if assignment := job.tasks.record.assignment:
+        job.restarts.suspects.blame(assignment.number, machines)

@@ -1,0 +1,62 @@
+"""What a leader knows of a job beyond its records, by subject. None of it is stored: a new leader learns it again."""
+
+from msgspec import Struct, field
+
+from ebbtide.base.trouble import Kind, Trouble
+from ebbtide.control.core.backoff import Suspects
+from ebbtide.protocol.control import Broken, Phase
+
+
+class Attempt(Struct):
+    """What the leader has heard from a job's current attempt. The job gets a new one whenever it loses its tasks."""
+
+    phase: Phase | None = None
+    report_due: float | None = None
+    loading: dict[int, str] = field(default_factory=dict)  # tasks that wait for the store, and why, if it fails
+    is_storing: bool = False  # a checkpoint has been copied, and is on its way to the store
+    save_trouble: Trouble | None = None
+    trouble_since: float | None = None  # since when saving has been delayed, in this phase
+    unsavable: str | None = None  # why its ranks were refused, the last time that it tried to save them
+    saved_while_stopping: bool = False  # but it had run past that checkpoint
+    stale_files: str | None = None  # a sentence on files outside its directory that have not followed it
+    broken: Broken | None = None  # once set, the attempt is rolled back as soon as its roll call ends
+    crash: str | None = None  # the stack of the first crash, which is too long for the tasks' record
+    was_refused: bool = False  # a machine that is up has said that it cannot run one of the tasks
+
+    @property
+    def is_store_full(self) -> bool:
+        return self.save_trouble is not None and self.save_trouble.kind is Kind.STORE_FULL
+
+    def mark_broken(self, broken: Broken) -> None:
+        """The first cause is kept, unless a later one says that the checkpoint or the copy is damaged."""
+        if self.broken is None or broken.damaged or broken.lost_copy:
+            self.broken = broken
+
+
+class Restarts(Struct):
+    """What a job's earlier attempts mean for when and where its next one starts."""
+
+    retry_at: float = 0.0  # the back-off: the job asks for no machines until then
+    awaits_code: bool = False  # which the store lacks. Under a new leader, one more attempt finds that out
+    former_slots: dict[str, int] = field(default_factory=dict)  # where the last attempt's workers were, by machine
+    suspects: Suspects = field(default_factory=Suspects)
+    left_for_store: int = 0  # machines that it has left since it last saved, because they could not reach the store
+
+
+class Room(Struct):
+    """What `store_room` needs in order to judge whether a job's checkpoints fit."""
+
+    wait: str | None = None  # why the checkpoint store's room keeps the job queued
+    is_ignored: bool = False  # its owner has ended that wait
+    expected_bytes: int = 0  # of its first checkpoint
+    saved_at: float | None = None  # under this leader
+
+
+class Copies(Struct):
+    """Where a job's fast copies may go. `keepers.Keepers` sets the last three, which are as in `CopyPlan`."""
+
+    are_wanted: bool | None = None  # as its runtime last said, if it has
+    has_new: bool = False  # one has been recorded, and `Keepers` has yet to follow it
+    keepers: dict[str, str] = field(default_factory=dict)
+    lasting: frozenset[str] = frozenset()
+    going: frozenset[str] = frozenset()
