@@ -4,7 +4,8 @@ import contextlib
 
 from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.core.archiver import Restored
-from ebbtide.control.core.commands import Commands, UnknownError
+from ebbtide.control.core.commands import Commands
+from ebbtide.control.core.requests.refusals import UnknownError
 
 
 def archived_entry(core, blobs, name):

@@ -11,9 +11,9 @@ from ebbtide.base.job_ids import full_id
 from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.core import records, store_requests
 from ebbtide.control.core.archiver import READERS_S
-from ebbtide.control.core.commands import BusyError, ConflictError, UnknownError
 from ebbtide.control.core.job_log import LogSnapshot
 from ebbtide.control.core.outbox import Discard
+from ebbtide.control.core.requests.refusals import BusyError, ConflictError, UnknownError
 from ebbtide.control.core.storage import tightest
 from ebbtide.control.store_io import perform
 from ebbtide.protocol.api import LogLine, job_id
@@ -206,7 +206,7 @@ def test_an_upload_that_a_deletion_has_erased_makes_no_job(world, failover):
     if failover:
         world.take_over()
     with pytest.raises(BusyError, match="given up"):
-        world.commands.submit(world.now, "key-0", spec, "checksum", upload)
+        world.commands.submissions.submit(world.now, "key-0", spec, "checksum", upload)
 
 
 def test_a_deleted_jobs_id_is_not_reused_while_a_machine_that_was_cut_off_may_run_it(world):

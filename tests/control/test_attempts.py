@@ -259,7 +259,7 @@ def test_draining_moves_workers_and_coordinator_with_no_rollback(world: World, n
     if notice:
         world.agents[machine].preempted = True
     else:
-        world.commands.drain(world.now, world.key(), machine)
+        world.commands.pool.drain(world.now, world.key(), machine)
     world.until(lambda: machine not in world.cloud.live)
     world.run(20)
     status = world.status(job)
@@ -280,7 +280,7 @@ def test_the_history_shows_a_notice_before_the_move_that_it_causes(world: World)
 def test_the_history_shows_a_rollback_before_the_release_that_it_allows(world: World) -> None:
     job = world.start(4)
     (machine,) = {task.machine for task in world.tasks(job)}
-    world.commands.drain(world.now, world.key(), machine)
+    world.commands.pool.drain(world.now, world.key(), machine)
     for task in [*world.tasks(job), *world.tasks(job, "coordinator")]:
         world.kill_task(job, task)
     world.until(lambda: machine not in world.cloud.live)
@@ -291,7 +291,7 @@ def test_the_history_shows_a_rollback_before_the_release_that_it_allows(world: W
 def test_a_predecessors_late_report_frees_nothing_and_does_not_put_it_back_in_charge(world: World) -> None:
     job = world.start(4)
     old, machine = world.coordinator(job), world.tasks(job, "coordinator")[0].machine
-    world.commands.drain(world.now, world.key(), machine)
+    world.commands.pool.drain(world.now, world.key(), machine)
     world.until(lambda: len(world.tasks(job, "coordinator")) == 2 and old.phase == "preparing")
     late = structs.replace(old.report(world.now), serial=10_000)
     # The successor, like a real one, holds its predecessor for a while.
@@ -307,7 +307,7 @@ def test_losing_the_coordinator_while_its_successor_waits_is_acted_on_at_once(wo
     job = world.start(4)
     old = world.tasks(job, "coordinator")[0]
     world.coordinator(job).frozen = True
-    world.commands.drain(world.now, world.key(), old.machine)
+    world.commands.pool.drain(world.now, world.key(), old.machine)
     world.until(lambda: len(world.tasks(job, "coordinator")) == 2)
     world.take_over()
     world.run(1.5)

@@ -154,7 +154,7 @@ def test_the_heartbeat_stays_quick_where_the_settings_leave_no_time_for_a_slow_o
 
 def test_no_job_is_shown_as_recorded_between_the_slices_of_the_step_that_writes_it(world: World) -> None:
     jobs = [world.start(2) for _ in range(2)]
-    world.commands.change_pool(world.now, world.key(), api.PoolChange(None, 1))
+    world.commands.pool.change_pool(world.now, world.key(), api.PoolChange(None, 1))
     world.run(6)
     world.scale(jobs[0], 3)
     assert not world.core.is_being_recorded(world.now, jobs[0])

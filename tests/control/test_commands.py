@@ -7,8 +7,8 @@ from msgspec import structs
 
 from ebbtide.base.work import finish
 from ebbtide.control.core import views
-from ebbtide.control.core.commands import BusyError, ConflictError, DeletedError, InvalidError
 from ebbtide.control.core.job_log import LOG_CHARS, lines_after
+from ebbtide.control.core.requests.refusals import BusyError, ConflictError, DeletedError, InvalidError
 from ebbtide.control.core.time_series import SAMPLES
 from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol.api import LimitsChange, PoolChange
@@ -19,12 +19,12 @@ SPEC = JobSpec("job", "job.py:Job", {}, 64, Limits(4, 1, 16), "fixed")
 
 
 def test_a_retried_submission_makes_one_job_whoever_hears_it(world: World) -> None:
-    first = world.commands.submit(world.now, "once", SPEC, "sum")
+    first = world.commands.submissions.submit(world.now, "once", SPEC, "sum")
     world.flush()
     world.take_over()
-    assert world.commands.submit(world.now, "once", SPEC, "sum").id == first.id
+    assert world.commands.submissions.submit(world.now, "once", SPEC, "sum").id == first.id
     with pytest.raises(ConflictError, match="different job"):
-        world.commands.submit(world.now, "once", SPEC, "other code")
+        world.commands.submissions.submit(world.now, "once", SPEC, "other code")
     assert len(world.core.jobs) == 1
 
 
@@ -44,7 +44,7 @@ def test_a_retried_submission_makes_one_job_whoever_hears_it(world: World) -> No
 )
 def test_a_bad_submission_names_its_cause(world: World, change: dict[str, object], cause: str) -> None:
     with pytest.raises(InvalidError, match=cause):
-        world.commands.submit(world.now, "key", structs.replace(SPEC, **change), "sum")
+        world.commands.submissions.submit(world.now, "key", structs.replace(SPEC, **change), "sum")
     assert not world.core.jobs
 
 
@@ -128,7 +128,7 @@ def test_a_suspension_that_cannot_save_is_called_off() -> None:
 
 
 def test_the_cap_and_the_floor_are_durable(world: World) -> None:
-    world.commands.change_pool(world.now, world.key(), PoolChange(max_machines=3, spare_machines=2))
+    world.commands.pool.change_pool(world.now, world.key(), PoolChange(max_machines=3, spare_machines=2))
     world.flush()
     world.take_over()
     world.run(130)
@@ -137,18 +137,18 @@ def test_the_cap_and_the_floor_are_durable(world: World) -> None:
     world.run(20)
     assert len(world.cloud.live) == 3
     with pytest.raises(InvalidError, match="spare_machines"):
-        world.commands.change_pool(world.now, world.key(), PoolChange(spare_machines=4))
+        world.commands.pool.change_pool(world.now, world.key(), PoolChange(spare_machines=4))
 
 
 def test_teardown_leaves_no_machine_even_if_a_standby_finishes_it(world: World) -> None:
-    world.commands.change_pool(world.now, world.key(), PoolChange(spare_machines=1))
+    world.commands.pool.change_pool(world.now, world.key(), PoolChange(spare_machines=1))
     kept, running = world.start(), world.start()
     world.commands.suspend(world.now, world.key(), kept)
     world.until(lambda: world.status(kept).state == "suspended")
     queued = world.submit(16)
     world.run(1.5)
     world.cloud_hangs = True
-    assert world.commands.tear_down(world.now, "down") == [running, queued]
+    assert world.commands.pool.tear_down(world.now, "down") == [running, queued]
     world.run(1)
     assert set(views.machines_left(world.core)) == set(world.cloud.live) != set()
     world.cloud_hangs = False

@@ -2,7 +2,7 @@
 
 import pytest
 
-from ebbtide.control.core.commands import ConflictError
+from ebbtide.control.core.requests.refusals import ConflictError
 from ebbtide.job.spec import JobSpec, Limits
 from tests.control.test_queue import ask, runs, states
 from tests.control.world import World
@@ -10,7 +10,9 @@ from tests.control.world import World
 
 def after(world: World, *jobs: str) -> str:
     spec = JobSpec("job", "job.py:Job", {}, 64, Limits(1, 1, 16), "fixed")
-    return world.commands.submit(world.now, world.key(), spec, "sum", after=[world.core.jobs[id] for id in jobs]).id
+    return world.commands.submissions.submit(
+        world.now, world.key(), spec, "sum", after=[world.core.jobs[id] for id in jobs]
+    ).id
 
 
 @pytest.mark.parametrize("landed", [0, 1, 2, 99])
@@ -54,5 +56,5 @@ def test_a_shutdown_may_end_a_job_that_others_await(world: World) -> None:
     world.run(2)
     ask(world, "cancel", first)
     assert world.status(first).state == "suspending"
-    world.commands.tear_down(world.now, world.key(), save=False)
+    world.commands.pool.tear_down(world.now, world.key(), save=False)
     world.until(lambda: states(world, first, second) == ["cancelled"] * 2)

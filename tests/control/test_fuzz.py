@@ -9,7 +9,7 @@ import msgspec
 import pytest
 
 from ebbtide.autoscale.registry import POLICIES
-from ebbtide.control.core.commands import InvalidError
+from ebbtide.control.core.requests.refusals import InvalidError
 from ebbtide.job.spec import JobSpec, Limits
 from tests.control.fuzz import PATHS, fuzz, fuzz_cluster
 from tests.control.served import SUBMISSION
@@ -56,7 +56,7 @@ def test_a_job_that_is_accepted_with_extreme_options_runs(policy):
         world = World()
         spec = JobSpec("job", "job.py:Job", {}, 64, Limits(4, 1, 16), policy, {**often, name: value})
         with contextlib.suppress(InvalidError):
-            job = world.commands.submit(world.now, "key", spec, "sum").id
+            job = world.commands.submissions.submit(world.now, "key", spec, "sum").id
             world.until(lambda world=world, job=job: world.status(job).saved == 15)
             for view in (world.status(job), world.core.jobs[job].log.snapshot()):
                 msgspec.json.decode(msgspec.json.encode(view), type=type(view))

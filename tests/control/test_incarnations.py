@@ -86,7 +86,7 @@ def test_an_upload_that_made_a_job_is_never_discarded(world, left_by_an_earlier_
     upload = world.core.uploads.begin(world.now, job_id("key"))
     world.run(uploads.RENEW_S + 1)
     world.core.uploads.renew(world.now, upload)
-    world.commands.submit(world.now, "key", SPEC, "sum", upload)
+    world.commands.submissions.submit(world.now, "key", SPEC, "sum", upload)
     world.flush()
     assert f"uploads/{upload}" not in world.store
     if left_by_an_earlier_release:

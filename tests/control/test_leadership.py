@@ -173,7 +173,7 @@ def test_the_controller_dies_at_each_step_of_a_release(world: World, crash_at: i
     """The leader dies before or after each commit of a drain. Its successor finishes or forgets it, and can resize."""
     job = world.start(8)
     machine = world.tasks(job, "coordinator")[0].machine
-    world.commands.drain(world.now, world.key(), machine)
+    world.commands.pool.drain(world.now, world.key(), machine)
     commits = iter(range(1000))
 
     def crash(batch: Batch) -> int | None:
@@ -216,7 +216,7 @@ def test_a_machine_vanishes_in_each_state(world: World, state: State) -> None:
         world.until(lambda: world.status(job).state == "running")
     if state in (State.DRAINING, State.RELEASING):
         world.terminate_fails = True
-        world.commands.drain(world.now, world.key(), machine)
+        world.commands.pool.drain(world.now, world.key(), machine)
     world.until(lambda: machine in world.core.ledger.by_state[state])
     world.kill_machine(machine, closing=False)
     world.scale(bystander, 6)
@@ -268,7 +268,7 @@ def storm(seed: int) -> World:
             case 7:
                 world.crash_when = lambda batch: draw.randint(0, len(batch.steps)) if batch.steps else None
             case 8 if machine in world.core.ledger.machines:
-                world.commands.drain(world.now, world.key(), machine)
+                world.commands.pool.drain(world.now, world.key(), machine)
             case 9:
                 draw.choice([world.commands.suspend, world.commands.resume])(world.now, world.key(), job)
             case 10:

@@ -13,11 +13,11 @@ import pytest
 
 from ebbtide import control
 from ebbtide.control.core import lifecycle, records
-from ebbtide.control.core.commands import ConflictError
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.job_events import recovery, reports
 from ebbtide.control.core.lifecycle import TRANSITIONS, TransitionError
 from ebbtide.control.core.outbox import AbandonedError, Adopt, Outbox
+from ebbtide.control.core.requests.refusals import ConflictError
 from ebbtide.control.core.tasks import Membership
 from ebbtide.job.loading.parsing import parse
 from ebbtide.job.spec import CheckpointRef, Ending

@@ -13,10 +13,10 @@ import pytest
 from ebbtide.base.work import finish
 from ebbtide.cluster import Cluster
 from ebbtide.control.core import failure_detector, planning, records, rollcall, uploads, views
-from ebbtide.control.core.commands import BusyError
 from ebbtide.control.core.job_events import allocation
 from ebbtide.control.core.machine_packages import MachinePackages
 from ebbtide.control.core.outbox import Adopt, Discard
+from ebbtide.control.core.requests.refusals import BusyError
 from ebbtide.control.core.sizing import Sizing
 from ebbtide.control.core.store_requests import Measure
 from ebbtide.control.shell.connections import _Connection
@@ -151,7 +151,7 @@ def test_only_an_abandoned_bundle_is_deleted_even_after_a_takeover(
     world.take_over()
     retry = world.core.uploads.begin(world.now, job)
     world.flush()
-    world.commands.submit(world.now, "key", SPEC, "sum", retry)
+    world.commands.submissions.submit(world.now, "key", SPEC, "sum", retry)
     world.flush()
     world.take_over()
     world.blobs.down = True
@@ -169,7 +169,7 @@ def test_a_bundle_that_was_given_up_makes_no_job(world: World, monkeypatch: pyte
     upload = world.core.uploads.begin(world.now, job_id("key"))
     world.run(2)
     with pytest.raises(BusyError, match="given up"):
-        world.commands.submit(world.now, "key", SPEC, "sum", upload)
+        world.commands.submissions.submit(world.now, "key", SPEC, "sum", upload)
     assert not world.core.jobs
 
 

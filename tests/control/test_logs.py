@@ -52,7 +52,7 @@ def test_a_teardown_releases_a_machine_only_after_its_tasks_last_lines(world: Wo
     job = world.start()
     machine = world.tasks(job)[0].machine
     agent = world.agents[machine]
-    world.commands.tear_down(world.now, world.key(), save=False)
+    world.commands.pool.tear_down(world.now, world.key(), save=False)
     world.silent.add(machine)
     world.run(1)
     assert world.status(job).state == "suspended" and machine in world.cloud.live
@@ -69,7 +69,7 @@ def test_a_release_waits_for_the_last_lines_but_not_for_ever(world: World, tasks
     agent, ledger = world.agents[machine], world.core.ledger
     agent.obey = lambda orders: []  # so it goes on listing its tasks
     world.until(lambda: ledger.paid_s(world.now, ledger.machines[machine]) < 3, 61)
-    world.commands.drain(world.now, world.key(), machine)
+    world.commands.pool.drain(world.now, world.key(), machine)
     reports.record_checkpoint(
         world.core.jobs[job], world.now, CheckpointRef(100, 1, f"jobs/{job}/100", "sum", final=True)
     )

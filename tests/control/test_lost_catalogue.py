@@ -4,9 +4,9 @@ import pytest
 from msgspec import structs
 
 from ebbtide.control.core import records
-from ebbtide.control.core.commands import ConflictError
 from ebbtide.control.core.job_log import LogSnapshot
 from ebbtide.control.core.owner import OWNER, OwnerRecord
+from ebbtide.control.core.requests.refusals import ConflictError
 from ebbtide.control.core.store_requests import Failed, UpdateArchive
 from ebbtide.control.store_io import perform
 from ebbtide.protocol.api import LogLine

@@ -61,7 +61,7 @@ def test_a_job_goes_forward_to_it_under_any_leader_and_only_a_few_times(world, m
 def test_down_names_only_the_jobs_that_resume_all_will_continue(world):
     stopping, running = world.start(), world.start()
     world.commands.suspend(world.now, world.key(), stopping)
-    assert world.commands.tear_down(world.now, world.key()) == [running]
+    assert world.commands.pool.tear_down(world.now, world.key()) == [running]
 
 
 def test_readers_are_sent_to_it_first_though_its_job_has_gone_back_and_ended(world, monkeypatch):

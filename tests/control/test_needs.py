@@ -2,7 +2,7 @@
 
 import pytest
 
-from ebbtide.control.core.commands import InvalidError
+from ebbtide.control.core.requests.refusals import InvalidError
 from ebbtide.job.spec import JobSpec, Limits
 from tests.control.world import SLOTS, World
 
@@ -11,7 +11,7 @@ SLOT_BYTES = (1 << 36) // SLOTS
 
 def start(world, ranks, workers, **needs):
     spec = JobSpec("job", "job.py:Job", {}, ranks, Limits(workers, 1, ranks), "fixed", **needs)
-    job = world.commands.submit(world.now, world.key(), spec, "sum").id
+    job = world.commands.submissions.submit(world.now, world.key(), spec, "sum").id
     world.until(lambda: world.status(job).state == "running", 120)
     return job
 

@@ -88,7 +88,7 @@ def test_a_job_that_ends_in_an_outage_is_charged_until_it_ended(world):
 def test_the_clouds_word_on_a_machines_end_is_billed(world, ran_on_s, minutes):
     job = world.start()
     (machine,), ended_at = world.cloud.live, world.now + ran_on_s
-    world.commands.tear_down(world.now, world.key(), save=False)
+    world.commands.pool.tear_down(world.now, world.key(), save=False)
     world.cloud_hangs = True
     world.run(5)
     outage_ends_everything(world)

@@ -7,7 +7,7 @@ import pytest
 from ebbtide.cloud.hosts import choice
 from ebbtide.cloud.hosts.messages import Entry, Report, Traits, host_of, machine_id
 from ebbtide.cloud.provider import Instance, NoneLeftError
-from ebbtide.control.core.commands import ConflictError, InvalidError
+from ebbtide.control.core.requests.refusals import ConflictError, InvalidError
 from ebbtide.scheduler.ledger_records import State
 from ebbtide.transport import handshake
 from tests.control.world import World
@@ -42,7 +42,7 @@ class Rack(World):
         return self.sizes[host_of(machine)]
 
     def cordon(self, host, reason="", key=None):
-        return self.commands.set_cordon(self.now, key or self.key(), host, reason)
+        return self.commands.pool.set_cordon(self.now, key or self.key(), host, reason)
 
     def hosts_of(self, job):
         return sorted(map(host_of, self.status(job).machines))
@@ -134,7 +134,7 @@ def test_jobs_are_sized_for_the_least_memory_of_a_slot_whichever_agent_reported_
 
 def test_a_cordon_that_could_have_no_effect_is_refused():
     with pytest.raises(ConflictError, match=r"cloud\.kind"):
-        (world := World()).commands.set_cordon(world.now, "key", "a", "")
+        (world := World()).commands.pool.set_cordon(world.now, "key", "a", "")
     for host, reason in ("a/b", ""), ("", ""), ("a", "x" * 201):
         with pytest.raises(InvalidError):
             Rack(a=1).cordon(host, reason)

@@ -7,7 +7,8 @@ import pytest
 from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.core import views
 from ebbtide.control.core.callers import Caller, Right
-from ebbtide.control.core.commands import Commands, InvalidError
+from ebbtide.control.core.commands import Commands
+from ebbtide.control.core.requests.refusals import InvalidError
 from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol import api
 from ebbtide.scheduler.plan import Cause
@@ -15,17 +16,21 @@ from tests.control.world import World
 
 
 def add(world: World, name: str, max_cores: int | None = None) -> None:
-    world.commands.add_user(world.now, world.key(), api.NewUser(name, "user", max_cores))
+    world.commands.users.add_user(world.now, world.key(), api.NewUser(name, "user", max_cores))
 
 
 def set_quota(world: World, name: str, max_cores: int) -> None:
-    world.commands.change_user(world.now, world.key(), name, api.UserChange(max_cores=max_cores))
+    world.commands.users.change_user(world.now, world.key(), name, api.UserChange(max_cores=max_cores))
 
 
 def submit(world: World, owner: str, workers: int = 4) -> str:
     world.now += 1e-4  # a new leader orders the queue by these times alone
     spec = JobSpec("job", "job.py:Job", {}, 64, Limits(workers, 1, 16), "fixed")
-    return Commands(world.core, Caller(owner, "user"), Right.SUBMIT).submit(world.now, world.key(), spec, "sum").id
+    return (
+        Commands(world.core, Caller(owner, "user"), Right.SUBMIT)
+        .submissions.submit(world.now, world.key(), spec, "sum")
+        .id
+    )
 
 
 def states(world: World, jobs: list[str]) -> list[str]:
@@ -85,7 +90,7 @@ def test_a_lowered_quota_shrinks_nothing_even_through_a_crash(world: World) -> N
 
 def test_an_owners_bill_outlasts_archiving_deletion_and_the_leader(world: World) -> None:
     jobs = [submit(world, "alice", 8), submit(world, "alice", 2), submit(world, "bob"), world.submit()]
-    world.commands.set_price(world.now, world.key(), api.Price(120, "EUR"))
+    world.commands.pool.set_price(world.now, world.key(), api.Price(120, "EUR"))
     world.run(20)
     for job in jobs:
         world.commands.cancel(world.now, world.key(), job)

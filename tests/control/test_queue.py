@@ -6,7 +6,8 @@ from itertools import count
 import pytest
 
 from ebbtide.control.core.callers import OPERATOR, Caller, Right
-from ebbtide.control.core.commands import Commands, ConflictError, ForbiddenError, InvalidError
+from ebbtide.control.core.commands import Commands
+from ebbtide.control.core.requests.refusals import ConflictError, ForbiddenError, InvalidError
 from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol import api
 from tests.control.world import World
@@ -26,7 +27,7 @@ def commands(world: World, user: str | None) -> Commands:
 def submit(world: World, workers: int, user: str | None = None, **limits) -> str:
     world.now += 1e-4  # a new leader orders equal jobs by these times alone
     spec = JobSpec("job", "job.py:Job", {}, 64, Limits(workers, 1, 16, **limits), "fixed")
-    return commands(world, user).submit(world.now, world.key(), spec, "sum").id
+    return commands(world, user).submissions.submit(world.now, world.key(), spec, "sum").id
 
 
 def start(world: World, workers: int, user: str | None = None, **limits) -> str:
@@ -184,7 +185,7 @@ def test_its_owner_may_stop_it_meanwhile_but_not_evade(world: World, verb: str, 
 
 def test_a_shutdown_meanwhile_keeps_it_suspended(world: World) -> None:
     low, _ = being_preempted(world)
-    assert low in world.commands.tear_down(world.now, world.key())
+    assert low in world.commands.pool.tear_down(world.now, world.key())
     world.coordinator(low).saves = True
     world.run(10)
     assert (world.status(low).state, world.status(low).stop_cause) == ("suspended", "shutdown")

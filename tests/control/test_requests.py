@@ -2,15 +2,16 @@
 
 import pytest
 
-from ebbtide.control.core.commands import ConflictError, DeletedError, InvalidError, UnknownError
+from ebbtide.control.core.requests.refusals import ConflictError, DeletedError, InvalidError, UnknownError
 from ebbtide.protocol.api import LimitsChange, PoolChange
 from tests.control.served import SUBMISSION
+from tests.control.verbs import handler
 from tests.control.world import World
 
 
 def ask(world: World, verb: str, *args: object, key: str = ""):
     with world.restoring(str(args[0])):
-        return getattr(world.commands, verb)(world.now, key or world.key(), *args)
+        return handler(world.commands, verb)(world.now, key or world.key(), *args)
 
 
 def reach(world: World, job: str, state: str) -> None:

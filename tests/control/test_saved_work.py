@@ -6,9 +6,9 @@ from unittest.mock import Mock
 import pytest
 
 from ebbtide.control.core import checkpoint_search
-from ebbtide.control.core.commands import ConflictError, InvalidError
 from ebbtide.control.core.job_events import recovery, reports, stops
 from ebbtide.control.core.outbox import Adopt
+from ebbtide.control.core.requests.refusals import ConflictError, InvalidError
 from ebbtide.job.spec import CheckpointRef, JobSpec, Limits
 from ebbtide.model.load import Load
 from ebbtide.protocol import api
@@ -190,7 +190,7 @@ def test_a_teardown_releases_no_machine_before_its_jobs_have_saved(world: World)
     world.coordinator(running).saves = world.coordinator(suspending).saves = False
     world.run(2)
     world.commands.suspend(world.now, world.key(), suspending)
-    world.commands.tear_down(world.now, "down")
+    world.commands.pool.tear_down(world.now, "down")
     reached = world.status(running).iteration
     world.run(10)
     world.take_over()
@@ -278,9 +278,9 @@ def test_a_job_whose_origin_is_damaged_fails_and_never_runs_its_setup(world: Wor
     source = world.core.jobs[world.start()]
     spec = JobSpec("next", "job.py:Job", {}, 64, Limits(2, 1, 4), "fixed")
     with pytest.raises(ConflictError, match="saved nothing"):
-        world.commands.vet_source(spec, source)
+        world.commands.submissions.vet_source(spec, source)
     origin = CheckpointRef(7, 0, "origin", "sum")
-    job = world.commands.submit(world.now, world.key(), spec, "sum", None, source, origin).id
+    job = world.commands.submissions.submit(world.now, world.key(), spec, "sum", None, source, origin).id
     world.until(lambda: world.status(job).saved == 10)
     for restore, broken in ((10, Broken("bad luck")), (7, Broken("a bit has flipped", damaged=True))):
         world.coordinator(job).broken = broken

@@ -27,10 +27,10 @@ def test_a_suspension_is_soon_called_off(world: World, job: str) -> None:
 
 
 def test_a_shutdown_waits_for_it_until_told_not_to_save(world: World, job: str) -> None:
-    world.commands.tear_down(world.now, world.key())
+    world.commands.pool.tear_down(world.now, world.key())
     world.run(600)
     assert (world.status(job).state, world.status(job).workers) == ("suspending", 2)
-    world.commands.tear_down(world.now, world.key(), save=False)
+    world.commands.pool.tear_down(world.now, world.key(), save=False)
     world.until(lambda: world.status(job).state == "suspended")
 
 

@@ -17,7 +17,7 @@ def test_the_queue_holds_only_jobs_that_wait_to_start_or_to_grow(world: World) -
 
     world.scale(job, 12)
     assert queue() == [job]
-    world.commands.drain(world.now, world.key(), world.tasks(job)[0].machine)
+    world.commands.pool.drain(world.now, world.key(), world.tasks(job)[0].machine)
     world.scale(job, 6)
     assert queue() == []
 

@@ -82,13 +82,13 @@ class World:
         self, workers: int = 4, least: int = 1, most: int = 16, policy: str = "fixed", name: str = "job", key: str = ""
     ) -> str:
         spec = JobSpec(name, "job.py:Job", {}, 64, Limits(workers, least, most), policy)
-        return self.commands.submit(self.now, key or self.key(), spec, "sum").id
+        return self.commands.submissions.submit(self.now, key or self.key(), spec, "sum").id
 
     def submit_uploaded(self, key: str, workers: int = 4) -> str:
         """As the API does it, which gives the job an incarnation."""
         upload = self.core.uploads.begin(self.now, api.job_id(key))
         spec = JobSpec("job", "job.py:Job", {}, 64, Limits(workers, 1, 16), "fixed")
-        return self.commands.submit(self.now, key, spec, "sum", upload).id
+        return self.commands.submissions.submit(self.now, key, spec, "sum", upload).id
 
     def start(self, workers: int = 4, least: int = 1, **more: object) -> str:
         job = self.submit(workers, least, **more)  # type: ignore[arg-type]

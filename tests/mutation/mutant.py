@@ -36,7 +36,7 @@ def mutant(name, rule, caught_by, *edits):
 # Source files, and then groups of tests, that mutants of several areas name.
 CONTROLLER, JOB, TASKS = "control/core/controller.py", "control/core/job.py", "control/core/tasks.py"
 DETECTOR, COMMANDS, AGENTS = "control/core/failure_detector.py", "control/core/commands.py", "control/core/agents.py"
-RUNTIME, WORK = "control/core/runtime.py", "control/core/saved_work.py"
+RUNTIME, WORK, INTAKE = "control/core/runtime.py", "control/core/saved_work.py", "control/core/requests/intake.py"
 COORDINATOR, RECONFIGURATION = "runtime/coordinator/core.py", "runtime/coordinator/reconfiguration.py"
 ATTEMPT, BOUNDARIES = "runtime/coordinator/attempt.py", "runtime/coordinator/boundaries.py"
 FAILURES, SUCCESSION = "runtime/coordinator/failures.py", "runtime/coordinator/succession.py"

@@ -8,6 +8,7 @@ from msgspec import structs
 
 from ebbtide.job.spec import JobSpec, Limits, Program
 from ebbtide.protocol.api import ScaleStatus, job_id
+from tests.control.verbs import handler
 from tests.sim.kernel import Process
 
 RETRY_S = 1.5
@@ -22,7 +23,7 @@ class Request:
     then: Callable[[], object] | None = None
 
     def call(self, commands, now):
-        answer = getattr(commands, self.verb)(now, self.key, *self.args)
+        answer = handler(commands, self.verb)(now, self.key, *self.args)
         return structs.replace(answer) if isinstance(answer, ScaleStatus) else None
 
 

@@ -1,9 +1,10 @@
 """Controller processes. Each leader term runs the real core and the real `PeerConnections`."""
 
 from ebbtide.base.work import finish
-from ebbtide.control.core.commands import BusyError, Commands, Refusal
+from ebbtide.control.core.commands import Commands
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.outbox import Adopt
+from ebbtide.control.core.requests.refusals import BusyError, Refusal
 from ebbtide.control.core.store_requests import Failed
 from ebbtide.control.shell.connections import PeerConnections
 from ebbtide.control.store_io import perform

@@ -44,7 +44,7 @@ def test_a_machine_with_tasks_is_never_taken_for_still_booting(then):
         else:
             world.until(lambda: world.records.number == 2)
             leader_term = world.records.holder
-            leader_term.commands.drain(leader_term.now(), "key", "m-0000")
+            leader_term.commands.pool.drain(leader_term.now(), "key", "m-0000")
         world.finish()
     assert world.told("leading")[1]["states"] == {"m-0000": "booting"}
     assert record(world, job).term == (2 if then == "it is gone" else 1)

@@ -1,13 +1,13 @@
 """Requests, reports and links that are repeated or out of date."""
 
-from tests.mutation.mutant import AGENT, AGENTS, ATTEMPTS, COMMANDS, SEEDS, mutant
+from tests.mutation.mutant import AGENT, AGENTS, ATTEMPTS, INTAKE, SEEDS, mutant
 
 MUTANTS = [
     mutant(
         "key-ignored",
         "A repeated key has no further effect",
         SEEDS,
-        (COMMANDS, "record, job = core.keys.known.get(key),", "record, job = None,"),
+        (INTAKE, "record, job = core.keys.known.get(key),", "record, job = None,"),
     ),
     mutant(
         "key-unrecorded",
@@ -24,7 +24,7 @@ MUTANTS = [
         "A repeated submission makes one job",
         SEEDS,
         (
-            COMMANDS,
+            "control/core/requests/submissions.py",
             "if job := self.vet(key, spec, code_checksum, start, environment):",
             "if (job := self.vet(key, spec, code_checksum, start)) and False:",
         ),

@@ -1,6 +1,6 @@
 """Rules that keep a job's saved work until its owner deletes it, in the records and then in the archive."""
 
-from tests.mutation.mutant import BOUNDARIES, COMMANDS, SEEDS, WORK, mutant
+from tests.mutation.mutant import BOUNDARIES, INTAKE, SEEDS, WORK, mutant
 
 ARCHIVE, SAVED_WORK = "tests/control/test_archive.py::test_", "tests/control/test_saved_work.py::test_"
 
@@ -141,7 +141,7 @@ MUTANTS = [
         "refusal-forgotten",
         "A request that the job's state forbade stays refused",
         ARCHIVE + "a_late_copy_of_a_refused_deletion_deletes_nothing",
-        (COMMANDS, "except RECORDED_REFUSALS as refusal:", "except () as refusal:"),
+        (INTAKE, "except RECORDED_REFUSALS as refusal:", "except () as refusal:"),
     ),
     mutant(
         "body-unchecked",

@@ -1,6 +1,7 @@
 """The controller's decisions, as state machines with no I/O and no clock. `controller.Controller` is the way in.
 
-    controller, commands       events from agents, runtimes and the cloud; the operator's requests
+    controller                 events from agents, runtimes and the cloud
+    commands, requests         users' requests, each of which has one outcome
     outbox                     the output of each step, and the rule that it is recorded before it is acted on
     records, owner, keys       what is kept in the record store, and whose it is; idempotency keys
     lifecycle, job             a job's table of transitions, and the state machine that follows it

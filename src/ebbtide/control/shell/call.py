@@ -21,16 +21,10 @@ from ebbtide.control.archive.formats import Entry, Query, View
 from ebbtide.control.core import views
 from ebbtide.control.core.archiver import Restored
 from ebbtide.control.core.callers import Caller, Right
-from ebbtide.control.core.commands import (
-    BusyError,
-    Commands,
-    ConflictError,
-    InvalidError,
-    Refusal,
-    UnknownError,
-)
+from ebbtide.control.core.commands import Commands
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
+from ebbtide.control.core.requests.refusals import BusyError, ConflictError, InvalidError, Refusal, UnknownError
 from ebbtide.control.shell.leader import LeaderTerm
 from ebbtide.protocol.api import KEY_HEADER, MAX_KEY_CHARS, MAX_WAIT_S, JobStatus, JobSummary, scoped_key
 from ebbtide.store.blobs import BlobsError, MissingBlobError, StoreFullError

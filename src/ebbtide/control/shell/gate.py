@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from aiohttp import web
 
-from ebbtide.control.core.commands import BusyError, ForbiddenError, Refusal
+from ebbtide.control.core.requests.refusals import BusyError, ForbiddenError, Refusal
 from ebbtide.control.shell.call import Call
 from ebbtide.control.shell.leader import LeaderTerm
 from ebbtide.control.shell.routes import Route

@@ -13,7 +13,7 @@ from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from ebbtide.control.core import views
-from ebbtide.control.core.commands import RECORDED_REFUSALS, BusyError, Refusal, TokenError
+from ebbtide.control.core.requests.refusals import RECORDED_REFUSALS, BusyError, Refusal, TokenError
 from ebbtide.control.settings import Settings
 from ebbtide.control.shell import metrics
 from ebbtide.control.shell.gate import run_if_allowed

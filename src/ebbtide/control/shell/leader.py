@@ -20,11 +20,11 @@ from weakref import WeakValueDictionary
 from ebbtide.base.work import Work
 from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.core import views
-from ebbtide.control.core.commands import BusyError
 from ebbtide.control.core.controller import Controller, Setup
 from ebbtide.control.core.failure_detector import TICK_S
 from ebbtide.control.core.outages import PULSE_S
 from ebbtide.control.core.outbox import Batch
+from ebbtide.control.core.requests.refusals import BusyError
 from ebbtide.control.shell.background import BackgroundIO, Resources
 from ebbtide.control.shell.clock import ClusterClock
 from ebbtide.control.shell.connections import PeerConnections

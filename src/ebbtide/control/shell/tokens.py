@@ -8,7 +8,7 @@ from typing import NamedTuple
 from urllib.parse import unquote
 
 from ebbtide.control.core.callers import OPERATOR, Caller
-from ebbtide.control.core.commands import TokenError
+from ebbtide.control.core.requests.refusals import TokenError
 from ebbtide.control.core.users import Users
 from ebbtide.protocol.api import NAME_END, OPERATOR_NAME
 from ebbtide.transport.authority import Authority

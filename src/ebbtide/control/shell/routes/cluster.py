@@ -4,7 +4,7 @@ import asyncio
 
 from ebbtide.base.work import each
 from ebbtide.control.core import views
-from ebbtide.control.core.commands import BusyError, ConflictError, InvalidError
+from ebbtide.control.core.requests.refusals import BusyError, ConflictError, InvalidError
 from ebbtide.control.shell.call import Call
 from ebbtide.control.shell.slicing import in_slices
 from ebbtide.job.packages import Packages, installed
@@ -20,11 +20,11 @@ async def machines(call: Call) -> list[api.MachineView]:
 
 async def drain(call: Call) -> api.MachineView:
     key, machine = call.key, call.request.match_info["machine"]
-    return await call.leader.apply(lambda now: call.commands.drain(now, key, machine))
+    return await call.leader.apply(lambda now: call.commands.pool.drain(now, key, machine))
 
 
 async def hosts(call: Call) -> list[api.HostView]:
-    known = call.commands.hosts()
+    known = call.commands.pool.hosts()
     if not call.core.machines.hears_cloud(call.now):
         refusal = BusyError if call.core.machines.is_new(call.now) else ConflictError
         raise refusal("no roster answers, so the hosts are not known; see `ebbtide services`")
@@ -34,12 +34,12 @@ async def hosts(call: Call) -> list[api.HostView]:
 async def cordon(call: Call) -> api.HostView:
     key, host = call.key, call.request.match_info["host"]
     reason = (await call.body(api.Cordon)).reason if call.request.body_exists else ""
-    return await call.leader.apply(lambda now: call.commands.set_cordon(now, key, host, reason))
+    return await call.leader.apply(lambda now: call.commands.pool.set_cordon(now, key, host, reason))
 
 
 async def uncordon(call: Call) -> api.HostView:
     key, host = call.key, call.request.match_info["host"]
-    return await call.leader.apply(lambda now: call.commands.set_cordon(now, key, host, None))
+    return await call.leader.apply(lambda now: call.commands.pool.set_cordon(now, key, host, None))
 
 
 async def packages(call: Call) -> list[Packages]:
@@ -53,13 +53,13 @@ async def pool(call: Call) -> api.PoolLimits:
 
 async def change_pool(call: Call) -> api.PoolLimits:
     key, change = call.key, await call.body(api.PoolChange)
-    await call.leader.apply(lambda now: call.commands.change_pool(now, key, change))
+    await call.leader.apply(lambda now: call.commands.pool.change_pool(now, key, change))
     return call.core.machines.limits
 
 
 async def set_price(call: Call) -> api.Price:
     key, price = call.key, await call.body(api.Price)
-    await call.leader.apply(lambda now: call.commands.set_price(now, key, price))
+    await call.leader.apply(lambda now: call.commands.pool.set_price(now, key, price))
     return price
 
 
@@ -88,8 +88,8 @@ async def teardown(call: Call) -> api.Teardown:
     deadline = call.now + call.wait_s
     key, save = call.key, bool(call.number("save", 1))
     unsaved = set(await call.body(list[str], _JOB_LIST_BYTES) if call.request.body_exists else ())
-    suspended = await call.leader.apply(lambda now: call.commands.tear_down(now, key, save, unsaved))
-    is_open = bool(call.number("close", 0)) and not call.commands.close(deadline + _CLOSED_S)
+    suspended = await call.leader.apply(lambda now: call.commands.pool.tear_down(now, key, save, unsaved))
+    is_open = bool(call.number("close", 0)) and not call.commands.pool.close(deadline + _CLOSED_S)
     while views.machines_left(call.core) and call.now < deadline:
         await call.leader.committed()
         await asyncio.sleep(0.05)

@@ -7,9 +7,9 @@ from typing import TypeVar
 
 from ebbtide.control.core import views
 from ebbtide.control.core.callers import Right
-from ebbtide.control.core.commands import RECORDED_REFUSALS, DeletedError, UnknownError
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.job_log import LogSnapshot, lines_after
+from ebbtide.control.core.requests.refusals import RECORDED_REFUSALS, DeletedError, UnknownError
 from ebbtide.control.shell.call import Call
 from ebbtide.protocol import api
 

@@ -14,7 +14,7 @@ from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.archive.formats import Entry
 from ebbtide.control.core import views
 from ebbtide.control.core.callers import Right
-from ebbtide.control.core.commands import InvalidError
+from ebbtide.control.core.requests.refusals import InvalidError
 from ebbtide.control.core.storage import tightest
 from ebbtide.control.core.summaries import archived_summary
 from ebbtide.control.shell.call import Call, refusing_store_errors

@@ -15,8 +15,8 @@ from aiohttp import web
 from ebbtide.base.job_ids import plain_id
 from ebbtide.control.archive.formats import Entry
 from ebbtide.control.core.callers import Right
-from ebbtide.control.core.commands import BusyError, ConflictError, InvalidError, UnknownError, no_such_job
 from ebbtide.control.core.job import Job
+from ebbtide.control.core.requests.refusals import BusyError, ConflictError, InvalidError, UnknownError, no_such_job
 from ebbtide.control.shell.call import Call
 from ebbtide.control.shell.routes.transfers import SMALL_BYTES, slot, while_moving
 from ebbtide.protocol import api

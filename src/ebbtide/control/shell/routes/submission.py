@@ -13,8 +13,10 @@ from ebbtide.base.job_ids import full_id, plain_id
 from ebbtide.base.text import size_text
 from ebbtide.control.core import records
 from ebbtide.control.core.callers import Right
-from ebbtide.control.core.commands import MAX_NAME_CHARS, ConflictError, InvalidError, UnknownError
 from ebbtide.control.core.job import Job
+from ebbtide.control.core.requests.refusals import ConflictError, InvalidError, UnknownError
+from ebbtide.control.core.requests.specs import MAX_NAME_CHARS
+from ebbtide.control.core.requests.submissions import vet_after
 from ebbtide.control.shell.call import Call, TooLargeError
 from ebbtide.control.shell.routes.listings import store_use
 from ebbtide.control.shell.routes.objects import checked_key, hold_checkpoint, store_folder
@@ -54,7 +56,7 @@ async def _submit(call: Call, id: str, submission: api.Submission) -> api.JobSta
             raise UnknownError(f"there is no job with the id or name {start.as_given!r:.200}")
 
     def vet(now: float) -> api.JobStatus | None:
-        job = commands.vet(key, spec, checksum, start, submission.environment)
+        job = commands.submissions.vet(key, spec, checksum, start, submission.environment)
         if job and submission.upload:
             call.core.uploads.abandon(submission.upload, call.caller.name)  # which does nothing if it is the job's own
         return call.status(job) if job else None
@@ -63,11 +65,11 @@ async def _submit(call: Call, id: str, submission: api.Submission) -> api.JobSta
         return repeated
     source = None if submission.from_job is None else await replace(call, right=Right.READ).find(submission.from_job)
     if source:
-        commands.vet_source(spec, source)
+        commands.submissions.vet_source(spec, source)
     if len(submission.after) > api.MAX_AFTER:
         raise InvalidError(f"a job may start after at most {api.MAX_AFTER} others, not {len(submission.after)}")
     after = [await replace(call, right=Right.SEE).find(name) for name in submission.after]
-    commands.vet_after(after, source)
+    vet_after(call.core, after, source)
     await _check_room(call, 2 * len(submission.code) + (await _origin_bytes(call, source) if source else 0))
     upload, owner = await _upload_for(call, submission)
     await call.leader.committed()
@@ -76,7 +78,9 @@ async def _submit(call: Call, id: str, submission: api.Submission) -> api.JobSta
     origin, damage = await _copy_origin(call, submission, source, owner, upload) if source else (None, None)
 
     def add(now: float) -> api.JobStatus:
-        job = commands.submit(now, key, spec, checksum, upload, source, origin, start, submission.environment, after)
+        job = commands.submissions.submit(
+            now, key, spec, checksum, upload, source, origin, start, submission.environment, after
+        )
         if source and (names := _changed_variables(source.submitted.environment, submission.environment)):
             job.log.event(now, "start", f"these variables differ from those of {source.id}: {', '.join(names):.2000}")
         if damage:
@@ -99,7 +103,7 @@ async def begin_upload(call: Call) -> Upload:
     job, request = job_id(call.key), await call.body(UploadRequest, 16 * api.MAX_SPEC_BYTES)
 
     def is_new(_: float) -> bool:
-        return job not in call.core.jobs and not call.commands.vet(call.key, request.spec, "")
+        return job not in call.core.jobs and not call.commands.submissions.vet(call.key, request.spec, "")
 
     def must_wait(now: float) -> bool:
         return job in call.core.jobs or (now < waits_until and call.core.uploads.is_under_way(now, job))

@@ -8,7 +8,7 @@ from weakref import WeakKeyDictionary
 
 from aiohttp import web
 
-from ebbtide.control.core.commands import BusyError
+from ebbtide.control.core.requests.refusals import BusyError
 from ebbtide.transport.sockets import moved_bytes
 
 SMALL_BYTES = 256 << 10

@@ -19,22 +19,24 @@ async def listing(call: Call) -> list[api.User]:
 
 async def add(call: Call) -> api.Credential:
     key, new = call.key, await call.body(api.NewUser)
-    return _credential(call, *await _apply(call, lambda now: call.commands.add_user(now, key, new)))
+    return _credential(call, *await _apply(call, lambda now: call.commands.users.add_user(now, key, new)))
 
 
 async def change(call: Call) -> api.User:
     key, user, asked = call.key, call.request.match_info["user"], await call.body(api.UserChange)
-    return _user(call, *await _apply(call, lambda now: call.commands.change_user(now, key, user, asked)))
+    return _user(call, *await _apply(call, lambda now: call.commands.users.change_user(now, key, user, asked)))
 
 
 async def renew(call: Call) -> api.Credential:
     key, user = call.key, call.request.match_info["user"]
-    return _credential(call, *await _apply(call, lambda now: call.commands.replace_token(now, key, user, renew=True)))
+    return _credential(
+        call, *await _apply(call, lambda now: call.commands.users.replace_token(now, key, user, renew=True))
+    )
 
 
 async def revoke(call: Call) -> api.User:
     key, user = call.key, call.request.match_info["user"]
-    return _user(call, *await _apply(call, lambda now: call.commands.replace_token(now, key, user, renew=False)))
+    return _user(call, *await _apply(call, lambda now: call.commands.users.replace_token(now, key, user, renew=False)))
 
 
 async def _apply(call: Call, command: _Command) -> tuple[str, UserRecord]:

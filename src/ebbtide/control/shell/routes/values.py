@@ -10,7 +10,7 @@ from contextlib import suppress
 
 from aiohttp import web
 
-from ebbtide.control.core.commands import ConflictError, Refusal
+from ebbtide.control.core.requests.refusals import ConflictError, Refusal
 from ebbtide.control.shell.call import Call, LostError, TooLargeError
 from ebbtide.control.shell.routes.transfers import slot, while_moving
 from ebbtide.job.spec import CheckpointRef

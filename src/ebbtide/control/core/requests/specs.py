@@ -1,0 +1,116 @@
+"""Checks a job's spec, limits and environment, as far as that needs no cluster."""
+
+import math
+import re
+
+import msgspec
+from msgspec import structs
+
+from ebbtide.autoscale.registry import make_policy
+from ebbtide.control.core.job import Job
+from ebbtide.control.core.requests.refusals import (
+    ConflictError,
+    InvalidError,
+)
+from ebbtide.job.environment import check_environment
+from ebbtide.job.spec import (
+    MAX_BLOCKS,
+    MAX_PRIORITY,
+    MAX_RANK_BYTES,
+    MAX_THREADS,
+    MAX_WORKERS,
+    JobSpec,
+    Limits,
+)
+from ebbtide.protocol.api import (
+    MAX_SPEC_BYTES,
+    Environment,
+    LimitsChange,
+)
+from ebbtide.scheduler.plan import Ground
+
+MAX_NAME_CHARS = 100
+LEAST_REFERENCE_S, MOST_REFERENCE_S, MOST_REFERENCE_ITERATIONS = 0.001, 10**9, 10**12
+_EXACT_TIMES = 8  # the exact form of a parameter may take so many times the bytes that its JSON may
+_OPTIONAL_LIMITS = ("max_time_s", "max_cost", "reference_s", "reference_iterations")
+
+
+def check_spec(spec: JobSpec) -> None:
+    if not 0 < len(spec.name) <= MAX_NAME_CHARS or not spec.name.isprintable() or re.search(r"/|^\.\.?$", spec.name):
+        raise InvalidError(
+            f"a job's name is 1 to {MAX_NAME_CHARS} printable characters with no slash: {spec.name[:200]!r}"
+        )
+    if not 1 <= spec.blocks <= MAX_BLOCKS:
+        raise InvalidError(f"blocks must be from 1 to {MAX_BLOCKS}, not {spec.blocks}")
+    if not 0 < spec.stall_s < math.inf:
+        raise InvalidError(f"stall_s must be above 0, not {spec.stall_s}")
+    if not (1 <= spec.threads <= MAX_THREADS and 0 <= spec.rank_bytes <= MAX_RANK_BYTES):
+        raise InvalidError(f"threads must be from 1 to {MAX_THREADS}, and rank_bytes from 0 to {MAX_RANK_BYTES}")
+    _check_limits(spec.limits, spec)
+    try:
+        make_policy(spec.policy, spec.policy_options)
+        exact_bytes = sum(map(len, (spec.exact_params or {}).values()))
+        size = max(len(msgspec.msgpack.encode(as_json(spec))), exact_bytes // _EXACT_TIMES)
+    except ValueError as error:
+        raise InvalidError(str(error)) from None
+    except OverflowError:
+        raise InvalidError("a whole number among the job's parameters does not fit in 64 bits") from None
+    if size > MAX_SPEC_BYTES:
+        raise InvalidError(f"the job's parameters take {size} bytes, over the limit of {MAX_SPEC_BYTES}; ship a file")
+
+
+def check_variables_and_packages(environment: Environment) -> None:
+    try:
+        check_environment(environment.variables)
+    except ValueError as error:
+        raise InvalidError(str(error)) from None
+    if len(msgspec.msgpack.encode([environment.chosen, environment.packages, environment.remarks])) > MAX_SPEC_BYTES:
+        raise InvalidError(f"the names of a job's packages and variables may take {MAX_SPEC_BYTES} bytes")
+
+
+def changed_limits(job: Job, change: LimitsChange) -> Limits:
+    given = {field: value for field, value in structs.asdict(change).items() if value is not None}
+    given |= {field: None for field in _OPTIONAL_LIMITS if given.get(field) == 0}
+    if change.reference_s is not None and change.reference_iterations is None:  # the old count was of the old time
+        given["reference_iterations"] = None
+    limits = structs.replace(job.record.limits, **given)
+    _check_limits(limits, job.spec)
+    is_longer = (limits.max_time_s or math.inf) > (job.record.limits.max_time_s or math.inf)
+    if is_longer and job.record.backfill is Ground.TIME_LIMIT:
+        raise ConflictError(
+            f"its time limit let job {job.id} start ahead of jobs that still wait; "
+            "suspend it, and resume it with the higher limit"
+        )
+    return limits
+
+
+def as_json(spec: JobSpec) -> JobSpec:
+    return structs.replace(spec, exact_params=None)
+
+
+def _check_limits(limits: Limits, spec: JobSpec) -> None:
+    blocks = spec.blocks
+    if not 1 <= limits.min_workers <= limits.workers <= limits.max_workers:
+        raise InvalidError(
+            f"the fixed size ({limits.workers}), which sets the job's promised time, must lie from min_workers"
+            f" ({limits.min_workers}, at least 1) to max_workers ({limits.max_workers}); `scale` can pin a size"
+        )
+    if limits.max_workers > min(blocks, MAX_WORKERS):
+        raise InvalidError(
+            f"max_workers ({limits.max_workers}) may be at most the number of blocks ({blocks}), and {MAX_WORKERS}"
+        )
+    if abs(limits.priority) > MAX_PRIORITY:
+        raise InvalidError(f"priority must be from {-MAX_PRIORITY} to {MAX_PRIORITY}, not {limits.priority}")
+    if not 1 <= limits.stretch <= 100:
+        raise InvalidError(f"stretch must be from 1 to 100, not {limits.stretch}")
+    for field in _OPTIONAL_LIMITS:
+        if (limit := getattr(limits, field)) is not None and not 0 < limit < math.inf:
+            raise InvalidError(f"{field} must be above 0, not {limit}")
+    if limits.reference_s and not LEAST_REFERENCE_S <= limits.reference_s <= MOST_REFERENCE_S:
+        raise InvalidError(f"reference_s must be from {LEAST_REFERENCE_S} to {MOST_REFERENCE_S:,} seconds")
+    if (limits.reference_iterations or 0) > MOST_REFERENCE_ITERATIONS:
+        raise InvalidError(f"reference_iterations may be at most {MOST_REFERENCE_ITERATIONS:,}")
+    if limits.reference_iterations and spec.program:
+        raise InvalidError("reference_iterations does not apply to an MPI program, whose iterations cannot be seen")
+    if limits.reference_iterations and not limits.reference_s:
+        raise InvalidError("reference_iterations needs reference_s (--reference-time): how long those iterations take")
