@@ -10,9 +10,9 @@ import ebbtide
 class Stir(ebbtide.Job):
     """Each step changes a share of the state, and then computes for `step_s` of processor time."""
 
-    def __init__(self, blocks, mib, iterations, step_s, changing):
+    def __init__(self, blocks, mib, iterations, step_s, changing, meetings=1):
         self.blocks, self.words, self.iterations, self.step_s = blocks, mib << 17, iterations, step_s
-        self.changing_words = int(changing * self.words)
+        self.changing_words, self.meetings = int(changing * self.words), meetings
 
     def setup(self, block):
         words = np.random.default_rng(block.index).integers(1 << 62, size=self.words)
@@ -20,9 +20,12 @@ class Stir(ebbtide.Job):
 
     def step(self, block, state):
         state["words"][: self.changing_words] += block.allreduce(block.iteration)
-        until = time.thread_time() + self.step_s
-        while time.thread_time() < until:
-            sum(range(2000))
+        for meeting in range(self.meetings):
+            if meeting:
+                block.allreduce(0)
+            until = time.thread_time() + self.step_s / self.meetings
+            while time.thread_time() < until:
+                sum(range(2000))
         if block.index == 0:
             print(block.iteration, time.time(), flush=True)
         return block.iteration == self.iterations - 1
