@@ -1,15 +1,18 @@
 """A worker's ranks go to real keepers, over sockets, and come back."""
 
+import os
 import socket
+import threading
 from collections import Counter
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import pytest
 
-from ebbtide.copies import client
+from ebbtide.copies import client, serving
 from ebbtide.copies.client import RemoteKeepers
-from ebbtide.copies.keeper import KeeperError, Put, ranges_of
+from ebbtide.copies.keeper import Get, KeeperError, Put, ranges_of
 from ebbtide.copies.serving import MachineKeepers
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.launcher.interface import RankCopy
@@ -18,6 +21,7 @@ from ebbtide.runtime.coordinator.copies import choose_keepers
 from ebbtide.runtime.coordinator.unrecorded import Unrecorded
 from ebbtide.runtime.worker.copies import give_to_keepers, read_kept
 from ebbtide.snapshot.image import PAGE_BYTES, Image
+from ebbtide.snapshot.pages import read_buffer
 from ebbtide.store.images import SavedRank
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.transport.authority import Authority
@@ -34,12 +38,19 @@ class Pool:
     def __init__(self, memory_bytes):
         self.authority = Authority.create()
         identity = self.authority.issue("job-a")
-        self.machines = {name: MachineKeepers(name, host, Network(), memory_bytes) for name, host in HOSTS.items()}
+        self.pids = {("own", "a", 1): os.getpid()}
+        self.machines = {
+            name: MachineKeepers(name, host, Network(), memory_bytes, partial(self._pid_of, name))
+            for name, host in HOSTS.items()
+        }
         for machine in self.machines.values():
             machine.follow(["a"], {"a": identity})
         self.addresses = {name: f"{HOSTS[name]}:{machine.ports['a']}" for name, machine in self.machines.items()}
         self.keepers = RemoteKeepers(identity, Network(), "own")
         self.pages = np.random.default_rng(0).integers(256, size=(PAGES, PAGE_BYTES), dtype=np.uint8)
+
+    def _pid_of(self, machine, job, task):
+        return self.pids.get((machine, job, task), 0)
 
     @property
     def rank(self):
@@ -65,15 +76,49 @@ def pool():
     pool.close()
 
 
-def test_only_new_pages_travel_wherever_the_old_ones_now_lie(pool, monkeypatch):
-    pool.write((1, 1))
+def sizes_sent(monkeypatch):
     sizes, write = [], Stream.write
     monkeypatch.setattr(Stream, "write", lambda stream, views: sizes.extend(map(len, views)) or write(stream, views))
+    return sizes
+
+
+def test_only_new_pages_travel_wherever_the_old_ones_now_lie(pool, monkeypatch):
+    pool.pids.clear()
+    pool.write((1, 1))
+    sizes = sizes_sent(monkeypatch)
     pool.pages = np.concatenate([pool.pages[::-1], np.zeros((50, PAGE_BYTES), np.uint8)])
     pool.pages[[0, 7, 8, 549], 5] += 1
     written = pool.write((1, 2), (1, 1))
     assert sum(size for size in sizes if size % PAGE_BYTES == 0) == len(HOSTS) * 5 * PAGE_BYTES
     assert all(pool.read(written, machine) == pool.rank for machine in HOSTS)
+
+
+@pytest.mark.parametrize("readable", [PAGES, 400, 0])
+def test_a_worker_sends_its_own_keeper_only_what_that_cannot_read(readable, pool, monkeypatch):
+    def read_some(pid, address, numbers, *rest):
+        return read_buffer(pid, address if numbers[-1] < readable else -(1 << 40), numbers, *rest)
+
+    monkeypatch.setattr(serving, "read_buffer", read_some)
+    monkeypatch.setattr(serving, "_PAGES_A_READ", 200)
+    pool.pages = np.frombuffer(b"odd" + pool.pages.tobytes(), np.uint8, offset=3)
+    sizes, written = sizes_sent(monkeypatch), pool.write((1, 1))
+    assert sum(size for size in sizes if size % PAGE_BYTES == 0) == (2 * PAGES - readable) * PAGE_BYTES
+    assert all(pool.read(written, machine) == pool.rank for machine in HOSTS)
+
+
+def test_a_keeper_holds_nothing_that_it_read_after_the_worker_had_given_up(pool, monkeypatch):
+    has_begun, may_read, keeper = threading.Event(), threading.Event(), pool.machines["own"]._by_job["a"][0]
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            serving, "read_buffer", lambda *given: has_begun.set() or (may_read.wait() and read_buffer(*given))
+        )
+        patch.setattr(client, "STALL_S", 1.0)
+        assert "own" in pool.write((1, 1)).refusals and has_begun.wait(10)
+    pool.pages += 1
+    may_read.set()
+    eventually(lambda: not keeper._arriving)
+    with pytest.raises(KeeperError, match="does not have"):
+        keeper.get(Get((1, 1), 0))
 
 
 def test_pages_that_ranks_have_in_common_take_room_once(pool):

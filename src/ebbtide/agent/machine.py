@@ -256,6 +256,11 @@ class TaskManager:
     def pid(self, number: int) -> int:
         return self._processes[number].pid
 
+    def pid_of_task(self, job: str, number: int) -> int:
+        """0 unless the task runs here. Any thread may call this."""
+        task = self._tasks.get((job, number))
+        return task.pid if task and not task.ended else 0
+
     def apply_orders(self, orders: Orders, now: float) -> list[Action]:
         """Starts the tasks that are ordered and kills the others. Orders from an older controller are ignored."""
         stamp = (orders.leader, orders.serial)

@@ -88,7 +88,9 @@ class Agent:
         self._core_table = CoreTable(self._cores, self._history)
         self._children = Children(self, first_base)
         network = pkgutil.resolve_name(settings.network)()
-        self._keepers = MachineKeepers(settings.machine, settings.host, network, self._memory_bytes)
+        self._keepers = MachineKeepers(
+            settings.machine, settings.host, network, self._memory_bytes, self._machine.pid_of_task
+        )
         self._cpu_s: dict[int, float] = {}  # by pid, as of the last question
         self._logs = Logs()
         self._log_owners: dict[int, tuple[str, int]] = {}  # by process, the job and task in whose log its output goes

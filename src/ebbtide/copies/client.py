@@ -1,7 +1,9 @@
 """A worker's calls to keepers. Each blocks, takes a connection of its own, and fails with `KeeperError`.
 
-Put ──> Reply, with the numbers of the pages that the keeper lacks ──> those pages ──> Reply
+Put ──> Reply, with the numbers of the pages that the keeper lacks ──> those pages, and `END` ──> Reply
 Get ──> Reply, with the rank's bytes
+
+The keeper on the worker's own machine first reads what it can straight from the worker's memory, and so lacks less.
 """
 
 from collections.abc import Iterator
@@ -10,7 +12,7 @@ from typing import Protocol
 
 import msgspec
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from ebbtide.copies.keeper import Get, KeeperError, Put, ranges_of
 from ebbtide.transport.identity import Identity
@@ -19,6 +21,7 @@ from ebbtide.transport.sockets import split_address
 from ebbtide.transport.stream import Stream, framed
 
 STALL_S = 4.0  # a keeper that moves no byte for this long is passed over
+END = b"."  # shows that the worker has lived, and left its pages unchanged, while the keeper read them
 
 
 class Reply(Struct, frozen=True, array_like=True):
@@ -46,8 +49,9 @@ class RemoteKeepers:
         self._identity, self._network, self._machine = identity, network, machine
 
     def put(self, machine: str, address: str, put: Put, pages: memoryview) -> float:
+        put = structs.replace(put, pages_at=np.frombuffer(pages, np.uint8).ctypes.data)
         with self._asking(machine, address, put) as stream:
-            stream.write(ranges_of(pages, np.frombuffer(_read_reply(stream)[1], np.intp)))
+            stream.write([*ranges_of(pages, np.frombuffer(_read_reply(stream)[1], np.intp)), memoryview(END)])
             return _read_reply(stream)[0].cpu_s
 
     def get(self, machine: str, address: str, wanted: Get) -> memoryview:

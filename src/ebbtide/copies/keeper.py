@@ -38,6 +38,7 @@ class Put(Struct, frozen=True, array_like=True, tag=True):
     recorded: Stamp | None  # the copy that a rollback would go to. No other older one is needed
     hashes: bytes  # of its pages
     tail: bytes  # what follows those
+    pages_at: int = 0  # their address in the task's process
 
 
 class Get(Struct, frozen=True, array_like=True, tag=True):
@@ -80,7 +81,9 @@ class _Index:
         self._keys, self._slots = keys[order], slots[order]
 
     def candidates(self, keys: NDArray[np.uint64]) -> Numbers:
-        return self._slots.take(np.searchsorted(self._keys, keys), mode="clip")
+        order, slots = np.argsort(keys), np.empty(len(keys), np.intp)  # a search in order stays in the cache
+        slots[order] = self._slots.take(np.searchsorted(self._keys, keys[order]), mode="clip")
+        return slots
 
 
 class Keeper:

@@ -2,27 +2,33 @@
 
 import threading
 import time
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 from functools import partial
 
 import msgspec
 
-from ebbtide.copies.client import STALL_S, Reply, target_name
-from ebbtide.copies.keeper import ROOM_SHARE, Get, Keeper, KeeperError, Put, Room, ranges_of
+from ebbtide.copies.client import END, STALL_S, Reply, target_name
+from ebbtide.copies.keeper import ROOM_SHARE, Arrival, Get, Keeper, KeeperError, Put, Room, ranges_of
+from ebbtide.snapshot.pages import read_buffer
 from ebbtide.transport.bulk import StreamListener
 from ebbtide.transport.identity import Identity
 from ebbtide.transport.network import Network
 from ebbtide.transport.stream import Stream, framed
 
+_PAGES_A_READ = 4096
+_LONGEST_READ_S = STALL_S / 4  # the worker hears nothing meanwhile
 _decode_request = msgspec.msgpack.Decoder(Put | Get).decode
 
 
 class MachineKeepers:
     """Threads serve the connections, so no call here waits for one."""
 
-    def __init__(self, machine: str, host: str, network: Network, memory_bytes: int) -> None:
-        self.room = Room(int(ROOM_SHARE * memory_bytes))
+    def __init__(
+        self, machine: str, host: str, network: Network, memory_bytes: int, pid_of: Callable[[str, int], int]
+    ) -> None:
+        """`pid_of` gives the process of a job's task, or 0 if that is not on this machine. Any thread may call it."""
+        self.room, self._pid_of = Room(int(ROOM_SHARE * memory_bytes)), pid_of
         self._target, self._host, self._network = target_name(machine), host, network
         self._by_job: dict[str, tuple[Keeper, StreamListener]] = {}
 
@@ -38,12 +44,12 @@ class MachineKeepers:
             threading.Thread(target=keeper.close, name="free-copies", daemon=True).start()
         for job in identities.keys() - self._by_job.keys():
             with suppress(OSError):  # the job does without this machine, until the next orders
-                serve = partial(_serve, keeper := Keeper(self.room))
+                serve = partial(_serve, keeper := Keeper(self.room), partial(self._pid_of, job))
                 listener = StreamListener(self._host, identities[job], self._network, self._target, serve, 2 * STALL_S)
                 self._by_job[job] = keeper, listener
 
 
-def _serve(keeper: Keeper, stream: Stream) -> None:
+def _serve(keeper: Keeper, pid_of: Callable[[int], int], stream: Stream) -> None:
     def reply(answer: Reply, *body: memoryview) -> None:
         stream.write(framed(msgspec.msgpack.encode(answer), body))
 
@@ -53,9 +59,21 @@ def _serve(keeper: Keeper, stream: Stream) -> None:
             reply(Reply(), *keeper.get(request))
             return
         with keeper.receiving(request) as arrival:
-            reply(Reply(), arrival.lacking.data)
-            for gap in ranges_of(keeper.pages, arrival.slots):
+            count = _read_from_worker(pid_of(request.task), request.pages_at, arrival, keeper.pages)
+            reply(Reply(), arrival.lacking[count:].data)
+            for gap in *ranges_of(keeper.pages, arrival.slots[count:]), memoryview(bytearray(END)):
                 stream.read_into(gap)
         reply(Reply(cpu_s=time.thread_time()))
     except (KeeperError, msgspec.DecodeError) as error:
         reply(Reply(str(error)))
+
+
+def _read_from_worker(pid: int, address: int, arrival: Arrival, pages: memoryview) -> int:
+    """Returns how many of the lacking pages it has read. A socket takes three times the processor time."""
+    count, deadline = 0, time.monotonic() + _LONGEST_READ_S
+    while pid and count < len(arrival.slots) and time.monotonic() < deadline:
+        numbers, slots = arrival.lacking[count:][:_PAGES_A_READ], arrival.slots[count:][:_PAGES_A_READ]
+        if not read_buffer(pid, address, numbers, slots, pages):
+            break
+        count += len(slots)
+    return count

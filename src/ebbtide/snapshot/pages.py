@@ -127,16 +127,21 @@ def write_memory(pid: int, numbers: Numbers, slots: Numbers, pages: memoryview) 
         raise MemoryError("the rank's pages could not all be written")
 
 
+def read_buffer(pid: int, address: int, numbers: Numbers, slots: Numbers, pages: memoryview) -> bool:
+    """Reads pages that are numbered from any `address` on. Returns whether the kernel has given them all."""
+    with suppress(OSError):
+        return _transfer("process_vm_readv", pid, numbers, slots, pages, address)
+    return False
+
+
 def _read_range(pid: int, start: int, view: memoryview) -> None:
     slots = np.arange(len(view) // PAGE_BYTES)
     _read_memory(pid, slots + start // PAGE_BYTES, slots, view)
 
 
 def _read_memory(pid: int, numbers: Numbers, slots: Numbers, pages: memoryview) -> None:
-    with suppress(OSError):
-        if _transfer("process_vm_readv", pid, numbers, slots, pages):
-            return
-    _read_protected(pid, numbers, slots, pages)
+    if not read_buffer(pid, 0, numbers, slots, pages):
+        _read_protected(pid, numbers, slots, pages)
 
 
 def _read_protected(pid: int, numbers: Numbers, slots: Numbers, pages: memoryview) -> None:
@@ -160,11 +165,11 @@ def _batches(numbers: Numbers, slots: Numbers) -> Iterator[Numbers]:
         yield from (found[at : at + _MOST_RUNS] for at in range(0, len(found), _MOST_RUNS))
 
 
-def _transfer(name: str, pid: int, numbers: Numbers, slots: Numbers, pages: memoryview) -> bool:
+def _transfer(name: str, pid: int, numbers: Numbers, slots: Numbers, pages: memoryview, origin: int = 0) -> bool:
     """Whether every page has been copied."""
     assert ((slots >= 0) & (slots < len(pages) // PAGE_BYTES)).all(), "the kernel would use the worker's other memory"
     for batch in _batches(numbers, slots):
-        here, there = batch[:, 1:] + [np.frombuffer(pages, np.uint8).ctypes.data, 0], batch[:, ::2]
+        here, there = batch[:, 1:] + [np.frombuffer(pages, np.uint8).ctypes.data, 0], batch[:, ::2] + [origin, 0]
         if syscall(name, pid, here.tobytes(), len(batch), there.tobytes(), len(batch)) != batch[:, 2].sum():
             return False
     return True

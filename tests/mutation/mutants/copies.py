@@ -70,6 +70,12 @@ MUTANTS = [
         (KEEPER, "is_used[arrival.slots] = True", "pass"),
     ),
     mutant(
+        "late-read-kept",
+        "A keeper holds what it has read from a worker only if the worker was still waiting",
+        KEEPERS + "a_keeper_holds_nothing_that_it_read_after_the_worker_had_given_up",
+        ("copies/client.py", 'END = b"."', 'END = b""'),
+    ),
+    mutant(
         "save-overwritten",
         "No capture overwrites ranks that are still being stored",
         STORIES + "a_slow_save_publishes_nothing_of_the_copies_that_overtook_it",
