@@ -6,10 +6,12 @@ Status: partly fixed
 20 to 150 s to serve after a restart. Through a series of such faults, submissions and reads failed for over a minute, and a deleted job's key stayed busy. Nothing was lost.
 
 **Causes.** Nearly half of Garage's time went on hashing the launchers' admin token. [That is fixed](../garage-under-load.md) while all nodes are current.
-Of what is left, a log of all requests shows uploads first. Three nodes spend 0.28 s of CPU on 8 MiB. Jobs that first save in the same seconds each upload their libraries,
-so 357 MiB went in for packs that hold 137. First saves still took 10 to 40 s on four such cores, against 18 to 43 s before, in one run each.
+Of what is left, a log of all requests shows uploads first. Three nodes spend 0.28 s of CPU on 8 MiB. Jobs that first save in the same seconds each uploaded their libraries,
+so 357 MiB went in for packs that hold 137. First saves still took 10 to 40 s on four such cores, against 18 to 43 s before, in one run each. A job now
+[waits for a pack that another is writing](../storing-images.md#libraries-that-jobs-share).
 
-**Still open.** Those repeated uploads: [waiting for another job](first-checkpoint-is-slow.md) would depend on a worker that may be dead. A node that catches up still polls the admin
+**Still open.** First saves have not been timed on such cores since then. A node that catches up still polls the admin
 API some 15 times a second, and asks the other nodes for their tables in turn. The share of each in its recovery has not been measured, and nor has any of this on quiet cores.
 
-**Tests.** `tests/store/test_garage_nodes.py::test_a_settled_store_answers_listings_and_absences_without_costly_admin_calls`, and for the uploads `tests/known_issues/test_stores.py`.
+**Tests.** `tests/store/test_garage_nodes.py::test_a_settled_store_answers_listings_and_absences_without_costly_admin_calls`, and for the uploads `tests/store/test_mapped_files.py::test_jobs_that_first_save_together_store_their_libraries_once_and_read_none`.
+What is still open has no expected failure, since it needs overloaded cores.

@@ -2,6 +2,7 @@
 
 import random
 import threading
+import time
 from contextlib import suppress
 
 import pytest
@@ -136,6 +137,40 @@ def test_a_job_that_finds_the_store_full_takes_back_nothing_that_another_has_joi
     assert len(streams(blobs)) == 1 and is_all_there(blobs, *joined)
 
 
+def test_jobs_that_first_save_together_store_their_libraries_once_and_read_none(blobs, tmp_path, monkeypatch):
+    file, read, is_waiting = library(tmp_path / "libmpi.so", bytes(1 << 20)), [], threading.Event()
+    put, second = blobs.put, threading.Thread(target=lambda: read.append(bytes_read_by([2], blobs, file)))
+
+    def put_while_another_job_begins(key, parts):
+        if key.endswith(".0") and second.ident is None:
+            second.start()
+            is_waiting.wait(5)
+        put(key, parts)
+
+    monkeypatch.setattr(blobs, "put", put_while_another_job_begins)
+    monkeypatch.setattr(time, "sleep", lambda gap_s, sleep=time.sleep: is_waiting.set() or sleep(gap_s))
+    store_for_all_jobs(blobs, "first", [file])
+    second.join()
+    assert len(streams(blobs)) == 1 and read[0] < file.size
+
+
+@pytest.mark.parametrize(("job", "growths", "waited_s"), [("dead", 0, 0), ("other", 0, 5), ("other", 40, 15)])
+def test_a_job_waits_for_anothers_pack_only_while_it_grows(job, growths, waited_s, blobs, libraries, monkeypatch):
+    store_for_all_jobs(blobs, "dead", libraries)
+    blobs.delete([key for key in blobs.keys("mapped/") if ".index" in key])
+    [stream], gaps_s = streams(blobs), []
+
+    def sleep(gap_s):
+        gaps_s.append(gap_s)
+        if len(gaps_s) <= growths:
+            blobs.put(f"{stream}{len(gaps_s)}", [b"a chunk"])
+
+    monkeypatch.setattr(time, "sleep", sleep)
+    for name in job, "later":
+        assert contents(blobs, store_for_all_jobs(blobs, name, libraries)) == [b"libc.so", b"libmpi.so"]
+        assert sum(gaps_s) == waited_s
+
+
 class Interleaving:
     """A store in memory, whose users take turns at random. One may pause for long, and a call may fail half done."""
 
@@ -218,7 +253,8 @@ def race(seed, libraries):
     return len(saved), store.objects
 
 
-def test_no_order_of_saves_deletions_and_failures_loses_a_file(libraries):
+def test_no_order_of_saves_deletions_and_failures_loses_a_file(libraries, monkeypatch):
+    monkeypatch.setattr(time, "sleep", lambda gap_s: None)  # only the store's calls pass the turn
     outcomes = {seed: race(seed, libraries) for seed in range(1500)}
     assert sum(saves for saves, _ in outcomes.values()) > 1500
     assert not any(left for seed, (_, left) in outcomes.items() if seed % 6 == 2), "with no fault, nothing is left"

@@ -29,6 +29,7 @@ from ebbtide.store.scrub import Scrub
 PACKS = "mapped/"
 # A running job trusts its files for as long as it runs. So one that joins a pack this soon after a check is as safe.
 CHECK_HOLDS_S = 3600.0
+QUIET_GAPS_S = (0.25, 0.25, 0.5, 1.0, 1.0, 2.0)  # between looks at a pack that does not grow, until it is given up
 _INDEX, _OPEN, _CHECKED = ".index", ".open", ".checked"
 _CHUNK_OR_PARITY = re.compile(r"\.p?\d+")
 
@@ -51,9 +52,7 @@ def store_for_all_jobs(blobs: Blobs, job: str, files: Iterable[MappedFile]) -> d
     small = [file for file in ordered if file.size < CHUNK_BYTES]
     for group in filter(None, [small, *([file] for file in ordered if file.size >= CHUNK_BYTES)]):
         name = hashlib.sha256("".join(file.sha256 for file in group).encode()).hexdigest()
-        sizes = blobs.sizes(f"{PACKS}{name}/")
-        packs = (key.removesuffix(_INDEX) for key in sorted(sizes) if key.endswith(_INDEX))
-        joined = next(filter(None, (_join(blobs, job, pack, sizes) for pack in packs)), None)
+        joined = _join_any(blobs, job, f"{PACKS}{name}/")
         spans |= _spans(joined or _create(blobs, job, f"{PACKS}{name}/{secrets.token_hex(8)}", group), group)
     return spans
 
@@ -89,15 +88,37 @@ def _enter(blobs: Blobs, job: str, pack: str) -> None:
     put_twice(blobs, _users(pack) + job, [job.encode()])
 
 
-def _join(blobs: Blobs, job: str, pack: str, sizes: Mapping[str, int]) -> Span | None:
-    """The pack is read and mended, unless another job has lately done that and `sizes` still lists all its bytes."""
+def _join_any(blobs: Blobs, job: str, folder: str) -> Span | None:
+    """Waits for a pack that another job is writing, but only while that grows, since its writer may be dead."""
+    tried, awaited, most_bytes, quiet_looks = set[str](), set[str](), 0, 0
+    while True:
+        sizes = blobs.sizes(folder)
+        for pack in sorted(_packs_with(_INDEX, sizes) - tried):
+            tried.add(pack)
+            if span := _join(blobs, job, pack, sizes, is_new=pack in awaited):
+                return span
+        awaited = {pack for pack in _packs_with(_OPEN, sizes) - tried if not holds(blobs, f"jobs/{job}/{pack}")}
+        quiet_looks = 0 if (listed := sum(sizes.values())) > most_bytes else quiet_looks + 1
+        if not awaited or quiet_looks == len(QUIET_GAPS_S):
+            return None
+        most_bytes = max(most_bytes, listed)
+        time.sleep(QUIET_GAPS_S[quiet_looks])
+
+
+def _packs_with(suffix: str, keys: Iterable[str]) -> set[str]:
+    return {key.removesuffix(suffix) for key in keys if key.endswith(suffix)}
+
+
+def _join(blobs: Blobs, job: str, pack: str, sizes: Mapping[str, int], is_new: bool) -> Span | None:
+    """The pack is read and mended, unless it is just written or lately checked, and `sizes` lists all its bytes."""
     _enter(blobs, job, pack)
     if not holds(blobs, pack + _OPEN):
         return None
     with suppress(DamagedError):
         span, scrub, now = read_document(blobs, pack + _INDEX, Span), Scrub(blobs), time.time()
         listed = sum(size for key, size in sizes.items() if _CHUNK_OR_PARITY.fullmatch(key.removeprefix(pack)))
-        if listed == with_parity(span.stream_bytes) and abs(now - _checked_at(blobs, pack)) < CHECK_HOLDS_S:
+        is_trusted = is_new or abs(now - _checked_at(blobs, pack)) < CHECK_HOLDS_S
+        if is_trusted and listed == with_parity(span.stream_bytes):
             return span
         scrub.streams([span])
         scrub.finish()
