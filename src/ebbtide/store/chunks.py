@@ -42,6 +42,7 @@ _CACHED_PAGES = 256
 _REFERENCE = b"\0"  # an encoded value begins with its version, which is never 0
 
 T = TypeVar("T")
+Spares = list[NDArray[np.uint8]]  # buffers of one chunk each
 
 
 class Span(Struct, frozen=True, array_like=True):
@@ -152,8 +153,9 @@ class ChunkWriter:
 
     span: Span
 
-    def __init__(self, objects: Objects, key: str) -> None:
-        self._objects, self._key = objects, key
+    def __init__(self, objects: Objects, key: str, spares: Spares | None = None) -> None:
+        """Writers that follow one another may share `spares`, since fresh memory costs more than filling it."""
+        self._objects, self._key, self._spares = objects, key, [] if spares is None else spares
         self._threads = ThreadPoolExecutor(TRANSFERS_AT_ONCE)
         self._storing: deque[tuple[Future[bytes], NDArray[np.uint8]]] = deque()
         self._checksums = bytearray()
@@ -193,7 +195,8 @@ class ChunkWriter:
                 if self._filled:
                     self._end_chunk(last=True)
                 while self._storing:
-                    self._await_oldest()
+                    self._spares.append(self._await_oldest())
+                self._spares += self._chunk, self._parity
                 self.span = Span(self._key, self.written, 0, self.written, bytes(self._checksums))
 
     def _room(self) -> NDArray[np.uint8]:
@@ -225,6 +228,8 @@ class ChunkWriter:
     def _free_buffer(self) -> NDArray[np.uint8]:
         if len(self._storing) >= TRANSFERS_AT_ONCE or (self._storing and self._storing[0][0].done()):
             return self._await_oldest()
+        if self._spares:
+            return self._spares.pop(0)
         return np.frombuffer(mmap.mmap(-1, CHUNK_BYTES, mmap.MAP_PRIVATE), np.uint8)
 
     def _await_oldest(self) -> NDArray[np.uint8]:

@@ -21,7 +21,7 @@ from itertools import accumulate
 
 from ebbtide.snapshot.image import MappedFile
 from ebbtide.store.blobs import COPY_SUFFIX, Blobs
-from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, Span, with_parity
+from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, Span, Spares, with_parity
 from ebbtide.store.marks import holds
 from ebbtide.store.redundancy import DamagedError, put_twice, read_document, undoing_writes, write_document
 from ebbtide.store.scrub import Scrub
@@ -40,7 +40,7 @@ class ChangedFileError(Exception):
 
 def store_for_one_job(blobs: Blobs, key: str, files: Sequence[MappedFile]) -> dict[str, Span]:
     """Returns where each file is, by its hash."""
-    return _spans(_write(blobs, key, files), files) if files else {}
+    return _spans(_write(blobs, key, files, []), files) if files else {}
 
 
 def store_for_all_jobs(blobs: Blobs, job: str, files: Iterable[MappedFile]) -> dict[str, Span]:
@@ -48,12 +48,12 @@ def store_for_all_jobs(blobs: Blobs, job: str, files: Iterable[MappedFile]) -> d
 
     A job uses only packs of which it needs all, so no file outlives the jobs that map it. A large one has its own pack.
     """
-    ordered, spans = sorted(files, key=lambda file: file.sha256), dict[str, Span]()
+    ordered, spans, spares = sorted(files, key=lambda file: file.sha256), dict[str, Span](), Spares()
     small = [file for file in ordered if file.size < CHUNK_BYTES]
     for group in filter(None, [small, *([file] for file in ordered if file.size >= CHUNK_BYTES)]):
         name = hashlib.sha256("".join(file.sha256 for file in group).encode()).hexdigest()
         joined = _join_any(blobs, job, f"{PACKS}{name}/")
-        spans |= _spans(joined or _create(blobs, job, f"{PACKS}{name}/{secrets.token_hex(8)}", group), group)
+        spans |= _spans(joined or _create(blobs, job, f"{PACKS}{name}/{secrets.token_hex(8)}", group, spares), group)
     return spans
 
 
@@ -135,17 +135,17 @@ def _checked_at(blobs: Blobs, pack: str) -> float:
     return 0.0
 
 
-def _create(blobs: Blobs, job: str, pack: str, files: Sequence[MappedFile]) -> Span:
+def _create(blobs: Blobs, job: str, pack: str, files: Sequence[MappedFile], spares: Spares) -> Span:
     with undoing_writes(blobs) as undoable:  # but not once there may be an index, by which other jobs join
         _enter(undoable, job, pack)
         undoable.put(pack + _OPEN, [pack.encode()])
-        span = _write(undoable, pack, files)
+        span = _write(undoable, pack, files, spares)
     write_document(blobs, pack + _INDEX, span)
     return span
 
 
-def _write(blobs: Blobs, key: str, files: Sequence[MappedFile]) -> Span:
-    with ChunkWriter(blobs, key) as writer:
+def _write(blobs: Blobs, key: str, files: Sequence[MappedFile], spares: Spares) -> Span:
+    with ChunkWriter(blobs, key, spares) as writer:
         for file in files:
             hasher = hashlib.sha256()
             with open(file.path, "rb") as source:
