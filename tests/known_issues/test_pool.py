@@ -10,7 +10,6 @@ from tests.autoscale.rig import Solver, Steered
 from tests.autoscale.test_real_cores import baseline_over_truth, with_growing_work
 from tests.scheduler.rig import SLOTS, Pool
 from tests.scheduler.test_quota import SEEDS_THAT_WAIT, resized, start_the_last_job_that_fits
-from tests.scheduler.test_sizes import Hosts
 
 
 @pytest.mark.xfail(reason="cores are never taken back from a running job", strict=True)
@@ -51,12 +50,3 @@ def test_the_simulated_bill_is_within_3_percent_of_that_measured_on_an_overloade
 @pytest.mark.parametrize("seed", SEEDS_THAT_WAIT)
 def test_the_last_job_that_fits_the_quota_starts_though_the_free_cores_are_in_small_fractions(seed):
     start_the_last_job_that_fits(seed)
-
-
-@pytest.mark.xfail(reason="a launch counts the slots that are missing, and not their width", strict=True)
-def test_no_host_is_held_for_a_worker_that_does_not_fit_on_it():
-    pool = Hosts([4, 2])
-    pool.start("first", 1, width=3)
-    pool.submit("second", 1, width=3)
-    pool.run(200)
-    assert pool.held_sizes == [4]

@@ -112,3 +112,65 @@ def test_a_wide_worker_says_why_scattered_slots_do_not_serve():
     assert "each worker needs 3 free slots on one machine" in pool.wait_of(job).reason
     pool.join(3)
     pool.until(lambda: "m0" not in pool.held)
+
+
+def test_no_host_is_held_for_a_worker_that_does_not_fit_on_it():
+    pool = Hosts([4, 2])
+    pool.start("first", 1, width=3)
+    second = pool.submit("second", 1, width=3)
+    pool.run(200)
+    assert pool.held_sizes == pool.launched == [4]
+    assert pool.wait_of(second).reason.startswith("no free host has 3 slots")
+    pool.join(3)
+    pool.until(lambda: second.size, 10)
+    assert pool.launched == [4, 3]
+
+
+def test_a_narrow_job_gets_just_its_own_small_hosts_while_a_wide_one_waits_and_they_go_when_it_ends():
+    pool = Hosts([8, 8] + [2] * 9)
+    pool.start("wide", 2, least=2, width=8)
+    pool.ledger.drain(pool.now, "m0", "repairs")
+    pool.run(30)
+    pool.start("narrow", 3)
+    pool.run(100)
+    del pool.jobs["narrow"]
+    pool.until(lambda: pool.held_sizes == [8, 8], 62)
+    pool.run(200)
+    assert pool.launched == [8, 8, 2, 2]
+
+
+def test_a_small_host_is_taken_so_that_a_sharing_job_can_make_room_for_a_wide_worker():
+    pool = Hosts([4, 2, 2, 2])
+    pool.lend("sharing", 4, 1.8)
+    pool.start("wide", 1, width=4)
+    assert pool.launched == [4, 2]
+
+
+def test_a_small_host_stays_as_a_spare_while_a_wide_worker_waits():
+    pool = Hosts([4, 2, 2, 2])
+    pool.settings = msgspec.structs.replace(pool.settings, min_spare_slots=2)
+    pool.join()
+    pool.start("first", 1, width=4)
+    pool.submit("second", 1, width=4)
+    pool.run(300)
+    assert pool.launched == [4, 2] and pool.held_sizes == [2, 4]
+
+
+def test_a_large_host_that_is_tried_last_is_still_reached():
+    pool = Hosts([4, 4, 2, 2, 2])
+    pool.start("first", 1, width=3)
+    pool.free.reverse()
+    pool.ledger.configure(msgspec.structs.replace(pool.settings, offers={id: pool.sizes[id] for id in pool.free}))
+    second = pool.submit("second", 1, width=3)
+    pool.until(lambda: second.size, 10)
+    pool.until(lambda: pool.held_sizes == [4, 4], 62)
+
+
+def test_a_later_job_goes_to_a_small_host_and_leaves_the_odd_slot_that_a_wide_worker_waits_for():
+    pool = Hosts([4, 3, 3, 2, 2, 2])
+    pool.start("first", 3, width=2)
+    wide = pool.submit("wide", 3, least=3, width=3)
+    pool.run(30)
+    pool.start("later", 1)
+    del pool.jobs["first"]
+    pool.until(lambda: wide.size, 10)

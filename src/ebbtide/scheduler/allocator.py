@@ -85,7 +85,8 @@ class Allocator:
             self._consolidator.consolidate(supply, need, tenants, occupancy)
         leaving = self._consolidator.leaving
         why = f"{need.cores - need.wanted:.0f} slots are idle, so it can be released"
-        closed = dict.fromkeys(leaving, why) | supply.avoided()
+        too_small = dict.fromkeys(supply.small_hosts.to_release(occupancy.occupied), "no waiting worker fits on it")
+        closed = too_small | dict.fromkeys(leaving, why) | supply.avoided()
 
         for tenant in (tenant for tenant in tenants if tenant.sharing.may_lodge):
             tenant.is_packed = not tenant.is_scattered(supply.slots) and closed.keys().isdisjoint(tenant.workers)

@@ -309,6 +309,9 @@ class Placement:
         left = self._picker.take(placeholder, keep, self._picker.rooms(placeholder, keep))
         if left and left * tenant.wants <= occupancy.free(demand.arithmetic) + ROUNDING:
             self._join_gaps(tenant, left)
+        if left and self._supply.has_only_hosts_below(demand.width):  # so the jobs behind it go to those
+            for machine in [machine for machine, slots in occupancy.cores.items() if slots >= demand.width]:
+                occupancy.overbook(machine, max(occupancy.cores[machine] - occupancy.planned[machine], 0.0))
         return 0.0 if self._supply.may_gain_room else self._cores_for(tenant, left)
 
     def _join_gaps(self, tenant: Tenant, count: int) -> None:

@@ -145,8 +145,8 @@ class Provisioner:
             self._adding_for.add(None)
         # If empty machines already have the room, more of them would not help.
         if is_short or urgent > 0 or (overdue and need.unused <= queued):
-            count = supply.sizes.machines_for(max(missing, urgent), skipping=ledger.unanswered)
-            plan.launch = min(max(count, 1), ledger.room(now))
+            count = supply.machines_for(max(missing, urgent), served={grant.job for grant in plan.grants})
+            plan.launch = min(count, ledger.room(now))
             plan.launch_reason = (
                 f"jobs want {need.wanted:.0f} slots and {need.spare:.0f} spare;"
                 f" {need.cores:.0f} are up and {supply.coming} on their way"

@@ -19,23 +19,19 @@ class Sizes:
         settings = ledger.settings
         self._each = settings.slots_per_machine
         self._running_total: list[int] | None = None  # of the first 0, 1, 2... offers
+        self.untaken = [slots for machine, slots in (settings.offers or {}).items() if machine not in ledger.machines]
         if settings.offers is not None:
-            untaken = (slots for machine, slots in settings.offers.items() if machine not in ledger.machines)
-            self._running_total = list(accumulate(untaken, initial=0))
+            self._running_total = list(accumulate(self.untaken, initial=0))
         staying = [machine.slots for state in (State.UP, *COMING) for machine in ledger.by_state[state].values()]
         kept = sorted(staying, reverse=True)[: settings.quota]
-        self._settings, self._machines, self._kept = settings, ledger.machines, kept
+        self._quota, self._kept = settings.quota, kept
         self.quota_slots = sum(kept) + self.slots_of_next(settings.quota - len(kept))
         self.smallest = min(staying, default=self.slots_of_next(1) or self._each)
 
     def most_workers(self, width: int) -> int:
         """How many workers of so many slots the whole quota holds, on the machines that suit them best."""
-        offers, quota = self._settings.offers, self._settings.quota
-        if offers is None:
-            further = [self._each] * (quota - len(self._kept))
-        else:
-            further = [slots for machine, slots in offers.items() if machine not in self._machines]
-        return sum(slots // width for slots in heapq.nlargest(quota, [*self._kept, *further]))
+        further = [self._each] * (self._quota - len(self._kept)) if self._running_total is None else self.untaken
+        return sum(slots // width for slots in heapq.nlargest(self._quota, [*self._kept, *further]))
 
     def slots_of_next(self, machines: int) -> int:
         if self._running_total is None:

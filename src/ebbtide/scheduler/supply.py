@@ -3,12 +3,13 @@
 import heapq
 import math
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import Machine, State
 from ebbtide.scheduler.plan import ROUNDING, Cause, Demand, Stage, Wait
 from ebbtide.scheduler.sizes import Sizes
+from ebbtide.scheduler.small_hosts import SmallHosts
 from ebbtide.scheduler.tenant import Tenant
 
 SOON_PART = 0.15  # of the machines old enough to be up, about this part comes within a few seconds
@@ -75,6 +76,10 @@ class Supply:
         self.barred = {d.barred for d in jobs if d.barred is not None and d.barred in self.up}
         self.slow = slow | dict.fromkeys(self.barred, True)  # true if it is to be replaced
         self.last_resort = set(self.slow).union(self.drained, *(d.suspects for d in jobs))
+        self._asked_for, self._offers = sizes.untaken[: ledger.unanswered], sizes.untaken[ledger.unanswered :]
+        self.small_hosts = self._find_small_hosts(jobs)
+        if self.obstacle is None and self.small_hosts.are_useless(self._offers):
+            self.obstacle = Cause.CAPACITY, f"no free host has {self.small_hosts.narrowest} slots"
         self.is_full = self.obstacle is not None or ledger.held >= self.quota  # no machine can be added
         if self.is_full and not (self.slow and self._has_replacement(jobs)):
             # A slow machine is better than none. But one that is of no use must go before its replacement can come.
@@ -82,11 +87,27 @@ class Supply:
         self.cores = sum(machine.slots for machine in self.up.values() if not self.slow.get(machine.id))
         # In a shortage, new jobs come before growth only while every job could have its fixed size.
         wanted, promised = sum(d.cores for d in jobs), sum(d.fixed_cores for d in jobs if d.size)
-        self.short = self.obstacle is not None and wanted > self.cores + self.coming
+        self.short = ledger.obstacle(now) is not None and wanted > self.cores + self.coming
         self.starts_first = not self.short or promised <= self.cores + self.coming
         self._lent = {d.job: lent for d in jobs if d.size and (lent := d.granted - d.reserved) > ROUNDING}
         self._lent_in_all = sum(self._lent.values())
         self._largest_loans = heapq.nlargest(2, self._lent, key=self._lent.__getitem__)
+
+    def _find_small_hosts(self, jobs: Sequence[Demand]) -> SmallHosts:
+        if self.ledger.settings.offers is None or all(demand.width == 1 for demand in jobs):
+            return SmallHosts((), {}, (), 0)
+        sound = {id: machine for id, machine in self.up.items() if not self.slow.get(id)}
+        coming = [*self._asked_for, *(machine.slots for machine in self.booting)]
+        return SmallHosts(jobs, sound, coming, self.ledger.settings.min_spare_slots)
+
+    def has_only_hosts_below(self, slots: int) -> bool:
+        """Whether further hosts can be had, but none with so many slots."""
+        return not self.is_full and 0 < max(self._offers, default=0) < slots
+
+    def machines_for(self, slots: float, served: Container[str]) -> int:
+        """How many machines to launch for so many missing slots. It is at least one, if any would be of use."""
+        count = max(self.sizes.machines_for(slots, skipping=self.ledger.unanswered), 1)
+        return self.small_hosts.to_take(self._offers, count, served)
 
     def _has_replacement(self, jobs: Sequence[Demand]) -> bool:
         """Whether a sound machine is booting or empty, with which all jobs could do without the slow ones."""
