@@ -21,7 +21,7 @@ from ebbtide.job.inputs import Input
 from ebbtide.job.loading.user_code import is_users_file
 
 MOST_OBJECTS = 100_000  # which take about 0.1 s
-_PLAIN = frozenset({type(None), bool, int, float, complex, str, bytes, type(...)})
+PLAIN = frozenset({type(None), bool, int, float, complex, str, bytes, type(...)})
 _HOLDERS = (types.CellType, types.MethodType, types.MappingProxyType, property, classmethod, staticmethod)
 _NAMED = (np.ufunc, types.GetSetDescriptorType, types.MemberDescriptorType)
 _PICKLING = ("__reduce_ex__", "__reduce__", "__getstate__")
@@ -78,7 +78,7 @@ def walk(
     with warnings.catch_warnings(action="ignore"):
         while stack and len(seen) != most_objects:
             kind = type(one := stack.pop())
-            if kind in _PLAIN or (kind in (list, tuple) and _PLAIN.issuperset(map(type, one))):
+            if kind in PLAIN or (kind in (list, tuple) and PLAIN.issuperset(map(type, one))):
                 hasher.update(marshal.dumps(one, 2))  # later versions show which objects are held twice
                 passed += [one] * (kind is list)
             elif id(one) in seen:
@@ -105,7 +105,7 @@ def _parts(one: Any, with_globals: bool) -> list[Any]:
     kind = type(one)
     if kind is dict:
         return [tuple(one), tuple(one.values())]
-    if kind in (set, frozenset) and _PLAIN.issuperset(map(type, one)):
+    if kind in (set, frozenset) and PLAIN.issuperset(map(type, one)):
         return sorted(map(repr, one))  # their order depends on the process's hash seed
     if kind in (list, tuple, set, frozenset, *_HOLDERS):
         return gc.get_referents(one)

@@ -14,7 +14,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
@@ -234,9 +234,12 @@ def _failure(block: int, cause: str) -> JobError:
     return failure
 
 
-def run(job: Job, max_iterations: int | None = None) -> Outcome:
-    """Run the job to its end, or for `max_iterations` if that comes first."""
-    packed = pack(job)
+def run(job: Job, max_iterations: int | None = None, *, unchanged: Collection[str] = ()) -> Outcome:
+    """Run the job to its end, or for `max_iterations` if that comes first.
+
+    `unchanged` names packages or objects that the caller has used, but in which it has set nothing for the job.
+    """
+    packed = pack(job, unchanged)
     with LocalRanks(count_blocks(job)) as ranks:
         ranks.start_copy(packed)
         ranks.setup()

@@ -8,6 +8,8 @@ survey      finds and names the variables that a job's code can reach
 settings    presents the settings of Python, NumPy and C, such as their generators' seeds, as variables
 statics     does the same for the static memory of the user's compiled libraries
 libraries   refuses a run whose blocks miss a setting in an installed package
+reach       finds what the caller has touched in code that no rank repeats
+unreadable  refuses a run whose job touches the same, where no comparison could show a change
 pickling    pickles those variables, and the classes and functions that a rank cannot import
 recording   watches each job's construction in the caller
 carrying    `pack`, in the caller, and `unpack`, in a rank

@@ -4,7 +4,7 @@ import importlib
 import os
 import pickle
 import sys
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial, reduce
@@ -13,7 +13,7 @@ from typing import Any
 
 from ebbtide.job import construction
 from ebbtide.job.api import Job, JobError
-from ebbtide.job.copying import libraries, pickling, recording
+from ebbtide.job.copying import libraries, pickling, recording, unreadable
 from ebbtide.job.copying.recording import Capture, Change, Variable
 from ebbtide.job.copying.settings import Settings
 from ebbtide.job.copying.survey import (
@@ -155,14 +155,15 @@ def _variables(*captures: Capture) -> Iterator[Variable]:
 
 def _import_afresh(
     importing: _Import, names: set[Name], installed: list[str]
-) -> tuple[dict[Name, bytes], set[Name], libraries.Values]:
-    """Returns `_Copy.imported`, `_Copy.unsettled`, and the values in installed packages."""
+) -> tuple[dict[Name, bytes], set[Name], libraries.Values, set[str]]:
+    """Returns `_Copy.imported`, `_Copy.unsettled`, the values in installed packages, and the modules that have run."""
     importing.repeat()
+    repeated = {name for name in sys.modules if name != "__main__" or importing.script}
     variables = _Variables([])
     digests = {name: digest for name in names if (digest := variables.digest(name))}
     now = {name: Mark.of(name, variables.find(name), digest) for name, digest in digests.items()}
     unsettled = {name for name in now if recording.marks.get(name, now[name]) != now[name]}
-    return digests, unsettled, libraries.fresh_values(installed)
+    return digests, unsettled, libraries.fresh_values(installed), repeated
 
 
 def _import_of(modules: set[str]) -> _Import:
@@ -172,18 +173,24 @@ def _import_of(modules: set[str]) -> _Import:
     return _Import(list(map(os.path.abspath, sys.path)), sys.argv, script, main.get("__package__"), importable)
 
 
-def pack(job: Job) -> bytes:
-    """Raises JobError if the job's code cannot be carried."""
+def pack(job: Job, unchanged: Collection[str] = ()) -> bytes:
+    """Raises JobError if the job cannot be carried. The caller vouches for what it names as `unchanged`."""
     if _is_importing:
         raise _ReachedRun('importing the job calls ebbtide.run; put that under `if __name__ == "__main__":`')
     record = recording.record_of(job)
-    after = record.capture_now(job)
+    after, survey = record.capture_now(job)
     importing, variables = _import_of(record.modules), list(_variables(record.before, after))
     imported, unsettled, in_packages = dict[Name, bytes](), set[Name](), libraries.Values()
-    installed = libraries.installed(record.named_modules)
+    installed, repeated = libraries.installed(survey.named_modules()), set[str]()
     if importing.script or installed or any(is_own(sys.modules[name]) for name in importing.modules):
-        imported, unsettled, in_packages = fresh.call(
+        imported, unsettled, in_packages, repeated = fresh.call(
             partial(_import_afresh, importing, {one.name for one in variables}, installed), Path.cwd()
+        )
+    if common := sorted({*unreadable.find_common(survey, repeated)} - {*unchanged}):
+        raise JobError(
+            f"ebbtide.run cannot carry {', '.join(common)} to the processes that run the blocks (the job uses it, and "
+            "so does code of yours that they do not repeat, such as a main block). Set it at import or in the job's "
+            f"constructor. If that code has set nothing that the job needs, pass unchanged={[*unchanged, *common]}"
         )
 
     as_imported = {one.name for one in variables if imported.get(one.name) == one.digest}

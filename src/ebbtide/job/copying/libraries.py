@@ -25,7 +25,7 @@ ATTRIBUTES = None
 Values = dict[Route, dict[str, str]]  # as `_shown` gives them, by key
 
 # Every rank loads these. Their settings are in `settings.py`, since they lie in compiled code.
-_KNOWN = {*sys.stdlib_module_names, "__main__", "ebbtide", "numpy", "mpi4py", "msgspec", "cloudpickle", "xxhash"}
+IN_EVERY_RANK = {*sys.stdlib_module_names, "__main__", "ebbtide", "numpy", "mpi4py", "msgspec", "cloudpickle", "xxhash"}
 _PLAIN = frozenset({type(None), bool, float, complex, str, bytes})
 _MOST_ITEMS = 64  # of a list that counts as one value
 
@@ -43,7 +43,7 @@ class Difference(NamedTuple):
 
 def installed(modules: Iterable[str]) -> list[str]:
     """Those that are loaded, and belong to such packages."""
-    unknown = (name for name in modules if name.partition(".")[0] not in _KNOWN)
+    unknown = (name for name in modules if name.partition(".")[0] not in IN_EVERY_RANK)
     return sorted(name for name in unknown if sys.modules.get(name) is not None and not is_own(sys.modules[name]))
 
 
@@ -81,7 +81,7 @@ def differences(fresh: Values) -> list[Difference]:
 def _may_hold_settings(value: Any) -> bool:
     kind = value if issubclass(type(value), type) else type(value)
     package = str(type.__getattribute__(kind, "__module__")).partition(".")[0]
-    return issubclass(type(value), dict) or package in ("types", "_thread") or package not in _KNOWN
+    return issubclass(type(value), dict) or package in ("types", "_thread") or package not in IN_EVERY_RANK
 
 
 def _attributes(holder: Any) -> dict[str, Any]:

@@ -66,7 +66,6 @@ class Record:
     def __init__(self, job: Job, arguments: Mapping[int | str, Any] | None) -> None:
         self.definitions: dict[Any, int] = {type(job): 0}
         self.modules: set[str] = set()
-        self.named_modules: set[str] = set()
         self.arguments = None if arguments is None else list(arguments)
         survey = Survey(type(job), job, self.definitions, arguments or {})
         self.before, self.marks = self._capture(job, survey, marks), survey.marks
@@ -79,10 +78,9 @@ class Record:
                 marks[name] = self.marks[name]
                 _changed_by_constructors.add(name)
 
-    def capture_now(self, job: Job) -> Capture:
+    def capture_now(self, job: Job) -> tuple[Capture, Survey]:
         survey = Survey(type(job), job, self.definitions)
-        self.named_modules = survey.named_modules()
-        return self._capture(job, survey, marks | self.marks)
+        return self._capture(job, survey, marks | self.marks), survey
 
     @property
     def is_the_newest(self) -> bool:

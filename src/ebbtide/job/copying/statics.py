@@ -22,12 +22,17 @@ class _Allocated:
         raise TypeError("it points to memory that the library does not hold")
 
 
-def library_of(value: Any) -> ctypes.CDLL | None:
-    """One that is loaded by a bare name is the system's, and its memory is full of this process's own affairs."""
+def any_library_of(value: Any) -> ctypes.CDLL | None:
+    """The value may be a library, or one of its functions."""
     if issubclass(type(value), ctypes._CFuncPtr) and isinstance(value._objects, dict):  # type: ignore[attr-defined]
         value = value._objects.get("0")
-    is_library = issubclass(type(value), ctypes.CDLL)
-    return value if is_library and "/" in (path := str(value._name)) and is_users_file(path) else None
+    return value if issubclass(type(value), ctypes.CDLL) else None
+
+
+def library_of(value: Any) -> ctypes.CDLL | None:
+    """One that is loaded by a bare name is the system's, and its memory is full of this process's own affairs."""
+    library = any_library_of(value)
+    return library if library and "/" in (path := str(library._name)) and is_users_file(path) else None
 
 
 def declarations(library: ctypes.CDLL) -> str:

@@ -149,9 +149,10 @@ class Survey:
         self.values: dict[Name, Any] = {}
         self.marks: dict[Name, Mark] = {}
         self.modules: dict[str, ModuleType] = {}
+        self.unreadable: dict[int, Name] = {}  # by identity, the objects that `pickle` refuses, and what holds each
         self._objects: dict[Name, list[Any]] = {}
         self._job, self._definitions, self._unbound = job, definitions, kind if job is None else None
-        self._used: set[str] = set()
+        self.used: set[str] = set()
         self._libraries: dict[int, Name] = {}  # by handle, the first variable that holds each
         self._found: dict[Name, Any] = {(SETTINGS, name): Settings()[name] for name in Settings.NAMES}
         self._found |= {(JOB, name): value for name, value in _attributes(job).items()}
@@ -163,7 +164,8 @@ class Survey:
             self._find_globals()
 
     def _add(self, name: Name, value: Any) -> None:
-        digest, _, self._objects[name], _ = trace(value, self._job)
+        digest, _, self._objects[name], unreadable = trace(value, self._job)
+        self.unreadable |= dict.fromkeys(map(id, unreadable), name)
         self.values[name], self.marks[name] = value, Mark.of(name, value, digest)
         if (library := library_of(value)) and self._libraries.setdefault(library._handle, name) == name:
             self._found[*name, STATICS] = read_statics(library)
@@ -172,12 +174,12 @@ class Survey:
 
     def _meet(self, one: Any) -> None:
         if type(one) is CodeType:
-            self._used.update(one.co_names, (text for text in one.co_consts if type(text) is str))
+            self.used.update(one.co_names, (text for text in one.co_consts if type(text) is str))
         elif issubclass(type(one), ModuleType):
             if (name := vars(one).get("__name__")) in sys.modules:
                 self.modules[name] = sys.modules[name]
         elif type(one) is FunctionType and has_own_code(one):
-            self._used.add(one.__name__)
+            self.used.add(one.__name__)
             self._meet(module_of(one))
         if is_definition(one):
             self._meet_definition(one)
@@ -199,17 +201,24 @@ class Survey:
             searched.update(new)
             for home in new:
                 members = vars(self.modules[home])
-                for name in sorted(self._used & members.keys()):
+                for name in sorted(self.used & members.keys()):
                     self._meet(sys.modules.get(f"{home}.{name}"))
                     if is_own(self.modules[home]) and not name.startswith("__"):
                         self._found[home, name] = members[name]
 
+    def objects(self) -> Iterator[Any]:
+        return (one for objects in self._objects.values() for one in objects)
+
+    def carried_libraries(self) -> list[str]:
+        """The paths of those whose static memory is a variable."""
+        return [library._name for name in self._libraries.values() if (library := library_of(self.values[name]))]
+
     def named_modules(self) -> set[str]:
         """All that the code may use, also by an import within a hook."""
-        named = self._used & sys.modules.keys() | self.modules.keys()
-        for one in (one for objects in self._objects.values() for one in objects):
+        named = self.used & sys.modules.keys() | self.modules.keys()
+        for one in self.objects():
             named.add(str((one if issubclass(type(one), type | FunctionType) else type(one)).__module__))
-        return named | {f"{home}.{name}" for home in named for name in self._used} & sys.modules.keys()
+        return named | {f"{home}.{name}" for home in named for name in self.used} & sys.modules.keys()
 
     def groups(self, names: list[Name]) -> list[list[Name]]:
         """Sorts variables so that any two which share a mutable object are in one group."""

@@ -1,0 +1,165 @@
+"""Finds what the caller may have touched on its way to `ebbtide.run`, in code that no rank repeats.
+
+That is a main block, a notebook's cells, the functions that are under way, and the modules that only the caller has
+imported. Code can touch whatever it names, and may have called any of the user's functions among that.
+"""
+
+import dis
+import functools
+import gc
+import inspect
+import re
+import sys
+from collections import Counter
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from contextlib import suppress
+from pathlib import Path
+from types import CellType, CodeType, FrameType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from typing import Any
+
+from ebbtide.job.api import Job
+from ebbtide.job.fingerprints import PLAIN, has_own_code, is_own
+
+_REPEATED = {"__init__", "setup", "step", "result"}  # a job's constructor, and the hooks, which need a block
+_CONTAINERS = dict, list, tuple, set, frozenset, SimpleNamespace
+_WRAPPERS = CellType, MethodType, functools.partial, property, classmethod, staticmethod
+_first_runs: dict[CodeType, int] = {}  # where a script first called `run`. A rank's import of it ends there.
+
+
+class Reach:
+    """`repeated` has the names of the modules that a rank imports.
+
+    `given` has the code of the functions that the job object holds. The caller names each once to pass it on.
+    """
+
+    def __init__(self, repeated: Collection[str], given: Collection[CodeType]) -> None:
+        self.names = Counter[str]()  # of variables and attributes, and all strings
+        self.objects: dict[int, Any] = {}
+        self._imported, self._given = set(repeated), given
+        self._scopes: dict[int, Mapping[str, Any]] = {}  # their members count once they are named
+        self._waiting: list[Any] = []
+        frame = inspect.currentframe()
+        while frame:
+            self._add_frame(frame, repeated)
+            frame = frame.f_back
+        if hasattr(sys, "ps1"):
+            self._add_earlier_input(vars(sys.modules["__main__"]))
+        while self._find_more():
+            while self._waiting:
+                if type(one := self._waiting.pop()) not in PLAIN and id(one) not in self.objects:
+                    self.objects[id(one)] = one
+                    self._waiting += self._enter(one)
+
+    def _find_more(self) -> bool:
+        for scope in self._scopes.values():
+            for name in self.names.keys() & scope.keys():
+                is_given = type(one := scope[name]) is FunctionType and one.__code__ in self._given
+                if type(one) not in PLAIN and id(one) not in self.objects and self.names[name] > is_given:
+                    self._waiting.append(one)
+        return bool(self._waiting)
+
+    def _add_frame(self, frame: FrameType, repeated: Collection[str]) -> None:
+        if not is_own(sys.modules.get(name := frame.f_globals.get("__name__", ""))):
+            return
+        code, is_top = frame.f_code, frame.f_locals is frame.f_globals
+        start, end = 0, _loop_round(code, frame.f_lasti)[1]
+        if is_top:
+            self._imported.add(name)
+            if name in repeated:
+                start = _loop_round(code, _first_runs[code])[0] if code in _first_runs else end
+                start = min([start, *(one.offset for one in _instructions(code) if one.argval == "__main__")])
+            _first_runs.setdefault(code, frame.f_lasti)
+        self._add_import(name)
+        self._add_code(code, frame.f_globals, range(start, end + 1))
+        self._scopes[id(frame)] = dict(frame.f_locals)
+
+    def _add_earlier_input(self, scope: dict[str, Any]) -> None:
+        """IPython keeps its cells in `In`. Of Python's own prompt there are only lines, so all their words count."""
+        if "get_ipython" in scope:
+            for cell in scope.get("In", ()):
+                self._add_source(cell, scope)
+        else:
+            self.names.update([*scope, *scope])
+            if lines := sys.modules.get("readline"):
+                for number in range(lines.get_current_history_length()):
+                    self.names.update(re.findall(r"\w+", lines.get_history_item(number + 1) or ""))
+
+    def _add_source(self, source: str | bytes, scope: dict[str, Any]) -> None:
+        try:
+            self._add_code(_compiled(source), scope)
+        except (SyntaxError, ValueError):  # as with a notebook's `await`
+            self.names.update(re.findall(r"\w+", str(source)))
+
+    def _add_import(self, name: str) -> None:
+        if name and name not in self._imported:
+            self._imported.add(name)
+            self._add_import(name.rpartition(".")[0])
+            if is_own(module := sys.modules.get(name)) and (file := vars(module).get("__file__", "")).endswith(".py"):
+                with suppress(OSError):
+                    self._add_source(Path(file).read_bytes(), vars(module))
+
+    def _add_code(self, code: CodeType, scope: dict[str, Any], offsets: range = range(sys.maxsize)) -> None:
+        self._scopes[id(scope)] = scope
+        in_function, modules = code.co_flags & inspect.CO_OPTIMIZED, list[str]()
+        for one in (one for one in _instructions(code) if one.offset in offsets):
+            if one.opname == "IMPORT_NAME":
+                modules = [name for name in _meanings(one.argval, scope.get("__package__")) if name in sys.modules]
+                self._waiting += [sys.modules[name] for name in modules if in_function]  # no scope will show these
+            if one.opname in ("IMPORT_NAME", "IMPORT_FROM"):
+                for name in modules:
+                    self._add_import(name if one.opname == "IMPORT_NAME" else f"{name}.{one.argval}")
+                self.names.update([one.argval] if in_function else [])
+            elif type(inner := one.argval) is CodeType:
+                function = FunctionType(inner, scope, closure=tuple(CellType() for _ in inner.co_freevars))
+                if inner.co_name.startswith("<") or not inner.co_flags & inspect.CO_OPTIMIZED:  # a lambda, or a class
+                    self._waiting += [] if inner in self._given else [function]
+                elif in_function or inner.co_name not in _REPEATED:
+                    self._scopes[id(function)] = {inner.co_name: function}
+            elif "LOAD" in one.opname or one.opname.endswith("_ATTR"):
+                words = one.argval if type(one.argval) is tuple and "FAST" in one.opname else [one.argval]
+                self.names.update(word for word in words if type(word) is str)
+
+    def _enter(self, one: Any) -> Iterable[Any]:
+        """Returns all that is touched along with an object."""
+        kind = one if (is_class := issubclass(type(one), type)) else type(one)
+        if kind is FunctionType and not is_class and has_own_code(one):
+            self._add_code(one.__code__, one.__globals__)
+            return one.__defaults__, one.__kwdefaults__, one.__closure__
+        if not is_class and issubclass(kind, (*_CONTAINERS, *_WRAPPERS)):
+            return gc.get_referents(one)
+        members: dict[str, Any] = {}
+        with suppress(Exception):  # a package's proxy may raise anything
+            members = dict((type if is_class else object).__getattribute__(one, "__dict__"))
+        if Job in kind.__mro__:
+            self._scopes[id(one)] = {name: members[name] for name in members.keys() - _REPEATED}
+            return kind.__mro__
+        if ModuleType in kind.__mro__:
+            self._scopes[id(one)] = members
+            return ()
+        if is_own(sys.modules.get(kind.__module__)):
+            return [*members.values(), *kind.__mro__, *([] if is_class else gc.get_referents(one))]
+        return [inner for inner in members.values() if type(inner) is FunctionType and has_own_code(inner)]  # wrapped
+
+
+@functools.lru_cache(1024)
+def _instructions(code: CodeType) -> list[dis.Instruction]:
+    return list(dis.get_instructions(code))
+
+
+@functools.lru_cache(256)
+def _compiled(source: str | bytes) -> CodeType:
+    return compile(source, "<caller>", "exec", dont_inherit=True)
+
+
+def _loop_round(code: CodeType, offset: int) -> tuple[int, int]:
+    """The first and last offsets of the outermost loop that holds this one."""
+    jumps = [one for one in _instructions(code) if one.opcode in dis.hasjrel and one.argval <= offset <= one.offset]
+    return min([offset, *(one.argval for one in jumps)]), max([offset, *(one.offset for one in jumps)])
+
+
+def _meanings(module: str, package: str | None) -> Iterator[str]:
+    """Of the name in an import, which may be relative, and may bind its first part."""
+    yield from {module, module.partition(".")[0]}
+    while package:
+        yield f"{package}.{module}".rstrip(".")
+        package = package.rpartition(".")[0]

@@ -1,0 +1,111 @@
+"""`ebbtide.run` refuses what both its caller and the job touch, if no comparison could show a change to it."""
+
+import subprocess
+import sys
+import sysconfig
+
+import pytest
+
+from tests.rank.test_run import run_script, seen
+
+KERNEL = """
+#include <Python.h>
+static long rate = 1;
+static PyObject* set_rate(PyObject* self, PyObject* new) { rate = PyLong_AsLong(new); Py_RETURN_NONE; }
+static PyObject* get_rate(PyObject* self, PyObject* none) { return PyLong_FromLong(rate); }
+static PyMethodDef calls[] = {{"set_rate", set_rate, METH_O}, {"get_rate", get_rate, METH_NOARGS}, {0}};
+static PyModuleDef module = {PyModuleDef_HEAD_INIT, "kernel", 0, -1, calls};
+PyMODINIT_FUNC PyInit_kernel(void) { return PyModule_Create(&module); }
+"""
+SOLVER = """
+import ebbtide
+from kernel import get_rate, set_rate
+class Solve(ebbtide.Job):
+    blocks = 1
+    def tune(self): return set_rate(2)
+    def setup(self, block): return {}
+    def step(self, block, state): return True
+    def result(self, block, state): return get_rate()
+def show(job, **options): print(ebbtide.run(job, **options).result)
+"""
+MAIN = SOLVER + "if __name__ == '__main__':\n    "
+CELLS = f"""
+import sys
+sys.ps1, get_ipython, In = "", None, [{SOLVER!r}, "SECOND", "show(Solve())"]
+for cell in In: exec(cell)
+"""
+# Each script, and what it prints before it is refused.
+REFUSED = {
+    "a main block": (MAIN + "status = set_rate(2); show(Solve())", ""),
+    "a method of the job": (MAIN + "job = Solve(); job.tune(); show(job)", ""),
+    "a function that imports": (MAIN + "def tune(): import kernel as k; k.set_rate(2)\n    tune(); show(Solve())", ""),
+    "a script that the job does not need": ("from solver import *\nset_rate(2)\nif __name__: show(Solve())", ""),
+    "a module that the job does not need": ("import solver, tuning\nsolver.show(solver.Solve())", ""),
+    "a loop with no main block": (SOLVER + "for rate in 2, 3: set_rate(rate); show(Solve())", "2\n"),
+    "an earlier cell": (CELLS.replace("SECOND", "set_rate(2)"), ""),
+}
+RIGHT = {
+    "a setting at import": (SOLVER + "set_rate(2)\nif __name__ == '__main__': show(Solve())", "2\n"),
+    "a use after the run": (MAIN + "job = Solve(); show(job); print(get_rate())", "1\n1\n"),
+    "a use that is vouched for": (MAIN + "get_rate(); show(Solve(), unchanged=['kernel'])", "1\n"),
+    "cells that only define the job": (CELLS.replace("SECOND", "import kernel"), "1\n"),
+}
+
+
+@pytest.fixture(scope="module")
+def project(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("project")
+    build = ["cc", "-shared", "-fPIC", f"-I{sysconfig.get_path('include')}", "-xc", "-", "-o", "kernel.so"]
+    subprocess.run(build, input=KERNEL, text=True, cwd=folder, check=True)
+    (folder / "solver.py").write_text(SOLVER)
+    (folder / "tuning.py").write_text("import kernel\nkernel.set_rate(2)")
+
+    def run(source):
+        (folder / "script.py").write_text(source)
+        words = ["-c", source] if "get_ipython" in source else ["script.py"]
+        return subprocess.run([sys.executable, *words], cwd=folder, capture_output=True, text=True)
+
+    return run
+
+
+@pytest.mark.parametrize("case", REFUSED)
+def test_a_setting_in_a_compiled_module_is_refused_wherever_it_was_made(project, case):
+    done = project(REFUSED[case][0])
+    assert "JobError: ebbtide.run cannot carry kernel to" in done.stderr and done.stdout == REFUSED[case][1]
+
+
+@pytest.mark.parametrize("case", RIGHT)
+def test_a_job_with_a_compiled_module_runs_if_its_blocks_miss_nothing(project, case):
+    done = project(RIGHT[case][0])
+    assert done.stdout == RIGHT[case][1], done.stderr
+
+
+CFFI = "import cffi; (ffi := cffi.FFI()).cdef('int rand(); void srand(int);'); C = ffi.dlopen(None); rand = C.rand"
+# What is refused: the top of the script, its main block, and what the blocks use.
+OTHERS = {
+    "h5py.get_config": ("import h5py", "h5py.get_config().track_order = True", "h5py.File"),
+    "yaml.add_constructor": ("import yaml", "yaml.SafeLoader.add_constructor('!x', print)", "yaml.safe_load"),
+    "sympy.core.random.seed": ("from sympy.core.random import seed, randint", "seed(1)", "randint(0, 9)"),
+    "libc.srand48": ("", "LIBC.srand48(7)", "LIBC.lrand48()"),
+    "libz.so.1": ("", "ctypes.CDLL('libz.so.1').zlibVersion()", "ctypes.CDLL('libz.so.1')"),
+    "cffi": (CFFI, "C.srand(1)", "rand()"),
+    "LINES": ("LINES = open(__file__)", "LINES.readline()", "LINES.readline()"),
+    "SEEDS": ("SEEDS = [(n for n in range(9))]", "next(SEEDS[0])", "next(SEEDS[0])"),
+    "sow": ("import numba\n@numba.njit\ndef sow(): np.random.seed(1)", "sow", "numba.njit"),
+}
+
+
+@pytest.mark.parametrize("name", OTHERS)
+def test_a_seed_a_registry_a_system_library_and_a_position_are_refused_by_name(tmp_path, name):
+    top, main, use = OTHERS[name]
+    done = run_script(tmp_path, f"{main}; show(Job(see))", f"{top}\ndef see(*_): {use}\nif __name__ == '__main__':")
+    assert f"JobError: ebbtide.run cannot carry {name} to" in done.stderr
+
+
+def test_a_main_block_may_prepare_the_input_with_a_known_package_or_one_that_the_job_leaves_alone(tmp_path):
+    top = "import h5py, jinja2, cffi\ndef see(*_): return cffi and int(h5py.File('in.h5')['n'][()])"
+    main = """
+        with h5py.File("in.h5", "w") as file: file["n"] = int(jinja2.Template("{{ 3 + 4 }}").render())
+        show(Job(see))
+    """
+    assert seen(tmp_path, main, guard=f"{top}\nif __name__ == '__main__':") == [7, 7]
