@@ -59,6 +59,22 @@ def test_a_job_is_not_failed_while_the_rank_that_has_the_file_is_moving():
     assert failed and stage.term == 2
 
 
+@pytest.mark.parametrize("workers", [2, 4])
+@pytest.mark.parametrize("block", range(6))
+def test_an_error_in_the_step_of_a_move_fails_the_job_at_once_with_its_own_cause(workers, block):
+    stage = six_ranks("python", iterations=40)
+    stage.run_to(2)
+    stage.resize(workers)
+
+    def raise_in_that_step(task, go):
+        if go.new:
+            error, at = ranks.Failed("a typo", rank=block), (block, go.iteration)
+            stage.habits.fate = lambda shell, *where: error if where == at else None
+
+    stage.before(peer.Go, None, when=raise_in_that_step)
+    assert stage.run(9) and stage.report.failed == "a typo" and stage.term == 1
+
+
 def test_a_clash_is_not_made_up_from_some_of_the_notes():
     notes = {0: Uses(0, ".", {"made": {b"out": (0, 0)}}), 5: Uses(5, ".", {"assumed": {b"out": (1, 1)}})}
     stage = six_ranks("python")

@@ -367,6 +367,7 @@ class Failed:
     cause: str
     needs_setup: bool = False  # an older release's checkpoint cannot be resumed, but a start from setup would work
     lacks_upload: bool = False  # the store lacks the job's code or an input, so the job may wait for that instead
+    rank: int | None = None  # the block that has raised
 
 
 @dataclass(frozen=True)

@@ -94,6 +94,8 @@ class Worker:
         self._ending: Ending | None = None  # why the program is cut short
         self._is_halted = self._is_concluding = False
         self._crash: peer.Crashed | None = None
+        self._failure: ranks.Failed | None = None
+        self._file_question: tuple[int, int] | None = None  # the sender and number of an unanswered `AskFileUses`
         self._part: StorePart | None = None  # of the checkpoint in progress, until the coordinator has it
         self._to_save: StorePart | None = None  # of the last fast copy, if `SaveCopy` is to come
         self._saving: StorePart | None = None  # its ranks, until the coordinator knows that they are stored
@@ -119,7 +121,8 @@ class Worker:
         elif isinstance(message, peer.RescueCopy):
             self._out.append(StoreKept(sender, message))
         elif isinstance(message, peer.AskFileUses):
-            self._out.append(Send([sender], peer.FileUses(message.number, self._file_uses())))
+            self._file_question = sender, message.number
+            self._report_after_moves()
         if self.state is State.ENDED:
             return
         match message:
@@ -233,9 +236,11 @@ class Worker:
                 self._report_crash(peer.Crashed(cause, blame, is_of_files=event.is_of_files))
             case ranks.Damaged():
                 self.on_damaged(event.cause)
-            case ranks.Failed(text, needs_setup, lacks_upload):
-                self.state = State.ENDED
-                self._tell_coordinator(peer.Failed(text, text if needs_setup else None, lacks_upload))
+            case ranks.Failed(rank=int(rank)) if rank not in self._absent:
+                self._failure = self._failure or event
+            case ranks.Failed():
+                self._fail(self._failure or event)
+        self._report_after_moves()
         self._advance()
 
     def on_connected(self, task: int) -> None:
@@ -422,6 +427,24 @@ class Worker:
             blocked = peer.Blocked(probe.probe_id, activity.sent, activity.received, waits, activity.received_bytes)
             self._out.append(Send([sender], blocked))
         self._out.append(Send([sender], peer.Listening(probe.probe_id, is_running and self._has_progressed)))
+
+    def _report_after_moves(self) -> None:
+        """Only all ranks' notes on their files tell whether a failure is the job's own, and a rank's move with it.
+
+        So a block's error, and the notes, wait until no rank is on its way to or from this worker.
+        """
+        is_taking = self._absent and not (self._awaits_first_attach or self._starts_from_states)
+        if (is_taking or self._moves.is_giving) and not (self._crash or self.state is State.ENDED):
+            return
+        if self._failure and self.state is not State.ENDED:
+            self._fail(self._failure)
+        if self._file_question:
+            (sender, number), self._file_question = self._file_question, None
+            self._out.append(Send([sender], peer.FileUses(number, self._file_uses())))
+
+    def _fail(self, failure: ranks.Failed) -> None:
+        self.state, loss = State.ENDED, failure.cause if failure.needs_setup else None
+        self._tell_coordinator(peer.Failed(failure.cause, loss, failure.lacks_upload))
 
     def _file_uses(self) -> bytes | None:
         if self._awaits_first_attach:
