@@ -88,6 +88,25 @@ If it points to allocated memory it cannot be pickled, and so a change is refuse
 
 The hope was that one rule would let `job/copying` shrink. It has grown by about 330 lines instead, and the known issue is narrower, not gone.
 
+## Refusing what cannot be read
+
+All the rules above compare values, so whatever they could not read was dropped: PETSc's options, PyTorch's seed, a variable of a Fortran module. We turned that default round.
+The code that no rank repeats is known: the main block up to the call, the functions under way, a notebook's cells, and the modules that only the caller has imported.
+If that code names something unreadable which the job's code names too, the run is refused. Two packages count as one if either requires the other.
+
+| option | outcome |
+| --- | --- |
+| Fork the caller, and import only the user's modules again | It mends the forks' equal generators and file names only in the user's code. A package's own generator, the hash seed, threads and a started MPI stay wrong. |
+| Replay the main block only where it shares a package with the job | A sweep that saves each result, and every notebook, would still need the refusal. A reference solution would run once in each block. |
+| Trace the main block's calls | It slows the main block, and sees no assignment. |
+| Refuse only bare calls and assignments | A guess: `status = solver.init(n)` sets as much. |
+| **Refuse any common use, except of packages whose ways to settings are in a table** | Chosen. |
+
+The first four were rejected by reasoning. The price is that a right script is refused if its main block computes a reference with the job's own compiled kernel. It then passes `unchanged`, as `--from` has `--variables new`.
+The table keeps the commonest scripts working, such as one that writes its input with h5py. Its rows come from what we know of each package, not from a search of its source, and those of Matplotlib and NetworkX were not run.
+
+The first version counted a function that the main block only passes to the constructor as called, which refused `Job(rhs)`. One mention of a function that the job holds now does not count.
+
 ## The ranks
 
 They are untraced, with no worker or store, because the manual promises that they write in the caller's own directory. That also makes them an independent reference for `check`.

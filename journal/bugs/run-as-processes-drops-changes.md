@@ -16,14 +16,15 @@ A job on a cluster is not affected, since it has no main block.
 
 The static memory of the user's `ctypes` libraries is now a variable as well, and a setting in any package's Python code is [refused when a hook uses it](../running-a-job-object.md#telling-a-setting-by-its-use).
 
-**What remains.** These changes of a main block are dropped:
+What cannot be read is [refused if both the caller and the job touch it](../running-a-job-object.md#refusing-what-cannot-be-read). That covers extension modules, system libraries, `cffi`,
+packages' seeds and registries, and the positions of files and generators.
 
-- one within an extension module, a system library, a library that `cffi` or a container holds, or memory that compiled code has allocated;
-- in a package, a new key or attribute, a slot, and a value that the hooks change too, such as a seed;
-- one in Python's own library or NumPy, beyond the table of settings;
-- the position of a file or generator;
+**What remains.** The caller's use is found from the names in its code. So these changes are dropped, unless a comparison of values shows them:
+
+- one by code that the caller never names: a test's fixture, a callback, `exec`, or a name that is computed;
+- a patch to Python's own library or NumPy, and a setting of a known package that its row in the table lacks;
 - one to a global that differs in every process, if the job's code could not reach that global when its class was defined.
 
 [Forking the caller, and replaying the script, were worse](../running-a-job-object.md).
 
-**Test.** `tests/rank/test_run.py`. `tests/known_issues/test_run.py` has an extension module's setting; the rest of what remains has no test of its own.
+**Test.** `tests/rank/test_run.py` and `tests/rank/test_run_unreadable.py`. `tests/known_issues/test_run.py` has a fixture's setting; the rest of what remains has no test of its own.

@@ -1,11 +1,27 @@
 """The known issue of `ebbtide.run`."""
 
+import h5py
 import pytest
 
-from tests.rank.test_run import run_script
+import ebbtide
 
 
-@pytest.mark.xfail(reason="the setting lies in memory that compiled code has allocated", strict=True)
-def test_run_carries_or_refuses_a_setting_within_an_extension_module(tmp_path):
-    main = "import h5py; h5py.get_config().track_order = True; show(Job(lambda *_: h5py.get_config().track_order))"
-    assert run_script(tmp_path, main).stdout != "[false, false]\n"
+class Asks(ebbtide.Job):
+    blocks = 1
+
+    def setup(self, block):
+        return h5py.get_config().track_order
+
+    def step(self, block, state):
+        return True
+
+
+@pytest.fixture
+def tracked_order(monkeypatch):
+    monkeypatch.setattr(h5py.get_config(), "track_order", True)
+
+
+@pytest.mark.xfail(reason="only pytest calls the fixture", raises=AssertionError, strict=True)
+@pytest.mark.usefixtures("tracked_order")
+def test_run_carries_what_a_fixture_has_set_within_an_extension_module():
+    assert ebbtide.run(Asks()).states == [True]

@@ -19,6 +19,7 @@ PyMODINIT_FUNC PyInit_kernel(void) { return PyModule_Create(&module); }
 """
 SOLVER = """
 import ebbtide
+from concurrent.futures import ThreadPoolExecutor
 from kernel import get_rate, set_rate
 class Solve(ebbtide.Job):
     blocks = 1
@@ -42,6 +43,7 @@ REFUSED = {
     "a script that the job does not need": ("from solver import *\nset_rate(2)\nif __name__: show(Solve())", ""),
     "a module that the job does not need": ("import solver, tuning\nsolver.show(solver.Solve())", ""),
     "a loop with no main block": (SOLVER + "for rate in 2, 3: set_rate(rate); show(Solve())", "2\n"),
+    "another thread": (MAIN + "set_rate(2); ThreadPoolExecutor().submit(show, Solve()).result()", ""),
     "an earlier cell": (CELLS.replace("SECOND", "set_rate(2)"), ""),
 }
 RIGHT = {

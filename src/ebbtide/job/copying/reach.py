@@ -10,6 +10,8 @@ import gc
 import inspect
 import re
 import sys
+import threading
+import traceback
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
@@ -38,10 +40,9 @@ class Reach:
         self._imported, self._given = set(repeated), given
         self._scopes: dict[int, Mapping[str, Any]] = {}  # their members count once they are named
         self._waiting: list[Any] = []
-        frame = inspect.currentframe()
-        while frame:
+        innermost = inspect.currentframe(), sys._current_frames().get(threading.main_thread().ident or 0)
+        for frame in reversed({frame: None for first in innermost for frame, _ in traceback.walk_stack(first)}):
             self._add_frame(frame, repeated)
-            frame = frame.f_back
         if hasattr(sys, "ps1"):
             self._add_earlier_input(vars(sys.modules["__main__"]))
         while self._find_more():
@@ -61,9 +62,9 @@ class Reach:
     def _add_frame(self, frame: FrameType, repeated: Collection[str]) -> None:
         if not is_own(sys.modules.get(name := frame.f_globals.get("__name__", ""))):
             return
-        code, is_top = frame.f_code, frame.f_locals is frame.f_globals
+        code = frame.f_code
         start, end = 0, _loop_round(code, frame.f_lasti)[1]
-        if is_top:
+        if code.co_name == "<module>":
             self._imported.add(name)
             if name in repeated:
                 start = _loop_round(code, _first_runs[code])[0] if code in _first_runs else end
@@ -71,7 +72,11 @@ class Reach:
             _first_runs.setdefault(code, frame.f_lasti)
         self._add_import(name)
         self._add_code(code, frame.f_globals, range(start, end + 1))
-        self._scopes[id(frame)] = dict(frame.f_locals)
+        # Before Python 3.13 this refills the dict that `locals()` returns, which would keep the values alive.
+        if code.co_flags & inspect.CO_OPTIMIZED and not {"locals", "vars"} & {*code.co_names}:
+            self._scopes[id(frame)] = dict(variables := frame.f_locals)
+            if type(variables) is dict:
+                variables.clear()
 
     def _add_earlier_input(self, scope: dict[str, Any]) -> None:
         """IPython keeps its cells in `In`. Of Python's own prompt there are only lines, so all their words count."""

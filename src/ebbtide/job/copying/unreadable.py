@@ -50,6 +50,7 @@ _SETTERS = {
     "sqlite3": "register_adapter register_converter",
     "sympy.core.random": "seed rng",
     "sympy": "assuming global_assumptions",
+    "threadpoolctl": "",
     "tqdm": "",
     "yaml": "add_constructor add_multi_constructor add_representer add_multi_representer add_implicit_resolver "
     "add_path_resolver",
