@@ -1,6 +1,6 @@
 # A fixed name in `TMPDIR` or `/dev/shm` means another file in each rank
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a model that compared programs with `mpiexec`. Three ranks appended to one name in `/dev/shm`, and rank 0 read back only its own part.
 
@@ -8,8 +8,9 @@ Status: partly fixed
 
 **Fix.** A rank that depends on a name which another has made [stops the job](../node-local-names.md).
 
-**Left.** A name that the rank has itself made anew counts as its own. Those are the calls of a program that keeps a scratch file or a cache on each node, which must work.
+The rest is [a rule of the manual](../../docs/data.md#names-on-a-node), with no change of behaviour: each rank is a node. A name that a rank has itself made anew is its own, so it is no lock or mailbox,
+as it would be on one host. Those are the calls of a program that keeps a scratch file or a cache on each node, which must work.
 A Python block's `TMPDIR` has been its own since 0.5.0, and jobs append to one name there, so it is not watched. In shared mode a Python job's lookups and opens to read
-do not stop at the tracer, since that would take `stat` from 2 to about 50 µs. So it can find a name missing in `/dev/shm` unnoticed.
+do not stop at the tracer, since that would take `stat` from 2 to about 50 µs. So it finds another's name in `/dev/shm` missing, as on separate nodes.
 
-**Test.** `tests/directory/test_node_names.py`. What is left is in `tests/known_issues/test_programs.py`.
+**Test.** `tests/directory/test_node_names.py`. It also compares a lock, a mailbox and a missed name in `TMPDIR` with `mpiexec`, whose ranks get mounts of their own, through moves and rollbacks.

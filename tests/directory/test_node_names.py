@@ -1,7 +1,8 @@
-"""A program that uses /dev/shm or TMPDIR gives the answer of one host, or stops and names the file."""
+"""A program that uses /dev/shm or TMPDIR gives the answer of separate nodes, or stops and names the file."""
 
 import os
 import re
+import shutil
 import sys
 
 import pytest
@@ -9,8 +10,9 @@ import pytest
 from ebbtide import JobError
 from ebbtide.directory.node_names import NodeNotes
 from ebbtide.snapshot.file_events import OnNode
+from tests.directory import on_nodes
 from tests.directory.rig import Job
-from tests.launcher.rig import OFTEN, program_spec, run
+from tests.launcher.rig import OFTEN, program_spec, python_spec, run, touching, under_mpiexec
 
 START = """
 import glob, mmap, multiprocessing, os, shutil, tempfile, time
@@ -36,6 +38,8 @@ with tempfile.TemporaryDirectory() as own, multiprocessing.Lock():
     barrier()
 print(*(open(name).read() for name in ("scratch", "cache/table", f"log{rank}")))
 """
+# Runs a command as on a node of its own.
+ON_A_NODE = 'mount -t tmpfs none /dev/shm; export TMPDIR=$(mktemp -dp /dev/shm) UCX_TLS=self,sysv; exec "$@"'
 
 
 def run_in(folder, code, tmp_path, disturbance=None):
@@ -53,6 +57,19 @@ def test_a_rank_that_needs_another_ranks_file_stops_the_job(tmp_path, need):
 @pytest.mark.parametrize("folder", ["/dev/shm", "$TMPDIR"])
 def test_scratch_files_and_caches_are_each_ranks_own(tmp_path, folder):
     assert run_in(folder, APART, tmp_path).printed == {(0, 1): b"0 0 0\n", (1, 1): b"1 1 1\n"}
+
+
+@pytest.mark.parametrize("is_python", [False, True], ids=["program", "job"])
+def test_names_that_each_rank_makes_behave_as_on_separate_nodes_through_moves_and_rollbacks(tmp_path, is_python):
+    (code := tmp_path / "code").mkdir()
+    shutil.copy(on_nodes.__file__, code)
+    command, stop = [sys.executable, "on_nodes.py"], tmp_path / "stop"
+    node = ["unshare", "--mount", *["--map-root-user"] * bool(os.geteuid()), "sh", "-ec", ON_A_NODE, "sh"]
+    expected = under_mpiexec([*node, *command, "/", *["looks"] * is_python], 3, code).printed[0, 1].decode()
+    job = python_spec("on_nodes.py:OnNodes", 3, stop=str(stop), looks=True)
+    outcome, _ = run(job if is_python else program_spec([*command, str(stop)], 3), code, OFTEN, touching(stop))
+    assert (f"{outcome.result}\n" if is_python else outcome.printed[0, 1].decode()) == expected
+    assert expected.endswith(f"[0, 0, {is_python}]], [[1, 0, False]], [[2, 0, False]]]\n")
 
 
 @pytest.mark.parametrize("mode", ["shared", "private"])
