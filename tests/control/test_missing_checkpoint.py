@@ -11,8 +11,10 @@ from ebbtide.control.store_io import perform
 from ebbtide.job import values
 from ebbtide.protocol.control import Broken
 from ebbtide.store.bundle import INDEX_MEMBER, BundleIndex
-from ebbtide.store.checkpoint import CheckpointStore, Draft, Piece, is_all_there
+from ebbtide.store.checkpoint import CheckpointStore, Draft
+from ebbtide.store.checkpoint_reader import is_all_there
 from ebbtide.store.chunks import CHUNK_BYTES, put_chunked
+from ebbtide.store.manifest import Piece
 from tests.control.test_attempts import recovered
 from tests.sim.tasks import MemoryBlobs
 

@@ -7,8 +7,9 @@ from ebbtide.job import values
 from ebbtide.job.output import Emitted
 from ebbtide.store import directory
 from ebbtide.store.blobs import StoreFullError
-from ebbtide.store.checkpoint import SPARE_LINKS, CheckpointStore, Draft, Piece, output_key
+from ebbtide.store.checkpoint import SPARE_LINKS, CheckpointStore, Draft, output_key
 from ebbtide.store.directory import DirectoryBlobs
+from ebbtide.store.manifest import Piece
 from ebbtide.store.published import Published
 
 

@@ -7,9 +7,10 @@ import pytest
 from ebbtide.runtime import store_io
 from ebbtide.store import directory, markers
 from ebbtide.store.blobs import BlobsError
-from ebbtide.store.checkpoint import CheckpointStore, Draft, Piece
+from ebbtide.store.checkpoint import CheckpointStore, Draft
 from ebbtide.store.chunks import CHUNK_BYTES, PAGE_BYTES, put_chunked
 from ebbtide.store.directory import DirectoryBlobs
+from ebbtide.store.manifest import Piece
 from ebbtide.store.tree import Root, Tree
 from ebbtide.transport.network import Network
 

@@ -6,8 +6,9 @@ import numpy as np
 import pytest
 
 from ebbtide.store.blobs import StoreFullError
-from ebbtide.store.checkpoint import CheckpointStore, Draft, Piece
+from ebbtide.store.checkpoint import CheckpointStore, Draft
 from ebbtide.store.chunks import CHUNK_BYTES, put_chunked
+from ebbtide.store.manifest import Piece
 from ebbtide.store.origin import copy_states, size_of_copy
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.store.trees import Entry, SavedTree, spans_of

@@ -12,7 +12,7 @@ from ebbtide.agent.job_folder import JobFolder
 from ebbtide.base.folders import remove_tree
 from ebbtide.directory.errors import CannotKeepFiles, DirectoryError, Fenced
 from ebbtide.directory.journal import Journal
-from ebbtide.store.checkpoint import is_all_there
+from ebbtide.store.checkpoint_reader import is_all_there
 from ebbtide.store.origin import copy_states
 from ebbtide.store.trees import PIECE_BYTES
 from tests.directory import random_runs

@@ -14,7 +14,7 @@ import pytest
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import DirectorySpec
-from ebbtide.store.checkpoint import CheckpointReader
+from ebbtide.store.checkpoint_reader import CheckpointReader
 from tests.campaign.clients import BLOCKS, churn
 from tests.campaign.compare import differences, differences_in_states
 from tests.conftest import eventually, found_under, run_command

@@ -19,7 +19,7 @@ from ebbtide.job.spec import CheckpointRef
 from ebbtide.lab.audit import audit
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import DirectorySpec
-from ebbtide.store.checkpoint import CheckpointReader
+from ebbtide.store.checkpoint_reader import CheckpointReader
 from tests.campaign.injector import Injector
 from tests.conftest import eventually, found_under, run_command
 from tests.live.chain import answer

@@ -8,7 +8,8 @@ from ebbtide.runtime.actions import SendReport
 from ebbtide.runtime.coordinator import checkpointer
 from ebbtide.runtime.coordinator.failures import CAUSE_S
 from ebbtide.runtime.coordinator.watchdog import Watchdog
-from ebbtide.store.checkpoint import CheckpointStore, Piece
+from ebbtide.store.checkpoint import CheckpointStore
+from ebbtide.store.manifest import Piece
 from tests.runtime.stage import Stage
 from tests.sim.ring import Ring
 from tests.sim.tasks import MemoryBlobs

@@ -12,7 +12,8 @@ from ebbtide.job import values
 from ebbtide.snapshot.image import PAGE_BYTES, Image, MappedFile
 from ebbtide.store import images
 from ebbtide.store.blobs import DirectorySpec
-from ebbtide.store.checkpoint import CheckpointStore, Draft, is_all_there
+from ebbtide.store.checkpoint import CheckpointStore, Draft
+from ebbtide.store.checkpoint_reader import is_all_there
 from ebbtide.store.directory import DirectoryBlobs
 from ebbtide.store.images import ImageWriter, SavedRank, StoredImage
 from ebbtide.store.mapped_files import ChangedFileError

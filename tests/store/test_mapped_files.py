@@ -12,7 +12,8 @@ from ebbtide.control.core.store_requests import DeleteKeys, ListUnneeded, Unneed
 from ebbtide.store import directory
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import BlobsError, MissingBlobError, StoreFullError
-from ebbtide.store.checkpoint import CheckpointStore, Draft, is_all_there
+from ebbtide.store.checkpoint import CheckpointStore, Draft
+from ebbtide.store.checkpoint_reader import is_all_there
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader
 from ebbtide.store.images import ImageWriter
 from ebbtide.store.mapped_files import store_for_all_jobs

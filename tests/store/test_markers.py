@@ -6,8 +6,9 @@ import msgspec
 import pytest
 
 from ebbtide.store import markers
-from ebbtide.store.checkpoint import CheckpointStore, Draft, Piece
+from ebbtide.store.checkpoint import CheckpointStore, Draft
 from ebbtide.store.chunks import ChunkWriter
+from ebbtide.store.manifest import Piece
 from ebbtide.store.trees import SavedTree, streams_of_trees
 from tests.sim.tasks import MemoryBlobs
 

@@ -11,7 +11,8 @@ import pytest
 from ebbtide.runtime import store_io
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import BlobsError, DeniedError, MissingBlobError, S3Spec, StoreFullError
-from ebbtide.store.checkpoint import CheckpointStore, Piece
+from ebbtide.store.checkpoint import CheckpointStore
+from ebbtide.store.manifest import Piece
 from ebbtide.transport.network import Network
 
 

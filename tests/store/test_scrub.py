@@ -9,8 +9,10 @@ from msgspec import msgpack
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.job.values import checksum
 from ebbtide.store.blobs import Space, StoreFullError
-from ebbtide.store.checkpoint import READ_BYTES, CheckpointStore, Draft, Extent, Manifest, Piece
+from ebbtide.store.checkpoint import CheckpointStore, Draft
+from ebbtide.store.checkpoint_reader import READ_BYTES
 from ebbtide.store.chunks import CHUNK_BYTES
+from ebbtide.store.manifest import Extent, Manifest, Piece
 from ebbtide.store.scrub import Scrub
 from tests.sim.tasks import MemoryBlobs
 

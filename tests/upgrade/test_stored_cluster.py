@@ -22,7 +22,7 @@ from ebbtide.job.loading import shipping
 from ebbtide.protocol.api import ENDED
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import DirectorySpec
-from ebbtide.store.checkpoint import CheckpointReader
+from ebbtide.store.checkpoint_reader import CheckpointReader
 from ebbtide.store.scrub import Scrub
 from ebbtide.transport.authority import Authority
 from tests.cluster.test_own_stores import accepting_loss

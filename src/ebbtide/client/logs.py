@@ -18,7 +18,7 @@ from ebbtide.client.transport import POLL_S, Transport, job_path, parse
 from ebbtide.protocol import api
 
 if TYPE_CHECKING:
-    from ebbtide.store.checkpoint import Shelf
+    from ebbtide.store.manifest import Shelf
 
 STORE_PATIENCE_S = 3.0  # a live reader then goes on without the store, since the log may say what is wrong with that
 
@@ -82,7 +82,8 @@ class LogReader:
         # These bring in NumPy, which most commands do without.
         from ebbtide.client.objects import STORE_S, objects_to_read
         from ebbtide.protocol.data import SavedPrintouts
-        from ebbtide.store.checkpoint import CheckpointReader, Shelf
+        from ebbtide.store.checkpoint_reader import CheckpointReader
+        from ebbtide.store.manifest import Shelf
         from ebbtide.store.printed import read_printed
 
         path = job_path(self._job.id, f"printed?unsaved={with_unsaved:d}")

@@ -21,7 +21,7 @@ from ebbtide.job.api import JobError
 from ebbtide.job.tiles import TiledArray
 from ebbtide.protocol.data import SavedCheckpoint
 from ebbtide.store.blobs import Buffer
-from ebbtide.store.checkpoint import CheckpointReader
+from ebbtide.store.checkpoint_reader import CheckpointReader
 from ebbtide.store.chunks import ChunkReader, in_background
 from ebbtide.store.files import StoredFile
 from ebbtide.store.legacy import maps

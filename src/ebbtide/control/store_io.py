@@ -13,7 +13,8 @@ from ebbtide.control.core.store_reach import ProbeStore
 from ebbtide.store import mapped_files, markers
 from ebbtide.store.blobs import Blobs, BlobsError, DeniedError
 from ebbtide.store.bundle import check_bundle, delete_bundle
-from ebbtide.store.checkpoint import CheckpointStore, is_all_there
+from ebbtide.store.checkpoint import CheckpointStore
+from ebbtide.store.checkpoint_reader import is_all_there
 from ebbtide.store.origin import origin_folder
 from ebbtide.store.redundancy import DamagedError, undoing_writes
 

@@ -21,7 +21,8 @@ from ebbtide.job.spec import Ending
 from ebbtide.local.messages import MOST_MESSAGE_BYTES, REQUEST_FILE, STORE_FOLDER, Request, Summary
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import Buffer, DirectorySpec
-from ebbtide.store.checkpoint import CheckpointReader, Manifest
+from ebbtide.store.checkpoint_reader import CheckpointReader
+from ebbtide.store.manifest import Manifest
 from ebbtide.store.printed import read_printed
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.store.trees import files_to_fetch

@@ -18,7 +18,7 @@ from msgspec import Meta, Struct
 
 from ebbtide.job.spec import CheckpointRef, JobSpec
 from ebbtide.protocol.api import JobState
-from ebbtide.store.checkpoint import Extent, Manifest, Shelf
+from ebbtide.store.manifest import Extent, Manifest, Shelf
 
 INPUT_PIECE_BYTES = 1 << 20  # of a standard input that is sent while its program runs
 HOLD_S, RENEW_HOLD_S = 15.0, 2.0

@@ -16,8 +16,8 @@ from ebbtide.autoscale.priority import Priority
 from ebbtide.base.trouble import Trouble
 from ebbtide.job.spec import Ending
 from ebbtide.protocol.control import Blame, Change, CopyRef
-from ebbtide.store.checkpoint import Extent, KeptRank, Manifest, Piece
 from ebbtide.store.chunks import Span
+from ebbtide.store.manifest import Extent, KeptRank, Manifest, Piece
 from ebbtide.store.trees import SavedTree
 from ebbtide.transport.pacing import UploadPriority
 

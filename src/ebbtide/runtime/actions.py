@@ -13,7 +13,8 @@ from ebbtide.launcher.interface import Order, RankCopy
 from ebbtide.protocol.control import JobReport
 from ebbtide.protocol.peer import Go, KeepOrder, Move, PeerMessage, Place, Prefetch, RescueCopy, SaveOrder
 from ebbtide.store.blobs import Buffer
-from ebbtide.store.checkpoint import Draft, Manifest, Piece
+from ebbtide.store.checkpoint import Draft
+from ebbtide.store.manifest import Manifest, Piece
 
 
 @dataclass(slots=True)

@@ -6,7 +6,7 @@ from collections import deque
 from msgspec import Struct, msgpack
 
 from ebbtide.job.printed import Printout
-from ebbtide.store.checkpoint import Piece
+from ebbtide.store.manifest import Piece
 from ebbtide.store.printed import as_pieces
 
 UNSAVED_BYTES = 256 << 20  # the most that one worker holds. Beyond it the oldest goes, and readers mark the gap

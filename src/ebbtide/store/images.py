@@ -32,9 +32,11 @@ from ebbtide.job import values
 from ebbtide.snapshot.image import HASH, PAGE_BYTES, Image, KnownHashes, Numbers
 from ebbtide.store import shared_chunks
 from ebbtide.store.blobs import Blobs, Buffer, StoreFullError
-from ebbtide.store.checkpoint import CheckpointReader, CheckpointStore, Extent, Piece
+from ebbtide.store.checkpoint import CheckpointStore
+from ebbtide.store.checkpoint_reader import CheckpointReader
 from ebbtide.store.chunks import CHUNK_BYTES, Span, in_background, put_chunked
 from ebbtide.store.image_index import FORMAT, NOT_STORED, PAGE_ROW, ImageIndex, decode_index
+from ebbtide.store.manifest import Extent, Piece
 from ebbtide.store.mapped_files import PACKS, store_for_all_jobs, store_for_one_job
 from ebbtide.store.marks import holds
 from ebbtide.store.redundancy import DamagedError, read_document, undoing_writes, write_document

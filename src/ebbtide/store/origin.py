@@ -14,9 +14,11 @@ from msgspec import structs
 
 from ebbtide.job.spec import ORIGIN_TERM, CheckpointRef, Variables
 from ebbtide.store.blobs import Blobs
-from ebbtide.store.checkpoint import CheckpointReader, CheckpointStore, Draft, Extent, Manifest
+from ebbtide.store.checkpoint import CheckpointStore, Draft
+from ebbtide.store.checkpoint_reader import CheckpointReader
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, with_parity
 from ebbtide.store.legacy.manifests import with_older_files
+from ebbtide.store.manifest import Extent, Manifest
 from ebbtide.store.redundancy import undoing_writes
 from ebbtide.store.trees import ELSEWHERE, copy_tree
 

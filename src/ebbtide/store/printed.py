@@ -16,8 +16,10 @@ from msgspec import msgpack
 
 from ebbtide.job.printed import Printout, in_order
 from ebbtide.store.blobs import Blobs
-from ebbtide.store.checkpoint import CheckpointReader, CheckpointStore, Extent, Piece, Shelf
+from ebbtide.store.checkpoint import CheckpointStore
+from ebbtide.store.checkpoint_reader import CheckpointReader
 from ebbtide.store.chunks import in_background
+from ebbtide.store.manifest import Extent, Piece, Shelf
 from ebbtide.store.redundancy import DamagedError, original, read_document, write_document
 
 _UNSAVED = re.compile(r".*/(\d+)-\d+")

@@ -16,8 +16,9 @@ from ebbtide.job import values
 from ebbtide.job.output import Emitted, Placement
 from ebbtide.job.tiles import ReadBytes, TiledArray, whole
 from ebbtide.store.blobs import Buffer
-from ebbtide.store.checkpoint import FORMAT, READ_BYTES, CheckpointReader, Extent, Manifest, OutputBatch
+from ebbtide.store.checkpoint_reader import READ_BYTES, CheckpointReader, OutputBatch
 from ebbtide.store.chunks import INLINE_VALUE_BYTES, PAGE_BYTES, in_background, referenced
+from ebbtide.store.manifest import FORMAT, Extent, Manifest
 from ebbtide.store.redundancy import DamagedError
 
 ALL_ITERATIONS = range(-1, 1 << 62)

@@ -19,9 +19,10 @@ from ebbtide.job import values
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.store.blobs import COPY_SUFFIX, Blobs, Buffer, MissingBlobError, StoreFullError
 from ebbtide.store.bundle import large_files_of
-from ebbtide.store.checkpoint import READ_BYTES, CheckpointReader, Extent, OutputIndex, Shelf
+from ebbtide.store.checkpoint_reader import READ_BYTES, CheckpointReader
 from ebbtide.store.chunks import CHUNK_BYTES, PAGE_BYTES, STRIPE_CHUNKS, Span, page_checksums, referenced
 from ebbtide.store.image_index import decode_index
+from ebbtide.store.manifest import Extent, OutputIndex, Shelf
 from ebbtide.store.redundancy import DamagedError, is_intact_document, original
 from ebbtide.store.trees import spans_of
 

@@ -3,6 +3,7 @@
 from tests.mutation.mutant import CHECKPOINT, SEEDS, WORK, mutant
 
 CHECKPOINTS = "tests/data/test_checkpoints.py::test_"
+READER = "store/checkpoint_reader.py"
 
 MUTANTS = [
     mutant(
@@ -15,7 +16,7 @@ MUTANTS = [
         "run-unchecked",
         "Pieces that are read in one request are each checked",
         SEEDS,
-        (CHECKPOINT, "or values.checksum([part]) == extent.checksum", "or len(part) == extent.length"),
+        (READER, "or values.checksum([part]) == extent.checksum", "or len(part) == extent.length"),
     ),
     mutant(
         "damage-retried",
@@ -34,7 +35,7 @@ MUTANTS = [
         "A large piece of a checkpoint is checked before a range of it is read",
         "tests/data/test_large_pieces.py::test_a_large_piece_is_checked_before_a_range_of_it_is_read",
         (
-            CHECKPOINT,
+            READER,
             "verify(copy, in_background(partial(read, *chunk) for chunk in _in_chunks(extent)), extent.checksum)",
             "pass",
         ),

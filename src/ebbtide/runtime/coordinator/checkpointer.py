@@ -38,8 +38,9 @@ from ebbtide.runtime.actions import DiscardRolledBack, FetchManifest, Note, Send
 from ebbtide.runtime.coordinator.copies import Copies, best_gap_s
 from ebbtide.runtime.coordinator.rounds import EpochLayout
 from ebbtide.runtime.coordinator.unrecorded import Unrecorded
-from ebbtide.store.checkpoint import Draft, Extent, KeptRank, Manifest, Piece
+from ebbtide.store.checkpoint import Draft
 from ebbtide.store.chunks import Span
+from ebbtide.store.manifest import Extent, KeptRank, Manifest, Piece
 from ebbtide.store.trees import SavedTree
 from ebbtide.transport.pacing import UploadPriority
 

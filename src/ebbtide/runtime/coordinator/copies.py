@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.control import CopyPlan, CopyRef, Directive
 from ebbtide.protocol.peer import HOLDERS, CopySchedule, KeepOrder
-from ebbtide.store.checkpoint import KeptRank
+from ebbtide.store.manifest import KeptRank
 
 LOST_WORK_S = 25.0  # the most that a crash should lose, besides the wait for a boundary
 MOST_SHARE = 0.02  # of a worker's core. Copies that would take more are further apart, and a crash then loses more

@@ -24,7 +24,7 @@ from ebbtide.runtime.coordinator.program import SHORTEST_ROUND_S
 from ebbtide.runtime.coordinator.reporting import Reporter
 from ebbtide.runtime.coordinator.rounds import Round
 from ebbtide.runtime.coordinator.succession import Succession
-from ebbtide.store.checkpoint import Manifest, Piece
+from ebbtide.store.manifest import Manifest, Piece
 
 
 class Coordinator:

@@ -19,7 +19,8 @@ from ebbtide.runtime.coordinator.file_checks import FileChecks
 from ebbtide.runtime.coordinator.program import DEADLOCK_S, DEADLOCK_STATUS
 from ebbtide.runtime.coordinator.rescue import Rescue
 from ebbtide.runtime.coordinator.watchdog import Deadlock, Stall, Watchdog
-from ebbtide.store.checkpoint import Draft, Manifest
+from ebbtide.store.checkpoint import Draft
+from ebbtide.store.manifest import Manifest
 from ebbtide.store.trees import ELSEWHERE
 
 CAUSE_S = 2.0  # a rank that aborts also breaks its links, so a broken link waits this long for the better cause

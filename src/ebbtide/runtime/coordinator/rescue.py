@@ -12,7 +12,7 @@ from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Commit, Send
 from ebbtide.runtime.coordinator.attempt import Attempt
 from ebbtide.runtime.coordinator.copies import near_their_copies
-from ebbtide.store.checkpoint import Manifest
+from ebbtide.store.manifest import Manifest
 
 RESCUE_S = 180.0  # the longest that the report waits, while the job holds its machines
 

@@ -30,8 +30,9 @@ from ebbtide.runtime.shell import Shell
 from ebbtide.runtime.store_io import BackgroundStore
 from ebbtide.store import markers
 from ebbtide.store.blobs import BlobsError
-from ebbtide.store.checkpoint import CheckpointStore, Manifest, Piece
+from ebbtide.store.checkpoint import CheckpointStore
 from ebbtide.store.legacy.manifests import with_older_files
+from ebbtide.store.manifest import Manifest, Piece
 from ebbtide.transport.link import Link
 from ebbtide.transport.sockets import address_of
 from ebbtide.transport.uplink import Uplink

@@ -19,10 +19,12 @@ from ebbtide.protocol.control import TaskOrder
 from ebbtide.runtime.actions import FetchRanks, StorePart
 from ebbtide.runtime.worker.copies import Given, give_to_keepers, read_kept
 from ebbtide.snapshot.image import Image
-from ebbtide.store.checkpoint import CheckpointReader, CheckpointStore, Extent, KeptRank, Piece
+from ebbtide.store.checkpoint import CheckpointStore
+from ebbtide.store.checkpoint_reader import CheckpointReader
 from ebbtide.store.chunks import ChunkReader, in_background
 from ebbtide.store.image_index import decode_index
 from ebbtide.store.images import ImageWriter, SavedRank, StoredImage
+from ebbtide.store.manifest import Extent, KeptRank, Piece
 from ebbtide.store.mapped_files import ChangedFileError, store_for_all_jobs
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.store.trees import ELSEWHERE, SavedTree

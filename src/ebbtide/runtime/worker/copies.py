@@ -17,8 +17,8 @@ from ebbtide.job.values import checksum
 from ebbtide.launcher.interface import RankCopy
 from ebbtide.protocol.peer import HOLDERS, KeepOrder
 from ebbtide.snapshot.image import PAGE_BYTES, Image, KnownHashes, MappedFile
-from ebbtide.store.checkpoint import KeptRank
 from ebbtide.store.images import SavedRank
+from ebbtide.store.manifest import KeptRank
 from ebbtide.store.redundancy import DamagedError
 
 

@@ -40,7 +40,7 @@ from ebbtide.runtime.actions import (
 )
 from ebbtide.runtime.worker.moves import MoveEvent, Moves
 from ebbtide.runtime.worker.unsaved import UnsavedOutput
-from ebbtide.store.checkpoint import Piece
+from ebbtide.store.manifest import Piece
 
 DESCRIBE_EVERY = 8  # rounds between reports of the ranks' partners and sizes
 MOST_STALE_FILES = 3  # that one worker names

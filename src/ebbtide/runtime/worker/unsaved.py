@@ -14,7 +14,7 @@ from ebbtide.job.output import Emitted
 from ebbtide.job.printed import STDOUT, Printout
 from ebbtide.launcher.interface import Printed
 from ebbtide.runtime.transcript import Transcript
-from ebbtide.store.checkpoint import Piece
+from ebbtide.store.manifest import Piece
 
 
 class _Share(Struct, frozen=True, array_like=True):

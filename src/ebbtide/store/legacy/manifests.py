@@ -4,8 +4,8 @@ from msgspec import structs
 
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.store.blobs import Blobs
-from ebbtide.store.checkpoint import Manifest
 from ebbtide.store.legacy.files import Version, indexed_files
+from ebbtide.store.manifest import Manifest
 
 
 def with_older_files(blobs: Blobs, ref: CheckpointRef, manifest: Manifest) -> Manifest:

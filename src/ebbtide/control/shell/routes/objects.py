@@ -29,7 +29,7 @@ from ebbtide.protocol.data import (
     SavedPrintouts,
 )
 from ebbtide.store.blobs import BlobsError, Buffer, DirectorySpec, MissingBlobError, check_key
-from ebbtide.store.checkpoint import CheckpointReader
+from ebbtide.store.checkpoint_reader import CheckpointReader
 from ebbtide.store.chunks import CHUNK_BYTES
 from ebbtide.store.legacy.files import StoredFiles, list_files
 from ebbtide.store.marks import check_mark

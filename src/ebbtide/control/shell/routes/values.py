@@ -15,7 +15,7 @@ from ebbtide.control.shell.call import Call, LostError, TooLargeError
 from ebbtide.control.shell.routes.transfers import slot, while_moving
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.store.blobs import Buffer
-from ebbtide.store.checkpoint import CheckpointReader
+from ebbtide.store.checkpoint_reader import CheckpointReader
 from ebbtide.store.published import Published, StoredValue
 from ebbtide.store.redundancy import DamagedError
 
