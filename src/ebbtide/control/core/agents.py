@@ -41,7 +41,6 @@ class Agents:
         self._outbox = outbox
         self._heartbeats = heartbeats
         self.known = {machine: Agent(record) for machine, record in records.items()}
-        self.slot_memory_bytes = 0
         self.round_trip_s = 0.0  # to a typical machine, which is taken for that between two machines
         self._round_trips_s: deque[float] = deque(maxlen=15)
         self.evenness = Evenness()
@@ -157,7 +156,6 @@ class Agents:
             if agent.launch_specs is None or any(order.job in moved for order in self.ordered(report.machine)):
                 self._outbox.resend_orders([report.machine])
             agent.launch_specs = report.launch_specs
-            self.slot_memory_bytes = report.memory_bytes // max(report.slots, 1)
         if report.tasks is agent.tasks or report.tasks == agent.tasks:
             return []
         before, agent.tasks = agent.status, report.tasks

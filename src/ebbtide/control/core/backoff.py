@@ -75,9 +75,7 @@ class Suspects:
 
     def __init__(self) -> None:
         self._failures: dict[str, set[int]] = {}
-        self._shunned: dict[
-            str, set[int]
-        ] = {}  # the failures that were beyond doubt no fault of the job's; newest last
+        self._shunned: dict[str, set[int]] = {}  # those that were surely no fault of the job's; newest last
         self._failed_at: dict[str, float] = {}
         self._blamed: set[str] = set()  # since the last call of `rank`
 

@@ -17,7 +17,7 @@ class EpochLayout:
         self.epoch = epoch
         self.owners = np.array(epoch.owners, np.int32)
         self.by_task = np.argsort(self.owners, kind="stable")
-        tasks, self._starts, self._counts = np.unique(self.owners[self.by_task], return_index=True, return_counts=True)
+        tasks, self._starts = np.unique(self.owners[self.by_task], return_index=True)
         self.members: list[int] = tasks.tolist()
 
     def timings(self, dones: dict[int, Done]) -> tuple[NDArray[np.float32], float]:
