@@ -107,7 +107,7 @@ def test_files_of_settings_load(page, tmp_path):
         assert load_job_config(str(file)) if "target =" in listing else load_config(file)
 
 
-def test_the_changelog_has_every_format_at_its_version():
+def test_the_manual_has_every_format_at_its_version():
     source = ROOT / "src" / "ebbtide"
     declaration = r"^(?:\w*(?:FORMAT|VERSION) = |    (?:format|version): (?:Literal\[(?:\d+, )*|int = ))(\d+)"
     declared = {
@@ -115,6 +115,6 @@ def test_the_changelog_has_every_format_at_its_version():
         for file in source.rglob("*.py")
         for version in re.findall(declaration, file.read_text(), re.M)
     }
-    listed = set(re.findall(r"\| (\d+) \|.*\| `(\S+\.py)` \|$", text("CHANGELOG.md"), re.M))
+    listed = set(re.findall(r"\| (\d+) \|.*\| `(\S+\.py)` \|$", text("docs/formats.md"), re.M))
     # The audit declares the history's format again, so as to share no code with what it judges.
     assert declared - {("1", "lab/audit/reading.py")} == listed - {("1", "protocol/api.py")}
