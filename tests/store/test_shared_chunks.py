@@ -1,6 +1,7 @@
 """A machine's workers fetch their job's base image once, and trust no copy of it."""
 
 import hashlib
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -8,6 +9,7 @@ import pytest
 
 from ebbtide.snapshot.image import PAGE_BYTES, MappedFile
 from ebbtide.store.images import StoredImage
+from tests.small_disk import SmallDisk, may_mount
 from tests.store.test_images import Saves, noise, rank_of
 
 BASE_PAGES, WORKERS = 2500, 6
@@ -49,3 +51,12 @@ def test_a_bad_copy_is_fetched_again(restore, tmp_path, spoil):
 
 def test_without_its_folder_each_worker_fetches_for_itself(restore, tmp_path):
     assert restore(tmp_path / "removed" / "base") == WORKERS
+
+
+@may_mount
+def test_a_tight_disk_gets_no_copy_and_is_rid_of_earlier_ones(restore, tmp_path):
+    restore(tmp_path / "base")
+    disk = SmallDisk(tmp_path / "small", 60)
+    shutil.copytree(tmp_path / "base", folder := disk.folder / "base")
+    assert restore(folder) == WORKERS
+    assert not list(disk.folder.iterdir())
