@@ -44,6 +44,7 @@ REFUSED = {
     "a module that the job does not need": ("import solver, tuning\nsolver.show(solver.Solve())", ""),
     "a loop with no main block": (SOLVER + "for rate in 2, 3: set_rate(rate); show(Solve())", "2\n"),
     "another thread": (MAIN + "set_rate(2); ThreadPoolExecutor().submit(show, Solve()).result()", ""),
+    "a string": (MAIN + "exec('set_rate(2)'); show(Solve())", ""),
     "an earlier cell": (CELLS.replace("SECOND", "set_rate(2)"), ""),
 }
 RIGHT = {
@@ -91,6 +92,8 @@ OTHERS = {
     "libc.srand48": ("", "LIBC.srand48(7)", "LIBC.lrand48()"),
     "libz.so.1": ("", "ctypes.CDLL('libz.so.1').zlibVersion()", "ctypes.CDLL('libz.so.1')"),
     "cffi": (CFFI, "C.srand(1)", "rand()"),
+    "math.pi": ("import math", "math.pi = 3", "math.pi"),
+    "warnings": ("import warnings", "warnings.simplefilter('error')", "RuntimeWarning"),
     "LINES": ("LINES = open(__file__)", "LINES.readline()", "LINES.readline()"),
     "SEEDS": ("SEEDS = [(n for n in range(9))]", "next(SEEDS[0])", "next(SEEDS[0])"),
     "sow": ("import numba\n@numba.njit\ndef sow(): np.random.seed(1)", "sow", "numba.njit"),
@@ -102,6 +105,15 @@ def test_a_seed_a_registry_a_system_library_and_a_position_are_refused_by_name(t
     top, main, use = OTHERS[name]
     done = run_script(tmp_path, f"{main}; show(Job(see))", f"{top}\ndef see(*_): {use}\nif __name__ == '__main__':")
     assert f"JobError: ebbtide.run cannot carry {name} to" in done.stderr
+
+
+def test_neither_a_variable_with_a_setters_name_nor_a_packages_unused_flag_is_refused(tmp_path, monkeypatch):
+    (folder := tmp_path / "site-packages").mkdir()
+    (folder / "plots.py").write_text("import enum\nHOOK = enum.Enum('Hook', 'NONE PLAIN').NONE")
+    monkeypatch.setenv("PYTHONPATH", str(folder))
+    top = "import h5py, plots\nif __name__ == '__main__':"
+    main = "plots.HOOK = type(plots.HOOK).PLAIN; get_config = [h5py]; get_config; show(Job(lambda *_: len(get_config)))"
+    assert seen(tmp_path, main, guard=top) == [1, 1]
 
 
 def test_a_main_block_may_prepare_the_input_with_a_known_package_or_one_that_the_job_leaves_alone(tmp_path):

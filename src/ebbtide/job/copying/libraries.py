@@ -80,6 +80,8 @@ def differences(fresh: Values) -> list[Difference]:
 
 def _may_hold_settings(value: Any) -> bool:
     kind = value if issubclass(type(value), type) else type(value)
+    if issubclass(kind, Enum):  # `_shown` looks its name up, which would count as a use
+        return False
     package = str(type.__getattribute__(kind, "__module__")).partition(".")[0]
     return issubclass(type(value), dict) or package in ("types", "_thread") or package not in IN_EVERY_RANK
 

@@ -23,6 +23,7 @@ from ebbtide.job.api import Job
 from ebbtide.job.fingerprints import PLAIN, has_own_code, is_own
 
 _REPEATED = {"__init__", "setup", "step", "result"}  # a job's constructor, and the hooks, which need a block
+_RUN_TEXT = {"exec", "eval", "get_ipython"}  # the last, for a line such as `%time solve()`
 _CONTAINERS = dict, list, tuple, set, frozenset, SimpleNamespace
 _WRAPPERS = CellType, MethodType, functools.partial, property, classmethod, staticmethod
 _first_runs: dict[CodeType, int] = {}  # where a script first called `run`. A rank's import of it ends there.
@@ -36,6 +37,8 @@ class Reach:
 
     def __init__(self, repeated: Collection[str], given: Collection[CodeType]) -> None:
         self.names = Counter[str]()  # of variables and attributes, and all strings
+        self.members: set[str] = set()  # those names that may be of something in a package
+        self.patches: set[tuple[str, str]] = set()  # a module, and an attribute of it that is assigned
         self.objects: dict[int, Any] = {}
         self._imported, self._given = set(repeated), given
         self._scopes: dict[int, Mapping[str, Any]] = {}  # their members count once they are named
@@ -87,13 +90,17 @@ class Reach:
             self.names.update([*scope, *scope])
             if lines := sys.modules.get("readline"):
                 for number in range(lines.get_current_history_length()):
-                    self.names.update(re.findall(r"\w+", lines.get_history_item(number + 1) or ""))
+                    self._add_words(lines.get_history_item(number + 1) or "")
+
+    def _add_words(self, text: str) -> None:
+        self.names.update(words := re.findall(r"\w+", text))
+        self.members.update(words)
 
     def _add_source(self, source: str | bytes, scope: dict[str, Any]) -> None:
         try:
             self._add_code(_compiled(source), scope)
         except (SyntaxError, ValueError):  # as with a notebook's `await`
-            self.names.update(re.findall(r"\w+", str(source)))
+            self._add_words(str(source))
 
     def _add_import(self, name: str) -> None:
         if name and name not in self._imported:
@@ -106,23 +113,41 @@ class Reach:
     def _add_code(self, code: CodeType, scope: dict[str, Any], offsets: range = range(sys.maxsize)) -> None:
         self._scopes[id(scope)] = scope
         in_function, modules = code.co_flags & inspect.CO_OPTIMIZED, list[str]()
-        for one in (one for one in _instructions(code) if one.offset in offsets):
+        instructions = [one for one in _instructions(code) if one.offset in offsets]
+        self._follow_globals(instructions, scope)
+        for one in instructions:
             if one.opname == "IMPORT_NAME":
                 modules = [name for name in _meanings(one.argval, scope.get("__package__")) if name in sys.modules]
                 self._waiting += [sys.modules[name] for name in modules if in_function]  # no scope will show these
             if one.opname in ("IMPORT_NAME", "IMPORT_FROM"):
                 for name in modules:
                     self._add_import(name if one.opname == "IMPORT_NAME" else f"{name}.{one.argval}")
-                self.names.update([one.argval] if in_function else [])
+                self._add_words(one.argval if in_function else "")
             elif type(inner := one.argval) is CodeType:
                 function = FunctionType(inner, scope, closure=tuple(CellType() for _ in inner.co_freevars))
                 if inner.co_name.startswith("<") or not inner.co_flags & inspect.CO_OPTIMIZED:  # a lambda, or a class
                     self._waiting += [] if inner in self._given else [function]
                 elif in_function or inner.co_name not in _REPEATED:
                     self._scopes[id(function)] = {inner.co_name: function}
-            elif "LOAD" in one.opname or one.opname.endswith("_ATTR"):
+            elif one.opname.endswith(("_ATTR", "_METHOD")):
+                self._add_words(one.argval)
+            elif one.opname == "LOAD_CONST" and not _RUN_TEXT.isdisjoint(code.co_names):
+                self._add_words(one.argval if type(one.argval) is str else "")
+            elif "LOAD" in one.opname:
                 words = one.argval if type(one.argval) is tuple and "FAST" in one.opname else [one.argval]
                 self.names.update(word for word in words if type(word) is str)
+
+    def _follow_globals(self, instructions: list[dis.Instruction], scope: dict[str, Any]) -> None:
+        last: Any = None  # what the last instruction has loaded
+        for one in instructions:
+            members, last = vars(last) if type(last) is ModuleType else {}, None
+            if one.opname in ("LOAD_NAME", "LOAD_GLOBAL"):
+                last = scope.get(one.argval)
+                self.members.update([] if type(last) in {*PLAIN, *_CONTAINERS} else [one.argval])
+            elif one.opname == "LOAD_ATTR":
+                last = members.get(one.argval)
+            elif one.opname == "STORE_ATTR" and members:
+                self.patches.add((members["__name__"], one.argval))
 
     def _enter(self, one: Any) -> Iterable[Any]:
         """Returns all that is touched along with an object."""
@@ -148,7 +173,7 @@ class Reach:
 
 @functools.lru_cache(1024)
 def _instructions(code: CodeType) -> list[dis.Instruction]:
-    return list(dis.get_instructions(code))
+    return [one for one in dis.get_instructions(code) if one.opname != "EXTENDED_ARG"]
 
 
 @functools.lru_cache(256)

@@ -37,6 +37,7 @@ _SETTERS = {
     "matplotlib": "register addfont",
     "mpi4py": "Set_attr Set_info",
     "mpmath": "",
+    "multiprocessing": "set_start_method",
     "networkx": "config",
     "numba": "set_num_threads set_parallel_chunksize",
     "numpy": "setbufsize seterrcall set_bit_generator set_default_printstyle",
@@ -73,7 +74,12 @@ def find_common(job: Survey, repeated: Collection[str]) -> Iterator[str]:
     for module, setters in _SETTERS.items():
         is_used = module.partition(".")[0] in used or used - _READABLE
         if is_used and any(f"{home}.".startswith(f"{module}.") for home in in_caller):
-            yield from (f"{module}.{name}" for name in setters.split() if name in caller.names)
+            yield from (f"{module}.{name}" for name in setters.split() if name in caller.members)
+    for patched, name in caller.patches:  # `libraries.py` sees those of other packages
+        if name in job.used and patched.partition(".")[0] in IN_EVERY_RANK - {"__main__", "sys"}:
+            yield f"{patched}.{name}"
+    if "warnings" in touched and "error" in caller.names and any(name.endswith("Warning") for name in job.used):
+        yield "warnings"  # the job may catch one that the caller has made an error
     for one in caller.objects.values():
         if "numba" in used and type(one).__module__.startswith("numba.") and _seeds(getattr(one, "py_func", None)):
             yield one.__name__
