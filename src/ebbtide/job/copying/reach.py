@@ -183,7 +183,10 @@ def _compiled(source: str | bytes) -> CodeType:
 
 def _loop_round(code: CodeType, offset: int) -> tuple[int, int]:
     """The first and last offsets of the outermost loop that holds this one."""
+    lines = {one.offset: one.positions.lineno or 0 for one in _instructions(code) if one.positions}
     jumps = [one for one in _instructions(code) if one.opcode in dis.hasjrel and one.argval <= offset <= one.offset]
+    # From Python 3.12 on, an `except` lies at the end of the code, and jumps back to the line that follows it.
+    jumps = [one for one in jumps if not 0 < lines[one.offset] < lines.get(one.argval, 0)]
     return min([offset, *(one.argval for one in jumps)]), max([offset, *(one.offset for one in jumps)])
 
 

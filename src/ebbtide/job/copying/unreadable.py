@@ -81,15 +81,16 @@ def find_common(job: Survey, repeated: Collection[str]) -> Iterator[str]:
     if "warnings" in touched and "error" in caller.names and any(name.endswith("Warning") for name in job.used):
         yield "warnings"  # the job may catch one that the caller has made an error
     for one in caller.objects.values():
-        if "numba" in used and type(one).__module__.startswith("numba.") and _seeds(getattr(one, "py_func", None)):
+        if "numba" in used and _seeds_numba(one):
             yield one.__name__
         is_harmless = type(one) in _LOCKS or any(one is stream for stream in (sys.stdout, sys.stderr))
         if id(one) in job.unreadable and not (is_harmless or any_library_of(one) or _packages(_homes([one])) & unknown):
             yield shown(job.unreadable[id(one)])
 
 
-def _seeds(function: FunctionType | None) -> bool:
+def _seeds_numba(one: Any) -> bool:
     """Numba's generators are seeded only from within compiled code."""
+    function = str(type(one).__module__).startswith("numba.") and getattr(one, "py_func", None)
     return bool(function and "seed" in function.__code__.co_names)
 
 
