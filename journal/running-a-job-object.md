@@ -103,9 +103,12 @@ If that code names something unreadable which the job's code names too, the run 
 | **Refuse any common use, except of packages whose ways to settings are in a table** | Chosen. |
 
 The first four were rejected by reasoning. The price is that a right script is refused if its main block computes a reference with the job's own compiled kernel. It then passes `unchanged`, as `--from` has `--variables new`.
-The table keeps the commonest scripts working, such as one that writes its input with h5py. Its rows come from what we know of each package, not from a search of its source, and those of Matplotlib and NetworkX were not run.
+The table keeps the commonest scripts working, such as one that writes its input with h5py. Its rows come from what we know of each package, not from a search of its source.
 
 The first version counted a function that the main block only passes to the constructor as called, which refused `Job(rhs)`. One mention of a function that the job holds now does not count.
+
+We then tried 26 small scripts, on f2py, gmpy2, SciPy, pandas, Numba, NetworkX, Matplotlib and others, and one notebook. They showed that patches such as `math.pi = 3`, the start method of `multiprocessing` and a line of `%time` were missed.
+They also showed two wrong refusals: of a variable named `config`, and of any main block that had made a figure. Now 15 of the 16 that set something are refused, and the ten others run. The last sets a warning filter, which counts only if the job names a warning.
 
 ## The ranks
 

@@ -1,6 +1,6 @@
 # A fixed name in `TMPDIR` or `/dev/shm` means another file in each rank
 
-Status: fixed
+Status: partly fixed
 
 **Found by** a model that compared programs with `mpiexec`. Three ranks appended to one name in `/dev/shm`, and rank 0 read back only its own part.
 
@@ -13,4 +13,8 @@ as it would be on one host. Those are the calls of a program that keeps a scratc
 A Python block's `TMPDIR` has been its own since 0.5.0, and jobs append to one name there, so it is not watched. In shared mode a Python job's lookups and opens to read
 do not stop at the tracer, since that would take `stat` from 2 to about 50 µs. So it finds another's name in `/dev/shm` missing, as on separate nodes.
 
+**Left.** Untraced ranks share the host's `/dev/shm`. So such a job gives one host's answer under `ebbtide.run`, and that of separate nodes on a cluster. Mounts of their own would need
+namespaces, and would hide the shared memory that the caller has made for them.
+
 **Test.** `tests/directory/test_node_names.py`. It also compares a lock, a mailbox and a missed name in `TMPDIR` with `mpiexec`, whose ranks get mounts of their own, through moves and rollbacks.
+What is left is in `tests/known_issues/test_run.py`.

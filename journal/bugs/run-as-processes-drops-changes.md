@@ -21,8 +21,8 @@ packages' seeds and registries, and the positions of files and generators.
 
 **What remains.** The caller's use is found from the names in its code. So these changes are dropped, unless a comparison of values shows them:
 
-- one by code that the caller never names: a test's fixture, a callback, `exec`, or a name that is computed;
-- a patch to Python's own library or NumPy, and a setting of a known package that its row in the table lacks;
+- one by code that the caller never names: a test's fixture, a callback, a file given to `exec`, or a name that is computed;
+- a setting of a known package that its row in the table lacks, and a patch to Python or NumPy by `setattr`, `mock` or a local name;
 - one to a global that differs in every process, if the job's code could not reach that global when its class was defined.
 
 [Forking the caller, and replaying the script, were worse](../running-a-job-object.md).
