@@ -1,6 +1,7 @@
 """Pieces of messages to users."""
 
 import unicodedata
+from json import JSONDecodeError
 
 
 def explain_syntax_error(text: str, line: int, column: int, otherwise: str) -> str:
@@ -15,6 +16,11 @@ def explain_syntax_error(text: str, line: int, column: int, otherwise: str) -> s
         name = unicodedata.name(rest[0], "control character").lower()
         return f"the character there is U+{ord(rest[0]):04X} ({name}); delete it, or type the plain one in its place"
     return otherwise
+
+
+def explain_json_error(error: JSONDecodeError) -> str:
+    otherwise = "JSON has double quotes, no comments, and no comma before a closing bracket"
+    return f"{error}; {explain_syntax_error(error.doc, error.lineno, error.colno, otherwise)}"
 
 
 def size_text(size_bytes: int | None) -> str:

@@ -1,5 +1,6 @@
 """Finds a cluster, and reads the addresses and credentials with which a client reaches its controllers."""
 
+import json
 import os
 import re
 from collections.abc import Callable, Iterator
@@ -10,6 +11,7 @@ import msgspec
 from msgspec import Struct, structs
 
 from ebbtide.base.cluster_files import ACCESS_FILE
+from ebbtide.base.text import explain_json_error
 from ebbtide.base.tomlfile import read_folder_setting
 from ebbtide.client.errors import ClientError
 
@@ -17,6 +19,7 @@ CLUSTER_VARIABLE = "EBBTIDE_CLUSTER"
 DEFAULT_DIRECTORY = ".ebbtide"
 FORMAT = 1
 _ADDRESS = re.compile(r"https?://([\w.-]+|\[[\w:.%]+\])(:\d{1,5})?(/[\w.~%+-]+)*", re.ASCII)
+_TOKEN = re.compile(r"[ -~]*")
 # What `read_folder_setting` must know of `ClusterConfig`, which lies in a higher layer. A test keeps the two alike.
 CLUSTER_FILE_KEYS = (
     "directory",
@@ -61,17 +64,21 @@ def read_access(place: Path) -> Access:
     """`place` is a cluster's directory, or a client file."""
     path = place if place.is_file() else place / ACCESS_FILE
     try:
-        access = msgspec.json.decode(path.read_text("utf-8-sig"), type=Access)
+        access = msgspec.convert(json.loads(path.read_text("utf-8-sig")), Access)
+    except json.JSONDecodeError as error:
+        raise ClientError(f"cannot read {path}: {explain_json_error(error)}") from None
     except FileNotFoundError:
         raise ClientError(f"no cluster at {place}; start one with `ebbtide up`, or name one with --cluster") from None
-    except (OSError, UnicodeError, msgspec.DecodeError) as error:
+    except (OSError, ValueError, RecursionError, msgspec.ValidationError) as error:
         raise ClientError(f"cannot read {path}: {error}") from None
     if access.format != FORMAT:
         raise ClientError(f"{path} has format {access.format}, and this version of Ebbtide reads format {FORMAT}")
     addresses = [address.strip().rstrip("/") for address in access.addresses]
     if not (addresses and all(map(_ADDRESS.fullmatch, addresses))):
         raise ClientError(f"`addresses` in {path} must list addresses such as https://HOST:PORT or https://HOST/PATH")
-    return structs.replace(access, addresses=addresses)
+    if not _TOKEN.fullmatch(token := access.token.strip()):  # or the HTTP library's error would quote it
+        raise ClientError(f"`token` in {path} holds a line break or an odd character; paste it again as it was given")
+    return structs.replace(access, addresses=addresses, token=token)
 
 
 @contextmanager

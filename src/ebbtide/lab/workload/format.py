@@ -10,14 +10,13 @@ import msgspec
 from msgspec import Meta, Struct
 
 from ebbtide.base import userfiles
-from ebbtide.base.text import explain_syntax_error
+from ebbtide.base.text import explain_json_error
 from ebbtide.job.spec import MAX_RANKS, Limits
 
 MAX_BYTES = 256 * 2**20
 MAX_ITERATIONS = 10_000_000
 MAX_BLOCKS = 1_000_000
 RANKS_PER_WORKER = 8
-_SYNTAX = "JSON has double quotes, no comments, and no comma before a closing bracket"
 
 Seconds = Annotated[float, Meta(ge=0, le=1e9)]
 Count = Annotated[int, Meta(ge=1, le=1_000_000)]
@@ -192,8 +191,7 @@ def load(path: str | Path) -> Workload:
     try:
         document = json.loads(data, object_pairs_hook=_without_repeats)
     except json.JSONDecodeError as error:
-        advice = explain_syntax_error(error.doc, error.lineno, error.colno, _SYNTAX)
-        raise WorkloadError(f"{path} is not valid JSON: {error}; {advice}") from None
+        raise WorkloadError(f"{path} is not valid JSON: {explain_json_error(error)}") from None
     except (ValueError, RecursionError) as error:
         raise WorkloadError(f"{path} is not valid JSON: {error}") from None
     return parse(document, str(path))
