@@ -10,7 +10,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer as LocalServer
 
 from ebbtide.base.tomlfile import ConfigError, from_table
-from ebbtide.cloud.provider import with_choice
+from ebbtide.cloud.provider import NoneLeftError, with_choice
 from ebbtide.cloud.registry import open_provider
 from ebbtide.cloud.spec import Ec2Spec
 from ebbtide.cluster.services import SETTINGS
@@ -69,6 +69,19 @@ def test_a_cluster_goes_through_types_markets_and_zones_and_a_lost_answer_buys_n
         asked = dict.fromkeys(offer(call) for call in ec2.calls if call.get("Action") == "RunInstances")
         assert list(asked) == [(net, spot, kind) for net in spec.subnet for spot in (True, False) for kind in TYPES]
         client.cancel(job.id)
+
+
+async def test_a_refusal_names_the_market_the_type_and_the_subnet(ec2, spec):
+    ec2.room = 0
+    async with opened(spec) as provider:
+        with pytest.raises(NoneLeftError, match=f"Capacity for on-demand {TYPES[1]} in {spec.subnet[1]}: stubbed"):
+            await provider.launch(with_choice("t", 7), 1, BOOTSTRAP)
+
+
+def test_a_version_without_its_template_is_refused():
+    given = dict.fromkeys(["image", "instance_type", "subnet", "instance_profile"], "x") | {"security_groups": ["x"]}
+    with pytest.raises(ConfigError, match="needs a `launch_template`"):
+        from_table(LEAST | given | {"launch_template": "", "launch_template_version": 3}, Ec2Spec)
 
 
 async def test_a_token_means_the_same_choice_to_every_controller(ec2, spec):

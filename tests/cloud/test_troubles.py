@@ -67,7 +67,7 @@ async def test_credentials_that_were_missing_at_the_start_are_found_later(ec2, m
         patch.delenv("AWS_ACCESS_KEY_ID")
         async with opened(ec2.spec(access_key=None, secret_key=None)) as provider:
             patch.setenv("AWS_ACCESS_KEY_ID", DUMMY)
-            with pytest.raises(RejectedError, match="credentials"):
+            with pytest.raises(RejectedError, match=r"credentials.*instance role"):
                 await provider.instances()
             assert await provider.instances() == []
 

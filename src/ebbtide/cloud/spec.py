@@ -95,6 +95,8 @@ class Ec2Spec(ProviderSpec, frozen=True, kw_only=True, tag="ec2"):
         needed = ("image", "instance_type", "subnet", "security_groups", "instance_profile")
         if not self.launch_template and (missing := [key for key in needed if not getattr(self, key)]):
             raise ValueError(f"give `{missing[0]}`, or a `launch_template` that has it")
+        if not self.launch_template and self.launch_template_version != "$Default":
+            raise ValueError("`launch_template_version` needs a `launch_template`")
         if self.on_demand_fallback and not self.spot:
             raise ValueError("`on_demand_fallback` needs `spot = true`")
         if len(types := _listed(self.instance_type)) > 1 and len({_class_of(name or "") for name in types}) > 1:
@@ -125,6 +127,10 @@ class Offer(NamedTuple):
     subnet: str | None
     is_spot: bool
     instance_type: str | None
+
+    def __str__(self) -> str:
+        where = self.subnet and f"in {self.subnet}"
+        return " ".join(filter(None, ["Spot" if self.is_spot else "on-demand", self.instance_type, where]))
 
 
 def _listed(given: str | list[str] | None) -> list[str | None]:

@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from ebbtide.cloud.provider import choice_of
-from ebbtide.cloud.spec import Ec2Spec
+from ebbtide.cloud.spec import Ec2Spec, Offer
 from ebbtide.protocol.agent_settings import Bootstrap
 
 DEPLOYMENT_TAG = "ebbtide:deployment"
@@ -28,10 +28,14 @@ class GuestSettings(msgspec.Struct, frozen=True, kw_only=True):
     endpoint: str | None
 
 
+def offer_of(spec: Ec2Spec, token: str) -> Offer:
+    return spec.offers[choice_of(token) % spec.choices]
+
+
 def run_request(spec: Ec2Spec, deployment: str, token: str, count: int, bootstrap: Bootstrap) -> dict[str, Any]:
     tags = {"Name": f"ebbtide-{deployment}", **spec.tags, DEPLOYMENT_TAG: deployment, TOKEN_TAG: token}
     tag_list = [{"Key": key, "Value": value} for key, value in sorted(tags.items())]
-    offer = spec.offers[choice_of(token) % spec.choices]
+    offer = offer_of(spec, token)
     request: dict[str, Any] = {
         # Client tokens have at most 64 characters, and are shared by every deployment of the account.
         "ClientToken": hashlib.sha256(f"{deployment}\0{token}".encode()).hexdigest(),

@@ -18,7 +18,7 @@ from botocore.exceptions import (
     ParamValidationError,
 )
 
-from ebbtide.cloud.ec2.launch import DEPLOYMENT_TAG, ENLISTED, ENLISTED_TAG, TOKEN_TAG, run_request
+from ebbtide.cloud.ec2.launch import DEPLOYMENT_TAG, ENLISTED, ENLISTED_TAG, TOKEN_TAG, offer_of, run_request
 from ebbtide.cloud.provider import CloudError, Instance, NoCapacityError, NoneLeftError, RejectedError, ThrottledError
 from ebbtide.cloud.spec import Ec2Spec
 from ebbtide.protocol.agent_settings import Bootstrap
@@ -51,6 +51,7 @@ _REFUSALS: dict[str, type[CloudError]] = {
     "MaxIOPSLimitExceeded": NoCapacityError,
     "NetworkInterfaceLimitExceeded": NoCapacityError,
 }
+_NO_CREDENTIALS = "no AWS credentials were found; give the service's host an instance role, or set keys in [cloud.ec2]"
 _TOKEN_SPENT = ("IdempotentParameterMismatch", "IdempotentInstanceTerminated")
 _NOT_FOUND = "InvalidInstanceID.NotFound"
 _ONE_BAD_ID = (_NOT_FOUND, "InvalidInstanceID.Malformed", "OperationNotPermitted")
@@ -117,7 +118,9 @@ class Ec2Provider:
             raise
         except ClientError as error:
             raise _kind(error)(str(error)) from error
-        except (NoCredentialsError, CredentialRetrievalError, ParamValidationError) as error:
+        except NoCredentialsError as error:
+            raise RejectedError(_NO_CREDENTIALS) from error
+        except (CredentialRetrievalError, ParamValidationError) as error:
             raise RejectedError(f"no request could be made to EC2: {error}") from error
         except Exception as error:  # botocore's error for a reply that is empty, or not XML, is a plain exception
             raise CloudError(f"no answer from EC2: {error}") from error
@@ -129,9 +132,9 @@ class Ec2Provider:
             # The token has launched before, perhaps under settings that have since been changed.
             if _code(error) in _TOKEN_SPENT and (earlier := list(self._describe(_tagged(TOKEN_TAG, token)))):
                 return earlier
-            if _code(error) == "Unsupported" and self._spec.choices > 1:  # not every zone has every type
-                raise NoneLeftError(str(error)) from error
-            raise
+            is_elsewhere = _code(error) == "Unsupported" and self._spec.choices > 1  # not every zone has every type
+            kind = NoneLeftError if is_elsewhere else _kind(error)
+            raise kind(f"{_code(error)} for {offer_of(self._spec, token)}: {_message(error)}") from error
         self._seen.update(item["InstanceId"] for item in reply["Instances"])
         return [Instance(item["InstanceId"], token, item["LaunchTime"].timestamp()) for item in reply["Instances"]]
 
@@ -290,6 +293,10 @@ def _kind(error: ClientError) -> type[CloudError]:
 
 def _code(error: ClientError) -> str:
     return error.response.get("Error", {}).get("Code", "")
+
+
+def _message(error: ClientError) -> str:
+    return (error.response.get("Error", {}).get("Message") or str(error)).rstrip(".")
 
 
 def _tagged(key: str, value: str) -> "FilterTypeDef":
