@@ -35,8 +35,17 @@ def test_a_rollback_is_marked_before_lines_come_again():
     assert mark.startswith("rollback") and line == "b\n"
 
 
-def test_live_output_waits_for_a_gap_to_be_saved_but_not_for_ever():
+def test_live_output_waits_for_a_gap_to_be_saved_and_says_so_once():
     splicer = Splicer()
+    splicer.hold([printed(2, b"b\n")])
+    (notice,) = [line.text for now in (0, GAP_S, 9 * GAP_S) for line in splicer.release(now, False)]
+    assert "waits for a checkpoint" in notice
+    assert texts([*splicer.saved(printed(0, b"a\n")), *splicer.release(9 * GAP_S, False)]) == ["a\n", "b\n"]
+
+
+def test_live_output_of_a_job_that_cannot_save_does_not_wait_for_ever():
+    splicer = Splicer()
+    splicer.can_save = False
     splicer.hold([printed(1, b"b\n"), printed(9, b"z\n")])
     assert texts(splicer.release(0, False)) == []
     assert texts([*splicer.saved(printed(0, b"a")), *splicer.release(1, False)]) == ["ab\n"]

@@ -1,7 +1,7 @@
 """Reads a job's log, which has two sources.
 
 The controller holds its own remarks and the newest output, which arrives live and may have gaps. The checkpoint store
-holds all that the ranks printed up to the last save. `Splicer` joins the two.
+holds all that the ranks printed up to the last save or fast copy. `Splicer` joins the two.
 """
 
 import heapq
@@ -18,6 +18,8 @@ from ebbtide.client.transport import POLL_S, Transport, job_path, parse
 from ebbtide.protocol import api
 
 if TYPE_CHECKING:
+    from ebbtide.protocol.data import SavedPrintouts
+    from ebbtide.store.checkpoint_reader import CheckpointReader
     from ebbtide.store.manifest import Shelf
 
 STORE_PATIENCE_S = 3.0  # a live reader then goes on without the store, since the log may say what is wrong with that
@@ -29,8 +31,9 @@ class LogReader:
     def __init__(self, transport: Transport, job: api.JobStatus, follow: bool, saved_only: bool) -> None:
         self._transport, self._job, self._follow, self._saved_only = transport, job, follow, saved_only
         self._splicer = Splicer()
-        self._checkpoint = ""  # the last whose output was read
-        self._shelves: list[Shelf] = []  # that were read
+        self._checkpoint = self._copy = ""  # the last whose output was read
+        self._shelves: list[Shelf] = []  # the saved ones that were read
+        self._copied: SavedPrintouts | None = None  # the copy that was read since
         self._trouble: ClientError | None = None  # why the store could not be read at the last try
         self._losses: list[str] = []
 
@@ -38,11 +41,11 @@ class LogReader:
         """If a part cannot be read, the error comes after all the rest."""
         for page, is_last in self._pages():
             self._splicer.hold([line.printout for line in page.lines if line.rank is not None])
-            self._splicer.is_over = page.ended
+            self._splicer.is_over, self._splicer.can_save = page.ended, not page.is_unsavable
             with_unsaved = is_last and (page.ended or not self._saved_only)
-            printed = self._stored(page.checkpoint, with_unsaved)
+            printed = self._stored(page, with_unsaved)
             if with_unsaved or not self._saved_only:
-                printed = chain(printed, self._splicer.release(time.monotonic(), everything=is_last))
+                printed = chain(printed, self._live(page, is_last))
             others = (line for line in page.lines if line.rank is None)
             yield from heapq.merge(others, printed, key=lambda line: line.at)
         yield from self._splicer.unfinished_lines()
@@ -61,34 +64,64 @@ class LogReader:
         path = job_path(self._job.id, f"logs?after={after}&wait={wait_s}")
         return parse(self._transport.request("GET", path, None, None, wait_s), api.Logs)
 
-    def _stored(self, checkpoint: str, with_unsaved: bool) -> Iterator[api.LogLine]:
-        if checkpoint == self._checkpoint and not with_unsaved:
-            return
+    def _live(self, page: api.Logs, is_last: bool) -> Iterator[api.LogLine]:
+        knows_checkpoints = (page.checkpoint, page.copy) == (self._checkpoint, self._copy)
+        yield from self._splicer.release(time.monotonic(), is_last, knows_checkpoints)
+
+    def _stored(self, page: api.Logs, with_unsaved: bool) -> Iterator[api.LogLine]:
         waits = self._saved_only or (self._follow and with_unsaved)
         transport = self._transport if waits else self._transport.with_patience(STORE_PATIENCE_S)
         try:
-            yield from self._read_store(transport, with_unsaved)
-            self._checkpoint, self._trouble = checkpoint, None
+            if page.checkpoint != self._checkpoint or with_unsaved:
+                yield from self._read_store(transport, with_unsaved)
+                self._checkpoint = page.checkpoint
+            if page.copy != self._copy and not (with_unsaved or self._saved_only):
+                yield from self._read_copy(transport)
+            self._trouble = None
         except ClientError as error:
             if self._saved_only:
                 raise
             if isinstance(error, UnreachableError) and not waits and not transport.has_leader():
                 self._transport.request("GET", job_path(self._job.id), None, None)  # which waits for the next leader
-                yield from self._stored(checkpoint, with_unsaved)
+                yield from self._stored(page, with_unsaved)
                 return
             self._trouble = ClientError(f"the job's saved output cannot be read just now: {error}")
 
-    def _read_store(self, transport: Transport, with_unsaved: bool) -> Iterator[api.LogLine]:
-        # These bring in NumPy, which most commands do without.
+    def _find(self, transport: Transport, with_unsaved: bool) -> tuple["SavedPrintouts", "CheckpointReader"]:
+        # These imports and those below bring in NumPy, which most commands do without.
         from ebbtide.client.objects import STORE_S, objects_to_read
         from ebbtide.protocol.data import SavedPrintouts
         from ebbtide.store.checkpoint_reader import CheckpointReader
-        from ebbtide.store.manifest import Shelf
-        from ebbtide.store.printed import read_printed
 
         path = job_path(self._job.id, f"printed?unsaved={with_unsaved:d}")
         stored = msgspec.json.decode(transport.request("GET", path, None, None, STORE_S), type=SavedPrintouts)
-        reader = CheckpointReader(objects_to_read(transport, stored))
+        return stored, CheckpointReader(objects_to_read(transport, stored))
+
+    def _read_copy(self, transport: Transport) -> Iterator[api.LogLine]:
+        """If the job has lost its copy, this finds its save, which holds nothing new."""
+        from ebbtide.store.printed import read_printed
+
+        stored, reader = self._find(transport, with_unsaved=True)
+        last, self._copied, known = self._copied, None, self._shelves
+        if last and last.ref and stored.ref and last.ref.term == stored.ref.term and last.ref.rank <= stored.ref.rank:
+            known = known + last.shelves
+        else:
+            self._splicer.forget_copy()
+        for found in read_printed(reader, stored.shelves, but=known):
+            if isinstance(found, Exception):  # it is being deleted, or else the next save will report the damage
+                return
+            yield from self._splicer.copied(found)
+        self._copy = stored.ref.key if stored.ref and stored.ref.key != self._checkpoint else ""
+        self._copied = stored
+        self._splicer.saved_by(stored.ref.term if stored.ref else 0)
+
+    def _read_store(self, transport: Transport, with_unsaved: bool) -> Iterator[api.LogLine]:
+        from ebbtide.store.manifest import Shelf
+        from ebbtide.store.printed import read_printed
+
+        self._splicer.forget_copy()
+        self._copy, self._copied = "", None
+        stored, reader = self._find(transport, with_unsaved)
         for found in chain(read_printed(reader, stored.shelves, but=self._shelves), stored.damage):
             if isinstance(found, Exception | str):
                 self._losses.append(f"a part of the job's output: {found}")

@@ -8,8 +8,10 @@ from msgspec import structs
 from ebbtide.job.printed import Printout, in_order
 from ebbtide.protocol.api import LogLine
 
-GAP_S = 30.0  # how long live output waits behind a gap, for a checkpoint to fill that
+GAP_S = 30.0  # live output waits behind a gap for a checkpoint to fill that. After this long, the reader is told
+HELD_BYTES = 8 << 20  # if more than this waits, it is left for that checkpoint to bring too
 LINE_BYTES = 1 << 20  # a longer line is passed on in parts
+_RECORD_BYTES = 256  # what a held record counts for, beside its data
 
 _Stream = tuple[int, int]  # a rank, and its standard output or error
 
@@ -24,22 +26,34 @@ class Splicer:
     def __init__(self) -> None:
         self.last_at = 0.0  # of the last output that it passed on
         self.is_over = True  # otherwise a later checkpoint fills the gaps in unsaved output
-        self._attempt = 0  # of that output
+        self.can_save = True  # otherwise a gap is waited for only for `GAP_S`
+        self._attempt = 0  # of the last output
         self._shown: defaultdict[_Stream, int] = defaultdict(int)  # offsets
         self._saved: defaultdict[_Stream, int] = defaultdict(int)
+        self._copied: dict[_Stream, int] = {}  # the streams in which the job's fast copy goes beyond what is saved
         self._unfinished: dict[_Stream, Printout] = {}  # each stream's bytes since its last newline
         self._held: list[Printout] = []  # unsaved output of the newest attempt
         self._newest_attempt = 0
         self._gaps: dict[tuple[_Stream, int], float] = {}  # by where each begins: since when it has held output back
+        self._has_told_of_wait = False
 
     def saved(self, printout: Printout) -> Iterator[LogLine]:
-        """Takes the next record from the checkpoints."""
+        """Takes the next record from the checkpoints. Call `forget_copy` first, since that may be of another history."""
         yield from self._show(printout)
         self._saved[_stream(printout)] = printout.end
+
+    def copied(self, printout: Printout) -> Iterator[LogLine]:
+        """Takes the next record from the job's fast copy, after those that are saved. A rollback keeps it."""
+        yield from self._show(printout)
+        self._copied[_stream(printout)] = printout.end
+
+    def forget_copy(self) -> None:
+        self._copied.clear()
 
     def saved_by(self, attempt: int) -> None:
         """All that earlier attempts left unsaved has been rolled back."""
         self._newest_attempt = max(self._newest_attempt, attempt)
+        self.hold([])
 
     def hold(self, unsaved: list[Printout]) -> None:
         """Takes output that may not be saved, in any order."""
@@ -47,18 +61,28 @@ class Splicer:
         current = (one for one in self._held + unsaved if one.attempt == self._newest_attempt)
         self._held = [one for one in current if one.end > self._saved[_stream(one)]]
 
-    def release(self, now: float, everything: bool) -> Iterator[LogLine]:
-        """Passes on held output, but for what lies behind a recent gap. Read the checkpoints first."""
+    def release(self, now: float, everything: bool, knows_checkpoints: bool = True) -> Iterator[LogLine]:
+        """Passes on held output, but for what lies behind a gap that can yet be filled. Read the checkpoints first."""
         held, self._held, gaps, self._gaps = _by_offset_within_streams(self._held), [], self._gaps, {}
+        is_overdue = now - min(gaps.values(), default=now) >= GAP_S
+        everything |= is_overdue and not self.can_save
+        # Only the checkpoints can tell where a new attempt began.
+        is_in_doubt = 0 < self._attempt < self._newest_attempt and not (knows_checkpoints or everything)
         for printout in held:
-            yield from self._follow_attempt(printout)
-            gap = stream, shown = _stream(printout), self._shown[_stream(printout)]
-            if printout.offset > shown and not everything and now - gaps.get(gap, now) < GAP_S:
-                self._gaps[stream, shown] = gaps.get(gap, now)
+            if not is_in_doubt:
+                yield from self._follow_attempt(printout)
+            gap = _stream(printout), self._shown[_stream(printout)]
+            if is_in_doubt or (printout.offset > gap[1] and not everything):
+                self._gaps[gap] = gaps.get(gap, now)
                 self._held.append(printout)
             else:
-                everything |= printout.offset > shown  # once it has waited in vain, it catches up with the job
                 yield from self._show(printout, "" if self.is_over else ", until the next save")
+        if sum(len(one.data) + _RECORD_BYTES for one in self._held) > HELD_BYTES:
+            self._held = list({_stream(one): one for one in self._held}.values())
+        waits_long = now - min(self._gaps.values(), default=now) >= GAP_S
+        if waits_long and not self._has_told_of_wait:
+            yield remark("some output waits for a checkpoint; `logs` without --follow shows the newest", self.last_at)
+        self._has_told_of_wait = waits_long
 
     def unfinished_lines(self) -> Iterator[LogLine]:
         yield from map(LogLine.of, in_order(self._unfinished.values()))
@@ -66,10 +90,11 @@ class Splicer:
 
     def _follow_attempt(self, printout: Printout) -> Iterator[LogLine]:
         if printout.attempt > self._attempt:
-            if any(offset > self._saved[stream] for stream, offset in self._shown.items()):
+            kept = self._saved | self._copied
+            if any(offset > kept[stream] for stream, offset in self._shown.items()):
                 yield from self.unfinished_lines()
-                yield remark("rollback: what the job printed after its last save is printed again", printout.at)
-            self._attempt, self._shown = printout.attempt, self._saved.copy()
+                yield remark("rollback: what the job printed after its last checkpoint is printed again", printout.at)
+            self._attempt, self._shown = printout.attempt, kept
 
     def _show(self, printout: Printout, until: str = "") -> Iterator[LogLine]:
         yield from self._follow_attempt(printout)

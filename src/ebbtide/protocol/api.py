@@ -294,6 +294,8 @@ class Logs(Struct, frozen=True):
     next: int  # the `after` of the next call
     ended: bool
     checkpoint: str = ""  # changes with each save, after which the checkpoint store may hold more output
+    copy: str = ""  # likewise with each fast copy, and when one is lost
+    is_unsavable: bool = False  # no checkpoint may come to fill a gap
 
 
 class Result(Struct, frozen=True):

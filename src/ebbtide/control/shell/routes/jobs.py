@@ -40,7 +40,8 @@ async def logs(call: Call) -> api.Logs:
     if lines and job.log.has_unsaved_lines:  # an archived job's copy must write nothing
         await call.leader.apply(lambda _: job.log.save_lines() if call.core.jobs.get(job.id) is job else None)
     checkpoint = job.work.restorable[0].key if job.work.restorable else ""
-    return api.Logs([line for _, line in lines], lines[-1][0] if lines else after, is_over, checkpoint)
+    copy, after = job.record.copy.ref.key if job.record.copy else "", lines[-1][0] if lines else after
+    return api.Logs([line for _, line in lines], after, is_over, checkpoint, copy, bool(job.attempt.unsavable))
 
 
 async def explain(call: Call) -> api.Explanation:
