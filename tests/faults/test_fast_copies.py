@@ -1,6 +1,10 @@
 """Machines fail under jobs whose state is large enough for fast copies."""
 
+import os
+import re
+import signal
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import numpy as np
@@ -96,6 +100,26 @@ def test_a_job_that_fails_saves_its_copy_and_keeps_every_line(start_diary, tmp_p
     assert_fails_with_every_line()
     assert scenario.recorded("controller", "term")[-1]["restore"]["iteration"] == saved
     assert scenario.status.rollbacks == 0
+    scenario.cluster.down()
+    assert audit(scenario.cluster.history).complaints == []
+
+
+def test_a_job_that_is_suspended_while_it_recovers_saves_its_copy_and_its_follower_misses_nothing(start_diary):
+    scenario = start_diary(ITERATIONS)
+    client, job, pool = scenario.client, scenario.job, ThreadPoolExecutor()
+    followed = pool.submit(list, client.logs(job, follow=True))
+    before = await_unsaved_copy(scenario)
+    os.kill(scenario.members("coordinator")[0].pid, signal.SIGKILL)
+    client.suspend(job)
+    eventually(lambda: scenario.status.state == "suspended", 90)
+    assert scenario.status.saved >= before.copied
+    client.resume(job)
+    scenario.assert_completes(1)
+    lines = [line.text for line in followed.result(60) if line.rank == 0 or line.text.startswith("rollback")]
+    first, *again = (list(map(int, part.split())) for part in re.split("rollback.*", "".join(lines)))
+    (rest,) = again or [[ITERATIONS]]
+    assert before.copied <= rest[0] <= len(first) and first == list(range(len(first)))
+    assert not again or rest == list(range(rest[0], ITERATIONS))
     scenario.cluster.down()
     assert audit(scenario.cluster.history).complaints == []
 

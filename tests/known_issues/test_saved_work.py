@@ -7,7 +7,6 @@ from ebbtide.control.core.owner import OWNER, OwnerRecord
 from tests.control.test_archive import archive, ended, listed
 from tests.control.test_lost_catalogue import lose_catalogue
 from tests.control.world import World
-from tests.sim.test_copies import tell  # noqa: F401
 
 
 @pytest.mark.xfail(reason="only the catalogue said whose they are", raises=AssertionError, strict=True)
@@ -22,14 +21,3 @@ def test_an_old_cluster_that_had_lost_its_catalogue_takes_no_jobs_of_another():
     ours.blobs.objects |= theirs.blobs.objects
     lose_catalogue(ours)
     assert listed(ours) == own
-
-
-@pytest.mark.xfail(reason="only a coordinator has a copy saved", raises=AssertionError, strict=True)
-def test_a_job_that_loses_its_coordinator_while_it_is_suspended_keeps_its_copy(tell):  # noqa: F811
-    story = tell()
-    copy, world = story.await_copies(3), story.world
-    world.client.ask("suspend", story.job)
-    world.until(lambda: story.record.state == "suspending")
-    world.faults.crash_task(next(task for task in world.tasks() if task.order.role == "coordinator"))
-    world.until(lambda: story.record.state == "suspended")
-    assert story.record.saved >= copy.ref.iteration

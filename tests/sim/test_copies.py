@@ -1,11 +1,13 @@
 """Stories of jobs with fast copies, at real speed and with the real intervals. The judge watches each of them."""
 
+import math
 from itertools import pairwise
 
 import pytest
 
+from ebbtide.directory.sharing import Clash
 from ebbtide.launcher import interface as ranks
-from ebbtide.runtime.coordinator import copies
+from ebbtide.runtime.coordinator import copies, failures
 from ebbtide.runtime.coordinator.rescue import RESCUE_S
 from tests.sim.copies import DAMAGES, damage
 from tests.sim.world import World
@@ -287,6 +289,100 @@ def test_a_job_that_loses_a_machine_while_it_is_suspended_saves_its_copy(model, 
     world.client.ask("resume", story.job)
     world.finish()
     assert story.record.restore.iteration == copy.ref.iteration
+
+
+def crash_coordinator(story):
+    story.world.faults.crash_task(next(task for task in story.world.tasks() if task.order.role == "coordinator"))
+
+
+@pytest.mark.parametrize("model", ["python", "program"])
+@pytest.mark.parametrize("asked", ["before the crash", "while it recovers"])
+def test_a_job_that_loses_its_coordinator_and_is_suspended_saves_its_copy(model, asked, tell):
+    story = tell(iterations=60, model=model)
+    copy, world = story.await_copies(3), story.world
+    if asked == "before the crash":
+        world.client.ask("suspend", story.job)
+        world.until(lambda: story.record.state == "suspending")
+    crash_coordinator(story)
+    if asked == "while it recovers":
+        world.until(lambda: story.record.state == "recovering")
+        world.client.ask("suspend", story.job)
+    world.until(lambda: story.record.state == "suspended", within_s=30)
+    assert story.record.saved >= copy.ref.iteration
+    world.client.ask("resume", story.job)
+    world.finish()
+
+
+def suspend_with_no_workers(story):
+    """The job has lost a machine, and cannot run on the other alone."""
+    copy, world = story.await_copies(3), story.world
+    world.faults.crash_machine(story.machines[0])
+    world.until(lambda: story.record.state == "recovering")
+    world.client.ask("suspend", story.job)
+    world.until(lambda: story.record.state == "suspending", within_s=1)
+    assert not world.records.holder.core.jobs[story.job].has_tasks
+    return copy
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_a_suspension_waits_for_a_machine_to_save_the_copy(has_takeover, tell):
+    story = tell(iterations=60)
+    copy, world = suspend_with_no_workers(story), story.world
+    if has_takeover:
+        world.faults.lose_every_controller(3)
+    world.until(lambda: story.record.state == "suspended")
+    assert story.record.saved >= copy.ref.iteration
+
+
+def test_a_shutdown_keeps_the_pool_open_for_a_job_that_has_its_copy_to_save(tell):
+    story = tell(iterations=60)
+    copy, world = story.await_copies(3), story.world
+    world.faults.crash_machine(story.machines[0])
+    world.until(lambda: story.record.state == "recovering")
+    world.client.ask("tear_down")
+    world.until(lambda: not world.cloud.running_machines())
+    assert story.record.state == "suspended" and story.record.saved >= copy.ref.iteration
+
+
+def test_a_suspension_that_waits_for_a_machine_can_be_called_off(tell):
+    story = tell(iterations=60)
+    copy = suspend_with_no_workers(story)
+    story.world.client.ask("resume", story.job)
+    story.world.finish()
+    assert story.record.restore_copy == copy
+
+
+def test_a_suspension_waits_no_longer_once_the_last_holder_is_gone(tell):
+    story = tell(iterations=60)
+    copy, world = suspend_with_no_workers(story), story.world
+    world.faults.crash_machine(*set(copy.holders).intersection(world.cloud.running_machines()))
+    world.until(lambda: story.record.state == "suspended", within_s=20)
+
+
+def test_a_job_that_is_given_up_saves_its_copy_and_gets_no_more_tries_for_that(tell):
+    story = tell(iterations=60)
+    copy, world = story.await_copies(3), story.world
+    world.judge.jobs[story.job].asked.add("bug")
+    most = world.records.holder.core.setup.tuning.max_rollbacks
+    for _ in range(most):
+        attempt = story.record.term
+        worker = next(task for task in world.tasks() if task.order.role == "worker" and task.order.term == attempt)
+        world.faults._excuse_task(worker, math.inf)
+        worker.ranks._tell(ranks.Crashed("a bug has crashed it", "job"))
+        world.until(lambda: story.record.error or (story.record.term > attempt and story.record.state == "running"))  # noqa: B023
+    assert story.record.error.startswith("gave up") and story.record.saved == copy.ref.iteration
+
+
+@pytest.mark.parametrize("is_curable", [False, True])
+def test_a_job_that_fails_over_another_ranks_file_saves_its_last_sound_copy(is_curable, tell, monkeypatch):
+    story = tell(iterations=60)
+    copy = story.await_copies(3)
+    story.world.judge.jobs[story.job].asked.add("bug")
+    monkeypatch.setattr(
+        failures, "find_clash", lambda *_, **__: Clash("a bug: it missed a file", is_curable=is_curable)
+    )
+    story.world.until(lambda: story.record.state == "failed", within_s=45)
+    assert "missed a file" in story.record.error and story.record.saved == copy.ref.iteration
 
 
 @pytest.mark.parametrize("trouble", ["damage", "no store"])

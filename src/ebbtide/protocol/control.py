@@ -159,6 +159,8 @@ class CopyPlan(Struct, frozen=True):
     between_failures_s: float = 0.0  # how long the job may be expected to run between two rollbacks
     between_losses_s: float = 0.0  # and between two that find no copy
     going: frozenset[str] = frozenset()  # the holders of `recorded` that are gone, or wait only for it to be replaced
+    fails_at_crash: bool = False  # the controller may give the job up if this attempt breaks, so save the copy first
+    fails_at_clash: bool = False  # likewise if a rank needs another's file
 
 
 class Directive(Struct, frozen=True, tag=True):

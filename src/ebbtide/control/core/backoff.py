@@ -8,6 +8,8 @@ The counts are kept in the job's record.
 
 from collections.abc import Iterable, Sequence
 
+from msgspec import structs
+
 from ebbtide.control.core.records import JobRecord
 from ebbtide.protocol.control import Blame
 
@@ -56,6 +58,12 @@ def reason_to_give_up(record: JobRecord, max_rollbacks: int) -> str | None:
     if record.failed_starts >= MOST_FAILED_STARTS:
         return f"gave up after {record.failed_starts} attempts in a row could not start"
     return None
+
+
+def may_be_last_try(record: JobRecord, max_rollbacks: int) -> bool:
+    """Whether one more crash or kill could fail the job."""
+    worse = structs.replace(record, fruitless=record.fruitless + 1, kills=record.kills + 1, fruitless_s=COSTLY_S)
+    return reason_to_give_up(worse, max_rollbacks) is not None
 
 
 def delay_s(record: JobRecord, speed: float) -> float:

@@ -377,7 +377,8 @@ class Controller:
         if now - self._ticked_at > 2 * self.tick_s:
             self.tick(now, unread_since)
         yield from self._close_roll_calls(now)
-        self.machines.close_if_idle(now, self.agents.all_idle)
+        stopping = (job.record.state == "suspending" for job in self.planner.front())
+        self.machines.close_if_idle(now, self.agents.all_idle and not any(stopping))
         yield from self.planner.stepping(now)
         actions = self.machines.step(now)
         for machine in actions.lost:

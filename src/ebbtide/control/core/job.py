@@ -115,6 +115,12 @@ class Job:
         return self.record.shared_with
 
     @property
+    def has_unsaved_copy(self) -> bool:
+        """Whether some of its work is only in a fast copy, on a machine that is not known to be gone."""
+        copy, alive = self.work.copy, self.context.agents.known.keys()
+        return bool(copy and copy.ref.iteration > self.work.saved_iteration and not alive.isdisjoint(copy.holders))
+
+    @property
     def code_key(self) -> str:
         return code_key(self.full_id, self.submitted.upload or self.submitted.code_checksum)
 

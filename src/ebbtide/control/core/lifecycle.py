@@ -9,7 +9,7 @@ numbered, and whatever an earlier attempt still sends or stores is ignored. The 
     starting      yes         its tasks load the code and the state; no iteration has begun
     running       yes         iterates, also while it is being resized
     recovering    either      an attempt broke; the job waits for machines, and then starts the next attempt
-    suspending    yes         saves a checkpoint before it is suspended or cancelled
+    suspending    either      saves before it is suspended or cancelled; with no tasks, waits to restore a fast copy
     suspended     no          waits for its owner to resume it
     completed     no          its final checkpoint is recorded
     failed        no          its own code failed, or its attempts kept crashing
@@ -45,9 +45,10 @@ class Event(Enum):
     # These leave the attempt number as it is.
     GRANT = auto()  # the allocator has granted tasks to a job that had none
     ITERATE = auto()  # the attempt's first iteration has begun
-    STOP = auto()  # a job with tasks is to save and stop: on request, at a limit, or for a shutdown
+    STOP = auto()  # a job is to save and stop: on request, at a limit, or for a shutdown
     CONTINUE = auto()  # the stop is called off, and the attempt has iterated
     CONTINUE_STARTING = auto()  # the stop is called off before the attempt's first iteration
+    CONTINUE_RECOVERING = auto()  # the stop is called off between two attempts
     RESUME = auto()  # the owner resumes a suspended job, whose attempt number was raised when it was suspended
 
     # These take all tasks away and raise the attempt number, in one atomic write.
@@ -97,10 +98,13 @@ TRANSITIONS: dict[JobState, dict[Event, JobState]] = {
         Event.CANCEL: "cancelled",
     },
     "suspending": {
+        Event.GRANT: "suspending",
         Event.ITERATE: "suspending",
         Event.CONTINUE: "running",
         Event.CONTINUE_STARTING: "starting",
-        Event.SUSPEND: "suspended",  # also when its attempt breaks: no new one is started only to be stopped
+        Event.CONTINUE_RECOVERING: "recovering",
+        Event.ROLL_BACK: "suspending",  # only so that the next attempt saves the job's fast copy
+        Event.SUSPEND: "suspended",  # also when its attempt breaks, and it has no such copy
         Event.COMPLETE: "completed",
         Event.EXIT: "failed",
         Event.FAIL: "failed",

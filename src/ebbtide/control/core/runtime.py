@@ -138,6 +138,8 @@ class BlockRuntime:
             every_s=backoff.save_every_s(record, job.context.tuning.save_every_s),
             between_failures_s=self._between_s(record.rollbacks),
             between_losses_s=self._between_s(record.lost_copies),
+            fails_at_crash=backoff.may_be_last_try(record, job.context.tuning.max_rollbacks),
+            fails_at_clash=job.context.shared is None,
         )
 
     def _between_s(self, times: int) -> float:

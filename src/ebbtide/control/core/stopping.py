@@ -38,6 +38,7 @@ class Progress:
 
     saved_iteration: int
     is_current: bool  # the attempt has stored no checkpoint beyond those that it has reported
+    awaits_copy: bool  # its fast copy is not saved yet
     is_program: bool
     is_finishing: bool
     is_storing: bool  # a checkpoint is on its way to a store that is taking it
@@ -89,6 +90,8 @@ class Stopping:
 
     def _has_nothing_to_save(self, progress: Progress, is_soon: bool) -> bool:
         record = self._record
+        if progress.awaits_copy:
+            return False
         # The step under way is unsaved too, and reports trail the job. But only a short step is worth a wait.
         # A program may have written files before its first report, and Ctrl-C in `ebbtide run` should keep them.
         may_have_files = progress.is_program and record.stop_cause == "cancel"

@@ -155,6 +155,8 @@ def _stop_reason(job: Job) -> str | None:
     if record.state == "suspending":
         trouble = f": {cause}" if (cause := job.attempt.save_trouble or _unsavable(job)) else ""
         doing = "it waits for the checkpoint store" if job.search.is_under_way else "saving"
+        if not job.has_tasks:
+            doing, trouble = "it needs workers to save its fast copy", f": {size_reason(job)}" * bool(job.sizing.wait)
         ends = {"cancel": "is cancelled", "preempt": "is preempted"}.get(record.stop_cause or "", "suspends")
         return f"{doing} before it {ends}{trouble}"
     if record.state != "suspended":

@@ -344,6 +344,13 @@ class Checkpointer:
                 actions.append(Send(sorted(save.unstored), GiveUpSave(save.iteration)))
         return actions
 
+    def withhold(self, draft: Draft) -> None:
+        """The draft that `add` has just returned will never be committed."""
+        if self.is_copy(draft.iteration):
+            self._copy = None
+        else:
+            self._save = None
+
     def is_copy(self, iteration: int) -> bool:
         """Whether the parts and the manifest of this iteration are, for now, those of a fast copy."""
         return self._copy is not None and self._copy.iteration == iteration

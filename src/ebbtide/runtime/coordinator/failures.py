@@ -98,6 +98,8 @@ class Failures:
     def finds_clash(self, draft: Draft) -> bool:
         """Nothing is saved or published of a run in which a rank has missed another's file."""
         self._on_clash(clash := find_clash((tree.uses for tree in draft.trees), is_over=draft.final))
+        if clash:
+            self._attempt.checkpointer.withhold(draft)
         return bool(clash)
 
     def ending_of(self, final: Manifest) -> Ending | None:

@@ -1,7 +1,8 @@
 """Saves the newest fast copy of an attempt whose end will stop the job, since a stopped job keeps no copy.
 
-That is a failure, or a crash during a suspension. The workers that are left read the ranks from their keepers and store
-them, and the end is reported once that checkpoint is on offer. If anything goes wrong, the job only loses the copy.
+That is a failure, a crash during a suspension, or one after which the job may be given up. The workers that are left
+read the ranks from their keepers and store them, and the end is reported once that checkpoint is on offer. If anything
+goes wrong, the job only loses the copy.
 """
 
 import math
@@ -55,8 +56,12 @@ class Rescue:
         attempt, broken = self._attempt, self._attempt.broken
         if attempt.phase != "running" or attempt.loss or attempt.lacks_upload:
             return False
-        is_suspending = bool(attempt.directive and attempt.directive.save_now)
-        return not (broken.damaged or broken.lost_copy or broken.clash) and is_suspending if broken else True
+        if broken is None:
+            return True
+        plan, is_suspending = self._checkpointer.copies.plan, bool(attempt.directive and attempt.directive.save_now)
+        if broken.clash:
+            return plan.fails_at_clash
+        return not (broken.damaged or broken.lost_copy) and (is_suspending or plan.fails_at_crash)
 
     def _begin(self, now: float, copy: Manifest, helpers: list[int]) -> None:
         out, checkpointer = self._attempt.out, self._checkpointer

@@ -78,7 +78,9 @@ def roll_back(job: Job, now: float) -> None:
     assert broken is not None
     if not job.search.may_end_attempt(now, record.term, job.work.resume_point):
         return
-    if not broken.damaged and (limit := job.limit_reached(now)):  # with no controller, that ends its machines
+    is_saving_copy = record.state == "suspending" and stops.awaits_copy(job)
+    # With no controller, a limit ends the job's machines.
+    if not (broken.damaged or is_saving_copy) and (limit := job.limit_reached(now)):
         job.log.event(now, "limit", f"it has reached {limit}, and attempt {record.term} has ended: {broken.cause}")
         stops.stop(job, now, "limit", save=False)
         return
@@ -181,12 +183,13 @@ def _share_files(job: Job, now: float, broken: Broken) -> None:
 def _try_again(job: Job, now: float, cause: str) -> None:
     record = job.record
     job.log.event(now, "rollback", f"attempt {record.term} broke near iteration {record.iteration}: {cause}")
-    if record.stop_cause == "preempt":  # a suspension would give up its fast copy
+    if record.stop_cause == "preempt":  # the job that waits should not count on these cores
         stops.call_off(job, now, "the preemption is called off until it has recovered")
-    if record.state == "suspending":
+    if record.state == "suspending" and not stops.awaits_copy(job):
         stops.finish(job, now, cause)
     else:
         job.next_attempt(now, Event.ROLL_BACK, cause)
+        record.suspend_from = record.iteration
         job.restarts.retry_at = now + backoff.delay_s(record, job.context.speed)
 
 

@@ -127,10 +127,11 @@ def record_checkpoint(
     if ref.ending:
         ref = structs.replace(ref, ending=Ending(ref.ending.status, ref.ending.cause[:_ENDING_CHARS]))
     job.context.save_budget.count_deleted(now, record.checkpoints[:-1])
+    was_counted = record.restore_copy and ref.iteration == record.restore_copy.ref.iteration  # when it was copied
     job.work.add(ref)
     # After a damaged checkpoint or a new start, the job saves iterations again that it had saved before.
     again = highest is not None and ref.iteration < highest
-    if record.saved != highest:
+    if record.saved != highest and not was_counted:
         backoff.count_progress(job.record, ref.iteration, job.spec.program is not None)
     record.iteration = max(record.iteration, ref.iteration)
     job.restarts.left_for_store, job.room.saved_at = 0, now

@@ -22,7 +22,7 @@ def stop(job: Job, now: float, cause: StopCause, save: bool = True) -> None:
         record.stop_cause = cause
     elif record.state == "suspended" or save:
         return
-    if not job.has_tasks:
+    if not job.has_tasks and not (save and awaits_copy(job)):
         finish(job, now, "suspended")
         return
     if is_new := record.state != "suspending":
@@ -33,6 +33,11 @@ def stop(job: Job, now: float, cause: StopCause, save: bool = True) -> None:
     _check_stop(job, now)
     if is_new and record.state == "suspending":
         job.log.event(now, "suspend", f"saving, {PURPOSES[cause]}")
+
+
+def awaits_copy(job: Job) -> bool:
+    """Whether a stop must first have the job's fast copy saved, by a new attempt if need be. A cancel has no time."""
+    return job.has_unsaved_copy and job.record.stop_cause != "cancel"
 
 
 def resume(job: Job, now: float, limits: Limits, new_arithmetic: bool) -> None:
@@ -62,7 +67,7 @@ def resume(job: Job, now: float, limits: Limits, new_arithmetic: bool) -> None:
 def needs_tick(job: Job, now: float) -> bool:
     """Whether `tick` may have anything to do. Most jobs have not, and are spared a transaction."""
     if not job.has_tasks:
-        return job.work.owes_search
+        return job.work.owes_search or job.record.state == "suspending"
     is_waiting = job.record.state == "suspending" or job.search.is_retry_due(now) or job.awaits_store(now)
     return is_waiting or job.limit_reached(now) is not None or _waits_for_room(job, now)
 
@@ -103,6 +108,8 @@ def saved(job: Job, now: float, iteration: int, runs_on: bool) -> None:
 def call_off(job: Job, now: float, why: str) -> None:
     if job.record.state == "suspended":
         job.move(Event.RESUME)
+    elif not job.has_tasks:
+        job.move(Event.CONTINUE_RECOVERING)
     else:
         job.move(Event.CONTINUE_STARTING if job.record.term_began_at is None else Event.CONTINUE)
     if job.attempt.broken is None:
@@ -139,14 +146,16 @@ def _check_stop(job: Job, now: float) -> None:
     record, search, patience_s = job.record, job.search, job.context.tuning.suspend_s
     progress = Progress(
         job.work.saved_iteration,
-        is_current=search.is_current(now),
+        is_current=search.is_current(now) or not job.has_tasks,
+        awaits_copy=awaits_copy(job),
         is_program=job.spec.program is not None,
         is_finishing=job.attempt.phase == "finishing",
         is_storing=job.attempt.is_storing and not job.attempt.save_trouble,
         is_unsavable=bool(job.attempt.unsavable),
         has_saved=job.attempt.saved_while_stopping,
     )
-    skips_search = record.stop_cause == "cancel" and (search.found_store_down or search.is_slow(now))
+    is_store_slow = search.found_store_down or search.is_slow(now)
+    skips_search = not job.has_tasks or (record.stop_cause == "cancel" and is_store_slow)
     verdict = job.stopping.judge(now, progress)
     if record.stop_cause == "preempt" and verdict in (Verdict.UNSAVABLE, Verdict.NOTHING_SAVED):
         record.spared_until = now + job.context.tuning.turn_s
