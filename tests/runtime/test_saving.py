@@ -50,6 +50,14 @@ def test_while_one_rank_refuses_nothing_is_saved_and_the_job_runs_on_and_says_wh
     assert stage.term == 1
 
 
+def test_a_rank_that_is_ending_makes_its_job_unsavable_only_if_that_lasts():
+    stage = six_ranks("program", iterations=400)
+    stage.habits.refusal = lambda *_: "it is ending"
+    assert stage.run(until=lambda: stage.notes("hold_refused"))
+    assert not stage.run(4, until=lambda: stage.report.unsavable)
+    assert stage.run(20, until=lambda: stage.report.unsavable)
+
+
 def test_final_states_without_images_are_never_offered_for_a_job_to_go_on_from():
     stage = six_ranks("python", iterations=30)
     stage.habits.refusal = has_socket

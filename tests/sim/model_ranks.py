@@ -211,7 +211,7 @@ class ModelRanks:
         self._asked, frozen = None, list(self.here) if order.states else order.movers
         refusals = [self.habits.refusal(self.shell, rank, order) for rank in frozen if order.images or order.movers]
         if refusal := next(filter(None, refusals), None):
-            self._tell(ranks.Refused(order.hold, refusal))
+            self._tell(ranks.Refused(order.hold, refusal, is_ending=refusal == "it is ending"))
         else:
             self._images = order, {rank: pickle.dumps(self.here[rank]) for rank in frozen}
             self._tell(ranks.Frozen(order.hold))

@@ -10,7 +10,7 @@ from ebbtide.directory.job_directory import Boundary
 from ebbtide.launcher import interface
 from ebbtide.launcher.resident import Household, Resident
 from ebbtide.rank.messages import LocateState, StateLocated
-from ebbtide.snapshot.errors import SnapshotError, Unsavable
+from ebbtide.snapshot.errors import RankGone, SnapshotError
 from ebbtide.snapshot.head import locate
 from ebbtide.snapshot.image import Image
 from ebbtide.snapshot.setup import Mode
@@ -62,7 +62,7 @@ class Hold:
             return
         with self._refusing(resident):
             if resident.status is None and not resident.is_alive:
-                raise Unsavable("it is ending")
+                raise RankGone("it is ending")
             # In a move, the ranks that stay are frozen too, so that they cannot touch the movers' files.
             if self._is_whole(resident) or not self._order.states:
                 await resident.freeze()
@@ -80,7 +80,8 @@ class Hold:
         except SnapshotError as error:
             order = self._order
             act = "saved" if order.states else "moved" if resident.rank in order.movers else "held"
-            self._answer(interface.Refused(order.hold, f"rank {resident.rank} cannot be {act}: {error}"))
+            cause = f"rank {resident.rank} cannot be {act}: {error}"
+            self._answer(interface.Refused(order.hold, cause, is_ending=isinstance(error, RankGone)))
             self.end()
 
     async def _await_freezes(self, freezes: list[asyncio.Task[None]]) -> None:

@@ -281,6 +281,7 @@ class Refused:
 
     hold: int
     cause: str  # names the rank, for `status`
+    is_ending: bool = False  # or else it has exited or was killed, which another event is about to report
 
 
 @dataclass(frozen=True)

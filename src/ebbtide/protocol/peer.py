@@ -296,6 +296,7 @@ class Held(_Message, frozen=True):
     number: int
     refusal: str | None
     shares_files: bool = False  # no rank may run until every one that moves is restored
+    is_ending: bool = False  # the refusal is only that a rank has exited or was killed just now
 
 
 class AtFence(_Message, frozen=True):

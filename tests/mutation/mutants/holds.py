@@ -21,7 +21,7 @@ MUTANTS = [
         "refusal-ignored",
         "Nothing is announced unless every worker has captured its ranks",
         MOVING + "a_refused_move_is_never_announced_and_a_later_boundary_makes_it",
-        (HOLDS, "            self._refuse(now, hold, answer.refusal)\n", "            pass\n"),
+        (HOLDS, "            self._refuse(now, hold, answer.refusal, answer.is_ending)\n", "            pass\n"),
     ),
     mutant(
         "placement-reused",

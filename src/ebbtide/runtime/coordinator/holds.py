@@ -26,6 +26,7 @@ CAPTURE_S = 20.0  # the time allowed for a capture. It doubles after each miss, 
 OPEN_S = 2.0  # the longest that captured ranks wait for a new worker to open their placement
 REFUSED_SHARE = 0.02  # the share of a job's time that refused holds may take
 LONGEST_RETRY_S = 60.0
+ENDING_S = 5.0  # a rank that takes longer to end, as when a child outlives it, does keep its job from saving
 
 
 class Purpose(Enum):
@@ -85,6 +86,7 @@ class Holds:
         self._retry_at = dict.fromkeys(Purpose, -math.inf)
         self._refusals = dict.fromkeys(Purpose, 0)  # in a row
         self._capture_s = CAPTURE_S
+        self._ending_since = math.inf  # the first refusal by a rank that was ending, since the last capture
 
     @property
     def are_detached(self) -> bool:
@@ -121,7 +123,7 @@ class Holds:
         elif hold.stage is not Stage.CAPTURING:
             return
         elif not hold.unanswered and not placement.unopened:
-            hold.stage = Stage.CAPTURED
+            hold.stage, self._ending_since = Stage.CAPTURED, math.inf
             self.forget_refusals(hold.purpose)
             self.unsavable = None if hold.images else self.unsavable
         elif now > hold.answered_at + OPEN_S:
@@ -152,7 +154,7 @@ class Holds:
         hold.shares_files |= answer.shares_files
         hold.answered_at = math.inf if hold.unanswered else now
         if answer.refusal is not None:
-            self._refuse(now, hold, answer.refusal)
+            self._refuse(now, hold, answer.refusal, answer.is_ending)
         return answer.refusal is not None or not hold.unanswered
 
     def release(self, now: float, layout: EpochLayout) -> None:
@@ -168,9 +170,12 @@ class Holds:
         else:
             self.place(layout)
 
-    def _refuse(self, now: float, hold: Hold, cause: str) -> None:
+    def _refuse(self, now: float, hold: Hold, cause: str, is_ending: bool = False) -> None:
         hold.stage, hold.refusal = Stage.REFUSED, cause
-        self.unsavable = self.unsavable if hold.wave else cause
+        if is_ending:
+            self._ending_since = min(self._ending_since, now)
+        if not (hold.wave or (is_ending and now < self._ending_since + ENDING_S)):
+            self.unsavable = cause
         # Most causes soon pass, so the next boundary tries again. Later tries are spaced out, which lets moves in.
         gap = min(self._refusals[hold.purpose] ** 3, 1 / REFUSED_SHARE)
         self._retry_at[hold.purpose] = now + min((now - hold.began) * gap, LONGEST_RETRY_S)

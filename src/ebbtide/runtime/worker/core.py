@@ -205,7 +205,7 @@ class Worker:
             case ranks.Captured(number) if self._hold and self._hold.number == number:
                 self._tell_coordinator(peer.Held(number, self._obstacle, event.shares_files))
             case ranks.Refused(number, cause) if self._hold and self._hold.number == number:
-                self._tell_coordinator(peer.Held(number, cause))
+                self._tell_coordinator(peer.Held(number, cause, is_ending=event.is_ending))
             case ranks.Copied() | ranks.Concluded():
                 self._collect(event)
             case ranks.Fenced(_, fence) if self._passed and self._passed.fence == fence:
