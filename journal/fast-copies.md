@@ -106,6 +106,10 @@ A job that failed in a step went back minutes, though its newest copy was still 
 The first three were weighed on paper. The price is that a failure is reported one save later, or 3 minutes later while the store is down. Keepers now also hold where a block's state lies in its image, which only a save needs.
 The first version wrote the index that workers build on under the key of an ordinary save, which a second round wrote again. The simulation's store, which takes each key once, found that.
 
+That left a job whose coordinator was gone: one that lost it during a suspension, or was suspended while it recovered. For those the second option is now used too.
+The job stays `suspending` without tasks, so `suspend --wait` and `down` need no change. Calling it `recovering`, with a stop still owed, would have needed a new field and made both report a
+suspension that was called off. It asks for workers only while a holder lives. A give-up needs no attempt: the directive says when the next crash may be the last.
+
 ## How it was checked
 
 700 further seeds of `python -m tests.sim --copying`, with 4,586 faults, found nothing in the product. One showed that the judge's new rule had overlooked a cut between

@@ -1,6 +1,6 @@
 # A job that stops without saving loses its fast copy
 
-Status: partly fixed
+Status: fixed
 
 **Found by** reading the design of [fast copies](../fast-copies.md).
 
@@ -8,8 +8,10 @@ Status: partly fixed
 
 **Fix.** When a Python job raises an error, or a job loses a worker or a machine while it is being suspended, the coordinator [has the copy saved](../fast-copies.md#saving-the-copy-of-a-job-that-stops) before it reports that.
 
-**Left.** The copy is still lost where no coordinator can know that the job will stop: when the coordinator itself dies during a suspension, or the controller gives the job up after repeated crashes or a clash over a file.
-A program that exits with an error ends with a checkpoint of its files, which replaces the copy. And a stop whose time is up, or that was asked not to save, does not wait.
+So it does before a crash or a clash over a file that may fail the job. A job that is to be suspended, and has lost its coordinator or is recovering, takes one more attempt to save the copy.
+A clash that a checkpoint revealed also left that checkpoint counted as being committed, so the rescue never began.
 
-**Test.** `test_a_job_that_fails_saves_its_copy_and_keeps_every_line` in `tests/faults/test_fast_copies.py`, and `tests/sim/test_copies.py`. What is left is in
-`tests/known_issues/test_saved_work.py::test_a_job_that_loses_its_coordinator_while_it_is_suspended_keeps_its_copy`.
+**Limits,** which [the manual states](../../docs/data.md#saved-work). A stop whose time is up, or that was asked not to save, does not wait, and a `cancel` buys no machine. A job that is given up
+loses a copy that no coordinator has lived to save. A program that exits with an error cannot be resumed, so it has no use for its copy.
+
+**Test.** `tests/faults/test_fast_copies.py`, and `tests/sim/test_copies.py`.

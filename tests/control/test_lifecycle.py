@@ -22,8 +22,10 @@ from ebbtide.control.core.tasks import Membership
 from ebbtide.job.loading.parsing import parse
 from ebbtide.job.spec import CheckpointRef, Ending
 from ebbtide.protocol.api import JobState
-from ebbtide.protocol.control import Broken, Directive, JobReport, LaunchSpec
+from ebbtide.protocol.control import Broken, CopyRef, Directive, JobReport, LaunchSpec
 from tests.control.world import World
+
+WITH_A_COPY = {("suspending", lifecycle.Event[name]) for name in ("GRANT", "ROLL_BACK", "CONTINUE_RECOVERING")}
 
 
 def test_the_table_has_every_state_that_the_api_shows() -> None:
@@ -90,13 +92,16 @@ def test_random_events_take_every_transition_in_the_table_and_need_no_other(monk
     monkeypatch.setattr(lifecycle, "next_state", next_state)
     for _ in range(400):
         world = World()
-        id = world.start(2)
+        id, has_copies = world.start(2), untaken <= WITH_A_COPY
         for _ in range(100):
             job = world.core.jobs.get(id)
             if job is None or job.record.state == "completed":
                 break
-            if job.record.state != "recovering":
+            if job.record.state != "recovering" and not (job.record.state == "suspending" and job.has_unsaved_copy):
                 assert job.has_tasks == (job.record.state in ("starting", "running", "suspending"))
+            if has_copies and job.record.state == "running":
+                ref = CheckpointRef(job.record.iteration + 1, job.record.term, f"jobs/{job.id}/copy", "sum")
+                reports.record_copy(job, CopyRef(ref, tuple(job.tasks.machines())))
             disturb(world, job, draw)
             world.flush()
             world.run(draw.choice((0, 0, 0.05, 0.1, 0.5, 1)))
