@@ -38,7 +38,7 @@ class Splicer:
         self._has_told_of_wait = False
 
     def saved(self, printout: Printout) -> Iterator[LogLine]:
-        """Takes the next record from the checkpoints. Call `forget_copy` first, since that may be of another history."""
+        """Takes the next saved record. Call `forget_copy` first, since the copy may be of another history."""
         yield from self._show(printout)
         self._saved[_stream(printout)] = printout.end
 
