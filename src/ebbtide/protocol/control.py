@@ -47,8 +47,6 @@ class LaunchSpec(Struct, frozen=True):
     code_key: str
     code_checksum: str
     speed: float = 1.0  # policy seconds to a real second
-    from_spec: JobSpec | None = None  # of the job that it starts from, if their parameters differ
-    has_same_code: bool = False  # as that job
     shared: SharedFolder | None = None  # where jobs' shared directories lie, if the cluster has such a place
     environment: dict[str, str] | None = None  # for `rank_environment`
 

@@ -92,8 +92,6 @@ class SpecRecord(Record):
     origin: CheckpointRef | None = None  # this job's own copy of that state, which is kept as long as the job
     incarnation: str = ""  # see `base.job_ids`
     start: Start | None = None  # with `from_job`, except in format 1
-    from_spec: JobSpec | None = None  # that of `from_job`, if its parameters differ
-    has_same_code: bool = False  # as `from_job`
     owner: str = OPERATOR_NAME
     environment: Environment | None = None  # None up to release 0.5.0
 

@@ -63,8 +63,6 @@ class BlockRuntime:
             code,
             checksum,
             job.context.speed,
-            job.submitted.from_spec,
-            job.submitted.has_same_code,
             shared=job.context.shared,
             environment=job.submitted.environment.variables if job.submitted.environment else None,
         )

@@ -55,10 +55,8 @@ def update_saving(job: Job, now: float, trouble: Trouble | None, has_offer: bool
     before = job.attempt.save_trouble
     if trouble.kind != before.kind if trouble and before else trouble != before:
         job.log.event(now, "saving", f"saving is delayed: {trouble}" if trouble else "saving works again")
-    job.attempt.save_trouble, job.attempt.trouble_since = (
-        trouble,
-        (job.attempt.trouble_since or now) if trouble else None,
-    )
+    job.attempt.save_trouble = trouble
+    job.attempt.trouble_since = (job.attempt.trouble_since or now) if trouble else None
     if job.attempt.is_store_full and len(job.record.checkpoints) > 1 and not has_offer:
         del job.record.checkpoints[0]
         job.log.event(now, "saving", "its older checkpoint is given up, to make room for the next")

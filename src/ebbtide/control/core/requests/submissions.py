@@ -94,11 +94,7 @@ class Submissions:
             raise BusyError("the upload of the job's code was given up")
         with core.outbox.all_or_nothing():
             incarnation = "" if upload is None else core.uploads.claim(upload)
-            former = source.spec if source and not same_params(source.spec, spec) else None
-            same_code = source is not None and source.submitted.code_checksum == code_checksum
-            submitted = SpecRecord(
-                key, spec, code_checksum, now, upload, from_job, origin, incarnation, start, former, same_code
-            )
+            submitted = SpecRecord(key, spec, code_checksum, now, upload, from_job, origin, incarnation, start)
             submitted.owner, submitted.environment = self._intake.caller.name, environment
             core.machines.reopen()
             job = core.add_job(job_id(key), submitted, source.record.arithmetic if source else "", awaits)
