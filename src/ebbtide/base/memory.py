@@ -19,12 +19,22 @@ def fresh_bytes(size: int, skipped: int = 0) -> memoryview:
         return memoryview(bytearray(size))
     if size < HUGE_PAGES_FROM_BYTES and not skipped:
         return memoryview(mmap.mmap(-1, size, mmap.MAP_PRIVATE | mmap.MAP_POPULATE))
-    memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
-    if size - skipped >= HUGE_PAGES_FROM_BYTES:
-        with suppress(OSError):  # a kernel may have no huge pages
-            memory.madvise(_MADV_HUGEPAGE)
+    memory = _untouched(size, is_huge=size - skipped >= HUGE_PAGES_FROM_BYTES)
     ctypes.memset(ctypes.addressof(ctypes.c_char.from_buffer(memory)) + skipped, 0, size - skipped)
     return memoryview(memory)
+
+
+def bytes_to_receive(size: int) -> memoryview:
+    """Like `fresh_bytes`, but the kernel finds huge pages only as data arrives, so a slow link never waits for them."""
+    return fresh_bytes(size) if size < HUGE_PAGES_FROM_BYTES else memoryview(_untouched(size, is_huge=True))
+
+
+def _untouched(size: int, is_huge: bool) -> mmap.mmap:
+    memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+    if is_huge:
+        with suppress(OSError):  # a kernel may have no huge pages
+            memory.madvise(_MADV_HUGEPAGE)
+    return memory
 
 
 def in_groups(parts: Iterable[bytes | bytearray | memoryview], size: int) -> Iterator[list[memoryview]]:

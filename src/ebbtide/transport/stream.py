@@ -13,7 +13,7 @@ import ssl
 import struct
 from collections.abc import Sequence
 
-from ebbtide.base.memory import fresh_bytes, in_groups
+from ebbtide.base.memory import bytes_to_receive, in_groups
 from ebbtide.transport.encryption import RECORD_BYTES, RECORD_SPACE, TAG_BYTES, Decrypter, Encrypter
 from ebbtide.transport.framing import LENGTH
 from ebbtide.transport.handshake import MAX_GREETING_BYTES, Answering, Dialling, RefusedError, only
@@ -163,7 +163,7 @@ class Stream:
         header_size, body_size = _SIZES.unpack(self._read(_SIZES.size))
         _check_sizes(header_size, body_size, ConnectionError)
         # One buffer and one read for both, placed so that the body is aligned.
-        space = fresh_bytes(header_size + body_size + ALIGNMENT)
+        space = bytes_to_receive(header_size + body_size + ALIGNMENT)
         start = -(ctypes.addressof(ctypes.c_char.from_buffer(space)) + header_size) % ALIGNMENT
         payload = space[start : start + header_size + body_size]
         self.read_into(payload)
