@@ -3,9 +3,11 @@
 import os
 import socket
 import threading
+import time
 from collections import Counter
 from dataclasses import replace
 from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -124,6 +126,15 @@ def test_a_keeper_holds_nothing_that_it_read_after_the_worker_had_given_up(pool,
 def test_pages_that_ranks_have_in_common_take_room_once(pool):
     written = pool.write((1, 1), ranks=8)
     assert not written.refusals and pool.machines["partner"].room.used_bytes == PAGES * PAGE_BYTES
+
+
+def test_a_workers_ranks_share_one_connection_to_each_keeper_until_it_is_old(pool, monkeypatch):
+    dialled, dial = [], Network.dial_stream
+    monkeypatch.setattr(Network, "dial_stream", lambda *given: dialled.append(given) or dial(*given))
+    written = pool.write((1, 1), ranks=8)
+    assert pool.read(written, "partner") == pool.rank and len(dialled) == len(HOSTS)
+    monkeypatch.setattr(client, "time", SimpleNamespace(monotonic=lambda: time.monotonic() + client.STALL_S))
+    assert not pool.write((1, 2), (1, 1), ranks=8).refusals and len(dialled) == 2 * len(HOSTS)
 
 
 def test_every_copy_is_right_whatever_share_changes_and_two_are_kept(pool):

@@ -1,4 +1,4 @@
-"""A worker's calls to keepers. Each blocks, takes a connection of its own, and fails with `KeeperError`.
+"""A worker's calls to keepers. Each blocks, has a connection to itself, and fails with `KeeperError`.
 
 Put ──> Reply, with the numbers of the pages that the keeper lacks ──> those pages, and `END` ──> Reply
 Get ──> Reply, with the rank's bytes
@@ -6,8 +6,10 @@ Get ──> Reply, with the rank's bytes
 The keeper on the worker's own machine first reads what it can straight from the worker's memory, and so lacks less.
 """
 
+import threading
+import time
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, contextmanager
 from typing import Protocol
 
 import msgspec
@@ -47,6 +49,8 @@ class RemoteKeepers:
 
     def __init__(self, identity: Identity, network: Network, machine: str) -> None:
         self._identity, self._network, self._machine = identity, network, machine
+        self._idle: dict[tuple[str, str], tuple[Stream, float]] = {}  # by machine and address, each with its last use
+        self._lock = threading.Lock()
 
     def put(self, machine: str, address: str, put: Put, pages: memoryview) -> float:
         put = structs.replace(put, pages_at=np.frombuffer(pages, np.uint8).ctypes.data)
@@ -60,16 +64,30 @@ class RemoteKeepers:
 
     @contextmanager
     def _asking(self, machine: str, address: str, request: Put | Get) -> Iterator[Stream]:
+        """The next rank reuses the connection, since each round trip of a handshake waits for a busy core."""
         try:
-            stream = self._network.dial_stream(split_address(address), STALL_S, machine == self._machine)
-            with closing(stream):
-                stream.introduce(self._identity, target_name(machine), STALL_S)
+            idle = self._take_idle(machine, address)
+            stream = idle or self._network.dial_stream(split_address(address), STALL_S, machine == self._machine)
+            with ExitStack() as on_failure:
+                on_failure.callback(stream.close)
+                if not idle:
+                    stream.introduce(self._identity, target_name(machine), STALL_S)
                 stream.write(framed(msgspec.msgpack.encode(request), []))
                 yield stream
+                with self._lock:
+                    if self._idle.setdefault((machine, address), (stream, time.monotonic()))[0] is stream:
+                        on_failure.pop_all()
         except (BlockingIOError, TimeoutError):
             raise KeeperError(f"it did not answer for {STALL_S:g} s") from None
         except OSError as error:
             raise KeeperError(str(error)) from None
+
+    def _take_idle(self, machine: str, address: str) -> Stream | None:
+        """Closes those that a keeper, which waits twice as long, will soon give up."""
+        with self._lock:
+            for key in [key for key, (_, used_at) in self._idle.items() if time.monotonic() - used_at > STALL_S]:
+                self._idle.pop(key)[0].close()
+            return self._idle.pop((machine, address), (None, 0.0))[0]
 
 
 def _read_reply(stream: Stream) -> tuple[Reply, memoryview]:

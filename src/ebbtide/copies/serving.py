@@ -50,9 +50,15 @@ class MachineKeepers:
 
 
 def _serve(keeper: Keeper, pid_of: Callable[[int], int], stream: Stream) -> None:
+    while True:  # until the worker closes the connection, or is silent for too long
+        _answer(keeper, pid_of, stream)
+
+
+def _answer(keeper: Keeper, pid_of: Callable[[int], int], stream: Stream) -> None:
     def reply(answer: Reply, *body: memoryview) -> None:
         stream.write(framed(msgspec.msgpack.encode(answer), body))
 
+    began_s = time.thread_time()
     try:
         request = _decode_request(stream.read_payload()[0])
         if isinstance(request, Get):
@@ -63,7 +69,7 @@ def _serve(keeper: Keeper, pid_of: Callable[[int], int], stream: Stream) -> None
             reply(Reply(), arrival.lacking[count:].data)
             for gap in *ranges_of(keeper.pages, arrival.slots[count:]), memoryview(bytearray(END)):
                 stream.read_into(gap)
-        reply(Reply(cpu_s=time.thread_time()))
+        reply(Reply(cpu_s=time.thread_time() - began_s))
     except (KeeperError, msgspec.DecodeError) as error:
         reply(Reply(str(error)))
 
