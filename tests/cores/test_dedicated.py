@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+from dataclasses import replace
 
 import pytest
 
@@ -10,7 +11,7 @@ import ebbtide
 from ebbtide.base import linux, niceness
 from ebbtide.launcher.resident import KEEPER
 from tests.cores.jobs import Braked
-from tests.cores.rig import BRAKED, SharedMachine
+from tests.cores.rig import BRAKED, LOPSIDED, SharedMachine
 
 CPUS = sorted(os.sched_getaffinity(0))[:2]
 
@@ -93,6 +94,29 @@ async def test_a_jobs_whole_cores_are_pooled_for_workers_with_several_ranks_and_
     await machine.until(lambda: job.report.settled == 2)
     await machine.advance(other := machine.submit("other", 1, None, {"blocks": 3, "block_s": 0.02}), 5)
     await machine.until(lambda: cpus_of(machine, job) | cpus_of(machine, other) == apart)
+    machine.audit_cores()
+
+
+async def test_talkative_blocks_roam_to_their_jobs_idle_core_and_leave_it_when_the_job_does(machine, tmp_path):
+    def has_spread():
+        busy = replace(job, workers=job.workers[:1])
+        return cpus_of(machine, busy) == apart and len(ranks_of(machine, busy)) == 4
+
+    apart, stop = {frozenset([cpu]) for cpu in CPUS}, tmp_path / "stop"
+    await machine.advance(job := machine.submit("job", 2, None, {"blocks": 8, "stop": str(stop)}, target=LOPSIDED), 3)
+    await machine.until(has_spread)
+    job.claim = 1.0
+    await machine.until(lambda: cpus_of(machine, job) == {frozenset(CPUS)})
+    job.claim = None
+    machine.move("job", 2)
+    await machine.until(lambda: job.report.settled == 2)
+    await machine.until(has_spread)
+    machine.move("job", 1)
+    await machine.until(lambda: job.report.settled == 3)
+    await machine.advance(other := machine.submit("other", 1, None, {"blocks": 1}), 5)
+    await machine.until(lambda: cpus_of(machine, job) == apart - cpus_of(machine, other))
+    stop.touch()
+    assert await machine.result("job") == 0
     machine.audit_cores()
 
 

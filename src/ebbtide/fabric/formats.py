@@ -12,7 +12,7 @@ from msgspec.structs import astuple
 from ebbtide.fabric.events import Counters
 
 VERSION = 1
-MAX_RANKS = 2048
+MAX_RANKS, MAX_CPUS = 2048, 512
 CONTROL_FD, PMI_FD = 900, 901  # in the rank; above what programs use, and under the usual limit of 1,024
 
 
@@ -44,7 +44,7 @@ PLACE = struct.Struct("=3i2H16s")  # box, its worker's first box, node, address 
 BOXES_AT, BOX_BYTES = 68 << 10, 1 << 10
 RINGS_AT, RING_BYTES = BOXES_AT + MAX_RANKS * BOX_BYTES, 512 << 10
 # Within a box:
-ALLOWED_WORK_AT, IS_LIVE_AT, COUNTERS_AT, PARTNERS_AT = 200, 512, 520, 768
+ALLOWED_WORK_AT, IS_LIVE_AT, COUNTERS_AT, HOME_AT, SEAT_AT, PARTNERS_AT = 200, 512, 520, 624, 640, 768
 
 
 def unpack_counters(data: bytes) -> Counters:

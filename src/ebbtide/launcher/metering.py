@@ -120,7 +120,7 @@ class Meter:
             clock_s=max((one.clock_s for one in rounds.values()), default=0.0),
             probe_s=probe_s,
             core_samples=self._probe.take_core_samples(),
-            floats=len(core.cpus) > 1,
+            floats=not core.is_pinned,
             has_neighbours=probe_s is not None and self._has_neighbours(),
             machine_cores=0 if core.only_sleeps else len(self._cores.holder),
             used_s=used_s,

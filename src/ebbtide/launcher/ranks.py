@@ -35,6 +35,8 @@ from ebbtide.store.trees import SavedTree
 # the job's costs are sleeps, so that its ranks far outnumber the real processors.
 OWN_SPIN_S, POOLED_SPIN_S, SHARED_SPIN_S, REPLAY_SPIN_S = 0.02, 0.0003, 0.0001, 0.0
 SHORTEST_POOLED_SPELL_S = 0.001  # ranks that wait more often lose more by sleeping than they gain by moving
+# Blocks roam if they wait this often, and so many times a round. One of them then answers all the machine's others.
+LONGEST_ROAMING_SPELL_S, FEWEST_ROAMING_WAITS, MOST_ROAMING_BLOCKS = 0.003, 8, 256
 
 
 class ProcessRanks:
@@ -157,6 +159,9 @@ class ProcessRanks:
         for resident in self._residents.values():
             if resident.process:
                 resident.process.pin(cpus)
+
+    def let_roam(self, cpu: int, may_roam: bool) -> None:
+        self._placements.let_roam(self._residents, cpu, may_roam)
 
     def weigh(self, niceness: Mapping[int, int]) -> None:
         for rank, resident in self._residents.items():
@@ -285,7 +290,13 @@ class ProcessRanks:
         spell_s = 0.0
         if len(self._residents) > 1 and not self._core.only_sleeps:
             spell_s = max(map(sum, usage.timings.values())) / max(usage.turns, 1)
-        self._core.may_pool = spell_s > SHORTEST_POOLED_SPELL_S
+        self._core.may_roam = (
+            0 < spell_s < LONGEST_ROAMING_SPELL_S
+            and usage.turns >= FEWEST_ROAMING_WAITS
+            and len(self._residents) < self._placements.ranks_here() <= MOST_ROAMING_BLOCKS
+            and all(resident.hooks for resident in self._residents.values())
+        )
+        self._core.may_pool = spell_s > SHORTEST_POOLED_SPELL_S and not self._core.may_roam
         self._set_waiting()
         slice_s = slice_for(spell_s, self._core.is_whole and not self._core.may_pool)
         if slice_s or self._slice_s:

@@ -187,7 +187,7 @@ class Rank:
 
     def _step(self, order: messages.Step) -> Finished:
         self._doing = when(order.iteration)
-        self._hook.places = order.places or self._hook.places
+        self._hook.follow_places(order.places)
         self._block._begin(order.iteration)
         stop = self._job.step(self._block, self._state)
         self._block._conclude()

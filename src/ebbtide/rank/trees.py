@@ -33,13 +33,13 @@ def pack_names(names: Iterable[Hashable]) -> bytes:
 
 
 @lru_cache(maxsize=16)
-def relays(members: Sequence[int], own: int, places: tuple[bytes, bytes] | None, ranks: bytes) -> dict[int, bytes]:
+def relays(members: Sequence[int], own: int, places: tuple[bytes, ...], ranks: bytes) -> dict[int, bytes]:
     """To whom rank `own` sends an answer that is due to `ranks`, the farthest first, and to whom each passes it on.
 
-    `places` has each block's machine and worker. Since an answer names those that it is due to, every block gets it
-    once even if the blocks disagree about the places.
+    `places` may have each block's machine, and its worker. Since an answer names those that it is due to, every block
+    gets it once even if the blocks disagree about the places.
     """
-    tiers = [memoryview(tier).cast("H") for tier in places or ()]
+    tiers = [memoryview(tier).cast("H") for tier in places]
     seen: list[dict[int, int]] = [{} for _ in tiers]
     branches: dict[tuple[int, int], list[int]] = {}
     for rank in memoryview(ranks).cast("H"):

@@ -8,6 +8,7 @@
  *   direct.c     a Python job's own way in, beside MPI's
  *   messages.c   messages over the streams, and matching them with receives
  *   waiting.c    polling, yielding and sleeping
+ *   roaming.c    moving a late block to an idle core of its job
  *   clock.c      a rank's times, and its critical-path clock
  *   inbox.c      streams within a machine, in shared memory
  *   link.c       streams between machines, in encrypted records over TCP
@@ -91,6 +92,9 @@ void note_mpi_at_work(void);
 void after_poll(void); /* without the lock */
 void end_wait(void);
 void wake(struct box* box);
+
+/* roaming.c */
+void note_yield(int64_t began_ns, bool was_in_vain);
 
 /* clock.c */
 extern bool is_threaded; /* more than one of the program's threads has called */

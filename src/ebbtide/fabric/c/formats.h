@@ -4,7 +4,7 @@
 #include <stddef.h>
 #include <stdint.h>
 
-enum { VERSION = 1, MAX_RANKS = 2048, CONTROL_FD = 900, PMI_FD = 901 };
+enum { VERSION = 1, MAX_RANKS = 2048, MAX_CPUS = 512, CONTROL_FD = 900, PMI_FD = 901 };
 enum { KEY_BYTES = 32, CACHE_LINE = 64, RING_BYTES = 512 << 10 };
 enum order_kind { WELCOME = 1, ATTACH, DRAIN, SET };
 enum report_kind { JOINED = 1, DETACHED, BROKEN, LEFT };
@@ -45,6 +45,12 @@ struct place {
 enum { GAPS = 3 };
 struct gap { _Atomic int64_t start_ns, end_ns; };
 
+struct seat { /* a CPU, as roaming.c sees it */
+    _Atomic uint32_t is_open; /* its worker has it for this job alone */
+    _Atomic uint32_t starts;  /* how often a block has gone on there after a message */
+    _Atomic int32_t last_started;
+};
+
 /* One rank's part of the segment, other than its ring. All zeros is a closed box. */
 struct box {
     _Alignas(CACHE_LINE) _Atomic uint64_t head; /* where the next record goes; plus 1 if the box is open */
@@ -59,6 +65,8 @@ struct box {
     _Alignas(CACHE_LINE) _Atomic uint64_t waiters[MAX_RANKS / 64]; /* the boxes of ranks that could not write here */
     uint64_t is_live;                                              /* the counters are up to date */
     struct counters counters;
+    _Atomic uint32_t home;                 /* its worker's CPU plus 1, if the rank may roam */
+    _Alignas(CACHE_LINE) struct seat seat; /* of the CPU that has this box's number */
     _Alignas(256) uint64_t partners[MAX_RANKS / 64];
 };
 
@@ -66,10 +74,12 @@ struct segment {
     uint32_t version, box_count, cold_percent, patience_ms;
     uint64_t salt;
     _Alignas(CACHE_LINE) struct place places[MAX_RANKS];
+    _Alignas(CACHE_LINE) _Atomic uint64_t idle_cpus[MAX_CPUS / 64];
     _Alignas(4096) struct box boxes[MAX_RANKS];
     char rings[][RING_BYTES];
 };
 
 _Static_assert(sizeof(struct box) == 1024 && offsetof(struct box, is_live) == 512, "formats.py relies on this");
 _Static_assert(offsetof(struct box, allowed_work_ns) == 200, "formats.py relies on this");
+_Static_assert(offsetof(struct box, home) == 624 && offsetof(struct box, seat) == 640, "formats.py relies on this");
 _Static_assert(offsetof(struct segment, boxes) == 68 << 10 && sizeof(struct order) == 168, "formats.py relies on this");

@@ -71,10 +71,13 @@ EXPORT int sched_yield(void) {
 
 /* The lock is let go, since the core may be gone for long, and the keeper has handshakes to answer. */
 static bool yield(void) {
+    int64_t began_ns = now_ns();
     unlock();
     syscall(SYS_sched_yield);
     lock();
-    return progress();
+    bool has_moved = progress();
+    note_yield(began_ns, !has_moved);
+    return has_moved;
 }
 
 /* What follows a poll that found nothing. Returns whether any byte has moved since. */

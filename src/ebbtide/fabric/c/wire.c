@@ -85,10 +85,12 @@ static bool send_message(struct address to, struct bytes label, struct bytes bod
 }
 
 static void receive(struct address from, void* room, int64_t size) {
-    if (ebbtide_expect(from.block, from.tag, room, size, true)) return;
-    void* thread = PyEval_SaveThread();
-    ebbtide_await();
-    PyEval_RestoreThread(thread);
+    if (!ebbtide_expect(from.block, from.tag, room, size, true)) {
+        void* thread = PyEval_SaveThread();
+        ebbtide_await();
+        PyEval_RestoreThread(thread);
+    }
+    if ((uint32_t)from.tag < ROUND) ebbtide_roam(from.block); /* within a round, others are waiting for this block */
 }
 
 static void receive_message(struct address from) {
@@ -284,6 +286,7 @@ FUNCTION(answer_float) {
             send_message(address_in(route, PyLong_AsLong(relay), ANSWER), bytes_of(due_to), body_of(&answer), true);
         Py_DecRef(relays);
     }
+    ebbtide_roam(ANY_RANK);
     if (answer.is_float64) return PyObject_CallFunction(shared->float64, "d", value_of(answer));
     return PyFloat_FromDouble(value_of(answer));
 }

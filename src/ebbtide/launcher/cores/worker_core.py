@@ -1,12 +1,14 @@
-"""Decides where a worker's ranks run. A worker is in one of four states:
+"""Decides where a worker's ranks run. A worker is in one of five states:
 
 whole      it keeps a core, or one for each thread of a rank, to which its ranks are pinned
 pooled     it keeps a core, and its ranks run on any core that its job has pooled here (journal/pooled-cores.md)
+roaming    it keeps a core, and its blocks move themselves to idle ones of their job (journal/roaming-blocks.md)
 floating   its job shares cores, or no whole core is free; `floating.py` says how the kernel is steered
 sleeping   its job is a replay, whose sleeps pass only while the worker has a core's turn (journal/turn-of-a-sleep.md)
 """
 
 import asyncio
+import math
 import os
 from collections.abc import Mapping
 from time import perf_counter, process_time
@@ -20,6 +22,7 @@ from ebbtide.launcher.cores.table import TURN_S, CoreTable
 from ebbtide.launcher.cores.turns import Turns
 
 TIMER_S = 0.001  # the event loop runs a shorter timer at once
+CALL_HOME_EVERY_S = 5.0  # a roaming block leaves behind the threads and children that it starts
 CROWDED_SHARE = 0.75  # ranks that get less of their processor than this may be sharing it with strangers
 
 
@@ -33,6 +36,9 @@ class Tenants(Protocol):
         """By rank."""
 
     def pin(self, cpus: frozenset[int]) -> None: ...
+
+    def let_roam(self, cpu: int, may_roam: bool) -> None:
+        """Opens or closes the worker's CPU to the job's other blocks, and their CPUs to its own."""
 
     def weigh(self, niceness: Mapping[int, int]) -> None:
         """Makes each rank that much nicer than usual, and any other as usual."""
@@ -67,6 +73,9 @@ class WorkerCore:
         self._floating, self._sleeps = Floating(table, self._turns.place), Sleeps()
         self.only_sleeps = False  # the job's costs are sleeps, so its arithmetic needs no turn
         self.may_pool = False  # it has several ranks, which compute for long enough to be worth moving
+        self.may_roam = False  # it has several blocks, which wait too often to be pooled
+        self._open_cpu: int | None = None  # its own, while it is roaming
+        self._call_home_at = math.inf
         self.cpus = frozenset(os.sched_getaffinity(0))  # on which the ranks may run
         self.is_paused = False  # the ranks must stand still, since their job is beyond its claim
         self._paused_s = self._paused_at = 0.0  # the pauses that have ended, and when the last one began
@@ -81,6 +90,10 @@ class WorkerCore:
     @property
     def is_whole(self) -> bool:
         return self._turns.whole
+
+    @property
+    def is_pinned(self) -> bool:
+        return len(self.cpus) == 1 and self._open_cpu is None
 
     def unpaused_s(self) -> float:
         """Reads a clock that stops while the ranks wait for a core. It shows 0 until their first wait."""
@@ -109,6 +122,8 @@ class WorkerCore:
 
     def account(self, iteration: int) -> CoreUse:
         self._review()  # a core that has been taken must not count for the next round
+        if perf_counter() > self._call_home_at:
+            self._call_home(self._open_cpu)
         held_s, waited_s, turns, spans = self._turns.account(iteration)
         cpu_s, borrowed_s, hindered_s = self._tenants.cpu_s(), self._borrowed_s, self._hindered_s()
         if self._borrows_from_s is not None:
@@ -151,8 +166,13 @@ class WorkerCore:
         has_one_cpu = self.is_whole and self._threads == 1 and turns.core is not None and bool(self._table.cpus)
         pools = self.may_pool and has_one_cpu
         self._table.pools[turns.place] = pools
-        self._ran_borrowing |= (pools or not holds) and (self._is_running or self._is_held)
-        if (pools or not holds) and self._borrows_from_s is None:
+        roams = self.may_roam and has_one_cpu and not self._is_held  # a hold ends with a new segment
+        open_cpu = self._table.floating_cpus[turns.core] if roams and turns.core is not None else None
+        if open_cpu != self._open_cpu:
+            self._call_home(open_cpu)
+        borrows = pools or roams or not holds
+        self._ran_borrowing |= borrows and (self._is_running or self._is_held)
+        if borrows and self._borrows_from_s is None:
             # The turn ended at `now`, and the ranks may have run ever since.
             self._borrows_from_s = self._tenants.cpu_s() - (perf_counter() - now)
         floated, self._floats = self._floats, self._is_member and turns.core is None and not self.only_sleeps
@@ -169,7 +189,7 @@ class WorkerCore:
             self._pin(self._table.cpus[turns.core], *(self._table.pooled_cpus(turns.place) if pools else ()))
         elif floated or (holds and len(self.cpus) > 1):
             self._pin(linux.current_cpu())
-        if holds and not pools and self._borrows_from_s is not None:  # until they were pinned, the ranks had any CPU
+        if not borrows and self._borrows_from_s is not None:  # until they were pinned, the ranks had any CPU
             self._borrowed_s += self._tenants.cpu_s() - self._borrows_from_s
             self._borrows_from_s = None
         self._pause(False)
@@ -177,6 +197,16 @@ class WorkerCore:
         if holds and self._sleeps:
             gap_s = self._sleeps.next_s if turns.whole else min(self._sleeps.next_s, TURN_S / 2)
         self._set_timer(gap_s and max(gap_s, TIMER_S))
+
+    def _call_home(self, open_cpu: int | None) -> None:
+        """A block may be about to move as its roaming ends, so one more call follows that."""
+        was_open, self._open_cpu = self._open_cpu, open_cpu
+        self._call_home_at = math.inf if was_open is open_cpu is None else perf_counter() + CALL_HOME_EVERY_S
+        if was_open is not None:
+            self._tenants.let_roam(was_open, False)
+        self._tenants.pin(self.cpus)
+        if open_cpu is not None:
+            self._tenants.let_roam(open_cpu, True)
 
     def _look(self) -> None:
         now, before_s, self._own_cpu_s = perf_counter(), self._own_cpu_s, process_time()
