@@ -40,7 +40,10 @@ def files_of_a_plain_process(name, folder):
 def assert_a_job_starts_from_one_only_if_states_are_enough(client, folder):
     def run_from(name, **options):
         job = client.submit(f"{copy_of(habits, folder)}:{name}", workers=1, from_job=name, **options)
-        client.resume(job.id, new_arithmetic=True)  # it inherits the fingerprint of the host that made the fixture
+        try:
+            client.resume(job.id, new_arithmetic=True)  # it inherits the fingerprint of the host that made the fixture
+        except RefusedError as refusal:  # this host computes alike, so it has started
+            assert "has workers" in str(refusal)
         return client.wait(job.id, 120)
 
     for name, file in {"ReadsBack": "history.txt", "CountsInAFile": "count.txt", "FailedReader": "files"}.items():
