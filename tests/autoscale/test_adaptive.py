@@ -99,6 +99,7 @@ class Advised:
         self.solver, self.policy = Solver(work_s=lambda _: 16.0, serial_s=0.5), make_policy("adaptive")
         self.claim, self._load, self._memory = None, load, slot_memory_bytes
         self._round_trip_s, self.is_uneven = round_trip_s, is_uneven
+        self.has_idle_priority = False
 
     def step(self, **trouble) -> Recommendation:
         solver = self.solver
@@ -106,7 +107,7 @@ class Advised:
         facts = (solver.limits, solver.size, solver.size, BOOT_S, self._memory, self.claim, self._round_trip_s)
         recommendation = self.policy.decide(
             replace(solver.model.load(), **self._load),
-            Situation(solver.now, solver.now, *facts, is_uneven=self.is_uneven),
+            Situation(solver.now, solver.now, *facts, is_uneven=self.is_uneven, has_idle_priority=self.has_idle_priority),
         )
         msgspec.msgpack.encode(recommendation)  # fails on a stray NumPy scalar
         self.claim = recommendation.sharing and recommendation.sharing.claim
@@ -266,6 +267,29 @@ def test_on_uneven_machines_a_job_that_is_far_ahead_claims_all_that_it_keeps_bus
     at_home = advised.run(900)[-1].sharing.claim
     advised._load["machines"] = 12
     assert at_home > 16 > 10 > advised.run(20)[-1].sharing.claim
+
+
+def test_a_job_lends_all_its_idle_time_only_while_it_has_slack_and_would_go_first():
+    exposed, host = Advised(is_uneven=True), Advised(is_uneven=True)
+    host.has_idle_priority = True
+    wary, last = exposed.run(200)[-1], host.run(200)[-1]
+    assert last.sharing.is_host and not wary.sharing.is_host
+    assert 16 < last.sharing.claim < 18 < 24 < wary.sharing.claim
+    host.step(extra_s=last.slack_s)
+    sharing = host.run(10)[-1].sharing
+    assert sharing is None or (sharing.claim > 30 and not sharing.is_host)
+
+
+def test_a_lodger_asks_for_a_home_while_it_can_still_yield_and_then_insists_on_its_claim():
+    advised = Advised(is_uneven=True, machines=4)
+    advised.has_idle_priority = True
+    assert not advised.run(2500)[-1].sharing.yields
+    advised._load["machines"] = 12
+    seen = [advised.run(10)[-1].sharing]
+    while seen[-1].yields:
+        seen.append(advised.step(extra_s=0.5).sharing)
+    stages = dict.fromkeys((one.yields, one.needs_home) for one in seen)
+    assert list(stages) == [(True, False), (True, True), (False, True)]
 
 
 def test_a_job_that_is_spread_comes_together_once_the_machines_prove_uneven():

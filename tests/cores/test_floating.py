@@ -10,7 +10,7 @@ CPUS = [10, 11, 12]
 NOW = 1000.0
 
 
-def worker(cores, job, slack_s=0.0, share=1.0, ranks=((0.5, 0.0),), waited_s=None):
+def worker(cores, job, slack_s=0.0, share=1.0, ranks=((0.5, 0.0),), waited_s=None, yields=False):
     """Each of its ranks has just computed and been queued for those parts of one second."""
     table = CoreTable(cores, History("worker"))
     place = table.join(job)
@@ -18,7 +18,7 @@ def worker(cores, job, slack_s=0.0, share=1.0, ranks=((0.5, 0.0),), waited_s=Non
     table.share[place] = share
     table.charged_at[place] = table.charged_until[place] = NOW - 1
     floating = Floating(table, place)
-    floating.slack_s = slack_s
+    floating.slack_s, floating.yields = slack_s, yields
     floating.begin(NOW - 1, dict.fromkeys(range(len(ranks)), Reading(0.0, 0.0)))
     found_s = floating.observe(NOW, {rank: Reading(*reading) for rank, reading in enumerate(ranks)})
     assert waited_s is None or found_s == pytest.approx(waited_s)
@@ -73,6 +73,13 @@ def test_a_job_with_far_more_slack_than_another_runs_only_in_idle_time(dedicated
     host, other = worker(dedicated, 1, host_s), worker(dedicated, 2, other_s)
     assert nice(host)[0] < min(nice(other)[0] - 2, 20)
     assert (nice(other) == [IDLE_STEPS]) == is_guest
+
+
+def test_a_lodger_neither_outranks_nor_pauses_its_host_though_it_has_less_slack(dedicated):
+    host = worker(dedicated, 1, slack_s=200, share=0.2)
+    alone = nice(host)
+    lodger = worker(dedicated, 2, slack_s=15, ranks=[(0.1, 0.9)], yields=True)
+    assert nice(lodger) == [IDLE_STEPS] and nice(host) == alone and not host.must_pause(NOW)
 
 
 def test_a_job_is_nicer_beyond_its_claim(dedicated):

@@ -88,6 +88,25 @@ def test_only_a_job_that_may_lodge_gives_up_its_machine_and_it_gets_one_again_wh
     assert all(len(host.grants) == 1 for host in hosts)
 
 
+def test_a_machine_is_launched_for_a_lodger_that_needs_it_and_not_for_a_host_that_goes_first() -> None:
+    pool, together = Pool(), {"spread": 1.0, "stays_together": True}
+    lodger, *hosts = homes(pool, [7.5] * 4)
+    for host in hosts:
+        host.share(5.0, **together, is_host=True)
+        host.extra["slack_s"] = 30.0
+    lodger.share(8.0, **together, may_lodge=True, yields=True)
+    settled(pool)
+    assert len(pool.cloud.running) == 3
+    hosts[0].share(6.5, **together, is_host=True)
+    settled(pool)
+    assert len(pool.cloud.running) == 3
+    hosts[0].share(5.0, **together, is_host=True)
+    lodger.share(6.0, **together, yields=True, needs_home=True)
+    settled(pool)
+    assert len(pool.cloud.running) == 4 and len(lodger.members) == 1
+    assert all(len(host.grants) == 1 for host in hosts)
+
+
 def test_a_job_that_may_lodge_stays_at_home_if_that_would_free_no_machine() -> None:
     pool = Pool()
     lodger, *_ = homes(pool, [7.0, 5.0, 5.0])

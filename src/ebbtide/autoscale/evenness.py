@@ -16,10 +16,14 @@ class Evenness:
 
     def __init__(self) -> None:
         self.is_uneven = False
+        self.has_idle_priority = True  # on each of those hosts
+        self._lacked_priority_at = -math.inf
         self._readings: OrderedDict[str, tuple[float, float]] = OrderedDict()  # by host, and oldest first
         self._judged_at = -math.inf
 
-    def add(self, now: float, host: str, probe_s: float) -> None:
+    def add(self, now: float, host: str, probe_s: float, has_idle_priority: bool = True) -> None:
+        self._lacked_priority_at = self._lacked_priority_at if has_idle_priority else now
+        self.has_idle_priority = self._lacked_priority_at < now - MEMORY_S
         readings = self._readings
         readings[host] = now, math.log(probe_s)
         readings.move_to_end(host)

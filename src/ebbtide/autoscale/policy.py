@@ -29,6 +29,7 @@ class Situation(Struct, frozen=True):
     reserved_bytes: int = 0  # for all of its ranks, however little they take so far
     may_lend: bool = True  # false if each worker takes several slots
     is_uneven: bool = False  # measured: the machines differ much in speed, so spreading a job wastes the faster ones
+    has_idle_priority: bool = False  # every machine can confine a job to the time that its others leave idle
 
     def clamp(self, size: int) -> int:
         return min(max(size, self.limits.min_workers), self.limits.max_workers)
@@ -54,6 +55,14 @@ class Sharing(Struct, frozen=True):
     memory_bound: bool = False  # it is best kept apart from other jobs that are
     stays_together: bool = False  # spreading would slow it, so it is packed like a job with whole cores,
     may_lodge: bool = False  # but it can afford to give its machines up, and run in the time that others leave idle
+    is_host: bool = False  # it has slack, and goes before its lodgers, so its claim need not cover a rise in its load
+    yields: bool = False  # it lodges, and can afford to run only in idle time, whatever its claim
+    needs_home: bool = False  # it lodges, and can no longer afford to
+
+    @property
+    def is_undemanding(self) -> bool:
+        """Whether it can do with less than its claim, so that no machine need be held for that."""
+        return self.is_host or (self.yields and self.may_lodge)
 
 
 class Recommendation(Struct, frozen=True):

@@ -18,6 +18,7 @@ class Priority(Struct, frozen=True, array_like=True):
 
     due_s: float  # until the job's deadline
     eligible_s: float  # until the job is within its claim again; 0 if it is now
+    yields: bool = False  # the job lodges, and its ranks are to run only in idle time
 
 
 class ClaimClock:

@@ -127,7 +127,9 @@ class Allocator:
     def _note_shortfall(self, plan: Plan, tenant: Tenant, claim: float, supply: Supply) -> None:
         """Lists a job as waiting if its claim is well short, or if it still shares though it wants whole cores."""
         demand = tenant.demand
-        if demand.sharing and claim >= SHORT_PART * demand.cores:
+        if tenant.sharing.needs_home and tenant.is_scattered(supply.slots):
+            self._held_back.add(demand.job)
+        if demand.sharing and (claim >= SHORT_PART * demand.cores or demand.sharing.is_undemanding):
             return
         may_have = min(tenant.cores, tenant.size)
         is_held_back = claim < SHORT_PART * may_have or (not demand.sharing and may_have == tenant.size)
@@ -178,7 +180,7 @@ class Allocator:
         if not tenant.is_packed or demand.busy or demand.anchored or demand.stage is not Stage.RUNNING:
             return False
         is_settled = supply.now - self._handoffs.still_since[demand.job] >= GATHER_AFTER_S
-        return is_settled and tenant.is_scattered(supply.slots)
+        return (is_settled or tenant.sharing.needs_home) and tenant.is_scattered(supply.slots)
 
 
 def _blame_caps(plan: Plan, tenants: Sequence[Tenant], caps: dict[str, float]) -> None:

@@ -44,7 +44,7 @@ class Balancer:
 
     def gather_all(self, tenants: Sequence[Tenant]) -> Work[None]:
         for tenant in self._step("gather", tenants):
-            if not self._rehouse(tenant):
+            if not (self._rehouse(tenant) or tenant.sharing.needs_home):
                 self._gather(tenant)
             yield
 
@@ -138,6 +138,8 @@ class Balancer:
         self._effort.spent += 2 * SWAP_TRIES
         own = [m for m in workers if fills.get(m, 1e9) < self._level]
         others = sorted(emptier[:SWAP_TRIES], key=functools.partial(occupancy.effective_fill, tenant))
+        if tenant.sharing.is_undemanding:  # it would only keep an empty machine from being released
+            others = [machine for machine in others if fills[machine] > ROUNDING]
         for target in (*sorted(own, key=fills.__getitem__), *others):
             while (
                 fills[source] - step / 2 > self._level > fills[target] + step / 2

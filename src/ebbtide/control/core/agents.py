@@ -30,8 +30,9 @@ class Agent:
     tasks: list[TaskStatus] = field(default_factory=list)
     status: dict[TaskKey, TaskStatus] = field(default_factory=dict)
     launch_specs: list[str] | None = None  # the jobs whose launch specs it has; None until it reports to this leader
-    keepers: dict[str, int] = field(default_factory=dict)  # this and the next are as in `MachineReport`
+    keepers: dict[str, int] = field(default_factory=dict)  # this and the rest are as in `MachineReport`
     kept_bytes: int = 0
+    weighs_ranks: bool = True
 
 
 class Agents:
@@ -55,8 +56,8 @@ class Agents:
         self.round_trip_s = statistics.median(self._round_trips_s)
 
     def add_probe(self, now: float, machine: str, seconds: float) -> None:
-        if seconds and machine in self.known:
-            self.evenness.add(now, self.known[machine].record.host, seconds)
+        if seconds and (agent := self.known.get(machine)):
+            self.evenness.add(now, agent.record.host, seconds, agent.weighs_ranks)
 
     def order(self, machine: str, order: TaskOrder) -> None:
         self._ordered.setdefault(machine, {})[order.job, order.task] = order
@@ -94,6 +95,7 @@ class Agents:
     def apply_keepers(self, report: MachineReport) -> list[str]:
         """Returns the jobs whose keeper on this machine has come or gone."""
         agent = self.known[report.machine]
+        agent.weighs_ranks = report.weighs_ranks
         before, agent.keepers, agent.kept_bytes = agent.keepers, report.keepers, report.kept_bytes
         return [] if before == report.keepers else sorted({job for job, _ in before.items() ^ report.keepers.items()})
 

@@ -74,6 +74,7 @@ class BlockRuntime:
         if not coordinators:
             return {}
         assert tasks.record.assignment is not None
+        advice = job.sizing.recommendation
         directive = Directive(
             leader=self._outbox.leader,
             serial=self._outbox.serial(),
@@ -93,6 +94,7 @@ class BlockRuntime:
             keeps_output=job.work.keeps_later_data,
             report_every=job.context.heartbeats.jobs,
             claim=tasks.record.claim,
+            yields=bool(advice and advice.sharing and advice.sharing.yields and not record.pinned),
             lag_s=job.sizing.lag_s,
             loading=bool(job.attempt.loading),
             shares_files=record.shares_files,

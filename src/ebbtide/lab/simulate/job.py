@@ -201,7 +201,8 @@ class VirtualJob:
         elapsed_s = 0.0 if self.started_s is None else now - self.started_s
         limits, load, size = self.job.limits, self.model.load(), self.size or asked
         pool = boot_s, SLOT_MEMORY_BYTES, claim, self.charges.round_trip_s
-        situation = Situation(now, elapsed_s, limits, size, asked, *pool, is_uneven=self.charges.is_uneven)
+        uneven = self.charges.is_uneven
+        situation = Situation(now, elapsed_s, limits, size, asked, *pool, is_uneven=uneven, has_idle_priority=uneven)
         self._deadline = now - elapsed_s + limits.stretch * load.baseline_s
         return self.policy.decide(load, situation)
 
@@ -254,7 +255,7 @@ class VirtualJob:
         if self._slow:
             timings *= np.array([self._slow.get(machine, 1.0) for machine in placed.machines], np.float32)[placed.ranks]
         noise = self._noise.lognormvariate(0, charges.iteration_sigma) if charges.iteration_sigma else 1.0
-        latency_s = charges.worker_s * size * placed.roughness * noise
+        latency_s = charges.worker_s * size * placed.roughness * noise + placed.latency_s
         workers, serial_s = placed.workers, float(timings[1, 0])
         workers["work_s"] = work_s = np.bincount(placed.ranks, timings[0]) + placed.own_s * noise
         workers["block_s"] = work_s / placed.blocks

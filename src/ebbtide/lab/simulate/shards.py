@@ -134,6 +134,8 @@ class Shard:
                     recommendation.sharing and recommendation.sharing.claim,
                     recommendation.avoid,
                     recommendation.sharing and recommendation.sharing.may_lodge,
+                    recommendation.sharing and recommendation.sharing.is_undemanding,
+                    recommendation.sharing and recommendation.sharing.needs_home,
                 )
             waiting = tracked.asked > job.size
             if told != tracked.told or (recommendation and (waiting or tick.until - tracked.told_at >= REFRESH_S)):

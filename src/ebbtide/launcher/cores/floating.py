@@ -44,6 +44,7 @@ class Floating:
     def __init__(self, table: CoreTable, place: int) -> None:
         self._table, self._place = table, place
         self.slack_s = 0.0  # of the job
+        self.yields = False  # the job lodges: it is a guest whatever its slack, and nobody makes way for it
         self._readings: dict[int, Reading] = {}
         self._uses: dict[int, float] = {}  # of a core, by rank
         self._looked_at = 0.0
@@ -65,7 +66,8 @@ class Floating:
             usual = self._uses.get(rank, table.share[place] / len(readings))
             uses[rank] = kept * usual + (1 - kept) * min(cpu_s / passed_s, 1.0)
         self._looked_at, self._readings, self._uses = now, readings, uses
-        table.log_slack[place], table.floats_until[place] = math.asinh(self.slack_s), now + STALE_S
+        table.log_slack[place] = math.asinh(self.slack_s)
+        table.floats_until[place] = now if self.yields else now + STALE_S
         uncharged = min((now - table.charged_at[place]) / passed_s, 1.0)  # each new priority settles all earlier use
         # What it leaves unused is not saved up, or a worker that a busy host has held back would later take all cores.
         unsaved_until = min(table.charged_until[place] + uncharged * passed_s, now - LOOK_EVERY_S)
@@ -73,7 +75,7 @@ class Floating:
         table.charged_until[place] = max(table.charged_until[place] + charged_s, unsaved_until)
         # Weights keep some ranks waiting on purpose. Without them, pauses are the only way to favour a job.
         due = min(table.share[place], 1.0) if table.weighs_ranks else 1.0
-        if used_s < SHORT_SHARE * due * longest_s and longest_s - used_s > LEAST_WAIT_S:
+        if not self.yields and used_s < SHORT_SHARE * due * longest_s and longest_s - used_s > LEAST_WAIT_S:
             table.short_until[place] = now + SHORT_FOR_S
         return max(longest_s - used_s, 0.0)
 
@@ -83,7 +85,7 @@ class Floating:
         if not table.weighs_ranks:
             return {}
         own, everyone = table.log_slack[place], np.asarray(table.log_slack)[np.asarray(table.floats_until) > now]
-        if own > max(everyone.min(), LEAST_HOST_LOG_SLACK) + GUEST_LOG_RATIO:
+        if self.yields or own > max(everyone.min(), LEAST_HOST_LOG_SLACK) + GUEST_LOG_RATIO:
             return dict.fromkeys(self._uses, IDLE_STEPS)
         ease = own - float(everyone.mean())
         steps = SLACK_STEPS * (1 + min(max(ease, -1), 1)) + BEYOND_CLAIM_STEPS * (not table.is_eligible(place, now))

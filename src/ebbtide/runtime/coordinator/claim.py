@@ -51,5 +51,6 @@ class JobClaim:
         load = with_reference(model.load(), directive.limits, speed)
         slack_s = directive.limits.stretch * load.baseline_s - load.wall_s - directive.lag_s
         policy = self._clock.priority(now * speed, slack_s)
-        priority = Priority(float(policy.due_s) / speed, policy.eligible_s / speed)
+        yields = bool(directive.yields and slack_s > 0)  # no controller may be there to end it
+        priority = Priority(float(policy.due_s) / speed, policy.eligible_s / speed, yields)
         return structs.replace(go, priority=priority, share=self.share(workers))
