@@ -107,7 +107,9 @@ class Advised:
         facts = (solver.limits, solver.size, solver.size, BOOT_S, self._memory, self.claim, self._round_trip_s)
         recommendation = self.policy.decide(
             replace(solver.model.load(), **self._load),
-            Situation(solver.now, solver.now, *facts, is_uneven=self.is_uneven, has_idle_priority=self.has_idle_priority),
+            Situation(
+                solver.now, solver.now, *facts, is_uneven=self.is_uneven, has_idle_priority=self.has_idle_priority
+            ),
         )
         msgspec.msgpack.encode(recommendation)  # fails on a stray NumPy scalar
         self.claim = recommendation.sharing and recommendation.sharing.claim
@@ -283,7 +285,10 @@ def test_a_job_lends_all_its_idle_time_only_while_it_has_slack_and_would_go_firs
 def test_a_lodger_asks_for_a_home_while_it_can_still_yield_and_then_insists_on_its_claim():
     advised = Advised(is_uneven=True, machines=4)
     advised.has_idle_priority = True
-    assert not advised.run(2500)[-1].sharing.yields
+    assert not advised.run(2500)[-1].sharing.may_lodge, "its serial phase needs a core all the time"
+    advised.solver, advised.policy = Solver(work_s=lambda _: 32.0, serial_s=0.0), make_policy("adaptive")
+    at_home = advised.run(2500)[-1].sharing
+    assert at_home.may_lodge and not at_home.yields
     advised._load["machines"] = 12
     seen = [advised.run(10)[-1].sharing]
     while seen[-1].yields:

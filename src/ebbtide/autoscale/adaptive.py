@@ -43,6 +43,8 @@ AMORTISED = 30.0  # a job with too little slack for those moves may share once i
 # only this part of that is left, beyond its margin.
 LODGING_SLACK = 0.3
 HOME_ROOM = 0.15  # of its use is then claimed besides: a few jobs keep only 6.5 to 7.4 of a machine's 8 cores busy
+# Idle time comes in bursts of many cores. So a lodger that had them all must need only this part of its time.
+MOST_LODGER_LOAD = 0.4
 HOST_SLACK_S = 5.0  # beyond its margin, before a job lends all its idle time. It stops at half of the margin.
 SPREAD = 0.25  # of a machine's cores: a job that takes more at once waits longer for them
 
@@ -132,6 +134,9 @@ class Adaptive:
         leave_s = margin_s + LODGING_SLACK * wait_s
         has_slack = slack_s >= (leave_s if self._may_lodge else max(wait_s, leave_s + LODGING_SLACK * wait_s))
         self._may_lodge = situation.is_uneven and model.may_cross and has_slack
+        if self._may_lodge and situation.has_idle_priority:
+            self._may_lodge = model.least_load <= MOST_LODGER_LOAD * (1 + is_away / 4)
+            model.possible[Mode.WHOLE] &= not (self._may_lodge and may_share)  # with whole cores it would never move
         if self._claim and self._mode is Mode.WHOLE:  # a new controller knows only that the job shares
             self._mode = model.better_shared_mode(situation.asked, _most_load(slack_s))
         config = Configuration(situation.asked, self._mode)

@@ -153,6 +153,7 @@ class CostModel:
         shares = np.frombuffer(load.curve.shares, "<f4") * load.miss
         allowed_s = limits.stretch * max(load.serial_s + load.credit_s + work_s * load.fixed_share, 1e-9)
         computing = (load.serial_s + work_s * shares) / allowed_s
+        self.least_load = float(computing.min())  # with all the cores that it could use
         present = Overhead(load.overhead_s, trend.unproductive, load.size, situation.now)
         tied_up = workers * least_share(load, situation, workers)
 
