@@ -137,6 +137,16 @@ def test_a_job_at_fixed_size_saves_nothing_in_its_line_or_in_the_bill(world: Wor
     assert world.core.fleet_sample(world.now).fixed_machine_minutes == 22
 
 
+def test_jobs_at_fixed_size_that_take_turns_on_one_machine_save_no_boots() -> None:
+    world = World(max_machines=1)
+    for job in [world.submit(workers=SLOTS) for _ in range(4)]:
+        world.until(lambda job=job: world.status(job).state == "running")
+        world.coordinator(job).ends_at = 125
+        world.until(lambda job=job: world.status(job).state == "completed", 200)
+    world.run(120)
+    assert world.report().fixed_machine_minutes == pytest.approx(world.report().machine_minutes, abs=1)
+
+
 def test_small_jobs_at_fixed_size_save_nothing_by_being_packed_on_one_machine(world: World) -> None:
     jobs = [world.submit(workers=SLOTS // 4) for _ in range(4)]
     world.until(lambda: all(world.status(job).iteration for job in jobs))

@@ -118,7 +118,8 @@ def _place(job: api.JobSummary) -> str | None:
         f"that {job.owner} submitted earlier": place.own,
     }
     behind = "".join(f"; behind {output.count(count, 'job')} {why}" for why, count in ahead.items() if count)
-    return f"{place.number} of {place.of} in the queue{behind}; {job.owner}'s recent use is {place.use:.2f} cores"
+    use = "under 0.01" if 0 < place.use < 0.01 else f"{place.use:.2f}"  # however little, it counts for more than none
+    return f"{place.number} of {place.of} in the queue{behind}; {job.owner}'s recent use is {use} cores"
 
 
 def _priority(job: api.JobSummary) -> str | None:

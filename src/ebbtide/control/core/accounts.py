@@ -156,7 +156,8 @@ class Accounts:
         """The job's part of the bill at fixed size. If its cores were up already, they would have been so there too."""
         record, boots_s, billing_s = job.record, self._ledger.totals.boots_s, self._ledger.settings.billing_s
         held_s, boot_s = record.shadow_s, sum(boots_s) / max(len(boots_s), 1)
-        if record.launched_at and (record.launched_at - job.submitted.submitted_at) * self._speed >= boot_s / 2:
+        waited_s = (record.launched_at - job.submitted.submitted_at) * self._speed if record.launched_at else -math.inf
+        if waited_s >= boot_s / 2 and not record.found_machines_up:
             held_s = math.ceil((boot_s + held_s) / billing_s) * billing_s
         return self._fixed_machines(job) * held_s / 60
 

@@ -30,6 +30,7 @@ _PLANNING_SHARE = 0.1  # of one core, for passes that no recovery waits for
 _STRAINED_SHARE = 0.25  # if passes would otherwise come less often than once a second
 _HURRIED_SHARE = 0.4  # while jobs on machines that must be emptied wait for their turn
 _BEHIND_PACE_S = 3.0  # between passes while reports or callers queue, since grants add to both
+_JUST_BOOTED_S = 5.0  # a job that has waited for a machine starts within this long of its coming up
 
 
 class Planner:
@@ -197,6 +198,9 @@ class Planner:
         for grant in plan.grants:
             job = self._jobs[grant.job]
             with self._outbox.containing(f"job {job.id}"), job.transaction(now):
+                if job.record.launched_at is None:
+                    new_since, known = (now - _JUST_BOOTED_S) * job.context.speed, self._machines.ledger.machines
+                    job.record.found_machines_up = all(known[m].since < new_since for m in grant.workers if m in known)
                 allocation.grant(job, now, grant, plan.backfilled.get(job.id))
             yield
         for name, other in plan.preempted.items():

@@ -141,6 +141,7 @@ class JobRecord(Record):
     shadow_s: float = 0.0  # the baseline estimate: how long its iterations so far would have taken at its fixed size
     fixed_packing: float | None = None  # the mean of `Accounts.fixed_packing` over that time
     launched_at: float | None = None  # when it was first given workers
+    found_machines_up: bool = False  # none of those was on a machine that had just come, so it had awaited no boot
     started_at: float | None = None
     term_began_at: float | None = None  # None until this attempt iterates
     finished_at: float | None = None
