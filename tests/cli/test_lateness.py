@@ -22,7 +22,7 @@ class Slow(ebbtide.Job):
 
 
 def test_a_job_pinned_far_below_its_size_is_called_late(start_cluster, tmp_path):
-    cluster = start_cluster(speed=20, cloud={"boot_s": [1, 3]})
+    cluster = start_cluster(speed=20, cloud={"boot_s": [1, 3]}, tuning={"shortest_judged_s": 60 / 20})
     (tmp_path / "slow.py").write_text(SLOW)
 
     def said(*words):
@@ -40,7 +40,7 @@ def test_a_job_pinned_far_below_its_size_is_called_late(start_cluster, tmp_path)
 
 
 def test_list_status_wait_and_cost_agree_about_a_late_job_that_was_suspended_and_cancelled(start_cluster, tmp_path):
-    cluster = start_cluster(speed=20, cloud={"boot_s": [1, 3]})
+    cluster = start_cluster(speed=20, cloud={"boot_s": [1, 3]}, tuning={"shortest_judged_s": 60 / 20})
     (tmp_path / "slow.py").write_text(SLOW.replace("60", "100_000"))
 
     def said(*words):
@@ -65,7 +65,7 @@ def test_list_status_wait_and_cost_agree_about_a_late_job_that_was_suspended_and
 
 
 def test_an_owners_reference_time_takes_the_place_of_the_estimate(start_cluster, tmp_path):
-    cluster = start_cluster(speed=100, cloud={"boot_s": [1, 3]})
+    cluster = start_cluster(speed=100, cloud={"boot_s": [1, 3]}, tuning={"shortest_judged_s": 60 / 100})
     (tmp_path / "slow.py").write_text(SLOW)
     (tmp_path / "job.toml").write_text('target = "slow.py:Slow"\nreference_s = 100\nreference_iterations = 10\n')
 
@@ -92,3 +92,12 @@ def test_an_owners_reference_time_takes_the_place_of_the_estimate(start_cluster,
     assert (paced.shadow_s, paced.late) == (61 * 10 * 100, None)
     assert whole.shadow_s == 50 and whole.late.startswith("late")
     assert "for the whole job" in said("status", "whole")
+
+
+def test_a_job_of_a_real_second_gets_no_verdict_in_a_quickened_cloud(start_cluster, tmp_path):
+    (folder := tmp_path / "job").mkdir()
+    cluster = start_cluster(speed=100, cloud={"boot_s": [1, 3]})
+    with cluster.client() as client:
+        status = client.wait(client.run(["sleep", "1"], 1, directory=folder, reference_s=0.1).id)
+    assert status.time_s > 60 and status.is_too_short and status.late is None
+    assert "%" not in run_command("cost", "-C", cluster.directory, cwd=tmp_path).stdout

@@ -16,10 +16,3 @@ def test_a_job_that_dies_with_no_controller_is_charged_until_then():
     world.take_over()
     world.until(lambda: world.status(job).term == 2 and world.status(job).state == "running", 60)
     assert world.status(job).run_s >= 60
-
-
-@pytest.mark.xfail(reason="the minute is counted on the cloud's clock", raises=AssertionError, strict=True)
-def test_a_job_of_a_real_second_gets_no_verdict_in_a_quickened_cloud(start_cluster, tmp_path):
-    (folder := tmp_path / "job").mkdir()
-    with start_cluster(speed=100, cloud={"boot_s": [1, 3]}).client() as client:
-        assert client.wait(client.run(["sleep", "1"], 1, directory=folder).id).is_too_short

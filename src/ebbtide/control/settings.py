@@ -5,6 +5,7 @@ from typing import Final, Literal
 from msgspec import Struct, structs
 
 from ebbtide.cloud.registry import RegisteredSpec
+from ebbtide.model.lateness import SHORTEST_JUDGED_S
 from ebbtide.protocol.control import HEARTBEAT_S, SAVE_EVERY_S
 from ebbtide.store.blobs import BlobsSpec
 from ebbtide.store.records import RecordsSpec
@@ -37,6 +38,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     cost_retain_s: float = 400 * 86400.0
     use_half_life_s: float = 86400.0  # fair share counts an owner's use by half after this long
     turn_s: float = 1800.0  # a preemptible job that started in its turn runs this long before fair share preempts it
+    shortest_judged_s: float = SHORTEST_JUDGED_S  # a job that took less gets no verdict; `speed` quickens no start
 
     def __post_init__(self) -> None:
         for name in self.__struct_fields__:

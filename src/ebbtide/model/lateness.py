@@ -6,7 +6,7 @@ from typing import NamedTuple
 from ebbtide.model.load import Load
 
 HORIZON_S = 300.0  # how far ahead lateness is foretold
-# A job that has taken less gets no verdict on its time or its cost, since a start alone takes seconds.
+# A job of fewer real seconds gets no verdict on its time or its cost, since a start alone takes seconds.
 SHORTEST_JUDGED_S = 60.0
 
 
@@ -17,6 +17,7 @@ class Times(NamedTuple):
     starting_s: float  # of the total: until its first iteration
     finishing_s: float  # from the end of its last iteration, until its result was stored
     restarted: bool = False  # it has rolled back or been suspended
+    shortest_judged_s: float = SHORTEST_JUDGED_S  # longer in a quickened cloud
 
 
 def cautious_slack_s(load: Load, stretch: float, time_s: float) -> float:
@@ -29,7 +30,7 @@ def lateness(load: Load, times: Times, stretch: float, ended: bool, can_speed_up
 
     A job that `can_speed_up` is spending slack on purpose, and its policy will add workers before the slack runs out.
     """
-    if not load.iterations or load.baseline_s <= 0 or times.total_s < SHORTEST_JUDGED_S:
+    if not load.iterations or load.baseline_s <= 0 or times.total_s < times.shortest_judged_s:
         return None
     # The iteration under way has not been added to the baseline yet.
     total_s = times.total_s - (0.0 if ended else load.iteration_s)

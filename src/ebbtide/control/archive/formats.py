@@ -39,13 +39,8 @@ class Spending(Struct, frozen=True, gc=False):
     fixed_minutes: dict[int, float] = {}  # by period: its machine-minutes at fixed size, with its part of idle cores
     fixed_bill: float = 0.0  # the same in all, with boots and started minutes
     packing: float = 0.0  # the cores that those count for each worker; 0 if the job was taken to have its own machines
-    time_s: float = 0.0  # in policy seconds; 0 in the rows of early releases
+    is_too_short: bool = False  # for a verdict on its saving
     owner: str = OPERATOR_NAME
-
-    @property
-    def is_too_short(self) -> bool:
-        """For a verdict on its saving."""
-        return 0 < self.time_s < SHORTEST_JUDGED_S
 
 
 def apportion(total: float, weights: Mapping[int, float]) -> dict[int, float]:
@@ -101,9 +96,8 @@ class Entry(Struct, frozen=True):
     def spending(self) -> Spending:
         fixed = self.fixed_by_period or apportion(self.fixed_minutes, self.slot_s)
         job, bill = self.summary, self.fixed_minutes
-        return Spending(
-            job.id, job.name, self.slot_s, job.limits.workers, fixed, bill, self.packing, job.time_s, job.owner
-        )
+        short = self.is_too_short or 0 < job.time_s < SHORTEST_JUDGED_S  # earlier releases stored a time at most
+        return Spending(job.id, job.name, self.slot_s, job.limits.workers, fixed, bill, self.packing, short, job.owner)
 
     @property
     def totals(self) -> Totals:

@@ -22,7 +22,6 @@ from ebbtide.control.core.job import Job
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import CLUSTER, PRICE, BillRecord, ClusterRecord, PriceRecord
 from ebbtide.control.settings import Tuning
-from ebbtide.model.lateness import SHORTEST_JUDGED_S
 from ebbtide.protocol.api import OPERATOR_NAME, Cost, CostLine, Price
 from ebbtide.scheduler.ledger import Ledger
 
@@ -113,14 +112,14 @@ class Accounts:
 
     def unjudged_minutes(self, now: float, jobs: Iterable[Job]) -> float:
         """The part of `all_fixed_minutes` that is of jobs too short for a verdict on their saving."""
-        short = (job for job in jobs if job.record.launched_at and job.time_s(now) * self._speed < SHORTEST_JUDGED_S)
+        short = (job for job in jobs if job.record.launched_at and job.is_too_short(now))
         return self._cluster.expired_unjudged_minutes + sum(map(self._fixed_bill, short))
 
     def spending(self, now: float, job: Job) -> Spending:
         slot_s, machines = job.tasks.slot_seconds(now), self._fixed_machines(job)
         fixed = {period: seconds / 60 * machines for period, seconds in _baseline_by_period(job, slot_s).items()}
-        workers, bill, time_s = job.fixed_cores, self._fixed_bill(job), job.time_s(now) * self._speed
-        return Spending(job.id, job.spec.name, slot_s, workers, fixed, bill, self._mean_packing(job), time_s, job.owner)
+        workers, bill, short = job.fixed_cores, self._fixed_bill(job), job.time_s(now) > 0 and job.is_too_short(now)
+        return Spending(job.id, job.spec.name, slot_s, workers, fixed, bill, self._mean_packing(job), short, job.owner)
 
     def forget(self, spent: Spending) -> None:
         """Keeps a deleted job's spending from turning into spare."""

@@ -228,6 +228,10 @@ class Job:
             return f"its cost limit of {limits.max_cost:g} machine-minutes (--max-cost)"
         return None
 
+    def is_too_short(self, now: float) -> bool:
+        """For a verdict on its lateness or its saving."""
+        return self.time_s(now) < self.context.tuning.shortest_judged_s
+
     def lateness(self, now: float, foretell: bool = True) -> str | None:
         """Why the job is or will be later than promised, or was when it stopped. None if it is on time."""
         if self.is_stopped or self.sizing.load is None:
@@ -240,7 +244,8 @@ class Job:
         record, speed, wait = self.record, self.context.speed, self.sizing.wait
         starting_s = record.started_at - record.launched_at if record.started_at and record.launched_at else 0.0
         finishing_s = now - record.finished_at if record.finished_at else 0.0
-        times = Times(self.time_s(now) * speed, starting_s * speed, finishing_s * speed, record.term > 1)
+        shortest_s = self.context.tuning.shortest_judged_s * speed
+        times = Times(self.time_s(now) * speed, starting_s * speed, finishing_s * speed, record.term > 1, shortest_s)
         free_to_grow = record.pinned is None and not (wait and wait.refused)
         can_speed_up = free_to_grow and self.size < max(record.limits.workers, self.wanted)
         return lateness(load, times, record.limits.stretch, self.ended, can_speed_up or not foretell)

@@ -20,7 +20,6 @@ from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.records import UserRecord
 from ebbtide.job.spec import JobSpec
-from ebbtide.model.lateness import SHORTEST_JUDGED_S
 from ebbtide.protocol import api
 from ebbtide.scheduler.ledger_records import Machine, State
 
@@ -64,7 +63,7 @@ def status(core: Controller, now: float, job: Job) -> api.JobStatus:
         request=request and scale_status(job, request),
         shadow_s=job.record.shadow_s,
         fixed_machine_minutes=core.accounts.fixed_minutes(job),
-        is_too_short=job.time_s(now) * job.context.speed < SHORTEST_JUDGED_S,
+        is_too_short=job.is_too_short(now),
         from_job=job.submitted.from_job,
         origin=api.Origin(origin.iteration, origin.stopped) if origin else None,
         arithmetic=parts(without(job.record.arithmetic, job.work.unused_libraries)),
