@@ -76,7 +76,7 @@ def find_common(job: Survey, repeated: Collection[str]) -> Iterator[str]:
         if is_used and any(f"{home}.".startswith(f"{module}.") for home in in_caller):
             yield from (f"{module}.{name}" for name in setters.split() if name in caller.members)
     for patched, name in caller.patches:  # `libraries.py` sees those of other packages
-        if name in job.used and patched.partition(".")[0] in IN_EVERY_RANK - {"__main__", "sys"}:
+        if name in job.used and patched.partition(".")[0] in IN_EVERY_RANK - {"__main__", "ebbtide", "sys"}:
             yield f"{patched}.{name}"
     if "warnings" in touched and "error" in caller.names and any(name.endswith("Warning") for name in job.used):
         yield "warnings"  # the job may catch one that the caller has made an error
