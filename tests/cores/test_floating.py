@@ -18,7 +18,8 @@ def worker(cores, job, slack_s=0.0, share=1.0, ranks=((0.5, 0.0),), waited_s=Non
     table.share[place] = share
     table.charged_at[place] = table.charged_until[place] = NOW - 1
     floating = Floating(table, place)
-    floating.slack_s, floating.yields = slack_s, yields
+    floating.slack_s = slack_s
+    floating.set_yielding(NOW - 1, yields)
     floating.begin(NOW - 1, dict.fromkeys(range(len(ranks)), Reading(0.0, 0.0)))
     found_s = floating.observe(NOW, {rank: Reading(*reading) for rank, reading in enumerate(ranks)})
     assert waited_s is None or found_s == pytest.approx(waited_s)
@@ -80,6 +81,9 @@ def test_a_lodger_neither_outranks_nor_pauses_its_host_though_it_has_less_slack(
     alone = nice(host)
     lodger = worker(dedicated, 2, slack_s=15, ranks=[(0.1, 0.9)], yields=True)
     assert nice(lodger) == [IDLE_STEPS] and nice(host) == alone and not host.must_pause(NOW)
+    lodger.observe(NOW + 5, {0: Reading(0.1, 5.9)})
+    host.observe(NOW + 5, {0: Reading(5.5, 0)})
+    assert nice(lodger) != [IDLE_STEPS] and host.must_pause(NOW + 5), "it has been starved for a third of its slack"
 
 
 def test_a_job_is_nicer_beyond_its_claim(dedicated):

@@ -25,6 +25,7 @@ BEYOND_CLAIM_STEPS = 4
 IDLE_STEPS = 40  # stands for SCHED_IDLE, since no nice value is that far from another
 # A guest has twice the slack of the machine's most urgent job, and at least 20 s. Equals do better to share by weight.
 GUEST_LOG_RATIO, LEAST_HOST_LOG_SLACK = math.log(2), math.asinh(10)
+YIELDED_SLACK = 0.25  # the most of its slack for which a lodger yields in one iteration
 
 SHORT_SHARE = 0.75  # a worker goes short if it gets less than this much of its due, while it could compute
 LEAST_WAIT_S = 0.01  # and has waited for this long between two looks
@@ -44,10 +45,14 @@ class Floating:
     def __init__(self, table: CoreTable, place: int) -> None:
         self._table, self._place = table, place
         self.slack_s = 0.0  # of the job
-        self.yields = False  # the job lodges: it is a guest whatever its slack, and nobody makes way for it
+        self._yields_until = 0.0
         self._readings: dict[int, Reading] = {}
         self._uses: dict[int, float] = {}  # of a core, by rank
         self._looked_at = 0.0
+
+    def set_yielding(self, now: float, yields: bool) -> None:
+        """A lodger is a guest whatever its slack, and nobody makes way for it. A starved one would hear of no end."""
+        self._yields_until = now + YIELDED_SLACK * self.slack_s if yields and self._table.weighs_ranks else 0.0
 
     def begin(self, now: float, readings: dict[int, Reading]) -> None:
         self._looked_at, self._readings = now, readings
@@ -67,7 +72,8 @@ class Floating:
             uses[rank] = kept * usual + (1 - kept) * min(cpu_s / passed_s, 1.0)
         self._looked_at, self._readings, self._uses = now, readings, uses
         table.log_slack[place] = math.asinh(self.slack_s)
-        table.floats_until[place] = now if self.yields else now + STALE_S
+        yields = now < self._yields_until
+        table.floats_until[place] = now if yields else now + STALE_S
         uncharged = min((now - table.charged_at[place]) / passed_s, 1.0)  # each new priority settles all earlier use
         # What it leaves unused is not saved up, or a worker that a busy host has held back would later take all cores.
         unsaved_until = min(table.charged_until[place] + uncharged * passed_s, now - LOOK_EVERY_S)
@@ -75,7 +81,7 @@ class Floating:
         table.charged_until[place] = max(table.charged_until[place] + charged_s, unsaved_until)
         # Weights keep some ranks waiting on purpose. Without them, pauses are the only way to favour a job.
         due = min(table.share[place], 1.0) if table.weighs_ranks else 1.0
-        if not self.yields and used_s < SHORT_SHARE * due * longest_s and longest_s - used_s > LEAST_WAIT_S:
+        if not yields and used_s < SHORT_SHARE * due * longest_s and longest_s - used_s > LEAST_WAIT_S:
             table.short_until[place] = now + SHORT_FOR_S
         return max(longest_s - used_s, 0.0)
 
@@ -85,7 +91,7 @@ class Floating:
         if not table.weighs_ranks:
             return {}
         own, everyone = table.log_slack[place], np.asarray(table.log_slack)[np.asarray(table.floats_until) > now]
-        if self.yields or own > max(everyone.min(), LEAST_HOST_LOG_SLACK) + GUEST_LOG_RATIO:
+        if now < self._yields_until or own > max(everyone.min(), LEAST_HOST_LOG_SLACK) + GUEST_LOG_RATIO:
             return dict.fromkeys(self._uses, IDLE_STEPS)
         ease = own - float(everyone.mean())
         steps = SLACK_STEPS * (1 + min(max(ease, -1), 1)) + BEYOND_CLAIM_STEPS * (not table.is_eligible(place, now))

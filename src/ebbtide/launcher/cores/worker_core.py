@@ -102,7 +102,7 @@ class WorkerCore:
     def prioritise(self, priority: Priority | None, share: float) -> None:
         self._turns.prioritise(priority, share)
         self._floating.slack_s = priority.due_s if priority else 0.0
-        self._floating.yields = bool(priority and priority.yields and self._table.weighs_ranks)
+        self._floating.set_yielding(perf_counter(), bool(priority and priority.yields))
         self._review()
 
     def follow(self, is_running: bool, is_member: bool, is_held: bool) -> None:
