@@ -16,5 +16,8 @@ do not stop at the tracer, since that would take `stat` from 2 to about 50 µs. 
 **Left.** Untraced ranks share the host's `/dev/shm`. So such a job gives one host's answer under `ebbtide.run`, and that of separate nodes on a cluster. Mounts of their own would need
 namespaces, and would hide the shared memory that the caller has made for them.
 
+Two more differences have no test of their own. The blocks of `ebbtide.run` share the caller's folder, as under `mpiexec`, so they race for a scratch file of one name, which private mode allows.
+And they find what the caller's own call of the constructor did to files and the environment. Four of the 708 jobs of `python -m tests.corpus --site run` have such constructors: two fail aloud, and two give other answers.
+
 **Test.** `tests/directory/test_node_names.py`. It also compares a lock, a mailbox and a missed name in `TMPDIR` with `mpiexec`, whose ranks get mounts of their own, through moves and rollbacks.
 What is left is in `tests/known_issues/test_run.py`.

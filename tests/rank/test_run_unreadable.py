@@ -123,3 +123,12 @@ def test_a_main_block_may_prepare_the_input_with_a_known_package_or_one_that_the
         show(Job(see))
     """
     assert seen(tmp_path, main, guard=f"{top}\nif __name__ == '__main__':") == [7, 7]
+
+
+def test_a_package_that_is_vouched_for_is_not_compared_either(tmp_path):
+    main = """
+        import tqdm
+        tqdm.tqdm.monitor_interval = 0
+        print(ebbtide.run(Job(lambda *_: tqdm.tqdm.monitor_interval), unchanged=["tqdm"]).iterations)
+    """
+    assert seen(tmp_path, main) == 1

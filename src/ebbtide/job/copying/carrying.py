@@ -201,7 +201,8 @@ def pack(job: Job, unchanged: Collection[str] = ()) -> bytes:
     here, reached = _Variables(list(record.definitions), job), {one.name for one in _variables(after)}
     removed = [name for name in record.marks.keys() - reached if not here.digest(name)]
     constructed = {name: mark.digest for name, mark in record.marks.items()}
-    changes = record.before, record.arguments, constructed, after, removed, libraries.differences(in_packages)
+    differences = [one for one in libraries.differences(in_packages) if one.name.partition(".")[0] not in unchanged]
+    changes = record.before, record.arguments, constructed, after, removed, differences
     return pickle.dumps(_Copy(importing, definitions, imported, unsettled, *changes, record.is_the_newest))
 
 
