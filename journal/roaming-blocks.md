@@ -44,6 +44,17 @@ to `mpiexec`'s turn, so they leave out checkpoints and the start. Both clusters 
 
 So `groundwater` gains 12%, and **still misses 1.10.** `krylov` gains nothing that shows, and misses 1.5. Where cores are even, there is little to gain.
 
+## The heap's last page
+
+One of `groundwater`'s five arrays lay in the padding at the heap's end, and so in small pages. A rank now completes that huge page if a quarter of it is in use, for up to 1.5 MiB more in each checkpoint.
+To see so small a gain on a busy host, every fourth block of one job changed half way, and we compared its processor time with its neighbours'. That is one run, and the tables above do not have this change.
+
+| what changed | processor time |
+| --- | --- |
+| nothing | 0.99 |
+| huge pages to the heap's end | 0.97 |
+| the halo went straight to the C, with no `Request`; a bound on moving `Irecv` and `Wait` there, which is not built | 0.96 |
+
 ## Wrong guesses
 
 We expected much from a reduction in shared memory, in which the last block to arrive combines. A log of every yield showed the tree's hops taking 20 to 60 µs in all, since the other cores are polling by then.
