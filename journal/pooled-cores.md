@@ -24,7 +24,7 @@ and `antenna` from 1.04 to 0.83-0.93. It gained `groundwater` nothing, and `kryl
 
 ## The choice
 
-- A worker pools its core if it has several ranks, and they compute for over 1 ms between waits. It decides anew at each iteration.
+- A worker pools its core if it has several ranks, and they compute for over 1 ms between waits. It decides anew at each iteration. Talkative blocks now [roam](roaming-blocks.md) instead.
 - A worker with one rank stays pinned, and out of the pool. Its rank polls for 20 ms, and could not leave if others were sent to its core.
 - Pooled ranks poll for 0.3 ms, since the kernel sends no work to a CPU that polls. From 0.012 to 1 ms made little difference, and 20 ms undid the gain.
 - The workers still hold their cores in the table, so other jobs keep off. A worker looks four times a second for cores that have left the pool.

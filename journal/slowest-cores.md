@@ -52,7 +52,7 @@ A copy every 30 s costs 1%, and the first checkpoint 1.5 s. `aquifer` waits only
 | Huge pages for the interpreter's objects | One profile showed Python's share falling from 13 to 9%, but timers put the calls only 6% lower and the step 1%. Not worth 10 MiB a rank. |
 | All of `Irecv`, `Wait` and `allreduce` in C | It could gain about 3%, for more C. Not built. |
 
-So `groundwater` stays at 1.1 to 1.2, and `krylov` misses 1.5. What helps both is fewer blocks a core.
+So `groundwater` stays at 1.1 to 1.2, and `krylov` misses 1.5. What helps both is fewer blocks a core. [A later entry](roaming-blocks.md) evens the cores out without sleeping.
 
 ## Long messages
 
