@@ -83,7 +83,7 @@ def test_a_lodger_neither_outranks_nor_pauses_its_host_though_it_has_less_slack(
     assert nice(lodger) == [IDLE_STEPS] and nice(host) == alone and not host.must_pause(NOW)
     lodger.observe(NOW + 5, {0: Reading(0.1, 5.9)})
     host.observe(NOW + 5, {0: Reading(5.5, 0)})
-    assert nice(lodger) != [IDLE_STEPS] and host.must_pause(NOW + 5), "it has been starved for a third of its slack"
+    assert lodger.niceness(NOW + 5)[0] < 20 and host.must_pause(NOW + 5), "it has starved for a third of its slack"
 
 
 def test_a_job_is_nicer_beyond_its_claim(dedicated):

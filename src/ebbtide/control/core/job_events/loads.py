@@ -53,6 +53,7 @@ def _run_policy(job: Job, now: float, load: Load) -> None:
         round_trip_s=context.agents.round_trip_s * context.speed,
         ending_s=min(job.sizing.ending_s * context.speed, _ENDING_SHARE * allowed_s),
         is_uneven=context.agents.evenness.is_uneven,
+        has_idle_priority=context.agents.evenness.has_idle_priority,
     )
     if situation.claim is not None:
         job.tasks.charge_borrowed(now, load.used_s / context.speed)
