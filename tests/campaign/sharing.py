@@ -9,12 +9,14 @@ import random
 import secrets
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from threading import Event
 
 from ebbtide.base.history import History
+from ebbtide.cluster import Service
 from ebbtide.launcher.cores.table import Cores, CoreTable
 from ebbtide.protocol.api import JobStatus, TaskView
 from tests.campaign.clients import BLOCKS, DrawPlan, JobPlan
@@ -148,6 +150,7 @@ class CoreStorm(Storm):
 
     def _extra_lanes(self) -> list[Callable[[random.Random], None]]:
         self._tables: dict[str, CoreTable] = {}  # by machine
+        self._struck: Counter[str] = Counter()  # by job
         return [partial(self._on_cores, ON_CORES), self._on_claims, partial(self._on_cores, ON_FLOATING)]
 
     def _on_cores(self, faults: dict[str, tuple[str, str]], draw: random.Random) -> None:
@@ -156,6 +159,8 @@ class CoreStorm(Storm):
         with self._skip_if_down():
             sharing = [job for job in self._client.jobs(["running"]) if job.claim is not None]
             jobs = [job.id for job in sharing if job.name.startswith(NAME_PREFIX) == (state == "floating")]
+            if state == "floating":  # both the Python job and the program must be struck while they still share
+                jobs = sorted(jobs, key=self._struck.__getitem__)[:1]
             tasks = {task.pid: (job, task) for job in jobs for task in self._client.seats(job) if task.pid}
             for pid, (_, task) in tasks.items():
                 if task.machine not in self._tables and (table := _table_of(pid)):
@@ -163,6 +168,7 @@ class CoreStorm(Storm):
             tables = [self._tables[name] for name in {task.machine for _, task in tasks.values()} & self._tables.keys()]
             if pid := _await_worker(state, tables, set(tasks), draw):
                 self._strike(what, fault, *tasks[pid], for_s)
+                self._struck[tasks[pid][0]] += 1
                 self._over.wait(draw.uniform(2.0, 10.0))
 
     def _strike(self, what: str, fault: str, job: str, task: TaskView, for_s: float) -> None:
@@ -176,32 +182,54 @@ class CoreStorm(Storm):
                 self._injector.record(what, at, task.machine, jobs=[job], seat=task.seat)
 
     def _on_claims(self, draw: random.Random) -> None:
-        if self._over.wait(draw.uniform(20.0, 50.0)):
-            return
-        with self._controllers, self._skip_if_down():
-            leader, deadline = self._cluster.leader(0.0), time.monotonic() + 5.0
-            with contextlib.ExitStack() as stack:
-                tails = [stack.enter_context(path.open("rb")) for path in self._cluster.history.glob("controller-*")]
-                for tail in tails:
-                    tail.seek(0, 2)
-                while not any(b'{"e":"claim"' in tail.read() for tail in tails):
-                    if self._over.wait(0.002) or time.monotonic() > deadline:
-                        return
-            self._injector.service(draw.choice(["kill", "pause"]), leader, 7.0, name=ON_CLAIMS)
+        """Among faults a minute can pass with no change of a claim, so the lane watches until it has struck."""
+        self._over.wait(draw.uniform(20.0, 50.0))
+        while not self._over.is_set():
+            with self._skip_if_down():
+                leader = self._cluster.leader(0.0)
+                if self._await_claim(leader) and self._controllers.acquire(blocking=False):
+                    try:
+                        self._injector.service(draw.choice(["kill", "pause"]), leader, 7.0, name=ON_CLAIMS)
+                    finally:
+                        self._controllers.release()
+                    return
+
+    def _await_claim(self, leader: Service) -> bool:
+        """Returns True as soon as this controller changes a claim, or False after 5 s."""
+        deadline, paths = time.monotonic() + 5.0, self._injector.files("controller", name=leader.name)
+        with contextlib.ExitStack() as stack:
+            tails = [stack.enter_context(path.open("rb")) for path in paths]
+            for tail in tails:
+                tail.seek(0, 2)
+            while not any(b'{"e":"claim"' in tail.read() for tail in tails):
+                if self._over.wait(0.002) or time.monotonic() > deadline:
+                    return False
+        return True
 
 
 def _await_worker(state: str, tables: list[CoreTable], pids: set[int], draw: random.Random) -> int | None:
-    """Watches the tables for a second, until one of `pids` is a "holder", "floating", or "suspended" without a core."""
+    """Watches the tables for a second, until one of `pids` is in this state."""
+    if state == "holder" and (pid := _await_worker("contested", tables, pids, draw)):
+        return pid  # only such a holder can lose its core
     for _ in range(200):
         for table in tables:
-            holders = {int(table.pid[int(place)]) for place in table.holder}
-            suspended = {int(pid) for pid, waits in zip(table.pid, table.waiting, strict=True) if waits}
-            now = time.perf_counter()
-            floating = {int(pid) for pid, until in zip(table.pid, table.floats_until, strict=True) if until > now}
-            if found := pids & {"holder": holders, "suspended": suspended, "floating": floating}[state]:
+            if found := pids & _workers_by_state(table)[state]:
                 return draw.choice(sorted(found))
         time.sleep(0.005)
     return None
+
+
+def _workers_by_state(table: CoreTable) -> dict[str, set[int]]:
+    """A "suspended" worker waits for a core, and a "contested" one holds a core while another job's worker waits."""
+    now, holders = time.perf_counter(), [int(place) for place in table.holder]
+    waiters = [place for place, waits in enumerate(table.waiting) if waits]
+    places = {
+        "holder": holders,
+        "contested": [place for place in holders if any(table.job[other] != table.job[place] for other in waiters)],
+        "suspended": waiters,
+        "floating": [place for place, until in enumerate(table.floats_until) if until > now],
+    }
+    return {state: {int(table.pid[place]) for place in found} for state, found in places.items()}
 
 
 def _table_of(pid: int) -> CoreTable | None:

@@ -6,6 +6,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -63,7 +64,8 @@ class Storm:
         if local:
             lanes += [self._on_controllers, self._on_everything] + [self._on_stores] * self._cluster.config.replicated
         lanes += self._extra_lanes() + [self._on_all_controllers] * bool(outages_s)
-        lanes += [self._on_drains, self._on_restores, self._on_moves_of_programs] * local
+        on_moves = [partial(self._on_moves, True, 200 * gap_s), partial(self._on_moves, False, 600 * gap_s)]
+        lanes += [self._on_drains, self._on_restores, *on_moves] * local
         self._threads = ThreadPoolExecutor(len(lanes))
         self._lanes = [
             self._threads.submit(self._repeat, lane, random.Random(f"{seed}/faults/{number}"))
@@ -153,13 +155,13 @@ class Storm:
             jobs = [handoff.job] if handoff else [job.id for job in self._client.jobs(["running"])]
             self._on_ranks(draw, "drain", jobs, "coordinator", ("hold", "resumed", "hold_refused", "broken"))
 
-    def _on_moves_of_programs(self, draw: random.Random) -> None:
-        """These are few, and their drains short. So it watches all programs at once, with its victims known."""
+    def _on_moves(self, of_programs: bool, longest_rest_s: float, draw: random.Random) -> None:
+        """A move's drain is short. So the lane watches all programs or all Python jobs, with its victims known."""
         what, for_s = draw.choice(["kill_rank", "pause_worker"]), draw.choice([0.3, 2.0, 6.0])
         programs = {one["job"] for one in self._injector.recorded("injector", "expected", program=True)}
         with self._skip_if_down(), contextlib.ExitStack() as stack:
             watched = []
-            for job in (job.id for job in self._client.jobs(["running"]) if job.id in programs):
+            for job in (job.id for job in self._client.jobs(["running"]) if (job.id in programs) == of_programs):
                 tasks = [task for task in self._client.seats(job) if task.state == "member" and task.pid]
                 if workers := [task for task in tasks if task.role == "worker"]:
                     for path in self._injector.files("coordinator", job=job):
@@ -170,7 +172,7 @@ class Storm:
                 for job, victim, tail in watched:
                     if b'"purpose":"move"' in tail.read():
                         if self._injector.task(what, job, victim, for_s, name=f"{what}_in_drain"):
-                            self._over.wait(draw.uniform(0.0, 200 * self._gap_s))
+                            self._over.wait(draw.uniform(0.0, longest_rest_s))
                         return
 
     def _on_restores(self, draw: random.Random) -> None:
