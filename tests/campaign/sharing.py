@@ -192,6 +192,7 @@ class CoreStorm(Storm):
                         self._injector.service(draw.choice(["kill", "pause"]), leader, 7.0, name=ON_CLAIMS)
                     finally:
                         self._controllers.release()
+                    self._besides.append(ON_CLAIMS)
                     return
 
     def _await_claim(self, leader: Service) -> bool:

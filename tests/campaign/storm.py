@@ -59,6 +59,7 @@ class Storm:
         self._client = self._cluster.client(0.0)
         self._enough, self._local, self._blackout_every = enough, local, blackout_every
         self._over = threading.Event()
+        self._besides: list[str] = []  # faults aimed at rare moments, which must not displace the others
         self._controllers, self._stores = threading.Lock(), threading.Lock()  # each is held while one is harmed
         lanes = [self._on_tasks, self._on_tasks, self._on_cloud]
         if local:
@@ -86,7 +87,7 @@ class Storm:
 
     def _repeat(self, lane: Callable[[random.Random], None], draw: random.Random) -> None:
         try:
-            while not self._over.is_set() and self._injector.injected.total() < self._enough:
+            while not self._over.is_set() and self._injector.injected.total() < self._enough + len(self._besides):
                 lane(draw)
         finally:
             self._over.set()
@@ -172,6 +173,7 @@ class Storm:
                 for job, victim, tail in watched:
                     if b'"purpose":"move"' in tail.read():
                         if self._injector.task(what, job, victim, for_s, name=f"{what}_in_drain"):
+                            self._besides.append(what)
                             self._over.wait(draw.uniform(0.0, longest_rest_s))
                         return
 
