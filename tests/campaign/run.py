@@ -14,6 +14,7 @@ from ebbtide.client.access import read_access
 from ebbtide.cluster import CloudConfig, Cluster, ClusterConfig, attach, up
 from ebbtide.cluster.services import SETTINGS
 from ebbtide.control.settings import StoredSettings
+from ebbtide.fabric.library import library_folder
 from ebbtide.lab.audit import Verdict
 from ebbtide.store.backends import open_blobs
 from tests.campaign.clients import Clients, draw_plan
@@ -38,6 +39,7 @@ QUIET_S = 240.0  # the campaign fails if no fault finds a victim for this long
 
 def start(directory: Path, seed: int, replicated: bool = True, *, large: bool = False) -> Cluster:
     """At five times real speed a checkpoint is taken every 2 s. Failures are detected in real time all the same."""
+    library_folder()  # a wheel brings it; compiled in a job's start, it would delay sharing by 30 times as long
     config = ClusterConfig(
         directory=str(directory / "cluster"),
         history=str(directory / "history"),
