@@ -477,9 +477,11 @@ class GarageNode(Launcher[GarageSettings]):
             version = self.layout().newest.number
             if self.accept_loss and not self._report.layout:
                 return version
-            for peer in self._other_members:
-                waiting = f"waiting for {peer.name} to push its tables here, which needs all nodes"
-                await self._until(functools.partial(is_over, peer, version), waiting)
+            names = " and ".join(peer.name for peer in self._other_members)
+            waiting = f"waiting for each of {names} to push its tables here, which needs all nodes"
+            async with asyncio.TaskGroup() as group:  # each takes the partitions in an order of its own
+                for peer in self._other_members:
+                    group.create_task(self._until(functools.partial(is_over, peer, version), waiting))
             if version == self.layout().newest.number:
                 return version
 
