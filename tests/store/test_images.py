@@ -134,18 +134,6 @@ def test_a_wide_job_whose_base_is_late_neither_floods_the_store_nor_gives_up(sav
     assert sum(at < 180 for at in gave_up_at) <= 3 and max(gave_up_at) < 660
 
 
-def test_the_workers_of_a_narrow_job_find_its_base_at_the_same_time(saves, tmp_path, monkeypatch):
-    rank, pauses, found_at = rank_of(noise(1, 5), [library(tmp_path / "lib.so", b"code")]), [], set()
-    ImageWriter(1).store(saves.store, 1, {0: rank}, [], makes_base=True)
-    monkeypatch.setattr(images, "time", SimpleNamespace(monotonic=lambda: sum(pauses), sleep=pauses.append))
-    monkeypatch.setattr(images, "holds", lambda blobs, key: sum(pauses) > 1)
-    for worker in range(1, 16):
-        pauses.clear()
-        ImageWriter(1).store(saves.store, 1, {worker: rank}, [], makes_base=False)
-        found_at.add(sum(pauses))
-    assert len(found_at) == 1 and 1 < found_at.pop() < 1.5
-
-
 def test_a_rank_that_has_ended_keeps_its_record(saves):
     saves.save({0: (rank := SavedRank(Image(b"", memoryview(b""), []), record=b"status 0"))})
     assert SavedRank(saves.image(0).read(), record=saves.image(0).record) == rank

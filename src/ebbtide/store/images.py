@@ -151,16 +151,13 @@ def _await_base(blobs: Blobs, key: str, place: int) -> list[ImageIndex]:
 
     Later ones ask less often and give up later. Otherwise a wide job's questions would hold up the base, and then each
     worker would send its own libraries to a store that was too slow for one set.
-
-    Workers ask in a few groups, and so store at the same time. One by one, each would stall a job that exchanges often.
     """
     began, patience_s = time.monotonic(), BASE_WAIT_S * min(max(place, 1), _MOST_BASE_WAITS)
-    slowness = 3 if place < 16 else 1 << place.bit_length() - 1
     while (waited_s := time.monotonic() - began) < patience_s:
         with suppress(DamagedError):
             if holds(blobs, key):  # which takes a third of the requests of a read that fails
                 return read_document(blobs, key, list[ImageIndex])
-        time.sleep(min((0.02 + waited_s / 8) * slowness, _LONGEST_GAP_S))
+        time.sleep(min((0.02 + waited_s / 8) * max(place, 1), _LONGEST_GAP_S))
     return []
 
 
