@@ -62,6 +62,7 @@ A second look measured the floor, in processor milliseconds for 256 MiB on a ver
 
 So the capture and the partner alone take 300 ms of the 250 that are allowed. A Unix socket in place of loopback gained nothing (134-140). Sorting the hashes before a keeper looks them up gains 9 ms in each keeper,
 or 3% of a copy, and was left out. Only a job whose state does not all change in 25 s, or that leaves its cores some idle time, can stay under 1%.
+[A third look](costs-of-copies.md) sorted them after all, and took the socket from the own keeper.
 
 ## The rate
 

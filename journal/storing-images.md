@@ -86,7 +86,10 @@ Workers could already use the whole store, so no credential is wider, and client
 A test runs two deletions of one job, that job's cut-off worker and two new jobs in 1,500 random orders, with lost answers. Each of four mutants of the order of steps failed it within two seconds.
 The first version listed a pack's users before it removed its own entry, so two jobs that were deleted together could each leave the pack to the other.
 
-Jobs that store a pack at the same moment each write their own, which lasts as long as they do. So does a half-written pack of a killed worker. A worker that is cut off while its job
+A job that finds a pack open but unfinished waits for it, and then trusts it as its writer does. We had rejected waiting, since the writer may be dead. So the job now waits only while the store's listing grows, and writes
+its own pack after 5 s without growth. It never waits for a pack that it has begun itself. In a test, the second of two jobs neither writes nor reads the files; a fleet has not been timed.
+
+Jobs that both look before either has opened a pack still each write their own, which lasts as long as they do. So does a half-written pack of a killed worker. A worker that is cut off while its job
 is deleted can leave an entry that keeps one pack for good. All three cost only space.
 
 ## Once a job has run to its end

@@ -14,6 +14,6 @@ on eight quieter ones, where a single job took 4.4 to 5.7 s. So a lack of CPU st
 a pack notes the time beside it. For the next hour, others only confirm that the store lists all its bytes, and read it if not. That leaves an hour in which damage
 that keeps an object's size goes unseen, which is less than any running job accepts for its own data. Twenty jobs read the pack once, and not nineteen times.
 
-Jobs that start in the same few seconds still each write or check it. Having them wait for one another would make each depend on a worker that may have been killed.
+Jobs that start in the same few seconds may still each check it, but they [wait for a pack that is being written](../storing-images.md#libraries-that-jobs-share).
 
 **Test.** `tests/store/test_mapped_files.py::test_jobs_share_a_check_of_their_libraries_until_it_is_old`, and the one after it.
