@@ -1,5 +1,7 @@
 """How the controller records, announces, shows and charges claims on cores. A test stands in for the policy."""
 
+from functools import partial
+
 import msgspec
 import pytest
 
@@ -9,6 +11,7 @@ from ebbtide.base.work import finish
 from ebbtide.control.core import views
 from ebbtide.model.load import Load
 from ebbtide.protocol import api
+from tests.control import standins
 from tests.control.world import SLOTS, World
 
 
@@ -43,6 +46,20 @@ def test_a_new_claim_reaches_the_coordinator_and_moves_no_worker(world: World) -
     assert [(note["claim"], note["had_cores"], note["wanted_cores"]) for note in world.noted("claim")] == [
         (2.5, 4, 2.5)
     ]
+
+
+@pytest.mark.parametrize("weighs", [False, True])
+def test_a_lodger_is_told_to_yield_only_where_machines_have_the_idle_priority(world, monkeypatch, weighs) -> None:
+    class Lodger(Told):
+        def decide(self, load: Load, situation: Situation) -> Recommendation:
+            return Recommendation(4, "it lodges", sharing=Sharing(2.5, yields=situation.has_idle_priority))
+
+    monkeypatch.setattr(standins, "MachineReport", partial(standins.MachineReport, weighs_ranks=weighs))
+    job = world.start(4, policy="adaptive")
+    world.core.agents.add_probe(world.now, next(iter(world.core.agents.known)), 0.001)
+    world.core.jobs[job].sizing.policy = Lodger(4, None)
+    world.until(lambda: world.coordinator(job).directive.claim)
+    assert world.coordinator(job).directive.yields == weighs
 
 
 def test_a_machine_holds_more_workers_than_cores_and_shows_both(world: World) -> None:
