@@ -55,6 +55,17 @@ To see so small a gain on a busy host, every fourth block of one job changed hal
 | huge pages to the heap's end | 0.97 |
 | the halo went straight to the C, with no `Request`; a bound on moving `Irecv` and `Wait` there, which is not built | 0.96 |
 
+## Whole runs
+
+`python -m benchmarks.solvers.fleet groundwater --minutes 0.3 --runs 1` ran on two commits in turn, with the whole cluster on the job's eight cores. `mpiexec` took only 16 to 21 s, so the start and the first checkpoint weigh much.
+The ranges overlap, so the evidence for the gain is the turns above. The estimate of the fixed-size time is often too high, before and after.
+
+| over `mpiexec`'s time | 8cd4e04a | 2cacbb57, with both changes |
+| --- | --- | --- |
+| iterating | 1.74, 1.49, 1.33 | 1.31, 1.43, 1.10 |
+| with the start and end | 1.91, 1.62, 1.46 | 1.46, 1.57, 1.22 |
+| the estimate | 1.40, 1.18, 1.06 | 1.12, 1.15, 0.90 |
+
 ## Wrong guesses
 
 We expected much from a reduction in shared memory, in which the last block to arrive combines. A log of every yield showed the tree's hops taking 20 to 60 µs in all, since the other cores are polling by then.
