@@ -271,17 +271,6 @@ def test_on_uneven_machines_a_job_that_is_far_ahead_claims_all_that_it_keeps_bus
     assert at_home > 16 > 10 > advised.run(20)[-1].sharing.claim
 
 
-def test_a_job_lends_all_its_idle_time_only_while_it_has_slack_and_would_go_first():
-    exposed, host = Advised(is_uneven=True), Advised(is_uneven=True)
-    host.has_idle_priority = True
-    wary, last = exposed.run(200)[-1], host.run(200)[-1]
-    assert last.sharing.is_host and not wary.sharing.is_host
-    assert 16 < last.sharing.claim < 18 < 24 < wary.sharing.claim
-    host.step(extra_s=last.slack_s)
-    sharing = host.run(10)[-1].sharing
-    assert sharing is None or (sharing.claim > 30 and not sharing.is_host)
-
-
 def test_a_lodger_asks_for_a_home_while_it_can_still_yield_and_then_insists_on_its_claim():
     advised = Advised(is_uneven=True, machines=4)
     advised.has_idle_priority = True

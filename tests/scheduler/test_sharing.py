@@ -88,23 +88,30 @@ def test_only_a_job_that_may_lodge_gives_up_its_machine_and_it_gets_one_again_wh
     assert all(len(host.grants) == 1 for host in hosts)
 
 
-def test_a_machine_is_launched_for_a_lodger_that_needs_it_and_not_for_a_host_that_goes_first() -> None:
-    pool, together = Pool(), {"spread": 1.0, "stays_together": True}
+def lodged(pool: Pool) -> list[Job]:
     lodger, *hosts = homes(pool, [7.5] * 4)
     for host in hosts:
-        host.share(5.0, **together, is_host=True)
-        host.extra["slack_s"] = 30.0
-    lodger.share(8.0, **together, may_lodge=True, yields=True)
+        host.share(4.5, spread=1.0, stays_together=True)
+    lodger.share(6.0, spread=1.0, stays_together=True, may_lodge=True, yields=True)
     settled(pool)
     assert len(pool.cloud.running) == 3
-    hosts[0].share(6.5, **together, is_host=True)
-    settled(pool)
-    assert len(pool.cloud.running) == 3
-    hosts[0].share(5.0, **together, is_host=True)
-    lodger.share(6.0, **together, yields=True, needs_home=True)
+    return [lodger, *hosts]
+
+
+def test_a_machine_is_launched_for_a_lodger_that_needs_it_though_its_claim_fits() -> None:
+    lodger, *hosts = lodged(pool := Pool())
+    lodger.share(6.0, spread=1.0, stays_together=True, yields=True, needs_home=True)
     settled(pool)
     assert len(pool.cloud.running) == 4 and len(lodger.members) == 1
     assert all(len(host.grants) == 1 for host in hosts)
+
+
+@pytest.mark.parametrize("which", range(3))
+def test_a_host_that_wants_whole_cores_stays_in_one_piece_and_its_lodger_leaves(which: int) -> None:
+    _, *hosts = lodged(pool := Pool())
+    hosts[which].sharing = None
+    settled(pool)
+    assert hosts[which].claim is None and all(len(host.grants) == 1 for host in hosts)
 
 
 def test_a_job_that_may_lodge_stays_at_home_if_that_would_free_no_machine() -> None:

@@ -45,7 +45,6 @@ LODGING_SLACK = 0.3
 HOME_ROOM = 0.15  # of its use is then claimed besides: a few jobs keep only 6.5 to 7.4 of a machine's 8 cores busy
 # Idle time comes in bursts of many cores. So a lodger that had them all must need only this part of its time.
 MOST_LODGER_LOAD = 0.4
-HOST_SLACK_S = 5.0  # beyond its margin, before a job lends all its idle time. It stops at half of the margin.
 SPREAD = 0.25  # of a machine's cores: a job that takes more at once waits longer for them
 
 
@@ -68,7 +67,6 @@ class Adaptive:
     _mode: Mode = field(default=Mode.WHOLE, init=False)
     _fewest_machines: float = field(default=math.inf, init=False)  # that it has been on
     _may_lodge: bool = field(default=False, init=False)
-    _is_host: bool = field(default=False, init=False)
     _reconfigured_at: float = field(default=-math.inf, init=False)
     _losing_since: float = field(default=0.0, init=False)
     _whole_until: float = field(default=-math.inf, init=False)  # set when it loses time despite its claim
@@ -109,8 +107,6 @@ class Adaptive:
             return fixed * min(1 - (slack_s - reserve_s) / wait_s, 1.0)
 
         def claim_for(needed: float) -> float:
-            if self._is_host:
-                return max(needed * (1 + BAND), 1e-3)
             target_s = wait_s * max(1 - needed / safe, 0.0) + SPARE_SLACK_S + MARGIN * situation.elapsed_s
             catching_up = min(1 / SAFE_PART - min(slack_s, 0.0) / FEEDBACK_S, FASTEST)
             # However much slack it has, it claims its use: cores that it gives up may never be had again.
@@ -121,10 +117,8 @@ class Adaptive:
         may_share, used = self._may_share(load, situation, slack_s), self._trend.used
         self._fewest_machines = min(self._fewest_machines, load.machines)
         is_away = situation.is_uneven and load.machines > self._fewest_machines
-        is_home, margin_s = situation.is_uneven and not is_away, MARGIN * situation.elapsed_s
-        may_host = slack_s >= (margin_s / 2 if self._is_host else margin_s + HOST_SLACK_S)
-        self._is_host = is_home and situation.has_idle_priority and may_host
-        if is_home:
+        margin_s = MARGIN * situation.elapsed_s
+        if situation.is_uneven and not is_away:
             # At home it lends only what stands idle. A lodger that slowed it would add as much to the bill as it saved.
             used = max(used, self._trend.used_s / self._trend.wall_s)
         # Whole cores beyond the fixed size are scattered over others' machines, and sharing soon makes them needless.
@@ -166,7 +160,7 @@ class Adaptive:
         if sharing:
             yields = is_away and situation.has_idle_priority and slack_s > margin_s
             needs_home = is_away and not self._may_lodge
-            sharing = structs.replace(sharing, is_host=self._is_host, yields=yields, needs_home=needs_home)
+            sharing = structs.replace(sharing, yields=yields, needs_home=needs_home)
             verdict += f"; it claims {sharing.claim:.1f} cores, and needs {self._trend.used:.1f} to stay on time"
         reason = f"load {now:.2f}, thresholds {lower:.2f} and {upper:.2f}: {verdict}"
         size = max(situation.clamp(config.workers), situation.memory_floor(load))

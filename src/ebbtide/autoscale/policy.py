@@ -55,14 +55,13 @@ class Sharing(Struct, frozen=True):
     memory_bound: bool = False  # it is best kept apart from other jobs that are
     stays_together: bool = False  # spreading would slow it, so it is packed like a job with whole cores,
     may_lodge: bool = False  # but it can afford to give its machines up, and run in the time that others leave idle
-    is_host: bool = False  # it has slack, and goes before its lodgers, so its claim need not cover a rise in its load
     yields: bool = False  # it lodges, and can afford to run only in idle time, whatever its claim
     needs_home: bool = False  # it lodges, and can no longer afford to
 
     @property
     def is_undemanding(self) -> bool:
         """Whether it can do with less than its claim, so that no machine need be held for that."""
-        return self.is_host or (self.yields and self.may_lodge)
+        return self.yields and self.may_lodge
 
 
 class Recommendation(Struct, frozen=True):

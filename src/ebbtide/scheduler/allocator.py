@@ -148,13 +148,14 @@ class Allocator:
         overbooked = set(filter(occupancy.is_overbooked, occupancy.cores))
         squeezed = {t.demand.job for t in sharers if not overbooked.isdisjoint(t.workers)}
         # A job that stays together gets its room from its guests. It moves only if it has none that could.
-        pressed = [t for t in sharers if t.is_packed and (t.demand.job in self._held_back or t.demand.job in squeezed)]
+        packed = _staying_in_one_piece(sharers, occupancy, supply.slots)
+        pressed = [t for t in packed if t.demand.job in self._held_back or t.demand.job in squeezed]
         crowded = {m for t in pressed for m in t.workers if occupancy.planned[m] > occupancy.cores.get(m, math.inf)}
-        guests = {t for t in sharers if not t.is_packed or t.is_scattered(supply.slots)} if crowded else set()
+        guests = {t for t in sharers if t not in packed or t.is_scattered(supply.slots)} if crowded else set()
         guestless = crowded.difference(*(t.workers for t in guests))
 
         def may_move(tenant: Tenant) -> bool:
-            if tenant.is_packed:
+            if tenant in packed:
                 return not (crowded if tenant in guests else guestless).isdisjoint(tenant.workers)
             must = tenant.reasons or tenant.demand.job in squeezed or not crowded.isdisjoint(tenant.workers)
             return bool(must) or handoffs.affordable(now, tenant.demand) or occupancy.is_concentrated(tenant)
@@ -181,6 +182,17 @@ class Allocator:
             return False
         is_settled = supply.now - self._handoffs.still_since[demand.job] >= GATHER_AFTER_S
         return (is_settled or tenant.sharing.needs_home) and tenant.is_scattered(supply.slots)
+
+
+def _staying_in_one_piece(sharers: Sequence[Tenant], occupancy: Occupancy, slots: int) -> set[Tenant]:
+    """Packed jobs, and those that only lodgers keep from whole cores. Split up, they would crowd other hosts out."""
+    lodgings = {m for t in sharers if t.sharing.stays_together and t.is_scattered(slots) for m in t.workers}
+
+    def will_fit(tenant: Tenant) -> bool:
+        others = tenant.workers.keys() - lodgings
+        return all(occupancy.planned[m] <= occupancy.cores.get(m, 0) + ROUNDING for m in others)
+
+    return {t for t in sharers if t.is_packed or (not t.demand.sharing and not t.is_scattered(slots) and will_fit(t))}
 
 
 def _blame_caps(plan: Plan, tenants: Sequence[Tenant], caps: dict[str, float]) -> None:

@@ -236,8 +236,9 @@ class Balancer:
         return residents
 
     def _may_move(self, tenant: Tenant, source: str, target: str) -> bool:
-        """A job keeps a worker beside its coordinator, and one for its serial phases."""
-        kept = source in (tenant.demand.coordinator, tenant.sharing.serial_machine)
+        """A job keeps a worker beside its coordinator, and one for its serial phases. A lodger has no such right."""
+        lodges = tenant.sharing.yields or tenant.sharing.needs_home
+        kept = source in (tenant.demand.coordinator, tenant.sharing.serial_machine) and not lodges
         return tenant.workers.get(source, 0) > kept and self._occupancy.processes_that_fit(tenant, target) > 0
 
     def _move(self, tenant: Tenant, source: str, target: str) -> None:

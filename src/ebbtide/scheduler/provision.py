@@ -45,9 +45,6 @@ class Need:
             for d, cores in zip(match.jobs, allowed, strict=True)
         ]
         self.shared = sum(cores for d, cores in zip(match.jobs, allowed, strict=True) if d.sharing)
-        self._undemanding = sum(
-            cores for d, cores in zip(match.jobs, allowed, strict=True) if d.sharing and d.sharing.is_undemanding
-        )
         immovable = (d for d in match.jobs if d.immovable and not d.awaits_store)
         staying = sum(d.held.get(machine, 0) for d in immovable for machine in supply.drained)
         replaced = [machine for machine, replace in supply.slow.items() if replace]
@@ -80,7 +77,7 @@ class Need:
         )
 
     def _headroom(self, fill: float) -> float:
-        return (self.shared - self._undemanding) * (1 / (fill - self._swap_room) - 1)
+        return self.shared * (1 / (fill - self._swap_room) - 1)
 
 
 class Provisioner:
