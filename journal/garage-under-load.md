@@ -43,7 +43,30 @@ This is the CPU time of three nodes for one client, on four very busy cores. It 
 
 [First saves stay slow](bugs/garage-short-of-cpu.md) on such cores.
 
+## Both pushes at once
+
+A returning node had the others push their tables one after the other. A push takes one partition at a time, in a random order, and waits for each round trip.
+So two at once share the work, and now they do. We emptied one node again and again while 8 threads wrote, on ten cores that also ran 20 busy loops. Each row is one run.
+
+| pushes | objects when the disk was emptied | time of the pushes |
+| --- | --- | --- |
+| in turn | 4,000 | 38 s |
+| at once, with 8 workers fetching meanwhile | 5,800 | 37 s |
+| at once | 7,500 | 40 s |
+| in turn, with 8 workers fetching meanwhile | 9,500 | 69 s |
+| at once, with 8 workers fetching meanwhile | 11,700 | 72 s |
+| in turn | 13,800 | 81 s |
+| in turn, in a second store | 1,500 | 55 s |
+| in turn | 2,600 | 59 s |
+| at once | 3,900 | 41 s |
+
+Neighbouring rows show anything from no gain to a third of this stage. That is weak evidence, since the store grew between runs, and the host's other load varied. Fetching earlier showed no gain, and was left out.
+None of these nodes had fetched all of its blocks when we ended the run, after 100 s in the first store and 75 s in the second.
+
 ## Wrong guesses
+
+We suspected that a refill could not end under steady writes, since it waits until Garage's workers are idle. So we built a rule that follows the lacking blocks instead. But the
+old rule served 0.4 s after the last block had come, or 2.8 s with everything on one core, against 0.1 to 0.5 s. The time goes on the fetching itself, and the new rule was dropped.
 
 We suspected the second request that confirms an empty listing, which returns up to 1,000 further keys. With that many in the store, an empty listing costs 92 ms and
 one of 30 keys 44 ms, so the confirmation costs about what any listing does. Under load it took some 4% of the time of all requests. It stays.

@@ -126,3 +126,32 @@ Those that [the stores](garage-under-load.md) stopped did not check their unfini
 | 9107 | `--large` | with shared calls, as c898d66 | 302 | 24 | **failed** only for [one slow refill](bugs/garage-refills-slowly-under-writes.md). It met its coverage, on 97,084 facts. |
 | 9108 | `--sharing` | c898d66 | 300 | 39 | **failed** 2 checks of coverage: no fault struck a Python job's floating ranks, and no holder lost its core. Six jobs shared cores. |
 | 9109 | on 16 cores that were idle | ff64bb5 | 300 | 33 | clean, on 94,287 facts |
+
+## Coverage that was left to chance
+
+We ran seed 9108 again, on ten cores of its own, to see why it had failed. It met the two checks that it had missed, and failed another. There were two causes.
+
+**The first jobs paid for a compiler.** A fresh checkout builds the message library on first use. That was 3.1 s of their starts of 5 s, so they shared only after 150 to 180 s,
+which is all of the head start. A wheel brings the library, so the campaign now builds it first.
+
+We also tried pricing sharing by measured moves alone, and **left the policy as it was.** In simulation with starts of 5 s, the bill went from 275 to 276 for `desk.json`,
+from 279 to 276 for `desk-faults.json`, and from 8,937 to 8,967 for `thrash.json`. The second one's worst stretch rose from 1.017 to 1.047. With usual starts the first two did not change.
+And the estimate would be too low: one job's rebalances took 0.03 to 0.07 s each, but its first four moves on shared cores took 1.0 s in all.
+
+**The campaign demanded faults at which it did not aim.** The checks, limits and jobs are unchanged. A model that had not written these changes reviewed them.
+
+| demanded | why it could be missed | now |
+| --- | --- | --- |
+| A takeover as a claim changes | The lane watched for 5 s in every 40, and missed some 40 changes. | It watches until it has struck. |
+| A holder loses its core | Any holder was struck, though only another job's worker can take its core. | It prefers a holder for whose core another job waits. |
+| A fault on a Python job's floating ranks | The program drew 10 of the 12. | The job that has been struck less is next. |
+| A fault in a Python job's drain for a move | Only programs had a lane for that, and one such fault fell. | Each kind has a lane. |
+
+The review found that faults at moves and claims displaced others from the 300. They are now counted besides.
+
+All runs had `--faults 300` and ten cores, with other work on the host's remaining ones. Each seed above 9200 was run once.
+
+| seed | options | code | faults | jobs checked | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 9108 | `--sharing` | 1ee019f, before these changes | 302 | 31 | **failed** 1 check of coverage: no takeover as a claim changed. No answer was wrong, and the audit held on 162,339 facts. |
+| 9201 | `--sharing` | 1d9f813 | 322 | 33 | clean, on 168,426 facts. Ten jobs shared cores. Only 2 faults struck a Python job's floating ranks, and 1 a program's drain for a save. |
