@@ -6,7 +6,6 @@ The benchmark takes the controller's place, since no policy would hold sizes and
 import os
 import tempfile
 import time
-from collections import defaultdict
 from pathlib import Path
 
 from msgspec import Struct, structs
@@ -16,6 +15,9 @@ from ebbtide.directory.shared_folder import SharedFolder
 from ebbtide.job.printed import STDOUT
 from ebbtide.model.load import Load
 from ebbtide.protocol.control import JobReport
+from ebbtide.store.backends import open_blobs
+from ebbtide.store.checkpoint import CheckpointStore
+from ebbtide.store.printed import read_printed
 from ebbtide.transport.link import Link
 from tests.cores.rig import SharedMachine
 
@@ -35,13 +37,17 @@ class _Machine(SharedMachine):
     def __init__(self, folder: Path) -> None:
         super().__init__(folder)
         self.began = 0.0
-        self.printed = defaultdict[tuple[str, int], dict[int, bytes]](dict)  # by job, rank and offset
 
-    def _on_report(self, frame: bytes) -> None:
-        super()._on_report(frame)
-        for chunk in self.report.logs:
-            for one in (one for one in chunk.printouts if one.stream == STDOUT):
-                self.printed[chunk.job, one.rank][one.offset] = one.data
+    def printed(self, name: str, ranks: int) -> list[bytes]:
+        """Each rank's standard output, from the store. What the agent reports live lacks the start of a burst."""
+        store = CheckpointStore(open_blobs(self.blobs), name)
+        printed = [b""] * ranks
+        for one in read_printed(store, store.manifest(self.jobs[name].saved).printed):
+            if isinstance(one, Exception):
+                raise one
+            if one.stream == STDOUT:
+                printed[one.rank] += one.data
+        return printed
 
     def _direct(self, link: Link, report: JobReport) -> None:
         job = self.jobs[report.job]
@@ -78,10 +84,10 @@ async def run_mix(configs: list[JobConfig], claims: list[float | None], is_dedic
                 for name in await machine.until(lambda: machine.finished() - seconds.keys(), PATIENCE_S):
                     seconds[name] = time.monotonic() - machine.began
                     machine.cancel(name)
-            await machine.until(lambda: not machine.report.tasks and not machine.report.logs)
+            await machine.until(lambda: not machine.report.tasks)
             for name, job in machine.jobs.items():
                 spec = machine.launch_specs[name].spec
-                printed = [b"".join(machine.printed[name, rank].values()) for rank in range(spec.blocks)]
+                printed = machine.printed(name, spec.blocks)
                 result = None if spec.program else await machine.result(name)
                 finished.append(Finished(seconds[name], job.load, printed, result))
             return finished
