@@ -110,6 +110,15 @@ The first version counted a function that the main block only passes to the cons
 We then tried 26 small scripts, on f2py, gmpy2, SciPy, pandas, Numba, NetworkX, Matplotlib and others, and one notebook. They showed that patches such as `math.pi = 3`, the start method of `multiprocessing` and a line of `%time` were missed.
 They also showed two wrong refusals: of a variable named `config`, and of any main block that had made a figure. Now 15 of the 16 that set something are refused, and the ten others run. The last sets a warning filter, which counts only if the job names a warning.
 
+A review with further scripts found eight right ones that were refused:
+
+| script | cause | now |
+| --- | --- | --- |
+| A sweep under tqdm | A rank's own fingerprint read the members of every class, which counted as the job's use. | It reads only the user's classes. |
+| A pool named `p`, and a job with `self.p` | Any name in the job's code counted as a global's. | An unreadable global of the script is left out if a rank lacks it, nothing else holds it, and the code has that name only as an attribute and no way to the module. |
+| attrs, dateutil, Click and Rich on both sides | They were not in the table. | They are. A job that names Click's context is still refused. |
+| A factorization by `splu`, and a Numba function that seeds, on both sides | Nothing shows whether the call has left something behind. | They still need `unchanged`. |
+
 ## The ranks
 
 They are untraced, with no worker or store, because the manual promises that they write in the caller's own directory. That also makes them an independent reference for `check`.

@@ -132,3 +132,54 @@ def test_a_package_that_is_vouched_for_is_not_compared_either(tmp_path):
         print(ebbtide.run(Job(lambda *_: tqdm.tqdm.monitor_interval), unchanged=["tqdm"]).iterations)
     """
     assert seen(tmp_path, main) == 1
+
+
+def test_the_refusal_of_a_compared_package_says_how_to_vouch_for_it(tmp_path):
+    main = """
+        import tqdm
+        tqdm.tqdm.monitor_interval = 0
+        ebbtide.run(Job(lambda *_: tqdm.tqdm.monitor_interval), unchanged=["other"])
+    """
+    assert "pass unchanged=['other', 'tqdm']" in run_script(tmp_path, main).stderr
+
+
+def run_case(folder, top, main, use):
+    top = f"{top}\ndef see(job, _): return {use}\nif __name__ == '__main__':"
+    return run_script(folder, f"{main}; show(Job(see))", top)
+
+
+CONFIG = "import attrs\n@attrs.define\nclass Config: n: int = attrs.field(validator=attrs.validators.gt(0))"
+COMMAND = "import click; click.Context(click.Command('solve')).__enter__()"
+ORDINARY = {
+    "a progress bar": ("from tqdm import tqdm", "list(tqdm([1]))", "1"),
+    "attrs": (CONFIG, "config = Config(1)", "config.n"),
+    "dateutil": ("from dateutil import parser", "start = parser.parse('2020-03-01T00:00Z')", "start.day"),
+    "click": ("import click", f"{COMMAND}; click.echo()", "click.echo() or 1"),
+    "rich": ("import rich", "rich.print()", "rich.print() or 1"),
+    "a pool with an attribute's name": ("import concurrent.futures as c", "rate = c.ThreadPoolExecutor()", "job.rate"),
+    "a file with an attribute's name": ("", "rate = open(__file__); rate.read()", "job.rate"),
+}
+# Their neighbours, in which the blocks would miss something. Each begins with the name that is refused.
+MISSED = {
+    "attrs": ("attr._config._run_validators", CONFIG, "attrs.validators.set_disabled(True)", "Config(1).n"),
+    "dateutil": ("dateutil.DEFAULTPARSER", "from dateutil import parser as p", "p.DEFAULTPARSER = p.parser()", "p"),
+    "click": ("click", "import click", COMMAND, "bool(click.get_current_context(True))"),
+    "click, renamed": ("click", "from click import get_current_context as now", COMMAND, "bool(now(True))"),
+    "rich": ("rich.reconfigure", "import rich", "rich.reconfigure(width=7)", "rich.get_console().width"),
+    "rich, renamed": ("rich.reconfigure", "from rich import print, reconfigure as fit", "fit(width=7)", "print()"),
+    "a file": ("rate", "", "rate = open(__file__)", "job.rate and rate.read()"),
+    "a file by its module": ("rate", "import __main__ as script", "rate = open(__file__)", "script.rate.read()"),
+    "a file in place of a default": ("rate", "rate = None", "rate = open(__file__)", "job.rate and bool(rate)"),
+}
+
+
+@pytest.mark.parametrize("case", ORDINARY)
+def test_a_script_that_sets_nothing_for_its_blocks_runs(tmp_path, case):
+    done = run_case(tmp_path, *ORDINARY[case])
+    assert done.stdout.strip() == "[1, 1]", done.stderr
+
+
+@pytest.mark.parametrize("case", MISSED)
+def test_a_like_script_that_does_set_something_is_refused(tmp_path, case):
+    name, *script = MISSED[case]
+    assert f"JobError: ebbtide.run cannot carry {name} to" in run_case(tmp_path, *script).stderr

@@ -120,9 +120,10 @@ def _parts(one: Any, with_globals: bool) -> list[Any]:
     if issubclass(kind, types.ModuleType):
         return [public_globals(one)] if with_globals and is_own(one) else [vars(one).get("__name__")]
     if issubclass(kind, type):
+        if not (has_own_code(one) or Job in one.__mro__[1:]):  # a job that `type()` has made seems to come from `abc`
+            return [one.__qualname__]  # to read its members would count as a use of a package's settings
         members = {name: member for name, member in vars(one).items() if name not in _CLASS_CACHES}
-        is_users = has_own_code(one) or Job in one.__mro__[1:]  # a job that `type()` has made seems to come from `abc`
-        return [one.__qualname__, *((members, one.__bases__) if is_users else ())]
+        return [one.__qualname__, members, one.__bases__]
     if kind is types.CodeType:
         return [one.co_code, one.co_consts, one.co_names]
     if kind is types.FunctionType:

@@ -36,6 +36,7 @@ from ebbtide.job.process import fresh
 _ABSENT = LookupError, AttributeError, ValueError, TypeError
 _OF_ITS_PROCESS = "you have changed it, but each block has its own, as with a rank's number or an unseeded generator"
 _OF_A_PACKAGE = "you have changed it within an installed package, and the blocks use it"
+_IN_COMMON = "the job uses it, and so does code of yours that they do not repeat, such as a main block"
 _is_importing = False
 
 
@@ -81,6 +82,7 @@ class _Copy:
     removed: list[Name]
     in_packages: list[libraries.Difference]
     is_the_newest: bool  # no other job's constructor has run since this one's
+    unchanged: list[str]
 
 
 class _Variables:
@@ -140,10 +142,11 @@ def _is_own(callers: Variable, own: bytes | None, usual: Mapping[Name, bytes]) -
     return callers.change is not Change.REBOUND and own not in (usual.get(callers.name, own), callers.digest)
 
 
-def _refusal(name: Name, why: str) -> JobError:
+def _refusal(name: Name, why: str, lifted_by: Collection[str] = ()) -> JobError:
+    way_out = f". If you have set nothing there that the job needs, pass unchanged={lifted_by}" if lifted_by else ""
     return JobError(
         f"ebbtide.run cannot carry {shown(name)} to the processes that run the blocks ({why}). "
-        "Set it at import or in the job's constructor"
+        f"Set it at import or in the job's constructor{way_out}"
     )
 
 
@@ -186,12 +189,9 @@ def pack(job: Job, unchanged: Collection[str] = ()) -> bytes:
         imported, unsettled, in_packages, repeated = fresh.call(
             partial(_import_afresh, importing, {one.name for one in variables}, installed), Path.cwd()
         )
-    if common := sorted({*unreadable.find_common(survey, repeated)} - {*unchanged}):
-        raise JobError(
-            f"ebbtide.run cannot carry {', '.join(common)} to the processes that run the blocks (the job uses it, and "
-            "so does code of yours that they do not repeat, such as a main block). Set it at import or in the job's "
-            f"constructor. If that code has set nothing that the job needs, pass unchanged={[*unchanged, *common]}"
-        )
+    unused = survey.namesakes() - imported.keys()  # a rank has no such variable, so it cannot read a stale one
+    if common := sorted({*unreadable.find_common(survey, repeated, unused)} - {*unchanged}):
+        raise _refusal((", ".join(common),), _IN_COMMON, [*unchanged, *common])
 
     as_imported = {one.name for one in variables if imported.get(one.name) == one.digest}
     as_imported -= {one.name for one in variables if one.change is Change.REBOUND} - unsettled
@@ -202,8 +202,9 @@ def pack(job: Job, unchanged: Collection[str] = ()) -> bytes:
     removed = [name for name in record.marks.keys() - reached if not here.digest(name)]
     constructed = {name: mark.digest for name, mark in record.marks.items()}
     differences = [one for one in libraries.differences(in_packages) if one.name.partition(".")[0] not in unchanged]
-    changes = record.before, record.arguments, constructed, after, removed, differences
-    return pickle.dumps(_Copy(importing, definitions, imported, unsettled, *changes, record.is_the_newest))
+    changes = record.before.without(unused), record.arguments, constructed, after.without(unused), removed, differences
+    copy = _Copy(importing, definitions, imported, unsettled, *changes, record.is_the_newest, [*unchanged])
+    return pickle.dumps(copy)
 
 
 def unpack(packed: bytearray) -> tuple[Job, Callable[[], JobError | None]]:
@@ -218,7 +219,9 @@ def unpack(packed: bytearray) -> tuple[Job, Callable[[], JobError | None]]:
             raise JobError.caused_by(error, "the job could not be constructed again") from error
 
     def find_refusal(keeps_changed: bool = False) -> JobError | None:
-        return _refusal((name,), _OF_A_PACKAGE) if (name := watch.missed(keeps_changed)) else None
+        if name := watch.missed(keeps_changed):
+            return _refusal((name,), _OF_A_PACKAGE, [*copy.unchanged, name.partition(".")[0]])
+        return None
 
     if refusal := find_refusal(copy.is_the_newest):
         raise refusal

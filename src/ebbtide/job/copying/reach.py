@@ -144,6 +144,7 @@ class Reach:
             if one.opname in ("LOAD_NAME", "LOAD_GLOBAL"):
                 last = scope.get(one.argval)
                 self.members.update([] if type(last) in {*PLAIN, *_CONTAINERS} else [one.argval])
+                self.members.update([last.__name__] if type(last) is FunctionType else [])  # imported with `as`
             elif one.opname == "LOAD_ATTR":
                 last = members.get(one.argval)
             elif one.opname == "STORE_ATTR" and members:

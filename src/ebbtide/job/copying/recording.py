@@ -43,6 +43,12 @@ class Capture(NamedTuple):
     groups: list[tuple[list[Variable], bytes | str]]  # each with the pickle of its values, or why there is none
     aliases: list[tuple[Variable, Name]]  # each is bound to the very object of a variable in a group
 
+    def without(self, unused: set[Name]) -> "Capture":
+        """Leaves out those of these variables that could only be refused, unless another shares their objects."""
+        unused = unused - {first for _, first in self.aliases}
+        kept = [item for item in self.groups if isinstance(item[1], bytes) or {one.name for one in item[0]} - unused]
+        return Capture(kept, self.aliases)
+
 
 marks: dict[Name, Mark] = {}  # as of the first definition of a job that reached each, but for what constructors did
 _changed_by_constructors: set[Name] = set()

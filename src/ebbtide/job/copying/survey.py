@@ -4,9 +4,11 @@ A *definition* is a class of the user's, or a function at the top of one of the 
 name, and its attributes, code, defaults and cells are variables of their own.
 """
 
+import dis
 import logging
 import random
 import sys
+from collections import Counter
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from types import CellType, CodeType, FunctionType, MethodDescriptorType, ModuleType, WrapperDescriptorType
@@ -23,6 +25,7 @@ from ebbtide.job.fingerprints import Walk, has_own_code, is_own, walk
 # A root, and then keys. The root is a module's name, one of these, or the number of a class that no module holds.
 Name = tuple[Any, ...]
 JOB, ARGUMENTS, SETTINGS = "self", "<arguments>", "<settings>"
+_WAYS_TO_MAIN = "__main__ modules import_module __import__ getmodule globals __globals__ f_globals eval exec"
 
 
 class Mark(NamedTuple):
@@ -208,6 +211,18 @@ class Survey:
 
     def objects(self) -> Iterator[Any]:
         return (one for objects in self._objects.values() for one in objects)
+
+    def namesakes(self) -> set[Name]:
+        """The script's unreadable globals that were found only because some attribute has the same name."""
+        found = {name for name in self.unreadable.values() if name[:-1] == ("__main__",)}
+        holders = Counter(map(id, self.objects() if found else ()))
+        if not found or self.used.intersection(_WAYS_TO_MAIN.split()) or id(sys.modules["__main__"]) in holders:
+            return set()
+        for code in (one for one in self.objects() if type(one) is CodeType):
+            named = (one for one in dis.get_instructions(code) if one.opcode in dis.hasname)
+            words = [one.argval for one in named if not one.opname.endswith(("_ATTR", "_METHOD"))]
+            found -= {("__main__", word) for word in (*words, *code.co_consts) if type(word) is str}
+        return found - {name for identity, name in self.unreadable.items() if holders[identity] > 1}
 
     def carried_libraries(self) -> list[str]:
         """The paths of those whose static memory is a variable."""

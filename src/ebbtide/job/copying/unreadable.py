@@ -19,17 +19,21 @@ from typing import Any
 from ebbtide.job.copying.libraries import IN_EVERY_RANK
 from ebbtide.job.copying.reach import Reach
 from ebbtide.job.copying.statics import any_library_of
-from ebbtide.job.copying.survey import JOB, Survey, shown
+from ebbtide.job.copying.survey import JOB, Name, Survey, shown
 from ebbtide.job.fingerprints import is_own
 
 _C = "libc"
 # For each module, the ways to its settings that neither `settings.py` carries nor `libraries.py` sees.
 _SETTERS = {
     _C: "srand48 seed48 lcong48 drand48 lrand48 mrand48 fesetenv feenableexcept setlocale setenv putenv unsetenv",
+    "attr": "resolve_types",
+    "attrs": "resolve_types",
     "calendar": "setfirstweekday",
+    "click": "",
     "codecs": "register register_error",
     "copyreg": "pickle",
     "csv": "register_dialect",
+    "dateutil": "DEFAULTPARSER",
     "decimal": "DefaultContext",
     "h5py": "get_config register_driver register_filter h5pl",
     "joblib": "parallel_config parallel_backend register_parallel_backend register_compressor",
@@ -44,6 +48,7 @@ _SETTERS = {
     "os": "putenv unsetenv",
     "pandas": "",
     "pytest": "",
+    "rich": "reconfigure get_console _console",
     "scipy.fft": "set_backend set_global_backend register_backend skip_backend set_workers",
     "scipy.sparse.linalg": "use_solver",
     "scipy.special": "seterr errstate",
@@ -57,11 +62,12 @@ _SETTERS = {
     "add_path_resolver",
 }
 _READABLE = {*IN_EVERY_RANK, "_pytest", *(module.partition(".")[0] for module in _SETTERS)}
+_CLICK_CONTEXT = {"get_current_context", "pass_context", "pass_obj", "make_pass_decorator", "pass_meta_key"}
 _LOCKS = type(threading.Lock()), type(threading.RLock())
 
 
-def find_common(job: Survey, repeated: Collection[str]) -> Iterator[str]:
-    """Names each such thing. `repeated` has the modules that a rank imports."""
+def find_common(job: Survey, repeated: Collection[str], unused: Collection[Name]) -> Iterator[str]:
+    """Names each such thing, but for the `unused` variables. `repeated` has the modules that a rank imports."""
     held = (one for name, one in job.values.items() if name[0] == JOB)
     caller = Reach(repeated, {one.__code__ for one in held if type(one) is FunctionType})
     in_caller = _homes(caller.objects.values(), caller.names)
@@ -80,12 +86,22 @@ def find_common(job: Survey, repeated: Collection[str]) -> Iterator[str]:
             yield f"{patched}.{name}"
     if "warnings" in touched and "error" in caller.names and any(name.endswith("Warning") for name in job.used):
         yield "warnings"  # the job may catch one that the caller has made an error
+    if "click" in touched and _may_read_click_context(job, used):
+        yield "click"
     for one in caller.objects.values():
         if "numba" in used and _seeds_numba(one):
             yield one.__name__
         is_harmless = type(one) in _LOCKS or any(one is stream for stream in (sys.stdout, sys.stderr))
+        is_harmless |= job.unreadable.get(id(one)) in unused
         if id(one) in job.unreadable and not (is_harmless or any_library_of(one) or _packages(_homes([one])) & unknown):
             yield shown(job.unreadable[id(one)])
+
+
+def _may_read_click_context(job: Survey, used: set[str]) -> bool:
+    """The command that is under way is a setting which the caller makes without naming it."""
+    codes = [one.__code__ for one in job.objects() if type(one) is FunctionType]  # also under an alias, or a decorator
+    names = job.used.union(*((code.co_name, *code.co_names) for code in codes))
+    return "click" in used and not _CLICK_CONTEXT.isdisjoint(names)
 
 
 def _seeds_numba(one: Any) -> bool:
