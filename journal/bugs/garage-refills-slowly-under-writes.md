@@ -11,5 +11,6 @@ and only then is the rest of the data fetched. All of it competes with the jobs'
 
 **Still open.** After the first of those changes, on a host with no idle core, a `--large` campaign wrote about 25 MB a second. One refill of 5 GB took 109 s, and
 one of 8 GB took 243 s, of which 116 s were the pushes. That failed the campaign. Pushing at once saves a third of that stage at most.
+In a later `--large` campaign on ten cores of its own, the longest catch-up took 96 s.
 
 This has no expected failure, since it shows only with many gigabytes and starved cores.

@@ -1,0 +1,12 @@
+# The fault campaign can miss every drain for a program's save
+
+Status: open
+
+**Found by** `python -m tests.campaign DIR --large --seed 9202 --faults 300`, which failed with "no fault struck a program while draining for a save". No answer was wrong.
+
+**Cause.** Only 3 of its 19 jobs were programs, and they drained for a save 19 times among the faults, out of 371 drains in all. The lane for drains watches one job at a time, and
+mostly one that is about to move. Moves have lanes that watch every job of a kind, but saves have none.
+
+**Proposed fix.** Give `Storm._on_moves` the hold's purpose as a parameter, and add a lane for programs' saves.
+
+This has no expected failure, since it shows only by chance, in a run of ten minutes.
