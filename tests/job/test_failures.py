@@ -5,6 +5,7 @@ import os
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 import pytest
@@ -159,7 +160,8 @@ def test_a_call_that_makes_no_sense_raises_with_its_cause():
 
 @pytest.mark.parametrize("message", ENDINGS)
 def test_a_mistake_in_a_step_fails_with_its_cause(message):
-    assert_fails(ebbtide.run, job_of(3, ENDINGS[message]), message)
+    run = partial(ebbtide.run, unchanged=["cffi"])  # this function names steps that use it, and might have called them
+    assert_fails(run, job_of(3, ENDINGS[message]), message)
 
 
 @both_ways

@@ -87,7 +87,7 @@ def test_it_works_over_tls(page, cluster, tmp_path):
 
 
 def test_a_job_at_fixed_size_costs_the_same_as_at_fixed_size(page, start_cluster, tmp_path):
-    cluster = start_cluster(speed=5)  # a job gets a verdict only after a minute of cloud time
+    cluster = start_cluster(speed=5, tuning={"shortest_judged_s": 60 / 5})
     start_job(cluster, tmp_path)
     open_page(page, cluster)
     expect(page.locator(".tile", has_text="Against fixed size").locator("strong")).to_have_text("the same")
