@@ -106,6 +106,19 @@ def test_a_machine_is_launched_for_a_lodger_that_needs_it_though_its_claim_fits(
     assert all(len(host.grants) == 1 for host in hosts)
 
 
+@pytest.mark.parametrize("yields", [False, True])
+def test_a_lodger_that_yields_does_not_wait_for_the_rest_of_its_claim(yields: bool) -> None:
+    lodger, *hosts = lodged(pool := Pool())
+    for host in hosts:
+        lent = lodger.members.get(next(iter(host.members)), 0) * lodger.claim / SLOTS
+        host.share(SLOTS - lent, spread=1.0, stays_together=True)
+    pool.run(2)
+    lodger.share(8.0, spread=1.0, stays_together=True, may_lodge=True, yields=yields)
+    pool.run(2)
+    assert lodger.claim < SHORT_PART * 8
+    assert bool(pool.plan.waits) != yields
+
+
 @pytest.mark.parametrize("which", range(3))
 def test_a_host_that_wants_whole_cores_stays_in_one_piece_and_its_lodger_leaves(which: int) -> None:
     _, *hosts = lodged(pool := Pool())
