@@ -132,7 +132,7 @@ These ran on an Intel VM, after [guests](guests.md) were added, which change not
 | | | 0.53 | 1.57 | 1.06, 1.11, 1.12 |
 | held out: CloverLeaf 3, Quantum ESPRESSO 4 and 3, **with a test suite on the same CPUs** | 13 to 37 | 0.62 | 2.61 | 1.56, 1.20, 1.37 |
 
-The last row shows only that the answers are right; the held-out mix has no clean timing. One more run of the first mix shared a CPU with tests, and gave 1.43, with stretches of 0.67 to 1.53.
+The last row shows only that the answers are right; the held-out mix ran twice more, on CPUs of its own. Its floor was then 0.79, so it needed all eight cores and was outside the target. It billed 1.72 and 1.85 times that, with stretches of 1.54 to 1.71. One more run of the first mix shared a CPU with tests, and gave 1.43, with stretches of 0.67 to 1.53.
 Some jobs spent 1.1 s outside their iterations, and the others 0.2. That is 3% of these short runs, and the slowest job of each run of the first mix was among them. Its cause was not found.
 
 ## Claims

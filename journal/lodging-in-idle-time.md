@@ -58,3 +58,23 @@ Hosts keep their cautious claims, which follow their slack. These rules stayed, 
 | A host that waits for whole cores stays in one piece, and a lodger's last worker may leave. | The third point above. |
 
 The simulator also turned out to compute a spread job's round trips and never charge them. Charging them raised `desk` from 268 to 273 machine-minutes.
+
+## The whole run
+
+One run of 336c5b08, on the same twelve VMs (AMD EPYC, family 26), with a quota of 12. The references had ended 19 minutes before it began.
+
+```sh
+python -m benchmarks.fleet report benchmarks/fleet/latest.json --references benchmarks/fleet/latest-references.jsonl
+```
+
+**It billed 323 machine-minutes, against 312 for `mpiexec`, or 1.035.** Every answer was right. `groundwater` was late, at 1.27, and said so; the other eleven took 0.93 to 1.08. The baselines' median error was 3.5%, and the worst 9%.
+
+**It did not test lodging.** This time the pool passed for even, so nine jobs were spread, with 9 to 18 workers on up to seven machines. The same VMs had counted as uneven twenty minutes earlier, so the choice between the two policies is partly chance.
+Spreading made none of the nine late, but saved nothing either: it held 10 or 11 machines for 11 or 12 jobs, and they took 3% longer. `groundwater`'s lateness cost 8 of the 11 extra minutes.
+Alone on one of these VMs, in one short run each, it iterated for 1.28 of `mpiexec`'s time with [roaming](roaming-blocks.md) and 1.38 without.
+
+In the stopped run, `seismic` took 1.6 times its reference on a machine of its own, and stayed there. Its baseline came from that machine too. We did not find the cause; alone on another it took 0.92.
+
+## What is left to try
+
+Three whole fleets have billed 1.07, 1.00 and 1.035. On machines of eight cores, a job fills one, and every core that is shared costs a network and a slower neighbour. Machines with several jobs each would let them share without either. That has not been tried on this fleet.

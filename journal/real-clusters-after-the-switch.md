@@ -157,6 +157,7 @@ All runs had `--faults 300` and ten cores, with other work on the host's remaini
 | 9201 | `--sharing` | 1d9f813 | 322 | 33 | clean, on 168,426 facts. Ten jobs shared cores. Only 2 faults struck a Python job's floating ranks, and 1 a program's drain for a save. |
 | 9202 | `--large` | 1d9f813 | 311 | 19 | **failed** 1 check of coverage: [no fault struck a program's drain for a save](bugs/campaign-can-miss-a-programs-save.md). No answer was wrong, and the audit held on 85,001 facts. The longest refill took 96 s. |
 | 9203 | | 1d9f813 | 313 | 29 | clean, on 105,342 facts |
+| 9204 | `--sharing` | 265f1f4 | 321 | 27 | **failed:** a Garage node [had not refilled](bugs/garage-refills-slowly-under-writes.md) in 180 s. No answer was wrong, coverage was met, and the audit held on 154,406 facts. |
 
-No campaign has run on the later changes to the allocator and to `ebbtide.run`. In 9108, one Garage node set aside the database of its old disk as unusable, and refilled it.
+Only 9204 has run on the later changes to the allocator and to `ebbtide.run`. In 9108, one Garage node set aside the database of its old disk as unusable, and refilled it.
 We did not find why; the campaign may have copied that disk before the paused node had quite stopped.

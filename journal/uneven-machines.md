@@ -81,6 +81,8 @@ The baselines' median error was 6%, against machines that were not quite the one
 So a job at home now claims all that it keeps busy, and a lodger gets only time that would stand idle. It also runs [at the idle priority](cores-through-the-kernel.md) there. **Neither change has run on separate machines.**
 From the table we expect about 385, or 0.96, with no job lodging in this fleet.
 
+[A later trial](lodging-in-idle-time.md) lent more, and was withdrawn.
+
 ## Why not 0.75
 
 The jobs compute for 66% of their billed cores under `mpiexec` on these VMs, and boots take 3.5% of the bill. So 0.75 needs the machines to be about 93% busy with useful work.
