@@ -7,4 +7,4 @@ Status: open
 - At 12 Mbit/s, a job with 68 MiB of state had uploaded 583 MiB after 401 s, and had no checkpoint. Nothing was sent twice. A first checkpoint holds the ranks' images and libraries too.
 - One machine was cut off from the store, but not from the controller. Its job went on iterating for the 130 s that it was watched, unsaved and unmoved, though other machines could be had.
 
-The causes have not been traced, so there is no expected failure yet.
+The causes have not been traced, so this has no expected failure yet.
