@@ -14,3 +14,6 @@ The fault, the limits and the assertions are as they were.
 **Test.** `tests/faults/test_bad_machine.py::test_a_job_leaves_a_machine_on_which_it_keeps_crashing`. With a pause of 4, 5 or 7 s before the last
 `submit`, the case with no spare fails without the change and passes with it. I expected the same of the other two cases, but those pauses did not
 bring their failure back.
+
+**Its fault could also follow the job.** A variable marked the faulty host. One run saved iteration 1 there before it crashed, so its ranks took the variable to the sound host, and the job was rightly given up.
+A rank now crashes only while its directory is on the faulty host.

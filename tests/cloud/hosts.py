@@ -24,7 +24,10 @@ class Braked(ConjugateGradients):
         if block.index == 0 and os.path.exists(self.brake):
             time.sleep(0.2)
         if os.environ.get("EBBTIDE_FAULTY_HOST") and block.iteration % 3 == 2:
-            os.kill(os.getpid(), signal.SIGSEGV)
+            with open("/proc/self/mountinfo") as mounts:  # a saved rank takes its environment to other hosts
+                is_still_there = "/faulty/machines/" in os.getcwd() + mounts.read()
+            if is_still_there:
+                os.kill(os.getpid(), signal.SIGSEGV)
         return super().step(block, state)
 """
 
