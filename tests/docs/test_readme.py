@@ -3,7 +3,7 @@
 import subprocess
 import sys
 
-from ebbtide.fabric.library import library_folder
+from ebbtide.fabric.library import IN_A_WHEEL, library_folder
 from tests.conftest import run_command
 from tests.docs.pages import ROOT, listings, shell
 
@@ -29,7 +29,8 @@ def test_an_installed_copy_has_every_file_and_runs(tmp_path):
     subprocess.run([sys.executable, "-m", "pip", "install", "--quiet", *offline, ROOT], check=True)
     files = [file for file in (ROOT / "src").rglob("*") if file.is_file() and "__pycache__" not in file.parts]
     current = library_folder()  # a checkout also keeps the builds of earlier sources
-    files = [file for file in files if current.parent not in file.parents] + list(current.iterdir())
+    files = [file for file in files if current.parent not in file.parents]
+    files += [IN_A_WHEEL / file.name for file in current.iterdir()]
     assert [file for file in files if not (tmp_path / file.relative_to(ROOT / "src")).exists()] == []
     assert "Same bits" in shell(
         "bin/ebbtide check ebbtide/examples/heat.py:Heat -p size=32 -p blocks=4 --iterations 2",

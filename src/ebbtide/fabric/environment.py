@@ -1,12 +1,16 @@
-"""The variables that make a stock MPICH, or Open MPI, run on the message library."""
+"""The variables that make a stock MPICH, or Open MPI, run on the message library.
+
+A job keeps for life the MPI settings that it began with. At an upgrade, some of its ranks may have started a program
+that others have yet to start, and they must agree. So the library still serves every earlier release's settings.
+"""
 
 import functools
 import importlib
 import importlib.metadata
 import mmap
+import os
 import re
 from collections.abc import Mapping, MutableMapping
-from contextlib import suppress
 from pathlib import Path
 
 from ebbtide.fabric import formats, library
@@ -41,6 +45,7 @@ _OPEN_MPI = {
 }
 # MPICH and Open MPI name their own start-up functions in error messages, so even a stripped copy has these.
 _INSIDE_AN_MPI = (b"MPIR_Init_thread\0", b"MPII_Init_thread\0", b"ompi_mpi_init: ")
+_ANY_BUILD = re.compile(r"(?<![^: ])/[^: ]*/ebbtide/fabric/built/[0-9a-f]{16}")
 
 
 def job_environment(ranks: int, inherited: Mapping[str, str], mpi_folder: str | None = None) -> dict[str, str]:
@@ -48,17 +53,11 @@ def job_environment(ranks: int, inherited: Mapping[str, str], mpi_folder: str | 
 
     `mpi_folder` is where a rank sees the folder that `link_mpi` has filled. Only compiled programs need one.
     """
-    folder = library.library_folder()
     # Another launcher's variables, as in a Slurm allocation, would send MPI to that launcher.
     environment = {name: value for name, value in inherited.items() if not name.startswith(("PMI_", "PMIX_"))}
     environment |= _MPICH | _OPEN_MPI
     environment |= dict.fromkeys(["PMI_SIZE", "OMPI_COMM_WORLD_SIZE"], str(ranks))
-    environment |= {
-        "PMI_FD": str(formats.PMI_FD),
-        "FLUX_PMI_LIBRARY_PATH": str(folder / library.PMI),
-        "EBBTIDE_LIBBLOCK": str(folder / library.BLOCK),
-        "EBBTIDE_LIBCRYPTO": _libcrypto(),
-    }
+    environment |= {"PMI_FD": str(formats.PMI_FD)} | _library_paths()
     return environment | _for_the_loader(environment, mpi_folder)
 
 
@@ -66,7 +65,18 @@ def lost_variables(environment: Mapping[str, str], mpi_folder: str) -> dict[str,
     """What a program that a rank executes needs back. Scripts set the loader's variables anew, as `mpiexec` allows."""
     if environment.get("PMI_FD") != str(formats.PMI_FD):
         return {}
-    return _for_the_loader(environment, mpi_folder)
+    renewed = renewed_paths(environment)
+    return renewed | _for_the_loader({**environment, **renewed}, mpi_folder)
+
+
+def renewed_paths(environment: Mapping[str, str]) -> dict[str, str]:
+    """New values for the variables that name another install's libraries, as a saved rank's do after an upgrade."""
+    folder = str(library.library_folder())
+    current = _library_paths()
+    for name in "LD_PRELOAD", "LD_LIBRARY_PATH":
+        if " " not in folder:  # or else `_for_the_loader` puts the folder first in the search
+            current[name] = _ANY_BUILD.sub(lambda _: folder, environment.get(name, ""))
+    return {name: value for name, value in current.items() if environment.get(name, value) != value}
 
 
 def hide_from_children(environment: MutableMapping[str, str]) -> None:
@@ -78,6 +88,15 @@ def hide_from_children(environment: MutableMapping[str, str]) -> None:
     preloads = environment.pop("LD_PRELOAD", "").split(":")
     if others := ":".join(entry for entry in preloads if Path(entry).name != library.FABRIC):
         environment["LD_PRELOAD"] = others
+
+
+def _library_paths() -> dict[str, str]:
+    folder = library.library_folder()
+    return {
+        "FLUX_PMI_LIBRARY_PATH": str(folder / library.PMI),
+        "EBBTIDE_LIBBLOCK": str(folder / library.BLOCK),
+        "EBBTIDE_LIBCRYPTO": _libcrypto(),
+    }
 
 
 def _for_the_loader(environment: Mapping[str, str], mpi_folder: str | None) -> dict[str, str]:
@@ -113,8 +132,11 @@ def link_mpi(folder: Path) -> None:
     folder.mkdir(parents=True, exist_ok=True)
     # The library looks for its own dependencies in `mpich`, beside the name by which it was found.
     for name, target in {"libmpi.so.12": mpi, "libmpich.so.12": mpi, "mpich": mpi.with_name("mpich")}.items():
-        with suppress(FileExistsError):
-            (folder / name).symlink_to(target)
+        link = folder / name
+        if link.is_symlink() and link.readlink() != target:
+            link.unlink()
+        if not os.path.lexists(link):
+            link.symlink_to(target)
 
 
 def contains_mpi(program: Path) -> bool:

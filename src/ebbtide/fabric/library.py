@@ -1,6 +1,6 @@
 """Finds the compiled message library, and builds it with the compiler of the `ziglang` package.
 
-The library's folder is named after a digest of its sources, so a stale build is never found. The wheel's build runs
+A build holds a file that is named after a digest of its sources, so a stale one is never found. The wheel's build runs
 this file alone, which is why it imports nothing of Ebbtide.
 """
 
@@ -19,6 +19,8 @@ from pathlib import Path
 FABRIC, PMI, BLOCK, LENGTHS = "libfabric.so.1", "libpmi.so", "libblock.so", "liblengths.so"
 SOURCES = Path(__file__).parent / "c"
 _BUILT = Path(__file__).parent / "built"
+# A saved process may load a library by the path that it was given before an upgrade. So this name must never change.
+IN_A_WHEEL = _BUILT / "04d5a9af6a660a6f"
 GLIBC = "2.28"  # the oldest that the `mpich` wheel runs on
 
 
@@ -33,6 +35,8 @@ def library_folder() -> Path:
     for source in sorted([*SOURCES.glob("*.[ch]"), *SOURCES.glob("*.map")]):
         digest.update(source.read_bytes())
     folder = _BUILT / digest.hexdigest()[:16]
+    if (IN_A_WHEEL / folder.name).exists():
+        return IN_A_WHEEL
     if not folder.exists():
         _build_once(folder)
     return folder
@@ -64,6 +68,7 @@ def _build_once(folder: Path) -> None:
             (unfinished := Path(scratch) / "library").mkdir()
             target = f"{platform.machine()}-linux-gnu.{GLIBC}"
             compile_into(unfinished, [sys.executable, "-m", "ziglang", "cc", "-target", target, "-O2", "-s"])
+            (unfinished / folder.name).touch()
             unfinished.rename(folder)
 
 

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
+from pathlib import Path
 from time import perf_counter
 
 import msgspec
@@ -17,7 +18,7 @@ from ebbtide.directory.noting import CONSTRUCTING
 from ebbtide.directory.rank_files import RankFiles
 from ebbtide.directory.shipped import SHIPPED_AT
 from ebbtide.fabric import events
-from ebbtide.fabric.environment import lost_variables
+from ebbtide.fabric.environment import link_mpi, lost_variables, renewed_paths
 from ebbtide.fabric.placement import Segment
 from ebbtide.launcher import endings, interface
 from ebbtide.launcher.background import Background
@@ -25,6 +26,7 @@ from ebbtide.launcher.commands import command_for, why_no_python
 from ebbtide.launcher.cores.floating import IDLE_STEPS
 from ebbtide.launcher.cores.worker_core import WorkerCore
 from ebbtide.launcher.hooks import Hooks
+from ebbtide.launcher.installs import check_installs, installs_for, unrecorded_installs
 from ebbtide.launcher.ports import Ports, SavedPorts
 from ebbtide.launcher.settings import Settings
 from ebbtide.protocol.peer import SETUP
@@ -54,6 +56,7 @@ class Record(Struct, frozen=True):
     mpi_process: int | None = None  # the id, as the rank sees it, of the process that is in MPI
     is_state_only: bool = False
     empty_bytes: int = 0  # its memory when it first joined MPI, which is mostly its interpreter and libraries
+    installs: list[str] | None = None  # see `installs_for`
 
     @classmethod
     def decode(cls, encoded: bytes) -> "Record":
@@ -120,6 +123,7 @@ class Resident:
             self.hooks.is_state_only = record.is_state_only
         self.ports = Ports(rank, settings, record.ports, self.hooks, household.background, self._on_fabric)
         self._record = record
+        self._installs = installs_for(settings.spec) if record.installs is None else record.installs
 
     @property
     def is_alive(self) -> bool:
@@ -206,8 +210,12 @@ class Resident:
         """The rank stays frozen until it has a placement. Raises `Unfit`."""
         setup, _ = await self._set_up(parcel)
         if self.status is None:
+            if self._record.installs is None:
+                self._installs = unrecorded_installs(self._household.settings.spec, image.head)
+            check_installs(self._installs)
             self.is_held = True
             self._adopt(process := await Rank.restore(setup, image, stored, mould))
+            link_mpi(Path(setup.home, "mpi"))  # the saved links lead to the install that the rank began with
             in_mpi = (pid for pid in process.pids() if process.inner_id(pid) == self._record.mpi_process)
             self._mpi_pid = next(in_mpi, process.pid) if self.ports.fabric.is_joined else None
         else:
@@ -288,7 +296,7 @@ class Resident:
             self.holds_locks = (await self.process.capture()).holds_locks
         mpi_process = self.process.inner_id(self._mpi_pid) if self.process and self._mpi_pid else None
         is_state_only = bool(self.hooks and self.hooks.is_state_only)
-        record = Record(self.ports.save(), self.status, mpi_process, is_state_only, self.empty_bytes)
+        record = Record(self.ports.save(), self.status, mpi_process, is_state_only, self.empty_bytes, self._installs)
         return msgspec.msgpack.encode(record)
 
     async def copy(self, buffer: Buffer) -> Image:
@@ -381,9 +389,8 @@ class Resident:
         """Called on the tracer's thread."""
         if endings.is_open_mpis_launcher(pid):
             self._launchers.add(pid)
-        if not self.hooks:
-            with suppress(PermissionError):  # a program that may be executed, but not read
-                set_variables(pid, partial(lost_variables, mpi_folder=f"{HOME}/mpi"))
+        with suppress(PermissionError):  # a program that may be executed, but not read
+            set_variables(pid, renewed_paths if self.hooks else partial(lost_variables, mpi_folder=f"{HOME}/mpi"))
 
     def _before_process_end(self, pid: int) -> None:
         """Called on the tracer's thread."""
