@@ -11,6 +11,7 @@ from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.launcher.cores.table import WORKERS_PER_CORE
 from ebbtide.protocol.agent_settings import Timeouts
 from ebbtide.protocol.control import LaunchSpec, Orders, TaskOrder
+from ebbtide.protocol.peer import Served
 from ebbtide.store.blobs import DirectorySpec
 from ebbtide.transport.identity import Identity
 
@@ -376,8 +377,10 @@ def test_a_machine_that_cannot_fetch_a_jobs_files_says_so():
     assert "No space left" in status.ended and status.blame == "machine"
 
 
-@pytest.mark.parametrize(("answers_for_s", "on_for_s"), [(0, 90), (300, 390)])
-def test_a_machine_whose_workers_are_busy_stays_on_for_as_long_as_their_coordinator_says(answers_for_s, on_for_s):
+@pytest.mark.parametrize(("answers_for_s", "needed", "on_for_s"), [(0, 1, 90), (300, 1, 390), (300, 2, 90)])
+def test_a_machine_whose_workers_are_busy_stays_on_for_as_long_as_their_coordinator_says(
+    answers_for_s, needed, on_for_s
+):
     driver = Driver()
     driver.order(1)
     driver.announce(driver.tasks()[1])
@@ -386,8 +389,8 @@ def test_a_machine_whose_workers_are_busy_stays_on_for_as_long_as_their_coordina
     while not driver.all(m.PowerOff):
         driver.actions.clear()
         driver.wait(1)
-        if driver.all(m.AskCoordinator):
-            driver.machine.served_at(min(driver.now, answers_for_s))
+        for question in driver.all(m.AskCoordinator):
+            driver.machine.answered(question, driver.now, Served(driver.now - answers_for_s, frozenset([needed])))
     assert driver.now == on_for_s
 
 

@@ -55,7 +55,7 @@ def test_every_state_is_read_whichever_one_object_is_bad(sizes, fault, checkpoin
         extents = reader.manifest(ref).extents
         assert {(piece.kind, piece.block): bytes(piece.data) for piece in reader.read(extents)} == expected
         assert {(extent.kind, extent.block): bytes(reader.piece(extent)) for extent in extents} == expected
-    checkpoints.sweep(6)
+    checkpoints.sweep(6, 1)
     assert not blobs.keys("jobs/j/")
 
 
@@ -86,7 +86,7 @@ def test_foreign_files_are_passed_over(checkpoints, tmp_path):
         (tmp_path / folder).mkdir(exist_ok=True)
         for name in ".nfs0000000004a1", "Thumbs.db", "x-y-z":
             (tmp_path / folder / name).touch()
-    checkpoints.sweep(5)
+    checkpoints.sweep(5, 1)
     checkpoints.sweep_files(checkpoints.manifest(ref))
     checkpoints.discard_rolled_back(2, ref)
     tree.collect(root)

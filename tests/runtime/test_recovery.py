@@ -8,8 +8,8 @@ from ebbtide.runtime.actions import SendReport
 from ebbtide.runtime.coordinator import checkpointer
 from ebbtide.runtime.coordinator.failures import CAUSE_S
 from ebbtide.runtime.coordinator.watchdog import Watchdog
-from ebbtide.store.checkpoint import CheckpointStore
-from ebbtide.store.manifest import Piece
+from ebbtide.store.checkpoint import CheckpointStore, Draft
+from ebbtide.store.manifest import Piece, name_of
 from tests.runtime.stage import Stage
 from tests.sim.ring import Ring
 from tests.sim.tasks import MemoryBlobs
@@ -125,10 +125,23 @@ def test_old_checkpoints_are_collected():
     assert kept == {save.iteration for save in stage.saves[-2:]}
 
 
+def test_a_coordinator_that_wakes_deletes_nothing_of_a_later_attempt():
+    """The later attempt has gone back to the start, so its iterations are lower than the sweeper's."""
+    store, pieces = CheckpointStore(MemoryBlobs(), "j"), [Piece("state", 0, memoryview(b"x"))]
+    saves = {at: store.commit(Draft(*at, pieces, [], None, b"", False)) for at in [(9, 1), (20, 2), (90, 2), (5, 3)]}
+    store.blobs.put(store.new_files_key(5, 3) + ".0", [b"file"])
+    later = {key for key in store.blobs.objects if name_of(key) == (5, 3)}
+    store.sweep(90, 2)
+    store.sweep_files(saves[90, 2][1])
+    assert set(map(name_of, store.blobs.objects)) == {(90, 2), (5, 3)}
+    store.discard_rolled_back(2, None)
+    assert later <= store.blobs.objects.keys()
+
+
 def test_constant_data_that_an_older_release_stored_outlasts_its_checkpoint():
     store, pieces = CheckpointStore(MemoryBlobs(), "j"), [Piece("constant", 0, memoryview(b"mesh"))]
     extents = store.store(1, 1, pieces)
-    store.sweep(5)
+    store.sweep(5, 1)
     assert list(store.read(extents)) == pieces
 
 

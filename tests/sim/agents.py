@@ -119,8 +119,7 @@ class Agent(Process):
 
     def _heartbeat(self):
         self.after(HEARTBEAT_S, self._heartbeat)
-        if self.core.ends_at is not None:
-            self._name_coordinators()
+        self._name_coordinators()
         self._carry_out(self.core.tick(self.kernel.now))
         self._report()
 
@@ -161,6 +160,9 @@ class Agent(Process):
                     self.kill_child(number)
                 case machine.KeepCopies(jobs, identities):
                     self._keep(jobs, identities)
+                case machine.AskCoordinator():
+                    coordinator = self.world.ground.listeners[action.address]
+                    self.kernel.stream(self, coordinator, self._be_answered, coordinator, action, self.kernel.now)
                 case machine.WarnCoordinator():
                     coordinator = self.world.ground.listeners[action.address]
                     self.kernel.stream(self, coordinator, coordinator.on_notice, action.tasks_here, action.left_s)
@@ -171,6 +173,10 @@ class Agent(Process):
                 case machine.PowerOff(why):
                     self.world.tell(self, "powering off", {"why": why})
                     self.world.cloud.end(self.host, "powered off")
+
+    def _be_answered(self, coordinator, question, asked_at):
+        answer = coordinator.core.served(self.kernel.now)
+        self.kernel.stream(coordinator, self, self.core.answered, question, asked_at, answer)
 
     def _keep(self, jobs, identities):
         for job in sorted(self.keepers.keys() - jobs):

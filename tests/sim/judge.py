@@ -237,14 +237,19 @@ class Judge:
             demand(facts["claim"] >= owed - 1e-3, "the claim of %s is cut: %s", facts["job"], facts)
 
     def _serves(self, agent):
-        """Whether the agent runs a task of an attempt that iterates, or is in a first or last round of any length."""
-        attempts = {(task.order.job, task.order.term) for task in agent.tasks}
+        """Whether the agent has a part in an attempt that iterates, or is in a first or last round of any length."""
+        attempts = {(task.order.job, task.order.term) for task in agent.tasks if self._has_a_part(task.order)}
         for order in [task.order for task in self.world.tasks() if (task.order.job, task.order.term) in attempts]:
             task, attempt = self.jobs[order.job].tasks[order.task], self.jobs[order.job].attempts[order.term]
             moving = self.kernel.now - attempt.iterated_at < 5 or not task.has_iterated or attempt.in_last_round
             if task.in_charge and not task.broken and moving:
                 return True
         return False
+
+    def _has_a_part(self, order):
+        """A worker that has handed off its blocks has none, though it lives until a controller dismisses it."""
+        task, attempt = self.jobs[order.job].tasks[order.task], self.jobs[order.job].attempts[order.term]
+        return task.blocks or task.unacknowledged or task.unsaved or task.in_charge or not attempt.epochs
 
     def _powering_off(self, agent):
         """A long time with no leader excuses the loss of the attempts that have stood still, and of no others."""

@@ -265,7 +265,7 @@ class CoordinatorShell(TaskShell):
             case actions.DiscardRolledBack():
                 self.in_background(lambda: self.checkpoints.discard_rolled_back(self.order.term, action.restored))
             case actions.Sweep():
-                self.in_background(lambda: self.checkpoints.sweep(action.keep_from))
+                self.in_background(lambda: self.checkpoints.sweep(action.keep_from, self.order.term))
             case _:
                 super().carry_out(action)
 

@@ -162,6 +162,28 @@ def test_with_no_controller_every_machine_ends_within_two_minutes():
         world.finish()
 
 
+@pytest.mark.parametrize("model", ["python", "program"])
+@pytest.mark.parametrize("emptied", ["by a shrink", "of workers", "of the coordinator too"])
+def test_with_no_controller_a_machine_that_a_job_has_left_ends_within_two_minutes(model, emptied):
+    """The controller dies as the handoff begins. The coordinator's successor takes on a checkpoint not yet recorded."""
+    with World(0, slots=2, speed=1, models=(model,), step_s=0.2).running() as world:
+        job = start(world, 4, 500 if model == "python" else 120)
+        (coordinator,) = (task for task in world.tasks(job) if task.order.role == "coordinator")
+        (other,) = {task.host for task in world.tasks(job)} - {coordinator.host}
+        if emptied == "by a shrink":
+            world.client.ask("scale", job, 2)
+        else:
+            world.client.ask("drain", other if emptied == "of workers" else coordinator.host)
+        world.until(lambda: any(facts["assignment"] for facts in world.told("prepare")))
+        coordinator.core.attempt.limit.owes_checkpoint = True
+        world.faults.lose_every_controller(200)
+        held = world.cloud.inventory.held
+        world.run(120)
+        assert world.cloud.inventory.held == held - 1
+        world.finish()
+    assert record(world, job).rollbacks == 0
+
+
 @pytest.mark.parametrize("limit", ["time", "cost", "far off"])
 def test_with_no_controller_a_job_keeps_its_machines_only_until_its_limit(limit):
     with World(0, slots=2, speed=1).running() as world:

@@ -48,7 +48,7 @@ class Saves:
             extents = [extent for each in threads.map(part, set(owners.values())) for extent in each]
         self.ref, manifest = self.store.commit(Draft(iteration, 1, [], extents, base, b"", False))
         self.kept = [*self.kept[-1:], manifest]
-        self.store.sweep(self.kept[0].iteration)
+        self.store.sweep(self.kept[0].iteration, 1)
         self.store.sweep_files(self.kept[0])
         return manifest
 

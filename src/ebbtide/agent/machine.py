@@ -19,6 +19,7 @@ from ebbtide.job.process.position import Position
 from ebbtide.launcher.cores.table import WORKERS_PER_CORE
 from ebbtide.protocol.agent_settings import Timeouts
 from ebbtide.protocol.control import HEARTBEAT_S, Blame, LaunchSpec, Orders, TaskOrder, TaskStatus
+from ebbtide.protocol.peer import Served
 from ebbtide.store.blobs import S3Spec
 from ebbtide.transport.identity import Identity
 
@@ -100,8 +101,9 @@ class KeepCopies:
 
 @dataclass(frozen=True)
 class AskCoordinator:
-    """Ask when a job last made progress, since its workers here may be too busy to hear. Answered by `served_at`."""
+    """Ask when a job last made progress, since its workers here may be too busy to hear. Answered by `answered`."""
 
+    job: str
     launch: LaunchSpec
     address: str
     term: int
@@ -294,8 +296,13 @@ class TaskManager:
         """A task's job is making progress."""
         self._lease.renew(now)
 
-    def served_at(self, then: float) -> None:
-        self._lease.renew_as_of(then)
+    def answered(self, question: AskCoordinator, asked_at: float, served: Served) -> None:
+        """A job's progress keeps only the machines that it needs, and not one whose workers have handed off.
+
+        The answer counts from the asking, so one that a cut link has held up renews the lease no further.
+        """
+        if any((question.job, number) in self._tasks for number in served.tasks):
+            self._lease.renew_as_of(asked_at - max(served.ago_s, 0.0))
 
     def preempted(self, now: float, left_s: float) -> None:
         self.ends_at, self.changed = now + left_s, True
@@ -411,7 +418,7 @@ class TaskManager:
         for (job, term, (address, number)), pids in long_in_hook.items():
             if pids or self._lease.runs_low(now):
                 self._asked_at = now
-                self._actions.append(AskCoordinator(self._jobs[job].launch, address, term, number, tuple(pids)))
+                self._actions.append(AskCoordinator(job, self._jobs[job].launch, address, term, number, tuple(pids)))
 
     def _warn_coordinators(self, now: float) -> None:
         """The warning is repeated, since it may be lost, or the job may get another coordinator."""

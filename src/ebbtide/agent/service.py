@@ -38,7 +38,7 @@ from ebbtide.protocol.agent_settings import (
     Settings,
 )
 from ebbtide.protocol.control import HEARTBEAT_S, MachineReport, Orders
-from ebbtide.protocol.peer import Notice
+from ebbtide.protocol.peer import Notice, Served
 from ebbtide.runtime.mesh import AGENT, BUSY_AGENT, PREEMPTED_AGENT, target_name
 from ebbtide.store import disk
 from ebbtide.store.blobs import S3Spec
@@ -51,7 +51,6 @@ COMPUTES_S = 0.1  # of processor time between two questions. A loop that sleeps 
 
 log = logging.getLogger(__name__)
 _orders_decoder = msgspec.msgpack.Decoder(Orders)
-_decode_seconds = msgspec.msgpack.Decoder(float).decode
 
 
 async def serve(settings: Settings, first_base: Base, lifeline: int) -> None:
@@ -276,14 +275,13 @@ class Agent:
                     self._off.set_result(action)
 
     def _ask(self, question: machine.AskCoordinator) -> None:
-        """The answer counts from the asking, so one that a cut link has held up renews the lease no further."""
         asked_at = time.monotonic()
         used_s = {pid: tree_cpu_s(pid) for pid in question.pids}
         computes = any(cpu_s - self._cpu_s.get(pid, cpu_s) >= COMPUTES_S for pid, cpu_s in used_s.items())
         self._cpu_s |= used_s
 
-        def on_answer(age_s: bytes) -> None:
-            self._machine.served_at(asked_at - max(_decode_seconds(age_s), 0.0))
+        def on_answer(frame: bytes) -> None:
+            self._machine.answered(question, asked_at, msgspec.msgpack.decode(frame, type=Served))
 
         self._dial(question, BUSY_AGENT if computes else AGENT, on_answer)
 

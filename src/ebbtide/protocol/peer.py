@@ -14,8 +14,8 @@ from msgspec import Struct, field
 
 from ebbtide.autoscale.priority import Priority
 from ebbtide.base.trouble import Trouble
-from ebbtide.job.spec import Ending
-from ebbtide.protocol.control import Blame, Change, CopyRef
+from ebbtide.job.spec import CheckpointRef, Ending
+from ebbtide.protocol.control import Blame, Change, CopyRef, Directive
 from ebbtide.store.chunks import Span
 from ebbtide.store.manifest import Extent, KeptRank, Manifest, Piece
 from ebbtide.store.trees import SavedTree
@@ -84,6 +84,13 @@ class Notice(Struct, frozen=True, array_like=True):
 
     tasks: list[int]
     left_s: float
+
+
+class Served(Struct, frozen=True, array_like=True):
+    """Coordinator to an agent that asks: how long ago the job last made progress, and the tasks that it needs."""
+
+    ago_s: float
+    tasks: frozenset[int]
 
 
 # Coordinator to worker.
@@ -517,6 +524,9 @@ class Succeed(_Message, frozen=True):
     unpublished: Unpublished = field(default_factory=Unpublished)
     copies: CopySchedule = field(default_factory=CopySchedule)
     copied_ago_s: float = 0.0
+    # The rest matters only while no controller answers.
+    unrecorded: tuple[CheckpointRef | None, CheckpointRef | None] = (None, None)  # the offer, and the newest since
+    directive: Directive | None = None
 
 
 PeerMessage = (

@@ -146,9 +146,10 @@ class CheckpointStore(CheckpointReader):
         keys = *self._keys("state"), *self._keys_in(_WRITTEN)
         return [key for key in keys if needed.isdisjoint((key, key.rpartition(".")[0]))]
 
-    def sweep(self, keep_from: int, held: Sequence[CheckpointRef] = ()) -> None:
-        spared = {ref.iteration for ref in held}
-        self._delete([key for key in self.obsolete(keep_from) if name_of(key)[0] not in spared])
+    def sweep(self, keep_from: int, attempt: int, held: Sequence[CheckpointRef] = ()) -> None:
+        """Spares later attempts' keys. The sweeper may have been paused, and the job may have gone back since."""
+        spared, keys = {ref.iteration for ref in held}, self.obsolete(keep_from)
+        self._delete([key for key in keys if name_of(key)[0] not in spared and name_of(key)[1] <= attempt])
 
     def new_files_key(self, iteration: int, attempt: int) -> str:
         return f"{self._root}{_WRITTEN}/{_new_name(iteration, attempt)}"

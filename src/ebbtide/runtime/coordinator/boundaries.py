@@ -116,7 +116,7 @@ class Boundaries:
         """Sends an iteration's `Go`, which fixes its epoch for good. Ranks have been captured for `wave`."""
         attempt, reconfig, checkpointer, old = self._attempt, self._reconfig, self._checkpointer, self._reconfig.layout
         was_held = self._holds.current is not None
-        may_succeed = checkpointer.all_recorded and not was_held
+        may_succeed = (checkpointer.all_recorded or self._may_pass_on_offer(now)) and not was_held
         epoch = reconfig.next_epoch(iteration, wave, self._meter, may_succeed) if iteration > 0 else None
         layout = reconfig.layout
         if layout.epoch.coordinator == self._task:
@@ -126,10 +126,15 @@ class Boundaries:
         go = peer.Go(iteration, layout.epoch.number, epoch, save_soon=checkpointer.near(now), serving=serving)
         self._out.append(Send(tasks, attempt.claim.with_priority(go, now, self._meter.model, len(layout.members))))
 
+    def _may_pass_on_offer(self, now: float) -> bool:
+        """With no controller to record the offer, a wait for that would keep this coordinator's machine on."""
+        return self._checkpointer.may_begin and self._attempt.is_controller_away(now)
+
     def _plan_hold(self, now: float, iteration: int) -> None:
         """Plans to hold the ranks before `iteration`, if there is a reason. A checkpoint goes before a move."""
         holds, reconfig, is_suspending = self._holds, self._reconfig, self._attempt.is_suspending(now)
-        names_successor = reconfig.awaits_succession and self._checkpointer.all_recorded and not is_suspending
+        # No save begins while a succession waits for the last to be recorded, or saves in a row would starve it.
+        names_successor = reconfig.awaits_succession and self._checkpointer.idle and not is_suspending
         if self._attempt.program.abort or names_successor:
             return
         saves = is_suspending or self._is_checkpoint_due(now, iteration) or self._is_copy_due(now, iteration)

@@ -37,10 +37,15 @@ class Coordinator:
         self._failures = Failures(attempt, now)
         self._succession = Succession(attempt)
         self._reporter = Reporter(attempt, speed, now)
+        self._served_at = -math.inf
 
     @property
     def serving(self) -> bool:
         return self._failures.is_serving
+
+    def served(self, now: float) -> peer.Served:
+        """The answer to an agent whose machine's lease runs low."""
+        return peer.Served(now - self._served_at, frozenset(self._reporter.holding))
 
     def take_actions(self) -> list[CoordinatorAction]:
         actions = self._out[:]
@@ -208,6 +213,8 @@ class Coordinator:
         if heartbeat and attempt.live and attempt.phase != "starting":
             self._reporter.read_load(now)
         self._review(now, heartbeat)
+        if self.serving:
+            self._served_at = now
 
     # Starting an attempt, or taking one over from another coordinator.
 
@@ -270,6 +277,8 @@ class Coordinator:
             self._succession.receive(sender, message)
 
     def _take_over(self, now: float, predecessor: int, state: peer.Succeed) -> None:
+        if self.attempt.directive is None and state.directive:
+            self.on_directive(now, state.directive)
         early = self._succession.take_over(now, predecessor, state)
         self._reporter.start_clock(now - state.running_s)
         self._take_charge(now)

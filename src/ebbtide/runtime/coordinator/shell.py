@@ -1,7 +1,6 @@
 """Runs a coordinator's state machine on sockets."""
 
 import contextlib
-import math
 import time
 from collections.abc import Callable, Iterable
 from typing import Concatenate, ParamSpec
@@ -64,7 +63,6 @@ class CoordinatorShell(Shell):
         self._uplink = Uplink(
             context.controllers, launch.identity, context.network, label, self._on_directive, self._on_uplink
         )
-        self._served_at = -math.inf
         self._introduced: set[int] = set()
         self.mesh.on_agent, self.mesh.on_notice = self._answer_agent, _timed(self._core.on_notice)
         context.coordinated_by(address_of(context.listener), order.task)
@@ -76,15 +74,13 @@ class CoordinatorShell(Shell):
         self._loop.call_later(HEARTBEAT_S, self._tick)
         self._core.tick(_now())
         if self._core.serving:
-            self._served_at = _now()
             self._context.serving()
         self._act()
 
     def _answer_agent(self, link: Link, computes: bool) -> None:
-        """Says how long ago the job last renewed its machines' leases."""
         if computes:
             self._core.on_computing()
-        link.send(msgspec.msgpack.encode(_now() - self._served_at))
+        link.send(msgspec.msgpack.encode(self._core.served(_now())))
         link.close()
 
     def _introduce(self, tasks: Iterable[int]) -> None:
@@ -139,7 +135,7 @@ class CoordinatorShell(Shell):
                 )
             case Sweep():
                 self._history.note("sweep", keep_from=action.keep_from)
-                self._delete(lambda store: store.sweep(action.keep_from, action.held))
+                self._delete(lambda store: store.sweep(action.keep_from, order.term, action.held))
                 if oldest := action.oldest:
                     self._delete(lambda store: store.sweep_files(oldest, action.own_files_only, action.held))
             case DiscardRolledBack():

@@ -58,6 +58,8 @@ class Succession:
             unpublished=attempt.checkpointer.unpublished,
             copies=attempt.checkpointer.copies.schedule,
             copied_ago_s=now - attempt.checkpointer.copies.began_at,
+            unrecorded=(attempt.checkpointer.unrecorded.offer, attempt.checkpointer.unrecorded.newest),
+            directive=attempt.directive,
         )
         self._out.append(Note("succeeded", {"by": state.epoch.coordinator, "iteration": state.epoch.first}))
         self._out.append(Send([state.epoch.coordinator], state))
@@ -69,6 +71,7 @@ class Succession:
         attempt.reconfig.inherit(predecessor, state)
         attempt.checkpointer.inherit(state.base, now + state.save_in_s, state.unpublished)
         attempt.checkpointer.copies.inherit(state.copies, now - state.copied_ago_s)
+        attempt.checkpointer.unrecorded.offer, attempt.checkpointer.unrecorded.newest = state.unrecorded
         attempt.meter.restore(state.model)
         attempt.claim.restore(now + state.eligible_s)
         attempt.holds.placement_number, attempt.fences.number = state.placement, state.fence
