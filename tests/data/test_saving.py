@@ -41,6 +41,7 @@ def datasets(path):
         (b"raw", "text"),
         (2**53 + 1, 0.5),
         (-1, 2**63 + 1),
+        range(2**63 - 1, 2**63 + 1),
         (np.full(2, 2**60 + 1), np.ones(2)),
         (np.full(LARGE, 2**60 + 1), np.ones(LARGE)),
         (np.ones(LARGE), np.full(LARGE, b"a")),

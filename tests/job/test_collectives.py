@@ -93,11 +93,21 @@ def test_mixed_types_and_layouts_reduce_alike_anywhere():
         (lambda i: (1,) * (i + 1), "a tuple of 1, and another a tuple of 2"),
         (lambda i: {i: 1}, "a dict with keys"),
         (lambda i: 10**400 if i else 1.0, "too large"),
+        (lambda i: 2**53 + 1 if i else np.sum([]), "would be rounded"),
+        (lambda i: (1, 2**53 + 1) if i else (1, 0.0), "would be rounded"),
+        (lambda i: [2**53 + 1] if i else [0j], "would be rounded"),
     ],
 )
 def test_operands_that_do_not_match_fail_with_the_cause(value, message):
     with pytest.raises(JobError, match=message):
         each_block(2, lambda block: block.allreduce(value(block.index)))
+
+
+def test_any_and_all_give_booleans_in_a_group_of_one():
+    given = [2, 0.5, np.float64(3), np.array([2, 0]), (0, {"a": 1j})]
+    right = [True, True, np.True_, np.array([True, False]), (False, {"a": True})]
+    (found,) = each_block(1, lambda block: [[block.allreduce(one, op) for one in given] for op in ("any", "all")])
+    assert dumps(found) == dumps([right, right])
 
 
 def test_only_numbers_can_be_reduced():

@@ -106,3 +106,5 @@ def test_a_sweep_returns_results_in_the_order_of_its_cases():
     assert results == [[11, 21, 12, 22, 13, 23], None, None, None]
     with pytest.raises(TypeError, match="sorted"):
         Sweep({"a", "b"}, 2)
+    with pytest.raises(TypeError, match=r"sorted\(scheme\)"):
+        Sweep.product(2, size=[1, 2], scheme={"a", "b"})

@@ -167,7 +167,7 @@ def _promoted(value: Any) -> _Column:
 
 def _is_exact(value: Any, dtype: np.dtype[Any]) -> bool:
     """Whether all that is in the value stays equal to itself in `dtype`, the type to which NumPy has promoted it."""
-    if isinstance(value, list | tuple):
+    if isinstance(value, list | tuple | range):
         return all(_is_exact(item, dtype) for item in value)
     if isinstance(value, str | bytes) and value and not ord(value[-1:]):
         return False  # NumPy takes zeros at the end for padding
@@ -258,7 +258,7 @@ def _add_to_hdf5(file: Any, leaves: dict[str, Any]) -> None:
                 file[name] = h5py.Empty("f8")
             elif isinstance(leaf, dict):  # an empty one
                 file.create_group(name)
-            elif isinstance(leaf, list | tuple):
+            elif isinstance(leaf, list | tuple | range):
                 file.create_group(name).attrs[_LIST_MARK] = len(leaf)
                 _add_to_hdf5(file, _named_leaves((name,), dict(enumerate(leaf)), "/"))
             else:

@@ -25,14 +25,17 @@ REDUCTIONS: dict[str, tuple[Callable[[Any, Any], Any], np.ufunc]] = {
     "any": (lambda a, b: bool(a or b), np.logical_or),
 }
 _NUMBERS = frozenset({float, int, bool, complex})
+_LOGICAL = "all", "any"
 
 
 def operand(value: Any, op: str) -> Any:
     """A checked copy of a value to reduce, in the very form that it would have after crossing the wire."""
     kind = type(value)
     if kind in _NUMBERS:
-        return value
+        return bool(value) if op in _LOGICAL else value
     if (kind is np.ndarray or isinstance(value, np.generic)) and value.dtype.kind in "biufc":
+        if op in _LOGICAL:  # here, since a group of one block combines nothing
+            return value.astype(bool, order="C")
         if value.dtype.kind == "b" and op in ("sum", "prod"):  # NumPy would give True + True = True
             return value.astype(np.int64, order="C")
         return value.copy("C") if kind is np.ndarray else value
@@ -58,7 +61,11 @@ def _combine(op: str, left: Any, right: Any) -> Any:
     kind = type(left)
     plain, ufunc = REDUCTIONS[op]
     if kind in _NUMBERS and type(right) in _NUMBERS:
-        return plain(left, right)
+        combined = plain(left, right)
+        for one in (left, right) if type(combined) in (float, complex) and op in ("sum", "prod") else ():
+            if type(one) is int and float(one) != one:  # Python compares the two exactly
+                raise ValueError("one block gave an int, and another a float, so integers would be rounded")
+        return combined
     if kind is tuple or kind is list:
         if type(right) is kind and len(left) == len(right):
             return kind(map(partial(_combine, op), left, right))
@@ -70,7 +77,7 @@ def _combine(op: str, left: Any, right: Any) -> Any:
         left, right = (np.asarray(one)[()] if type(one) in (float, complex) else one for one in (left, right))
         with np.errstate(all="ignore"):  # or a warning would depend on which process does this step
             combined = ufunc(left, right)
-        if op not in ("all", "any"):
+        if op not in _LOGICAL:
             _refuse_rounding(op, np.asarray(left), np.asarray(right), combined)
         return combined
     raise ValueError(f"one block gave {_outline(left)}, and another {_outline(right)}")
@@ -83,6 +90,11 @@ def _refuse_rounding(op: str, left: Array, right: Array, combined: Array) -> Non
             continue
         if not fits(one[one.astype(combined.dtype) == combined] if op in ("min", "max") else one, combined.dtype):
             raise ValueError(f"one block gave {left.dtype}, and another {right.dtype}, so integers would be rounded")
+
+
+def _cannot_round(kinds: set[type]) -> bool:
+    """Whether these are Python's numbers, among which no integer meets a float."""
+    return kinds <= _NUMBERS and (int not in kinds or kinds <= {int, bool})
 
 
 def _in_pairs(combine: Callable[[Any, Any], Any], values: list[Any]) -> Any:
@@ -98,11 +110,11 @@ def reduce_all(op: str, values: list[Any]) -> Any:
     """Combine the values of all blocks, or of neighbouring subtrees of one height, using up the list."""
     plain, ufunc = REDUCTIONS[op]
     kinds = set(map(type, values))
-    if kinds <= _NUMBERS:
+    if _cannot_round(kinds):
         return _in_pairs(plain, values)
     if kinds == {np.ndarray} and len({(value.shape, value.dtype) for value in values}) == 1 and values[0].ndim:
         with np.errstate(all="ignore"):
             return _in_pairs(ufunc, values)
-    if kinds == {tuple} and len(set(map(len, values))) == 1 and set(map(type, chain(*values))) <= _NUMBERS:
+    if kinds == {tuple} and len(set(map(len, values))) == 1 and _cannot_round(set(map(type, chain(*values)))):
         return _in_pairs(lambda left, right: tuple(map(plain, left, right)), values)
     return _in_pairs(partial(_combine, op), values)

@@ -7,13 +7,17 @@ from typing import Any, Self
 from ebbtide.job.api import Block
 
 
+def _in_order(name: str, items: Iterable[Any]) -> Sequence[Any]:
+    if isinstance(items, set | frozenset):
+        raise TypeError(f"a set's order differs between workers: pass sorted({name})")
+    return items if isinstance(items, Sequence) else list(items)
+
+
 class Sweep:
     """Independent cases, dealt to blocks round-robin so that neighbours, which tend to cost alike, are spread out."""
 
     def __init__(self, cases: Iterable[Any], blocks: int) -> None:
-        if isinstance(cases, set | frozenset):
-            raise TypeError("a set's order differs between workers: pass sorted(cases)")
-        self.cases = cases if isinstance(cases, Sequence) else list(cases)
+        self.cases = _in_order("cases", cases)
         if not 1 <= blocks <= len(self.cases):
             raise ValueError(f"{len(self.cases)} cases cannot be dealt to {blocks} blocks")
         self.blocks = blocks
@@ -21,7 +25,8 @@ class Sweep:
     @classmethod
     def product(cls, blocks: int, **axes: Sequence[Any]) -> Self:
         """A case for every combination, as a dict by axis name. The last axis varies fastest."""
-        return cls([dict(zip(axes, point, strict=True)) for point in product(*axes.values())], blocks)
+        points = product(*(_in_order(name, axis) for name, axis in axes.items()))
+        return cls([dict(zip(axes, point, strict=True)) for point in points], blocks)
 
     def share(self, block: Block) -> Sequence[Any]:
         """The block's cases."""

@@ -157,7 +157,9 @@ class Collectives(PointToPoint):
         self._hook.admit()
         _check_op(op)
         kind, boxed = type(value), 0
-        if kind is np.float64:
+        if op in ("all", "any"):
+            value = reductions.operand(value, op)
+        elif kind is np.float64:
             value, boxed = float(value), 1
         elif kind is tuple and op == "sum" and len(value) <= FEW_FLOATS and _FLOATS.issuperset(map(type, value)):
             boxed = sum(1 << at for at, item in enumerate(value) if type(item) is not float)
