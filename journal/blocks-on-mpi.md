@@ -60,6 +60,10 @@ call in a step would empty the log of `once(open, "log", "w")` each time, and re
 a call only while fingerprints of the function, of what it can see, and of its value stay the same. `shared` is for large tables. With 8 blocks and 64 MiB, the prototype's images fell
 from 526 to 15 MiB, and its start from 5.7-8.4 to 1.0-2.1 s.
 
+At first a forked child made the call of `shared`, so that its effects set no block apart. That [dropped the effects, and hung on threads](bugs/shared-drops-its-calls-effects.md). Calling it in every block
+is always right, but gives up the faster start. Refusing a call with effects would fail jobs that a plain call runs. So the first block makes a plain call, and the others skip theirs only if
+it has changed nothing and used no code that could hide a change. Otherwise each makes the call in turn, and equal values still share one file.
+
 At first a rank also remembered values that a fingerprint cannot see into. So `once(open, "input").read()` gave an empty text in the second step, with no warning. Such a call
 is now repeated, as in 0.5.0, unless it has opened a descriptor for writing, or all that is unseen is a factorisation, a lock or a connection. Refusing it would have failed jobs that 0.5.0 ran.
 

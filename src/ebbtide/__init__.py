@@ -14,7 +14,8 @@ if TYPE_CHECKING:
     from ebbtide.job.grid import Grid
     from ebbtide.job.inputs import Input
     from ebbtide.job.outcome import Outcome
-    from ebbtide.job.sharing import once, scratch, scratch_library, shared
+    from ebbtide.job.remembering import once
+    from ebbtide.job.sharing import scratch, scratch_library, shared
     from ebbtide.job.sweep import Sweep
     from ebbtide.rank.local import run
 
@@ -49,7 +50,7 @@ _LAZY = {
     "Input": "job.inputs",
     "Outcome": "job.outcome",
     "Sweep": "job.sweep",
-    "once": "job.sharing",
+    "once": "job.remembering",
     "run": "rank.local",
     "scratch": "job.sharing",
     "scratch_library": "job.sharing",

@@ -8,7 +8,8 @@ For the author:
     api         `Job`, `Block` and the calls that blocks communicate with
     grid, graph, sweep      helpers that cut a problem into blocks
     inputs      large input files, of which each block reads its own part; `input_relay` serves them to its children
-    sharing     `ebbtide.once`, `shared` and `scratch`
+    sharing     `ebbtide.shared` and `scratch`; `effects` tells when one block's call will do for all
+    remembering `ebbtide.once`
     outcome     what `ebbtide.run` returns
     differences, advice     what `ebbtide check` reports
 

@@ -3,13 +3,15 @@
 Nothing is ever rebuilt from a fingerprint. One may miss a change that an installed library hides from `pickle`.
 """
 
+import dis
+import functools
 import gc
 import logging
 import marshal
 import sys
 import types
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -42,12 +44,30 @@ def has_own_code(definition: Any) -> bool:
     return definition.__module__ not in sys.modules or is_own(sys.modules[definition.__module__])
 
 
-def _names_in(code: types.CodeType) -> Iterator[str]:
-    """The globals and attributes that the code, or code within it, uses."""
-    yield from code.co_names
-    for constant in code.co_consts:
-        if isinstance(constant, types.CodeType):
-            yield from _names_in(constant)
+@functools.lru_cache(maxsize=4096)
+def _names_in(code: types.CodeType, use: str = "") -> tuple[str, ...]:
+    """The names that the code, or code within it, uses in instructions whose own names begin with `use`."""
+    own = [one.argval for one in dis.get_instructions(code) if one.opcode in dis.hasname and one.opname.startswith(use)]
+    inner = [name for one in code.co_consts if isinstance(one, types.CodeType) for name in _names_in(one, use)]
+    return tuple(dict.fromkeys(own + inner))
+
+
+def _outer_variables(function: types.FunctionType) -> list[Any]:
+    """The globals that the function names, and the modules that it may import or look up."""
+    code, space = function.__code__, function.__globals__
+    names, imported = _names_in(code), {part for name in _names_in(code, "IMPORT_") for part in name.split(".")}
+    found: list[Any] = [{name: space.get(name) for name in names}]
+    if {"globals", "eval", "exec"}.intersection(_names_in(code, "LOAD_GLOBAL")):
+        found.append({name: value for name, value in list(space.items()) if not name.startswith("__")})
+    if "" in imported:  # as in `from . import DT`
+        imported.update(space.get("__name__", "").split(".")[:-1])
+    finds_any = "import_module" in names or "__import__" in names or {"sys", "modules"}.issubset(names)
+    for name, module in sorted(sys.modules.copy().items()) if imported or finds_any else ():
+        if (finds_any or name.rpartition(".")[2] in imported) and is_own(module):
+            found.append(module)
+    # A package's module counts by its name alone, whether or not it is loaded yet.
+    packages = [name for name in _names_in(code, "IMPORT_NAME") if not is_own(sys.modules.get(name))]
+    return [*found, *map(types.ModuleType, packages)]
 
 
 class Fingerprint(NamedTuple):
@@ -129,8 +149,10 @@ def _parts(one: Any, with_globals: bool) -> list[Any]:
     if kind is types.FunctionType:
         if not has_own_code(one):
             return [one.__qualname__, one.__closure__]  # a decorator's closure may hold the user's function
-        used = {name: one.__globals__.get(name) for name in _names_in(one.__code__)} if with_globals else None
+        used = _outer_variables(one) if with_globals else None
         return [one.__code__, one.__defaults__, one.__kwdefaults__, one.__closure__, vars(one), used]
+    if kind is functools.cached_property:  # up to Python 3.11 it holds a lock
+        return [one.func]
     if hasattr(kind, "cache_info"):  # `lru_cache`, which pickles as its name
         return [one.__wrapped__, None if with_globals else one.cache_info().currsize]
     attributes = dict(getattr(one, "__dict__", {}))

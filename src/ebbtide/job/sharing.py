@@ -1,4 +1,4 @@
-"""`ebbtide.once` and `ebbtide.shared` in a rank. See journal/blocks-on-mpi.md for why only `shared` shares."""
+"""`ebbtide.shared` and `ebbtide.scratch` in a rank. See journal/blocks-on-mpi.md for why only `shared` shares."""
 
 import fcntl
 import mmap
@@ -6,34 +6,27 @@ import os
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Any, NamedTuple, TypeVar
+from typing import IO, Any, TypeVar
 
 import numpy as np
 
 from ebbtide.job import values
 from ebbtide.job.api import Array, JobError
-from ebbtide.job.fingerprints import MOST_OBJECTS, Fingerprint, fingerprint, walk
-from ebbtide.job.process.crashes import describe
+from ebbtide.job.effects import Effects
+from ebbtide.job.fingerprints import fingerprint
 
 T = TypeVar("T")
-_TOOLS = ("SuperLU", "lock", "RLock", "Connection")  # `once` keeps these, though it cannot see into them
-
-
-class _Call(NamedTuple):
-    """A call of `once` in a hook, with fingerprints to show whether it still holds."""
-
-    value: Any
-    of_function: Fingerprint  # with all that it can see: its object, its closure and its globals
-    of_value: Fingerprint
+_VALUE = "the value of ebbtide.shared"
 
 
 class _Process:
-    """Outside a rank, both functions make a plain call."""
-
-    is_constructed = False
+    is_constructed = False  # never, outside a rank
     folder: Path | None = None  # which all of the job's ranks on this machine see
     shared_calls = 0
-    once_calls: dict[tuple[object, bytes], _Call] = {}  # noqa: RUF012
+
+
+_locks: set[IO[str]] = set()
+os.register_at_fork(after_in_child=lambda: [lock.close() for lock in _locks])  # or a lasting pool would hold them
 
 
 @contextmanager
@@ -42,6 +35,10 @@ def constructing(shared_folder: str | None) -> Iterator[None]:
     _Process.folder = Path(shared_folder) if shared_folder else None
     yield
     _Process.is_constructed = True
+
+
+def is_constructed() -> bool:
+    return _Process.is_constructed
 
 
 def scratch(shape: Any, dtype: Any = float, order: Any = "C") -> Array:
@@ -53,82 +50,50 @@ def scratch_library(path: str | os.PathLike[str]) -> None:
     """Does nothing, since each rank has its own copy of every library's variables."""
 
 
-def _encoded(arguments: tuple[Any, ...], caller: str) -> bytes:
+def checksum_of_arguments(arguments: tuple[Any, ...], caller: str) -> str:
     try:
-        return values.dumps(arguments, "the arguments")
+        return values.checksum([values.dumps(arguments, "the arguments")])
     except JobError as error:
         raise JobError(f"{caller} takes only arrays and plain values as arguments, and {error}") from None
 
 
-def once(function: Callable[..., T], *args: Any) -> T:
-    """`function(*args)`. A hook's call is not repeated while its function, arguments and value stay the same."""
-    if not _Process.is_constructed:
-        return function(*args)
-    key = getattr(function, "__code__", function), _encoded(args, "in a hook, ebbtide.once")
-    of_function = fingerprint(function, with_globals=True)
-    if (last := _Process.once_calls.get(key)) and last.of_function == of_function:
-        if not of_function.is_whole:
-            raise JobError(
-                "ebbtide.once cannot tell whether its function would do the same again, since that uses something "
-                "that cannot be read, such as an open file. Call it in the constructor, or keep its value on `self`"
-            )
-        if fingerprint(last.value) == last.of_value:
-            remembered: T = last.value
-            return remembered
-    outlets, value = _outlets(), function(*args)
-    seen = walk(value, lambda _: None, most_objects=MOST_OBJECTS)
-    # A hook could use up an iterator or a queue unseen, so those are made anew. But that would empty an output file.
-    if all(type(part).__name__ in _TOOLS for part in seen.unreadable) or _outlets() - outlets:
-        _Process.once_calls[key] = _Call(value, of_function, Fingerprint(seen.digest, seen.is_whole))
-    return value
-
-
-def _outlets() -> set[int]:
-    """The descriptors that are open for writing."""
-    found = set()
-    for descriptor in map(int, os.listdir("/proc/self/fd")):
-        with suppress(OSError):  # that of the listing is closed by now
-            if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY:
-                found.add(descriptor)
-    return found
-
-
 def shared(function: Callable[..., T], *args: Any) -> T:
-    """`function(*args)`, computed once on each machine. The blocks share its arrays' memory until they write to it.
+    """`function(*args)`. The blocks on one machine share its arrays' memory until they write to it.
 
+    Only the first of them makes the call, unless the call may have other effects, such as advancing a generator.
     Call it at import or in the constructor. Its value must be the same in every block, and of a kind that can be sent.
     """
     if _Process.is_constructed:
         raise JobError("call ebbtide.shared at import or in the constructor, where all blocks make the same calls")
-    _Process.shared_calls += 1
-    identity = [b"%d" % _Process.shared_calls, _encoded(args, "ebbtide.shared"), fingerprint(function, True)[0]]
+    number = _Process.shared_calls = _Process.shared_calls + 1
+    arguments = checksum_of_arguments(args, "ebbtide.shared")
     value: T
     if _Process.folder is None:
-        value = values.reloaded(values.dump_parts(function(*args), "the value of ebbtide.shared"))
+        value = values.reloaded(values.dump_parts(function(*args), _VALUE))
         return value
-    path = _Process.folder / values.checksum(identity)
+    path = _Process.folder / f"{number}-{arguments}-{fingerprint(function, True).digest.hex()}"
     with open(path.with_suffix(".lock"), "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
+        _locks.add(lock)
+        fcntl.flock(lock, fcntl.LOCK_EX)  # the blocks take turns, since the machine may have no room for a copy in each
         if not path.exists():
-            _compute_in_child(function, args, path)
-    with open(path, "rb") as file:
+            path = _call_and_store(function, args, path)
+    _Process.shared_calls = number  # the function may have called `shared` too, in this block alone
+    with open(path.resolve(), "rb") as file:
         value = values.loads(memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)))
     return value
 
 
-def _compute_in_child(function: Callable[..., Any], args: tuple[Any, ...], path: Path) -> None:
-    """A child makes the call, so that whatever else it changes does not set one block apart from the others."""
-    draft = path.with_suffix(".draft")
-    if not (child := os.fork()):
-        try:
-            parts = values.dump_parts(function(*args), "its value")
-            with open(draft, "wb") as file:
-                file.writelines(parts)
-            draft.rename(path)
-        except BaseException as error:
-            draft.write_text(str(JobError.caused_by(error, "it raised")))
-        finally:
-            os._exit(0)
-    _, status = os.waitpid(child, 0)
-    if not path.exists():
-        raise JobError(f"the function of ebbtide.shared failed: {describe(status) if status else draft.read_text()}")
+def _call_and_store(function: Callable[..., Any], args: tuple[Any, ...], offer: Path) -> Path:
+    """Returns a file that is named after its contents. `offer` leads there if other blocks may skip the call."""
+    effects = Effects((function, args))
+    parts = values.dump_parts(function(*args), _VALUE)
+    stored, draft = offer.with_name(values.checksum(parts)), offer.with_suffix(".draft")
+    if not stored.exists():
+        with open(draft, "wb") as file:
+            file.writelines(parts)
+        with suppress(FileExistsError):  # another call has given the same value, and a block may have mapped that
+            stored.hardlink_to(draft)
+        draft.unlink()
+    if effects.are_ruled_out():
+        offer.symlink_to(stored.name)
+    return stored

@@ -16,7 +16,7 @@ import numpy.random  # here, so that a template loads it for all its ranks
 from msgspec.structs import replace
 
 from ebbtide.arithmetic.libraries import ImportWatch
-from ebbtide.job import sharing, values
+from ebbtide.job import remembering, sharing, values
 from ebbtide.job.api import Job, JobError, when
 from ebbtide.job.frozen import freeze, thawed
 from ebbtide.job.inputs import FilesBesideOriginal
@@ -191,6 +191,7 @@ class Rank:
         self._block._begin(order.iteration)
         stop = self._job.step(self._block, self._state)
         self._block._conclude()
+        remembering.forget_idle_calls()
         flush_open_files()
         finished = self._hook.end(vote(stop))
         self._heap.follow_growth()

@@ -1,0 +1,60 @@
+"""Tells whether a call has left its process as it was, so that another process could do without the call."""
+
+import os
+import random
+import stat
+import sys
+from contextlib import suppress
+from types import BuiltinFunctionType, FunctionType, ModuleType
+from typing import Any
+
+import numpy as np
+
+from ebbtide.job.fingerprints import MOST_OBJECTS, Walk, is_own, walk
+
+# Any other package, and any compiled code of the user's, may keep a generator where no fingerprint sees it.
+_WITHOUT_HIDDEN_STATE = {*sys.stdlib_module_names, "numpy", "scipy", "pandas", "h5py", "ebbtide"} - {
+    "ctypes",
+    "_ctypes",
+    "importlib",
+    "sys",
+}
+
+
+class Effects:
+    """Make this before the call. `call` holds the function and its arguments."""
+
+    def __init__(self, call: object) -> None:
+        self._call = call
+        self._before = self._look().digest
+
+    def are_ruled_out(self) -> bool:
+        now = self._look()
+        return now.is_whole and now.digest == self._before and not any(map(_may_hide_state, now.objects))
+
+    def _look(self) -> Walk:
+        generators = random.getstate(), np.random.get_state(legacy=False)
+        process = generators, dict(os.environb), os.getcwd(), _offsets()
+        return walk((self._call, process), lambda _: None, with_globals=True, most_objects=MOST_OBJECTS)
+
+
+def _offsets() -> dict[int, int]:
+    """Of the open files, but for the standard streams."""
+    found = {}
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        with suppress(OSError):  # that of the listing is closed by now
+            if descriptor > 2 and stat.S_ISREG(os.fstat(descriptor).st_mode):
+                found[descriptor] = os.lseek(descriptor, 0, os.SEEK_CUR)
+    return found
+
+
+def _may_hide_state(one: Any) -> bool:
+    if issubclass(type(one), ModuleType):
+        name = vars(one).get("__name__")
+    else:
+        name = (one if issubclass(type(one), type | FunctionType | BuiltinFunctionType) else type(one)).__module__
+    if name is None:  # a built-in method, whose object is judged apart
+        return False
+    if is_own(module := sys.modules.get(name)):
+        return not vars(module).get("__file__", ".py").endswith(".py")
+    return name.partition(".")[0] not in _WITHOUT_HIDDEN_STATE
