@@ -29,7 +29,7 @@ def test_nothing_outlives_a_caller_that_is_killed(seams, stop, tmp_path):
     code = f"from tests.launcher.rig import *; run(program_spec(['./seams', 'plain'], 2), {str(seams)!r})"
     environment = os.environ | {"TMPDIR": str(tmp_path)}
     with subprocess.Popen([sys.executable, "-c", code], cwd=HERE.parents[1], env=environment) as caller:
-        eventually(lambda: len(globbed(tmp_path, "*/host-*/process-*/home-*")) == 2)
+        eventually(lambda: len(globbed(tmp_path, "*/machines/*/disk/process-*/home-*")) == 2)
         family = list(linux.with_descendants(caller.pid))
         caller.send_signal(signal.SIGKILL)
     eventually(lambda: not any(map(is_running, family)) and not os.listdir(tmp_path))

@@ -23,6 +23,12 @@ def states(public):
     return build_states(public)
 
 
+@pytest.fixture(scope="session")
+def holdings(public):
+    """The command for `holdings.py`. An ordinary user may be unable to read the Python that runs the tests."""
+    return "/usr/bin/python3", shutil.copy(Path(__file__).with_name("holdings.py"), public)
+
+
 def build_states(public):
     source = Path(__file__).with_name("states.c")
     flags = ["-O1", "-w", "-mavx", "-pthread", "-rdynamic", "-U_FORTIFY_SOURCE"]

@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import shutil
 import subprocess
 import tempfile
 from contextlib import suppress
@@ -10,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 
+from ebbtide.base.folders import remove_tree
 from ebbtide.snapshot import head
 from ebbtide.snapshot.buffer import Buffer
 from ebbtide.snapshot.errors import Unsavable
@@ -52,7 +52,7 @@ class Run:
     async def __aexit__(self, *_):
         await self.kill()
         if self.owns_folder:
-            shutil.rmtree(self.folder)
+            remove_tree(self.folder)
 
     def _new_setup(self):
         place = Path(tempfile.mkdtemp(dir=self.folder))
@@ -117,7 +117,7 @@ class Run:
     async def move(self, change=lambda image: image):
         image, files, output = await self.save()
         await self.restore(change(image), files, output)
-        shutil.rmtree(files)
+        remove_tree(files)
 
     async def finish(self):
         """Opens the gate. Returns what the program has printed, which must end well."""

@@ -16,7 +16,7 @@ import msgspec
 
 from ebbtide.base import linux
 from ebbtide.base.folders import remove_tree
-from ebbtide.base.task_folders import temporary_folders
+from ebbtide.base.task_folders import disk_of, temporary_folders
 from ebbtide.cloud import kill_on_exit
 from ebbtide.cloud.watchdog import until_lease_expires
 from ebbtide.job.process.environment import ENVIRONMENT
@@ -46,7 +46,7 @@ class Site:
         )
 
     def disk_of(self, machine: str) -> str:
-        return str(self.directory / "machines" / machine / "disk")
+        return str(disk_of(self.directory, machine))
 
     def tell_killer(self, line: str) -> None:
         assert self._killer.stdin

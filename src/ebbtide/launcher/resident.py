@@ -14,6 +14,7 @@ import msgspec
 from msgspec import Struct
 
 from ebbtide.base import linux, niceness
+from ebbtide.base.task_folders import machine_around
 from ebbtide.directory.noting import CONSTRUCTING
 from ebbtide.directory.rank_files import RankFiles
 from ebbtide.directory.shipped import SHIPPED_AT
@@ -337,6 +338,8 @@ class Resident:
             job_folder=str(files.job_folder),
             given=self.ports.given,
             temporary=files.temporary if settings.spec.program else None,
+            machine_folder=str(settings.shared_arrays.parent),
+            own_machine=str(machine) if (machine := machine_around(settings.scratch)) else None,
             watcher=_Except(str(settings.shared_arrays), files),
             borrowed=frozenset(files.shipped.lent),
             stand_in=StandIn(names, str(files.cwd), str(settings.code)) if names else None,

@@ -19,6 +19,7 @@ from ebbtide.agent.children import Base, Children, fork_first_base
 from ebbtide.agent.machine import Ending
 from ebbtide.base import linux
 from ebbtide.base.history import History
+from ebbtide.base.task_folders import disk_of
 from ebbtide.directory.shared_folder import SharedFolder
 from ebbtide.job.process import supervisor
 from ebbtide.launcher.cores.table import Cores, CoreTable
@@ -103,7 +104,7 @@ class Site:
         self._act()
 
     def _settings_of(self, host: int) -> channel.JobSettings:
-        (disk := self._folder / machine_name(host)).mkdir()
+        (disk := disk_of(self._folder, machine_name(host))).mkdir(parents=True)
         (disk / "code").symlink_to(self._request.code)
         return channel.JobSettings(
             self._launch,
@@ -155,7 +156,7 @@ class Site:
         for number, task in wanted.items():
             if number not in self._pids and task.host in self._ready_hosts:
                 self._pids[number] = 0
-                scratch = self._folder / machine_name(task.host) / f"process-{number}"
+                scratch = disk_of(self._folder, machine_name(task.host)) / f"process-{number}"
                 self._children.start_task(number, BASE - 1 - task.host, task.order, str(scratch))
         news = msgspec.msgpack.encode(summary)
         if news != self._told and not (summary.is_over and self._pids):  # the tasks' last output comes first

@@ -97,6 +97,9 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
     if name in remapping.CALLS:
         return remapping.on_call(task, arguments)
     paths = named_paths(tree.view, task, name, arguments)
+    if any(tree.is_hidden(path.host) for path in paths):
+        registers.number, registers.result = -1, -errno.ENOENT
+        return task.set_registers(registers)
     node_calls.tell(tree, name, arguments, paths)
     if len(paths) == 2 and not paths[0].host.startswith("/proc/"):
         first, second = (tree.view.mount_of(path.host) for path in paths)

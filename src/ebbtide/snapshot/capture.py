@@ -25,6 +25,7 @@ from ebbtide.snapshot import (
     plain,
     plain_ids,
     procfs,
+    restorable,
     runs,
     sample,
     stub,
@@ -32,7 +33,7 @@ from ebbtide.snapshot import (
     vdso,
 )
 from ebbtide.snapshot.buffer import Buffer, Memory
-from ebbtide.snapshot.errors import Unsavable
+from ebbtide.snapshot.errors import Unfit, Unsavable
 from ebbtide.snapshot.head import (
     EndedChild,
     Head,
@@ -146,6 +147,10 @@ class Capture:
             self._memory(pid, process)
         self._sources.forget_other_removals()
         tree.may_have_rare_flags = head.has_rare_flags
+        try:
+            restorable.check(tree, head)
+        except Unfit as error:
+            raise Unsavable(str(error), Refusal.UNRESTORABLE) from None
 
     def take_sample(self) -> Image:
         """Of a running rank's first process; see `sample`. Any thread may call this."""
@@ -162,7 +167,9 @@ class Capture:
         if own.are_unwritten.any():  # the others have been written lately, and probably will be again
             own = own.only(own.are_unwritten)
         own = own.only(sample.choose(mappings, own.numbers))
-        own.read(slots := np.arange(len(own.numbers)), contents := fresh_bytes(len(slots) * PAGE_BYTES))
+        slots, contents = np.arange(len(own.numbers)), fresh_bytes(len(own.numbers) * PAGE_BYTES)
+        with suppress(pages.Unreadable):  # just unmapped; a sample's page is used only where the hashes agree
+            own.read(slots, contents)
         layout = sample.Layout(mappings, self.head.stored, runs.join(own.numbers, slots).tobytes())
         return Image(msgspec.msgpack.encode(layout), contents, self._sources.files)
 

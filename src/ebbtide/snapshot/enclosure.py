@@ -7,7 +7,7 @@ import signal
 import socket
 import stat
 import struct
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 from ebbtide.base import linux
@@ -24,6 +24,7 @@ _MS_READ_ONLY, _MS_HARDENED, _MS_REMOUNT, _MS_BIND, _MS_MOVE = 1, 14, 0x20, 0x10
 _MS_RECURSIVE, _MS_UNBINDABLE, _MS_SLAVE = 0x4000, 0x20000, 0x80000
 _LAST_DESCRIPTOR = 0xFFFFFFFF
 _HANDED_AT_ONCE = 16  # descriptors; the kernel limits how many a user may have in flight
+_CONTROL_AT, _BYTE_AT = stub.DATA_AT + 16, stub.DATA_AT + 64
 _CAPABILITIES_LAYOUT = 0x20080522
 
 
@@ -136,17 +137,34 @@ def drop_capabilities() -> list[Call]:
 def hand_over(task: Task, channel: socket.socket, descriptors: Mapping[int, int]) -> None:
     theirs = min(set(range(1, len(descriptors) + 2)) - set(descriptors))
     stub.run(task, [close_from(1), ("dup2", 0, theirs), ("close", 0)])
-    control_at, byte_at = stub.DATA_AT + 16, stub.DATA_AT + 64
-    task.write(stub.DATA_AT, struct.pack("2Q", byte_at, 1))
-    header = struct.pack("7Q", 0, 0, stub.DATA_AT, 1, control_at, socket.CMSG_SPACE(4), 0)
-    handed = list(descriptors.items())
-    for first in range(0, len(handed), _HANDED_AT_ONCE):
-        taking: list[Call] = []
-        for number, descriptor in handed[first : first + _HANDED_AT_ONCE]:
-            channel.sendmsg([b"\0"], [(socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", [descriptor]))])
-            taking += [("recvmsg", theirs, header, socket.MSG_DONTWAIT), ("dup2", 0, number), ("close", 0)]
-        stub.run(task, taking)
+    courier = Courier(channel)
+    for number, descriptor in descriptors.items():
+        courier.send(task, theirs, descriptor, [("dup2", 0, number)])
+    courier.flush()
     task.call("close", theirs)
+
+
+class Courier:
+    """Passes the tracer's descriptors to stopped processes that hold the channel's other end, and have 0 free."""
+
+    def __init__(self, channel: socket.socket) -> None:
+        self._channel, self._calls, self._in_flight = channel, list[Call](), 0
+        self._receiver: Task | None = None
+
+    def send(self, task: Task, its_end: int, descriptor: int, calls: Iterable[Call]) -> None:
+        """By the next `flush`, the task makes the calls with the file as its 0. The tracer may close it at once."""
+        if task is not self._receiver or self._in_flight == _HANDED_AT_ONCE:
+            self.flush()
+        self._channel.sendmsg([b"\0"], [(socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", [descriptor]))])
+        header = struct.pack("7Q", 0, 0, stub.DATA_AT, 1, _CONTROL_AT, socket.CMSG_SPACE(4), 0)
+        self._calls += [("recvmsg", its_end, header, socket.MSG_DONTWAIT), *calls, ("close", 0)]
+        self._receiver, self._in_flight = task, self._in_flight + 1
+
+    def flush(self) -> None:
+        if self._receiver:
+            self._receiver.write(stub.DATA_AT, struct.pack("2Q", _BYTE_AT, 1))
+            stub.run(self._receiver, self._calls)
+        self._receiver, self._calls, self._in_flight = None, [], 0
 
 
 def _enter_namespaces(tree: Tree, first: Task) -> None:
@@ -182,6 +200,11 @@ def _mounting_calls(tree: Tree) -> Iterator[Call]:
         elif entry.path not in (b"/proc", home):
             yield ("mkdir", root + entry.path, 0o755) if entry.is_dir() else ("mknod", root + entry.path, stat.S_IFREG)
             yield "mount", entry.path, root + entry.path, 0, _MS_BIND | _MS_RECURSIVE
+    if tree.own_machine:
+        own = os.fsencode(tree.own_machine)
+        yield "mount", b"tmpfs", root + os.path.dirname(own), b"tmpfs", 0, b"mode=755"
+        yield "mkdir", root + own, 0o755
+        yield "mount", own, root + own, 0, _MS_BIND | _MS_RECURSIVE
     yield from [("mkdir", root + b"/proc", 0o755), ("mkdir", root + home, 0o755)]
     yield "mount", b"proc", root + b"/proc", b"proc", _MS_HARDENED
     yield "mount", mounts[home], root + home, 0, _MS_BIND

@@ -1,9 +1,8 @@
 """Whether this host can restore an image. It takes only the head, so it can be asked before any page is sent."""
 
 import os
-import resource
 
-from ebbtide.snapshot import known_files, limits
+from ebbtide.snapshot import known_files, limits, restorable
 from ebbtide.snapshot.errors import Unfit
 from ebbtide.snapshot.head import Head, KnownFile, Stored, decode
 from ebbtide.snapshot.host import this_host
@@ -31,11 +30,9 @@ def check_decoded(head: Head) -> None:
     ids += [each.id for process in head.processes for each in process.ended_children]
     if head.mode is Mode.NAMESPACES and (highest := max([head.id_share[1] - 1, *ids])) >= limits.pid_max():
         raise Unfit(f"the rank has process ids up to {highest}, which is beyond this host's kernel.pid_max")
-    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    restorable.check_descriptors(head)
     for process in head.processes:
         limits.check(process.limits, head.inherited_limits)
-        if process.descriptors and (last := process.descriptors[-1].number) >= most:
-            raise Unfit(f"the rank holds descriptor {last}, and this host allows only {most}; see ulimit -Hn")
     for file in head.inputs:
         if not known_files.is_here(file):
             raise Unfit(f"the rank is reading {os.fsdecode(file.path)}, which is missing or different on this host")

@@ -83,7 +83,7 @@ class HomeEntry(Struct, array_like=True):
 class RegularFile(Struct, tag="file"):
     """Or a folder, or a device with no state."""
 
-    source: Named | Nameless
+    source: Named | Stored | Nameless
     position: int
 
 
@@ -111,6 +111,8 @@ class Listener(Struct, tag="listener"):
     path: bytes
     socket_type: int
     backlog: int
+    names: list[bytes] | None = None  # that lead to it now, first the one to bind. Older images have only `path`.
+    options: dict[int, bytes] = {}
 
 
 class Epoll(Struct, tag="epoll"):

@@ -28,7 +28,7 @@ def save(home: str, plan: pages.Plan) -> tuple[list[HomeEntry], dict[int, str]]:
             match stat.S_IFMT(status.st_mode):
                 case stat.S_IFDIR:
                     folders.append(path)
-                case stat.S_IFREG | stat.S_IFLNK | stat.S_IFIFO if first != path:
+                case stat.S_IFREG | stat.S_IFLNK | stat.S_IFIFO | stat.S_IFSOCK if first != path:
                     entry.mode, entry.target = stat.S_IFREG, os.fsencode(first[len(home) :])
                 case stat.S_IFLNK:
                     entry.target = os.fsencode(os.readlink(path))
@@ -39,10 +39,16 @@ def save(home: str, plan: pages.Plan) -> tuple[list[HomeEntry], dict[int, str]]:
     return entries, paths
 
 
+def names(home: str, entries: list[HomeEntry], first: str) -> list[str]:
+    """This host's paths for a file, given the one that `save` returned."""
+    target = os.fsencode(first[len(home) :])
+    links = (entry for entry in entries if stat.S_ISREG(entry.mode) and entry.target == target)
+    return [first, *(home + os.fsdecode(entry.path) for entry in links)]
+
+
 def restore(home: str, entries: list[HomeEntry], contents: memoryview) -> None:
-    """A socket's name is left out, since binding its listener makes it again."""
+    """Modes and times are left to `set_attributes`, since listeners have yet to be bound."""
     top = os.fsencode(home)
-    entries = [entry for entry in entries if not stat.S_ISSOCK(entry.mode)]
     os.makedirs(top)
     for entry in entries:
         path = top + entry.path
@@ -56,7 +62,11 @@ def restore(home: str, entries: list[HomeEntry], contents: memoryview) -> None:
         elif stat.S_ISDIR(entry.mode):
             os.mkdir(path)
         else:
-            os.mkfifo(path)
+            os.mknod(path, stat.S_IFMT(entry.mode) | 0o600)
+
+
+def set_attributes(home: str, entries: list[HomeEntry]) -> None:
+    top = os.fsencode(home)
     for entry in reversed(entries):
         os.utime(top + entry.path, ns=(entry.modified_ns, entry.modified_ns), follow_symlinks=False)
         if not entry.target:

@@ -23,6 +23,10 @@ _HASHED_AT_ONCE = 256  # so many pages stay in the processor's cache
 _EXCLUSIVE, _OF_A_FILE, _SWAPPED = 1, 0x20, 0x40  # the one above these says that it is in memory
 
 
+class Unreadable(OSError):
+    """Some pages could not be read. All the others have been."""
+
+
 class OwnPages(Struct, frozen=True):
     """Pages of private mappings of which a process has a copy of its own."""
 
@@ -32,7 +36,7 @@ class OwnPages(Struct, frozen=True):
     are_unwritten: Mask  # see `write_watch`
 
     @classmethod
-    def find(cls, pid: int, ranges: Iterable[tuple[int, int]], watch: WriteWatch | None = None) -> "OwnPages":
+    def find(cls, pid: int, ranges: list[tuple[int, int]], watch: WriteWatch | None = None) -> "OwnPages":
         """Between these start and end addresses, which are in order."""
         numbers, flags = [np.zeros(0, np.int64)], [np.zeros(0, np.uint8)]
         with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pagemap:
@@ -44,6 +48,8 @@ class OwnPages(Struct, frozen=True):
                     numbers.append(found + first)
                     flags.append(tops[found])
         found, tops = np.concatenate(numbers), np.concatenate(flags)
+        if watch and (tops & _SWAPPED).any() and watch.drop_markers(pid):
+            return cls.find(pid, ranges, watch)
         are_unwritten = runs.are_within(found, watch.unwritten(pid) if watch else [])
         return cls(pid, found, tops & _EXCLUSIVE != 0, are_unwritten).only(tops & _OF_A_FILE == 0)
 
@@ -145,7 +151,8 @@ def _read_memory(pid: int, numbers: Numbers, slots: Numbers, pages: memoryview) 
 
 
 def _read_protected(pid: int, numbers: Numbers, slots: Numbers, pages: memoryview) -> None:
-    """The slower way also reads what the process itself may not. Only a map beyond its file's end cannot be read."""
+    """The slower way also reads what the process itself may not."""
+    missed = []
     with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
         for batch in _batches(numbers, slots):
             for address, offset, size in batch.tolist():
@@ -155,7 +162,10 @@ def _read_protected(pid: int, numbers: Numbers, slots: Numbers, pages: memoryvie
                 except OSError as error:
                     if error.errno != errno.EIO:
                         raise
-                pages[offset + count : offset + size] = bytes(size - count)
+                if count < size:
+                    missed.append(address + count)
+    if missed:
+        raise Unreadable(f"its memory at {missed[0]:#x} cannot be read")
 
 
 def _batches(numbers: Numbers, slots: Numbers) -> Iterator[Numbers]:

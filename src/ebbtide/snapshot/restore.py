@@ -7,7 +7,7 @@ import signal
 import socket
 import struct
 from collections.abc import Mapping
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 
 import msgspec
 
@@ -23,6 +23,7 @@ from ebbtide.snapshot import (
     plain_ids,
     printing,
     procfs,
+    restorable,
     stub,
     x86_64,
 )
@@ -32,8 +33,8 @@ from ebbtide.snapshot.head import EndedChild, GivenFile, Head, Named, Process, R
 from ebbtide.snapshot.image import PAGE_BYTES, Image
 from ebbtide.snapshot.mould import Mould
 from ebbtide.snapshot.ptrace import ALL_SIGNALS, Task, syscall
-from ebbtide.snapshot.restore_descriptors import OpenFiles, take_locks
-from ebbtide.snapshot.restore_memory import Inheritance, open_flags, restore_memory
+from ebbtide.snapshot.restore_descriptors import CHANNEL, OpenFiles, take_locks
+from ebbtide.snapshot.restore_memory import Inheritance, fill, open_flags, prepare
 from ebbtide.snapshot.stub import Call
 from ebbtide.snapshot.table import Clone, Prctl
 from ebbtide.snapshot.tree import Tree
@@ -57,13 +58,46 @@ def restore(tree: Tree, head: Head, image: Image, stand_ins: Mapping[Stored, str
     remove_tree(tree.view.home)
     home.restore(tree.view.home, head.home, contents)
     _find_named_files(tree, head)
-    with ExitStack() as stack:
-        files = OpenFiles(tree, head, contents, stand_ins, stack)
-        ours, theirs = map(stack.enter_context, socket.socketpair())
+    restorable.check(tree, head)
+    ours, theirs = socket.socketpair()
+    with ours, theirs:
         moulded = mould.fork(tree.stops, theirs) if mould else None
-        init = enclosure.build(tree, moulded or enclosure.spawn_empty(tree.stops, theirs), ours, files.to_hand)
-        stub.run(init, [*enclosure.default_handlers(), *files.opening_calls()])
+        first = moulded or enclosure.spawn_empty(tree.stops, theirs)
+        leaders = _spawn_processes(tree, head, enclosure.build(tree, first, ours, {CHANNEL: theirs.fileno()}))
+        present, lacking = {}, {}
+        for process in head.processes:
+            starts = mould.provides(process.mappings, head.stored, stand_ins) if mould and moulded else set()
+            inheritance = Inheritance(mould.sample, starts) if mould else None
+            present[process.id], lacking[process.id] = prepare(
+                tree, leaders[process.id], head, process, image, inheritance
+            )
+        (files := OpenFiles(tree, head, leaders, stand_ins, ours, present)).deliver(contents)
+    home.set_attributes(tree.view.home, head.home)
+    paths: dict[object, bytes] = {Stored(index): file.path for index, file in enumerate(head.stored)}
+    for process in head.processes:
+        fill(
+            leaders[process.id],
+            process.mappings,
+            present[process.id],
+            lacking[process.id],
+            lambda one: paths[one.source],
+        )
+    for index, file in enumerate(head.stored):
+        if Stored(index) not in stand_ins and not known_files.is_here(file):
+            raise Unfit(f"{os.fsdecode(file.path)} was replaced during the restore")
+    for process in head.processes:
+        stub.run(
+            leaders[process.id], [*_process_calls(tree, leaders[process.id], process), *files.keeping_calls(process)]
+        )
+        take_locks(leaders[process.id], process)
+    map_origins.recall(tree, head.processes, leaders)
+    for process in head.processes:
+        _finish(tree, leaders[process.id], process)
 
+
+def _spawn_processes(tree: Tree, head: Head, init: Task) -> dict[int, Task]:
+    """Returns their main threads, by their ids."""
+    stub.run(init, enclosure.default_handlers())
     if tree.plain:
         tree.inner_ids.update(zip((init.tid, os.getsid(init.tid)), head.outer_ids, strict=True))
     leaders = {0: init}
@@ -78,21 +112,7 @@ def restore(tree: Tree, head: Head, image: Image, stand_ins: Mapping[Stored, str
     tree.main = leaders[head.main].tid
     enclosure.set_last_id(tree)
     enclosure.settle(tree)
-    for process in head.processes:
-        starts = mould.provides(process.mappings, head.stored, stand_ins) if mould and moulded else set()
-        inheritance = Inheritance(mould.sample, starts) if mould else None
-        restore_memory(tree, leaders[process.id], head, process, files.numbers, image, inheritance)
-    for index, file in enumerate(head.stored):
-        if Stored(index) not in stand_ins and not known_files.is_here(file):
-            raise Unfit(f"{os.fsdecode(file.path)} was replaced during the restore")
-    for process in head.processes:
-        stub.run(
-            leaders[process.id], [*_process_calls(tree, leaders[process.id], process), *files.keeping_calls(process)]
-        )
-        take_locks(leaders[process.id], process)
-    map_origins.recall(tree, head.processes, leaders)
-    for process in head.processes:
-        _finish(tree, leaders[process.id], process)
+    return leaders
 
 
 def _recall(tree: Tree, head: Head, stand_ins: Mapping[Stored, str]) -> None:

@@ -1,22 +1,25 @@
 """Makes an image's open files again.
 
-Process 1 gets each of them under a number that no process of the image uses. The others inherit them all, and each
-keeps its own under their old numbers.
+The tracer makes one file at a time, and passes it to the processes that hold or map it. So the tracer needs few
+descriptors, and a process only two beyond its own: its end of the channel, and a place for what is to become its 0.
 """
 
 import fcntl
 import itertools
 import os
+import secrets
 import socket
 import struct
 import tempfile
 import time
-from collections.abc import Hashable, Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from ebbtide.base import linux
-from ebbtide.snapshot import pages, plain, procfs, sockets, stub, x86_64
+from ebbtide.snapshot import pages, plain, procfs, restorable, sockets, stub, x86_64
+from ebbtide.snapshot.enclosure import Courier
 from ebbtide.snapshot.errors import Unfit
 from ebbtide.snapshot.head import (
     Epoll,
@@ -42,11 +45,13 @@ from ebbtide.snapshot.head import (
 from ebbtide.snapshot.map_origins import F_OFD_SETLK
 from ebbtide.snapshot.path_calls import UNIX_FAMILY
 from ebbtide.snapshot.ptrace import Task, syscall
-from ebbtide.snapshot.restore_memory import open_flags
+from ebbtide.snapshot.restore_memory import mapping_call, open_flags
 from ebbtide.snapshot.save_descriptors import F_SETPIPE_SZ
 from ebbtide.snapshot.stub import Call
 from ebbtide.snapshot.tree import Tree
 
+CHANNEL = 1  # the number under which each process inherits its end
+_LONGEST_ADDRESS = 107
 _CREATING = os.O_CREAT | os.O_EXCL | os.O_TRUNC
 _TFD_IOC_SET_TICKS = 0x40085400
 _EPOLL_CTL_ADD = 1
@@ -54,73 +59,123 @@ _LOCKING_TRIES = 200
 
 
 class OpenFiles:
-    """`stack` closes the tracer's own copies."""
+    """For processes that are empty but for the channel. They are given by their ids."""
 
     def __init__(
-        self, tree: Tree, head: Head, contents: memoryview, stand_ins: Mapping[Stored, str], stack: ExitStack
+        self,
+        tree: Tree,
+        head: Head,
+        leaders: Mapping[int, Task],
+        stand_ins: Mapping[Stored, str],
+        channel: socket.socket,
+        present: Mapping[int, set[int]],
     ) -> None:
-        self._tree, self._head, self._stack = tree, head, stack
-        used = {descriptor.number for process in head.processes for descriptor in process.descriptors}
-        self._free = (number for number in itertools.count(1) if number not in used)
-        self.numbers: dict[Hashable, int] = {}  # by an open file's index, or by a mapping's source (and flags)
-        self.to_hand: dict[int, int] = {}  # the tracer's descriptor for each number that the rank cannot open itself
+        """`present` has the starts of each process's mappings, and gains those that `deliver` is to make."""
+        self._tree, self._head, self._leaders, self._stand_ins = tree, head, leaders, stand_ins
+        self._courier, self._stack = Courier(channel), ExitStack()
+        self._present = present
+        self._bound: set[str] = set()
+        # Each process's calls on a file, by the open file's index, or by a mapping's source and flags.
+        self._uses = defaultdict[Hashable, dict[int, list[Call]]](lambda: defaultdict(list))
+        self._spare: dict[int, list[int]] = {}
         self._filled_epolls: set[int] = set()
+        for process in head.processes:
+            self._plan(process)
 
-        for number, descriptor in tree.setup.given.items():
-            self._hand(Given(number), descriptor)
-        for source, path in stand_ins.items():
-            self._hand(source, self._keep(os.open(path, os.O_RDONLY)))
-        for index, nameless in enumerate(head.nameless):
-            self._hand(Nameless(index), self._make_nameless(nameless, contents))
-        for mapping in (mapping for process in head.processes for mapping in process.mappings):
-            key = mapping.source, open_flags(mapping)
-            if isinstance(mapping.source, Nameless) and key[1] == os.O_RDONLY and key not in self.numbers:
-                self._hand(key, self._open_again(self.to_hand[self.numbers[mapping.source]], os.O_RDONLY))
-        self._pipes = {key: self._make_pipe(pipe) for key, pipe in head.pipes.items()}
-        self._sockets: dict[int, socket.socket] = {}
-        stack.callback(lambda: list(map(socket.socket.close, self._sockets.values())))
-        sockets.restore((file.state for file in head.open_files if isinstance(file.state, SocketEnd)), self._sockets)
-        for index, file in enumerate(head.open_files):
-            self._hand(index, self._make(file))
+    def _plan(self, process: Process) -> None:
+        used = {each.number for each in process.descriptors}
+        free = (number for number in itertools.count(1) if number not in used)
+        _, for_zero = self._spare[process.id] = list(itertools.islice(free, restorable.SPARE_DESCRIPTORS))
+        for each in process.descriptors:
+            self._uses[each.file][process.id].append(
+                ("dup3", 0, each.number or for_zero, os.O_CLOEXEC * each.close_on_exec)
+            )
+        for mapping in process.mappings:
+            source, file = mapping.source, mapping.open_file
+            is_the_hosts = isinstance(source, Stored) and source not in self._stand_ins and file is None
+            if source and not is_the_hosts and mapping.start not in self._present[process.id]:
+                key = (source, open_flags(mapping)) if file is None else file
+                self._uses[key][process.id].append(mapping_call(mapping))
+                self._present[process.id].add(mapping.start)
 
-    def opening_calls(self) -> Iterator[Call]:
-        """For process 1, in which descriptor 0 is free."""
+    def deliver(self, contents: memoryview) -> None:
+        for process, (channel, _) in self._spare.items():
+            if channel != CHANNEL:
+                stub.run(self._leaders[process], [("dup2", CHANNEL, channel), ("close", CHANNEL)])
+        related = defaultdict[Hashable, dict[Hashable, OpenFile]](dict)
         for index, file in enumerate(self._head.open_files):
-            number = self.numbers[index]
-            match file.state:
-                case RegularFile(Named(path), position):
-                    yield from self._opening_calls(path, file.flags, number)
-                    if position:
-                        yield "lseek", number, position, os.SEEK_SET
-                case PipeEnd(pipe) if path := self._head.pipes[pipe].path:
-                    yield from self._opening_calls(path, file.flags, number)
-                case Listener(path, _, backlog):
-                    if self._tree.plain:
-                        path = plain.socket_address(self._tree, self._tree.view.outside(os.fsdecode(path)))
-                    yield "bind", number, UNIX_FAMILY + path, len(UNIX_FAMILY + path)
-                    yield "listen", number, backlog
+            related[_whole(file) or index][index] = file
+        for key in self._uses:
+            match key:
+                case Given(number), _:
+                    self._send(key, self._given(number))
+                case Named() | Stored() | Nameless() as source, int(flags):
+                    related[source][key] = OpenFile(flags, RegularFile(source, 0))
+        for whole, files in related.items():
+            with self._stack:
+                parts = self._make_whole(whole, files.values(), contents)
+                for key, file in files.items():
+                    self._send_file(key, file, parts)
+        self._courier.flush()
 
     def keeping_calls(self, process: Process) -> Iterator[Call]:
-        """For each process in the image's order, once it has mapped its files."""
-        for each in process.descriptors:
-            yield "dup3", self.numbers[each.file], each.number, os.O_CLOEXEC * each.close_on_exec
-        yield from (("close", number) for number in self.numbers.values())
+        """For each process in the image's order, once it has no more need of a free descriptor 0."""
+        channel, for_zero = self._spare[process.id]
+        yield "close", channel
         for each in process.descriptors:
             state = self._head.open_files[each.file].state
+            if not each.number:
+                yield "dup3", for_zero, 0, os.O_CLOEXEC * each.close_on_exec
+                yield "close", for_zero
             if isinstance(state, Epoll) and each.file not in self._filled_epolls:
                 self._filled_epolls.add(each.file)
                 for number, events, data in state.watched:
                     yield "epoll_ctl", each.number, _EPOLL_CTL_ADD, number, x86_64.EPOLL_EVENT.pack(events, data)
 
-    def _opening_calls(self, path: bytes, flags: int, number: int) -> list[Call]:
-        if flags & os.O_TMPFILE == os.O_TMPFILE:  # it has been given a name since
-            flags &= ~os.O_TMPFILE
-        return [("open", self._tree.path_for_stub(path), flags & ~_CREATING), ("dup2", 0, number), ("close", 0)]
+    def _send(self, key: Hashable, descriptor: int, first_calls: Sequence[Call] = ()) -> None:
+        for process, calls in self._uses[key].items():
+            self._courier.send(self._leaders[process], self._spare[process][0], descriptor, [*first_calls, *calls])
+            first_calls = ()
 
-    def _hand(self, key: Hashable, descriptor: int | None) -> None:
-        self.numbers[key] = next(self._free)
-        if descriptor is not None:
-            self.to_hand[self.numbers[key]] = descriptor
+    def _send_file(self, key: Hashable, file: OpenFile, parts: Mapping[Hashable, int]) -> None:
+        if isinstance(file.state, Listener):
+            return self._send_listener(key, file.state, file.flags)
+        made = self._make(file, parts)
+        try:
+            _set_state(made, file)
+            self._send(key, made)
+        finally:
+            os.close(made)
+
+    def _send_listener(self, key: Hashable, listener: Listener, flags: int) -> None:
+        """The rank binds it, so that its address is the rank's path. One with no name left gets one for a moment."""
+        tree, saved = self._tree, [listener.path] if listener.names is None else listener.names
+        names = [path for name in saved if os.path.lexists(path := tree.view.outside(os.fsdecode(name)))]
+        scratch = f"{tree.view.home}/{secrets.token_hex(8)}"
+        for bound in *names, scratch:
+            address = plain.socket_address(tree, bound) if tree.plain else os.fsencode(tree.view.inside(bound))
+            if len(address) <= _LONGEST_ADDRESS:
+                break
+        if taken := self._bound.intersection(names):
+            raise Unfit(f"the image does not say which of two listeners has the name {tree.view.inside(min(taken))}")
+        self._bound.update(names)
+        for name in names:
+            os.unlink(name)
+        with socket.socket(socket.AF_UNIX, listener.socket_type) as made:
+            sockets.set_options(made, listener.options)
+            fcntl.fcntl(made, fcntl.F_SETFL, flags)
+            address = UNIX_FAMILY + address
+            self._send(key, made.fileno(), [("bind", 0, address, len(address)), ("listen", 0, listener.backlog)])
+        self._courier.flush()
+        for name in set(names) - {bound}:
+            os.link(bound, name)
+        if bound == scratch:
+            os.unlink(scratch)
+
+    def _given(self, number: int) -> int:
+        if number not in self._tree.setup.given:
+            raise Unfit(f"the rank needs descriptor {number} from its worker")
+        return self._tree.setup.given[number]
 
     def _keep(self, descriptor: int) -> int:
         self._stack.callback(os.close, descriptor)
@@ -155,7 +210,7 @@ class OpenFiles:
 
     def _make_pipe(self, pipe: Pipe) -> int:
         if pipe.path:
-            out = into = self._keep(os.open(self._tree.view.outside(os.fsdecode(pipe.path)), os.O_RDWR | os.O_NONBLOCK))
+            out = into = self._keep(self._open_named(pipe.path, os.O_RDWR | os.O_NONBLOCK))
             with suppress(BlockingIOError):  # what a rank that is still ending has left
                 os.read(out, 1 << 20)
         else:
@@ -166,44 +221,80 @@ class OpenFiles:
             raise Unfit("a pipe held more than this host now allows; see fs.pipe-user-pages-soft")
         return out
 
-    def _open_again(self, descriptor: int, flags: int) -> int:
-        return self._keep(os.open(f"/proc/self/fd/{descriptor}", flags & os.O_ACCMODE))
+    def _open_named(self, path: bytes, flags: int) -> int:
+        """Within the rank's own mounts, so that /proc shows the rank's name for it."""
+        if flags & os.O_TMPFILE == os.O_TMPFILE:  # it has been given a name since
+            flags &= ~os.O_TMPFILE
+        root = "" if self._tree.plain else f"/proc/{self._tree.init.tid}/root"
+        return restorable.open_as_before(root + os.fsdecode(self._tree.path_for_stub(path)), flags & ~_CREATING)
 
-    def _make(self, file: OpenFile) -> int | None:
-        """None for a file with a name, which the rank must open within its own mounts."""
+    def _make_whole(self, whole: Hashable, files: Iterable[OpenFile], contents: memoryview) -> dict[Hashable, int]:
+        """Returns the tracer's descriptor for it, or one for each socket of a pair, by its id."""
+        match whole:
+            case Nameless(index):
+                return {whole: self._make_nameless(self._head.nameless[index], contents)}
+            case Stored(index):
+                return {
+                    whole: self._keep(os.open(self._stand_ins.get(whole) or self._head.stored[index].path, os.O_RDONLY))
+                }
+            case int() | Named():
+                return {}
+            case "pipe", int(key):
+                return {whole: self._make_pipe(self._head.pipes[key])}
+        pair: dict[int, socket.socket] = {}
+        self._stack.callback(lambda: list(map(socket.socket.close, pair.values())))
+        sockets.restore((file.state for file in files if isinstance(file.state, SocketEnd)), pair)
+        return {key: end.fileno() for key, end in pair.items()}
+
+    def _make(self, file: OpenFile, parts: Mapping[Hashable, int]) -> int:
         match file.state:
             case GivenFile(number):
-                if (made := self._tree.setup.given.get(number, -1)) < 0:
-                    raise Unfit(f"the rank needs descriptor {number} from its worker")
-                os.set_blocking(made, not file.flags & os.O_NONBLOCK)
-                return made
-            case RegularFile(source, position):
-                if isinstance(source, Named):
-                    return None
-                made = self._open_again(self.to_hand[self.numbers[source]], file.flags)
-                os.lseek(made, position, os.SEEK_SET)
-            case PipeEnd(pipe):
-                if self._head.pipes[pipe].path:
-                    return None
-                made = self._open_again(self._pipes[pipe], file.flags)
+                return os.dup(self._given(number))
+            case RegularFile(Named(path)):
+                return self._open_named(path, file.flags)
+            case PipeEnd(pipe) if path := self._head.pipes[pipe].path:
+                return self._open_named(path, file.flags)
             case SocketEnd(key):
-                made = self._sockets[key].fileno()
-            case Listener(_, socket_type):
-                made = self._keep(socket.socket(socket.AF_UNIX, socket_type).detach())
+                return os.dup(parts[key])
             case Epoll():
-                made = self._keep(syscall("epoll_create1", os.O_CLOEXEC))
-            case EventFd(count, semaphore):
-                made = self._keep(syscall("eventfd2", 0, os.O_CLOEXEC | semaphore))
-                os.write(made, struct.pack("Q", count))
-            case TimerFd(clock, left, ticks):
-                made = self._keep(syscall("timerfd_create", clock, os.O_CLOEXEC))
-                syscall("timerfd_settime", made, 0, left, 0)
-                if ticks:
-                    fcntl.ioctl(made, _TFD_IOC_SET_TICKS, struct.pack("Q", ticks))
+                return syscall("epoll_create1", os.O_CLOEXEC)
+            case EventFd(_, semaphore):
+                return syscall("eventfd2", 0, os.O_CLOEXEC | semaphore)
+            case TimerFd(clock):
+                return syscall("timerfd_create", clock, os.O_CLOEXEC)
             case SignalFd(mask):
-                made = self._keep(syscall("signalfd4", -1, struct.pack("Q", mask), 8, os.O_CLOEXEC))
-        fcntl.fcntl(made, fcntl.F_SETFL, file.flags & ~os.O_DIRECT)
-        return made
+                return syscall("signalfd4", -1, struct.pack("Q", mask), 8, os.O_CLOEXEC)
+        return os.open(f"/proc/self/fd/{parts[_whole(file)]}", file.flags & os.O_ACCMODE)
+
+
+def _whole(file: OpenFile) -> Hashable:
+    """What the open file may have in common with others, so that they must be made together."""
+    match file.state:
+        case RegularFile(source):
+            return source
+        case PipeEnd(pipe):
+            return "pipe", pipe
+        case SocketEnd(own, peer):
+            return "sockets", max(own, peer)
+    return None
+
+
+def _set_state(made: int, file: OpenFile) -> None:
+    match file.state:
+        case GivenFile():
+            return os.set_blocking(made, not file.flags & os.O_NONBLOCK)
+        case RegularFile(source, position):
+            if position:
+                os.lseek(made, position, os.SEEK_SET)
+            if isinstance(source, Named):  # it was opened with its flags
+                return None
+        case EventFd(count):
+            os.write(made, struct.pack("Q", count))
+        case TimerFd(_, left, ticks):
+            syscall("timerfd_settime", made, 0, left, 0)
+            if ticks:
+                fcntl.ioctl(made, _TFD_IOC_SET_TICKS, struct.pack("Q", ticks))
+    fcntl.fcntl(made, fcntl.F_SETFL, file.flags & ~os.O_DIRECT)
 
 
 def take_locks(task: Task, process: Process) -> None:

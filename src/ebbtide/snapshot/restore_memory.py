@@ -4,15 +4,13 @@ import functools
 import itertools
 import mmap
 import os
-from collections.abc import Callable, Hashable, Sequence
-from collections.abc import Mapping as Table
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from ebbtide.snapshot import pages, runs, stub, table, vdso, x86_64
-from ebbtide.snapshot.errors import Unfit
-from ebbtide.snapshot.head import Head, Mapping, Named, Process, Stored
+from ebbtide.snapshot.head import Head, Mapping, Process
 from ebbtide.snapshot.image import PAGE_BYTES, Image, Numbers
 from ebbtide.snapshot.ptrace import Task
 from ebbtide.snapshot.runs import NOWHERE
@@ -41,29 +39,10 @@ class Inheritance(NamedTuple):
     starts: set[int]  # of its saved mappings that are there already, with the sample's pages in them
 
 
-def restore_memory(
-    tree: Tree,
-    task: Task,
-    head: Head,
-    process: Process,
-    numbers: Table[Hashable, int],
-    image: Image,
-    inheritance: Inheritance | None,
-) -> None:
-    """`numbers` has the task's descriptor for each source that is not opened by name. Descriptor 0 is free."""
-
-    def find(mapping: Mapping) -> int | bytes:
-        source = mapping.source
-        if (
-            number := numbers.get(mapping.open_file)
-            or numbers.get((source, open_flags(mapping)))
-            or numbers.get(source)
-        ):
-            return number
-        if not isinstance(source, Named | Stored):
-            raise Unfit(f"the rank maps a descriptor that its worker has not given it: {source}")
-        return tree.path_for_stub(source.path if isinstance(source, Named) else head.stored[source.index].path)
-
+def prepare(
+    tree: Tree, task: Task, head: Head, process: Process, image: Image, inheritance: Inheritance | None
+) -> tuple[set[int], list[Pages]]:
+    """Empties the process. Returns the starts of the mappings that it keeps and the pages that it lacks."""
     saved, kept = Pages(*runs.split(process.runs), image.pages), []
     if inheritance:
         sizes = zip(process.mappings, _bytes_within(process.mappings, [saved]), strict=True)
@@ -74,7 +53,7 @@ def restore_memory(
     if process.no_huge_pages:
         task.call("prctl", table.Prctl.SET_THP_DISABLE, 1)
     lacking = _reconcile(task, saved, image, inheritance.sample, kept) if inheritance else [saved]
-    fill(task, process.mappings, {start for start, _ in kept}, lacking, find)
+    return {start for start, _ in kept}, lacking
 
 
 def open_flags(mapping: Mapping) -> int:
@@ -98,21 +77,19 @@ def fill(
     mappings: list[Mapping],
     present: set[int],
     lacking: Sequence[Pages],
-    find: Callable[[Mapping], int | bytes],
+    find: Callable[[Mapping], bytes],
 ) -> None:
-    """Makes the mappings whose starts are not `present`, and writes pages. `find` gives a descriptor or a path."""
+    """Makes the mappings whose starts are not `present`, and writes pages. `find` gives a path."""
     before, after, opened = list[Call](), list[Call](), None
     for mapping, written_bytes in zip(mappings, _bytes_within(mappings, lacking), strict=True):
         span, protection = (mapping.start, mapping.end - mapping.start), _protection(mapping.permissions)
         if is_unlocked := written_bytes and protection != stub.READ_WRITE:
             after.append(("mprotect", *span, protection))
         if mapping.start not in present:
-            file = find(mapping) if mapping.source else -1
-            if isinstance(file, bytes) and opened != (opening := ("open", file, open_flags(mapping))):
+            if mapping.source and opened != (opening := ("open", find(mapping), open_flags(mapping))):
                 before += [("close", 0), opening] if opened else [opening]
                 opened = opening
-            descriptor = 0 if isinstance(file, bytes) else file
-            before.append(_mapping_call(mapping, stub.READ_WRITE if is_unlocked else protection, descriptor))
+            before.append(mapping_call(mapping, bool(is_unlocked)))
         elif is_unlocked:
             before.append(("mprotect", *span, stub.READ_WRITE))
         before += [("madvise", *span, advice) for advice in _advice(mapping.flags, _is_huge(mapping, written_bytes))]
@@ -168,12 +145,14 @@ def _protection(permissions: str) -> int:
     return mmap.PROT_READ * (read == "r") | mmap.PROT_WRITE * (write == "w") | mmap.PROT_EXEC * (execute == "x")
 
 
-def _mapping_call(mapping: Mapping, protection: int, descriptor: int) -> Call:
+def mapping_call(mapping: Mapping, is_unlocked: bool = False) -> Call:
+    """Its file is descriptor 0. No memory is reserved: the kernel joins neighbours that it would refuse as a whole."""
+    protection = stub.READ_WRITE if is_unlocked else _protection(mapping.permissions)
     start, size, flags = mapping.start, mapping.end - mapping.start, mapping.flags
     how = mmap.MAP_SHARED if mapping.permissions[3] == "s" else _MAP_DROPPABLE if "dp" in flags else mmap.MAP_PRIVATE
-    how |= stub.MAP_FIXED_NOREPLACE | stub.MAP_NORESERVE * ("nr" in flags) | _MAP_GROWSDOWN * ("gd" in flags)
+    how |= stub.MAP_FIXED_NOREPLACE | stub.MAP_NORESERVE | _MAP_GROWSDOWN * ("gd" in flags)
     if mapping.source:
-        return "mmap", start, size, protection, how, descriptor, mapping.offset
+        return "mmap", start, size, protection, how, 0, mapping.offset
     return "mmap", start, size, protection, how | mmap.MAP_ANONYMOUS, -1, 0
 
 

@@ -126,7 +126,9 @@ class DescriptorReader:
                 return self._pipe_end(held)
             case DescriptorKind.UNIX_SOCKET:
                 in_flight = int(held.field("scm_fds") or 0)
-                return sockets.save(self._tree.view, held.task, held.number, held.status.st_ino, in_flight)
+                return sockets.save(
+                    self._tree.view, self._head.home, held.task, held.number, held.status.st_ino, in_flight
+                )
             case DescriptorKind.EPOLL:
                 return _epoll(held)
             case DescriptorKind.EVENTFD:

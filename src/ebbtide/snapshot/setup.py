@@ -31,6 +31,8 @@ class Setup(Struct, frozen=True, kw_only=True):
     job_folder: str  # not inside `home`; no file in it is in the image, so all must be in place before a restore
     given: Mapping[int, int]  # the rank's number for each of the worker's descriptors; the worker still owns these
     temporary: str | None = None  # its TMPDIR, if that lies in `job_folder` rather than in `home`
+    machine_folder: str | None = None  # what lies there goes with the machine, so an image never refers to it by name
+    own_machine: str | None = None  # of a host with several machines; the folders beside it are hidden from the rank
     watcher: FileWatcher | None = None
     borrowed: frozenset[tuple[int, int]] = frozenset()  # the device and inode of files that are to show one link
     stand_in: StandIn | None = None  # it costs a stop at every call that names a path, and needs a tracer

@@ -4,6 +4,7 @@
 - A program, a library or another small mapped file is stored by its hash.
 - Any other file is an input. It is found by name, and must be unchanged.
 - A file with no name goes into the image.
+- A file that goes with the machine is stored by its hash, or goes into the image if the rank can write it.
 """
 
 import ctypes
@@ -21,7 +22,7 @@ from ebbtide.snapshot.holders import Holders
 from ebbtide.snapshot.image import MappedFile
 from ebbtide.snapshot.procfs import Area, Inode
 from ebbtide.snapshot.ptrace import Task, syscall
-from ebbtide.snapshot.setup import is_within
+from ebbtide.snapshot.setup import HOME, is_within
 from ebbtide.snapshot.table import Refusal
 from ebbtide.snapshot.tree import Removal, Tree
 
@@ -40,6 +41,7 @@ class Sources:
         self._tree, self._head, self._plan, self._home_paths = tree, head, plan, home_paths
         self.files: list[MappedFile] = []
         self._mapped: dict[tuple[str, Inode, bool, bool], Named | Stored | None] = {}
+        self._stored: dict[str, Stored] = {}
         self._nameless: dict[Inode, Nameless] = {}
         self._saved_from: dict[Inode, int] = {}  # the offset from which a deleted file is saved to its end
         self._searched: set[Inode] = set()
@@ -48,14 +50,16 @@ class Sources:
     def _holders(self) -> Holders:
         return Holders()
 
-    def of_descriptor(self, link: str, name: str, status: os.stat_result, flags: int) -> Named | Nameless:
+    def of_descriptor(self, link: str, name: str, status: os.stat_result, flags: int) -> Named | Stored | Nameless:
         inode, writes = procfs.inode(status), bool(flags & (os.O_WRONLY | os.O_RDWR))
         if name.endswith(procfs.DELETED) and stat.S_ISREG(status.st_mode) and status.st_nlink:
             self._find_other_name(name, inode, writes or status.st_mtime_ns >= self._tree.started_ns)
         self._searched.add(inode)
-        if path := self._path(name, inode):
-            if not flags & os.O_PATH and not os.access(path, os.W_OK if writes else os.R_OK):
-                raise Unsavable(f"{self._tree.view.inside(path)} could not be opened again", Refusal.UNREADABLE)
+        path = self._path(name, inode)
+        if path and stat.S_ISREG(status.st_mode) and self._goes_with_the_machine(path):
+            if not writes:
+                return self._store(path)
+        elif path:
             named = self._named(path, writes)
             self._head.inodes[named.path] = self._tree.old_inode(inode)
             return named
@@ -149,17 +153,29 @@ class Sources:
             return None
         if not (path := name if name in self._tree.stand_ins else self._path(name, inode)):
             return None
+        if self._goes_with_the_machine(path):
+            return None if writes or inode in self._nameless else self._store(path)
         if writes or self._tree.view.mount_of(path):
             return self._named(path, writes)
         version = known_files.version(os.stat(path))
-        if name not in self._tree.stand_ins:
-            if version.size > (LARGEST_HASHED_INPUT_BYTES if shared else LARGEST_LIBRARY_BYTES):
-                return self._named(path, writes)
-            if version.modified_ns >= self._tree.started_ns and (shared or not _is_code(path)):
-                return self._named(path, writes)
-        self.files.append(file := known_files.keep(path, version))
-        self._head.stored.append(KnownFile(self._tree.stand_ins.get(name, os.fsencode(path)), version, file.sha256))
-        return Stored(len(self._head.stored) - 1)
+        if version.size > (LARGEST_HASHED_INPUT_BYTES if shared else LARGEST_LIBRARY_BYTES):
+            return self._named(path, writes)
+        if version.modified_ns >= self._tree.started_ns and (shared or not _is_code(path)):
+            return self._named(path, writes)
+        return self._store(path)
+
+    def _goes_with_the_machine(self, path: str) -> bool:
+        return path in self._tree.stand_ins or self._tree.goes_with_the_machine(path)
+
+    def _store(self, path: str) -> Stored:
+        """A machine's own file gets a name that no host has, so that every restore uses the stored copy."""
+        if path not in self._stored:
+            version = known_files.version(os.stat(path))
+            name = f"{HOME}/machine/{os.path.basename(path)}" if self._goes_with_the_machine(path) else path
+            self.files.append(file := known_files.keep(path, version))
+            self._stored[path] = Stored(len(self._head.stored))
+            self._head.stored.append(KnownFile(self._tree.stand_ins.get(path, os.fsencode(name)), version, file.sha256))
+        return self._stored[path]
 
     def _find_other_name(self, name: str, inode: Inode, is_the_jobs: bool) -> None:
         """The file has lost the name that it was opened by, and may have a link that the rank has not made.

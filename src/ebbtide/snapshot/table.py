@@ -158,4 +158,5 @@ class Refusal(enum.Enum):
     STOPPED = "a process has been stopped by a signal"
     BUSY = "it does not come to rest"
     UNREADABLE = "reading it failed"
+    UNRESTORABLE = "it could not be restored"
     PLAIN_MUTEX = "it uses a robust or priority-inheriting mutex, and this host allows no namespaces"

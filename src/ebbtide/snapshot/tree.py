@@ -20,7 +20,7 @@ from ebbtide.snapshot.image import PAGE_BYTES
 from ebbtide.snapshot.own_kills import OwnKills
 from ebbtide.snapshot.procfs import Inode
 from ebbtide.snapshot.ptrace import Mark, Stops, Task
-from ebbtide.snapshot.setup import Mode, Setup
+from ebbtide.snapshot.setup import Mode, Setup, is_within
 from ebbtide.snapshot.table import DEVICES, Refusal
 from ebbtide.snapshot.view import View
 from ebbtide.snapshot.write_watch import WriteWatch
@@ -58,6 +58,8 @@ class Tree:
         self.tasks: dict[int, Task] = {}  # by the host's ids, and without process 1
         self.view = View(setup, self.host_id, self.tasks)
         self.main = 0
+        self._machine_folder = setup.machine_folder and os.path.realpath(setup.machine_folder)
+        self.own_machine = setup.own_machine and os.path.realpath(setup.own_machine)
         self.given: dict[Inode, list[int]] = {}
         for number, descriptor in setup.given.items():
             if os.readlink(f"/proc/self/fd/{descriptor}") not in DEVICES:
@@ -149,6 +151,15 @@ class Tree:
     def old_inode(self, now: Inode) -> Inode:
         """The inode by which the rank knows a file. Another file that has got an old number must not pass for it."""
         return self.old_inodes.get(now) or ((now[0], now[1] | 1 << 62) if now in self.old_inodes.values() else now)
+
+    def goes_with_the_machine(self, path: str) -> bool:
+        """Whether no other machine will have this path of the host's."""
+        return bool(self._machine_folder and is_within(path, self._machine_folder) and not self.view.mount_of(path))
+
+    def is_hidden(self, path: str) -> bool:
+        """Whether this path of the host's is on another machine's disk, which a real machine could not see."""
+        own = self.own_machine
+        return bool(own and path.startswith(os.path.dirname(own) + "/") and not is_within(path, own))
 
     def note_link(self, existing: str, *names: str) -> None:
         """The file at `existing` has these names, or is about to get them."""

@@ -28,7 +28,7 @@ _HUGE_PAGE_BYTES = 2 << 20
 _USER_MODE_ONLY = 1  # which needs no privilege
 _API, _REGISTER, _SET_PROTECTION, _PAGEMAP_SCAN = 0xC018AA3F, 0xC020AA00, 0xC018AA06, 0xC0606610  # for `ioctl`
 _API_VERSION, _FEATURE_WP_ASYNC, _MODE_WP, _WP_MATCHING = 0xAA, 1 << 15, 2, 1
-_IS_WATCHED, _IS_WRITTEN, _IS_FILE, _IS_PRESENT, _IS_HUGE = 1, 2, 4, 8, 64
+_IS_WATCHED, _IS_WRITTEN, _IS_FILE, _IS_PRESENT, _IS_SWAPPED, _IS_HUGE = 1, 2, 4, 8, 16, 64
 _SCAN_BYTES, _REGIONS_AT_ONCE = 96, 512
 
 
@@ -71,6 +71,19 @@ class WriteWatch:
         both, and leaves that flag on the other's pages for good.
         """
         return _scan(pid, _IS_WATCHED | _IS_PRESENT, _IS_FILE | _IS_WRITTEN) if self._file else []
+
+    def drop_markers(self, pid: int) -> bool:
+        """Returns whether there were any.
+
+        A protected page of a file's private map leaves a marker when it is discarded, as when the file is shortened.
+        The kernel shows that as a swapped page. Lifting the protection removes it, and leaves a true one as it is.
+        """
+        if not (file := self._file):
+            return False
+        for start, end in (found := _scan(pid, _IS_WATCHED | _IS_SWAPPED, _IS_WRITTEN)):
+            with suppress(ValueError):  # the watch has ended while another thread was taking a sample
+                fcntl.ioctl(file, _SET_PROTECTION, struct.pack("3Q", start, end - start, 0))
+        return bool(found)
 
     def close(self) -> None:
         if self._file:
