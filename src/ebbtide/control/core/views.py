@@ -34,9 +34,11 @@ def summary(core: Controller, now: float, job: Job) -> api.JobSummary:
 def shown_to(core: Controller, caller: Caller, job: S) -> S:
     """A job's summary or status. If the caller may only see the job, all that could quote its code or data is cut."""
     if caller.may(Right.READ, job):
-        return job
+        return job if caller.may(Right.STEER, job) else structs.replace(job, how_to_resume=None)
     live = core.active.get(job.id)
     reason = summaries.size_reason(live) if live and not live.is_stopped else ""
+    if job.awaits and job.state == "queued" and live:
+        reason = summaries.obstacle(live) or reason  # the job has not run, so this quotes nothing of it
     cut: dict[str, object] = {"reason": reason, "late": job.late and "late", "how_to_resume": None, "unsavable": None}
     if isinstance(job, api.JobStatus):
         cut |= {"spec": outline(job.spec), "error": None, "save_trouble": None, "request": None}
@@ -186,6 +188,7 @@ def fleet(
             queue += [job] * waits
         yield
     jobs = sorted(ranks, key=ranks.__getitem__)
+    queue.sort(key=lambda job: job.place.number if job.place else math.inf)
     omitted = len(queue[limit:] + jobs[limit:]) if limit is not None else 0
     queue, jobs = queue[:limit], jobs[:limit]
     shown = dict(

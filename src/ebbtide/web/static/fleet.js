@@ -42,7 +42,7 @@ class FleetView {
       this.trouble,
       this.tiles,
       this.clocks,
-      h("div", { class: "pair" }, card("Machines", "held over time", this.held.node), card("Spend", "machine-minutes so far", this.spend.node)),
+      h("div", { class: "pair" }, card("Machines", "held over time", this.held.node), card("Spend", "the whole pool's machine-minutes so far", this.spend.node)),
       card("Pool", key, this.cells, this.noCells),
       this.queueCard,
       card("Jobs, least slack first", this.filter, this.running.node),
@@ -113,11 +113,11 @@ class FleetView {
       ["Machines held", number(fleet.machines), `${number(fleet.booting)} booting, ${number(fleet.spare)} spare, cap ${number(fleet.limits.max_machines)}`],
       ["Cores claimed", number(fleet.slots_used), fleet.slots ? `${number((100 * fleet.slots_used) / fleet.slots)}% of ${count(fleet.slots, "core")}` : "no machines are up"],
       ["Jobs running", number(fleet.running), `${number(fleet.waiting)} waiting to start or grow`],
-      ["Billed", number(fleet.machine_minutes), "machine-minutes" + (speed === 1 ? "" : " of cloud time")],
+      ["Billed", number(fleet.machine_minutes), "machine-minutes" + (speed === 1 ? "" : " of cloud time") + ", for the whole pool"],
       [
         "Against fixed size",
         saving === null ? NONE : saving === 0 ? "the same" : `${Math.abs(saving)}% ${saving < 0 ? "more" : "less"}`,
-        saving === null ? whyNoSaving : `about ${number(fleet.fixed_machine_minutes)} if each job kept its fixed size on whole cores`,
+        saving === null ? whyNoSaving : `about ${number(fleet.fixed_machine_minutes)} if each job of the pool kept its fixed size on whole cores`,
         saving > 0 ? "good" : "",
       ],
     ];

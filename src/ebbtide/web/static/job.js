@@ -1,14 +1,10 @@
 // One job: its load between the two thresholds, its size and slack, and its saves and rollbacks.
 "use strict";
 
-const LOG_LINES = 300;
-const HELD_LOG_LINES = 5000; // while a reader has scrolled back or selected text
-
 class JobView {
   constructor(api, id) {
     this.api = (part, job = id) => api(`jobs/${encodeURIComponent(job)}/${part}`);
     this.title = id;
-    this.logAfter = 0;
     this.heading = h("div", { class: "heading" });
     this.problem = h("pre", { class: "banner", hidden: "" });
     this.resume = h("p", { class: "card resume", hidden: "" });
@@ -28,8 +24,7 @@ class JobView {
     );
     this.ranks = new RankCard();
     this.eventsCard = card("Decisions", "newest first", this.events.node);
-    this.log = h("pre", { class: "log" });
-    this.logCard = fill(card("Log", `the last ${LOG_LINES} lines`, this.log), { hidden: "" }, []);
+    this.log = new LogCard();
     this.clocks = h("p", { class: "note" });
     this.missing = h("div", { class: "gate", hidden: "" }, card("No such job", "", h("p", {}, h("code", {}, id), " has been deleted, has expired, is not shared with you, or was never on this cluster.")));
     this.details = h(
@@ -49,7 +44,7 @@ class JobView {
       this.ranks.node,
       card("Why this size", "", this.why),
       this.eventsCard,
-      this.logCard,
+      this.log.node,
     );
     this.node = h("div", {}, this.missing, this.details);
   }
@@ -58,11 +53,9 @@ class JobView {
   async fetchAll() {
     const why = await this.api("explain");
     const { id, submitted_at } = why.job;
-    if (this.shown !== `${id} ${submitted_at}`) {
-      [this.shown, this.logAfter, this.logCard.hidden] = [`${id} ${submitted_at}`, 0, true];
-      this.log.replaceChildren();
-    }
-    const logs = why.job.is_outline ? { lines: [], next: 0 } : this.api(`logs?after=${this.logAfter}`, id);
+    if (this.shown !== `${id} ${submitted_at}` || why.job.is_outline) this.log.clear();
+    this.shown = `${id} ${submitted_at}`;
+    const logs = why.job.is_outline ? { lines: [], next: 0 } : this.api(`logs?after=${this.log.after}`, id);
     return Promise.all([why, this.api("series", id), logs, ENDED.has(why.job.state) ? { ranks: [] } : this.api("ranks", id)]);
   }
 
@@ -81,7 +74,7 @@ class JobView {
     const { program, entry, blocks } = job.spec;
     const code = program ? program.command.join(" ") : entry;
     const what = job.is_outline ? "its code, decisions and log are not shared with you" : `${code} · ${count(blocks, program ? "rank" : "block")}`;
-    const about = `${job.id} · ${what} · ${job.policy} policy · owned by ${job.owner}`;
+    const about = `${job.id} · ${what} · ${job.policy} policy · owned by ${job.owner}${job.place ? ` · ${placeText(job)}` : ""}`;
     this.eventsCard.hidden = job.is_outline;
     redraw(this.heading, [job.state, about], () => [h("h1", {}, job.name), statePill(job), h("span", { class: "note" }, about)]);
     const problem = [job.error, job.save_trouble && `Saving is delayed: ${job.save_trouble}`, job.late].filter(Boolean).join("\n");
@@ -96,7 +89,7 @@ class JobView {
     this.showCharts(job, series.samples);
     this.ranks.show(ranks);
     this.events.show(why.decisions.toReversed());
-    this.showLogs(logs);
+    this.log.show(logs);
   }
 
   showTiles(job) {
@@ -134,20 +127,5 @@ class JobView {
       line("saved", (sample) => sample.saved ?? 0, "iris", { step: true, area: true }),
       rollbacks,
     ]);
-  }
-
-  // Lines are only added, and the log follows them only if nobody is reading, so a selection and its place stay.
-  showLogs(logs) {
-    const { log } = this;
-    this.logAfter = logs.next;
-    if (!logs.lines.length) return;
-    const fresh = logs.lines.filter((entry) => entry.text).flatMap((entry) => entry.text.trimEnd().split("\n").map((text) => `${clock(entry.at)}  ${text}`));
-    const selected = !getSelection().isCollapsed && getSelection().containsNode(log, true);
-    const follows = !selected && log.scrollTop + log.clientHeight >= log.scrollHeight - 4;
-    const most = follows ? LOG_LINES : HELD_LOG_LINES;
-    this.logCard.hidden = false;
-    log.append(...fresh.slice(-most).map((line) => h("div", {}, line)));
-    for (let extra = log.childElementCount - most; extra > 0; extra--) log.firstChild.remove();
-    if (follows) log.scrollTop = log.scrollHeight;
   }
 }

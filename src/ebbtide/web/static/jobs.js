@@ -9,6 +9,7 @@ const jobLink = (job) => h("a", { href: `#job=${encodeURIComponent(job.id)}` }, 
 const isResizing = (job) => job.wanted && job.wanted !== job.workers && !ENDED.has(job.state);
 const sizeText = (job) => (isResizing(job) ? `${job.workers} → ${job.wanted}` : number(job.workers));
 const joined = (...parts) => parts.filter(Boolean).join("; ");
+const placeText = (job) => job.place && `place ${job.place.number}${job.limits.priority ? `, priority ${job.limits.priority}` : ""}`;
 const timeText = (job) => cloudTime(job.time_s || null);
 const coresOf = (job) => job.claim ?? job.workers * (job.width ?? 1);
 const coresText = (job) => number(coresOf(job), Number.isInteger(coresOf(job)) ? 0 : 1);
@@ -46,7 +47,7 @@ const JOB_COLUMNS = {
   resizes: ["Changes", "number", (job) => number(job.resizes)],
   cost: ["Machine-min", "number", (job) => number(job.machine_minutes, 1)],
   stored: ["Stored", "number", (job) => bytesText(job.stored_bytes)],
-  reason: ["Reason", "reason", (job) => h("span", {}, job.late && h("div", { class: "bad" }, job.late), joined(job.reason, job.how_to_resume))],
+  reason: ["Reason", "reason", (job) => h("span", {}, job.late && h("div", { class: "bad" }, job.late), joined(placeText(job), job.reason, job.how_to_resume))],
 };
 
 const jobTable = (names, empty) => new Table(names.map((name) => JOB_COLUMNS[name]), empty);
