@@ -1,5 +1,6 @@
 """The known issues of `ebbtide.run`."""
 
+import functools
 import secrets
 import subprocess
 import sys
@@ -53,3 +54,19 @@ def test_run_and_a_cluster_agree_on_a_name_that_each_block_makes_in_shared_memor
     (script := tmp_path / "mail.py").write_text(MAILBOX.replace("NAME", f"/dev/shm/{secrets.token_hex(8)}"))
     on_one_host = subprocess.check_output([sys.executable, script], text=True)
     assert run(python_spec("mail.py:Mailbox", 2), tmp_path)[0].result == on_one_host
+
+
+@functools.cache
+def options(section):
+    return {"dt": 1}
+
+
+class ReadsOptions(Asks):
+    def setup(self, block):
+        return options("time")["dt"]
+
+
+@pytest.mark.xfail(reason="a cache does not show its entries", raises=AssertionError, strict=True)
+def test_run_carries_a_change_to_what_a_cached_function_keeps_for_an_argument():
+    options("time")["dt"] = 5
+    assert ebbtide.run(ReadsOptions()).states == [5]

@@ -117,7 +117,11 @@ class _Variables:
             if obstacles and any(one.change is not Change.BY_CONSTRUCTORS for one in due):
                 raise _refusal(*obstacles[0])
             if due and not obstacles and isinstance(pickled, bytes):
-                for one, value in zip(group, pickling.loads(pickled, self._resolve), strict=True):
+                try:
+                    arrived = pickling.loads(pickled, self._resolve)
+                except pickling.LossyPickleError as error:
+                    raise _refusal(due[0].name, str(error)) from None
+                for one, value in zip(group, arrived, strict=True):
                     write(self.find(one.name[:-1]), one.name[-1], value)
                 taken.update(own)
         for one, first in capture.aliases:

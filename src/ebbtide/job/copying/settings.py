@@ -10,22 +10,17 @@ from typing import Any
 import numpy as np
 
 from ebbtide.job.construction import unseeded_states
+from ebbtide.job.copying import seeds
 
-_MOST_TWISTS = 2000  # of 624 words each
 _C_STATE_BYTES = 8, 32, 64, 128, 256  # by the type of glibc's generator, which its state's first word gives
 _libc, _libm = ctypes.CDLL(None), ctypes.CDLL("libm.so.6")
 _libc.initstate.restype = _libc.malloc.restype = ctypes.c_void_p
 
 
 def _python_generator() -> object:
-    """None while `random` is still in the sequence that it was in when Ebbtide was imported."""
-    generator, state = random.Random(), random.getstate()
-    generator.setstate(unseeded_states[-1])
-    for _ in range(_MOST_TWISTS):
-        if generator.getstate()[1][:-1] == state[1][:-1]:
-            return None
-        generator.getrandbits(624 * 32)
-    return state
+    """None if `random` was unseeded when Ebbtide was imported, and is still in that sequence."""
+    first, state = unseeded_states[-1][1][:-1], random.getstate()
+    return None if seeds.follows(first, state[1][:-1]) and not seeds.comes_from_a_seed(first) else state
 
 
 def _numpy_generator() -> object:

@@ -5,11 +5,14 @@ name, and its attributes, code, defaults and cells are variables of their own.
 """
 
 import dis
+import functools
+import gc
+import inspect
 import logging
 import random
 import sys
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from types import CellType, CodeType, FunctionType, MethodDescriptorType, ModuleType, WrapperDescriptorType
 from typing import Any, NamedTuple
@@ -20,11 +23,14 @@ from ebbtide.job import construction
 from ebbtide.job.api import Job
 from ebbtide.job.copying.settings import Settings
 from ebbtide.job.copying.statics import STATICS, declarations, library_of, read_statics, write_statics
-from ebbtide.job.fingerprints import Walk, has_own_code, is_own, walk
+from ebbtide.job.fingerprints import PLAIN, Walk, has_own_code, is_own, walk
 
 # A root, and then keys. The root is a module's name, one of these, or the number of a class that no module holds.
 Name = tuple[Any, ...]
 JOB, ARGUMENTS, SETTINGS = "self", "<arguments>", "<settings>"
+CACHED = "<its cached value>"
+CACHED_FUNCTION = type(functools.cache(len))
+_LOOK_UPS = {"getattr", "vars", "__dict__", "attrgetter", "getmembers", "globals", "eval", "exec"}
 _WAYS_TO_MAIN = "__main__ modules import_module __import__ getmodule globals __globals__ f_globals eval exec"
 
 
@@ -101,8 +107,38 @@ def trace(value: object, job: Job | None) -> Walk:
     return walk(value, name_of)
 
 
+@functools.lru_cache(4096)
+def _named_by(code: CodeType, use: str) -> list[str]:
+    """The names in those instructions of the code, and of code within it, whose own names begin with `use`."""
+    own = [one.argval for one in dis.get_instructions(code) if one.opcode in dis.hasname and one.opname.startswith(use)]
+    return own + [name for inner in code.co_consts if type(inner) is CodeType for name in _named_by(inner, use)]
+
+
+def _is_a_getter(one: Any) -> bool:
+    """Whether this is a cached function of the user's that takes no arguments."""
+    if type(one) is not CACHED_FUNCTION or type(function := one.__wrapped__) is not FunctionType:
+        return False
+    return has_own_code(function) and not inspect.signature(function, follow_wrapped=False).parameters
+
+
+def _is_a_getter_with_a_value(one: Any) -> bool:
+    return _is_a_getter(one) and one.cache_info().currsize == 1
+
+
+def _fill_cache(getter: Any, value: object) -> None:
+    """A cache takes only what its function returns."""
+    function, code = getter.__wrapped__, getter.__wrapped__.__code__
+    function.__code__ = (lambda given: given).__code__.replace(co_freevars=code.co_freevars)
+    function.__defaults__ = (value,)
+    getter.cache_clear()
+    getter()
+    function.__code__, function.__defaults__ = code, None
+
+
 def read(holder: Any, key: Any) -> Any:
     """Raises LookupError, AttributeError or ValueError if the holder has no such variable."""
+    if key == CACHED and _is_a_getter(holder):
+        return holder()
     if library := library_of(holder):
         return read_statics(library)
     if issubclass(type(holder), type | ModuleType):
@@ -113,6 +149,8 @@ def read(holder: Any, key: Any) -> Any:
 def write(holder: Any, key: Any, value: Any) -> None:
     if library := library_of(holder):
         write_statics(library, value)
+    elif key == CACHED and _is_a_getter(holder):
+        _fill_cache(holder, value)
     elif isinstance(holder, Job):
         object.__setattr__(holder, key, value)  # which a frozen dataclass allows
     elif isinstance(holder, dict | Settings):
@@ -156,6 +194,7 @@ class Survey:
         self._objects: dict[Name, list[Any]] = {}
         self._job, self._definitions, self._unbound = job, definitions, kind if job is None else None
         self.used: set[str] = set()
+        self._held: set[str] = set()
         self._libraries: dict[int, Name] = {}  # by handle, the first variable that holds each
         self._found: dict[Name, Any] = {(SETTINGS, name): Settings()[name] for name in Settings.NAMES}
         self._found |= {(JOB, name): value for name, value in _attributes(job).items()}
@@ -165,6 +204,9 @@ class Survey:
             for name in new:
                 self._add(name, self._found[name])
             self._find_globals()
+            for one in list(self.objects()) if "__subclasses__" in self.used else ():
+                for subclass in type.__subclasses__(one) if issubclass(type(one), type) and is_definition(one) else ():
+                    self._meet(subclass)
 
     def _add(self, name: Name, value: Any) -> None:
         digest, _, self._objects[name], unreadable = trace(value, self._job)
@@ -172,18 +214,30 @@ class Survey:
         self.values[name], self.marks[name] = value, Mark.of(name, value, digest)
         if (library := library_of(value)) and self._libraries.setdefault(library._handle, name) == name:
             self._found[*name, STATICS] = read_statics(library)
+        if _is_a_getter_with_a_value(value):
+            self._found[*name, CACHED] = value()
         for one in self._objects[name]:
             self._meet(one)
+            if issubclass(type(one), ModuleType):
+                self._held.add(vars(one).get("__name__", ""))
 
     def _meet(self, one: Any) -> None:
         if type(one) is CodeType:
-            self.used.update(one.co_names, (text for text in one.co_consts if type(text) is str))
+            self.used.update(one.co_names, texts := [text for text in one.co_consts if type(text) is str])
+            self._hold(_named_by(one, "IMPORT_"))
+            self._hold(texts if {"import_module", "__import__", "modules"}.intersection(one.co_names) else ())
         elif issubclass(type(one), ModuleType):
             if (name := vars(one).get("__name__")) in sys.modules:
                 self.modules[name] = sys.modules[name]
         elif type(one) is FunctionType and has_own_code(one):
             self.used.add(one.__name__)
             self._meet(module_of(one))
+            if {"globals", "eval", "exec"}.intersection(_named_by(one.__code__, "LOAD_GLOBAL")):
+                self._held.add(one.__globals__.get("__name__", ""))
+        elif type(one) is np.ufunc:  # one from `frompyfunc` holds the user's function
+            for inner in gc.get_referents(one):
+                for part in trace(inner, self._job).objects if type(inner) is FunctionType else ():
+                    self._meet(part)
         if is_definition(one):
             self._meet_definition(one)
 
@@ -204,10 +258,32 @@ class Survey:
             searched.update(new)
             for home in new:
                 members = vars(self.modules[home])
-                for name in sorted(self.used & members.keys()):
+                for name in sorted(self.used & members.keys() | self._unnamed_globals(home)):
                     self._meet(sys.modules.get(f"{home}.{name}"))
                     if is_own(self.modules[home]) and not name.startswith("__"):
                         self._found[home, name] = members[name]
+
+    def _unnamed_globals(self, home: str) -> set[str]:
+        """Code that holds one of the user's modules, or its namespace, can read a global without naming it."""
+        module = self.modules[home]
+        if not is_own(module) or home not in self._held:
+            return set()
+        members = {name: one for name, one in list(vars(module).items()) if not name.startswith("__")}
+        if self.used.isdisjoint(_LOOK_UPS):  # so only a package can read them, as `format` and `json` do
+            return {name for name, one in members.items() if type(one) in PLAIN}
+        return {
+            name
+            for name, one in members.items()
+            if not issubclass(type(one), ModuleType) and not (callable(one) and getattr(one, "__name__", "") == name)
+        }
+
+    def _hold(self, names: Iterable[str]) -> None:
+        """Adds the user's modules that an import of these names, perhaps a relative one, may give."""
+        last_parts = {part for name in names for part in name.split(".")}
+        for name, module in sys.modules.copy().items() if last_parts else ():
+            if name.rpartition(".")[2] in last_parts and is_own(module):
+                self._held.add(name)
+                self._meet(module)
 
     def objects(self) -> Iterator[Any]:
         return (one for objects in self._objects.values() for one in objects)

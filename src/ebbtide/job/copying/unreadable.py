@@ -16,6 +16,7 @@ from contextlib import suppress
 from types import FunctionType, ModuleType
 from typing import Any
 
+from ebbtide.job.copying import seeds
 from ebbtide.job.copying.libraries import IN_EVERY_RANK
 from ebbtide.job.copying.reach import Reach
 from ebbtide.job.copying.statics import any_library_of
@@ -84,6 +85,8 @@ def find_common(job: Survey, repeated: Collection[str], unused: Collection[Name]
     for patched, name in caller.patches:  # `libraries.py` sees those of other packages
         if name in job.used and patched.partition(".")[0] in IN_EVERY_RANK - {"__main__", "ebbtide", "sys"}:
             yield f"{patched}.{name}"
+    if "set_state" in caller.members and "numpy.random" in in_job and seeds.numpys_may_have_been_set():
+        yield "numpy.random.set_state"
     if "warnings" in touched and "error" in caller.names and any(name.endswith("Warning") for name in job.used):
         yield "warnings"  # the job may catch one that the caller has made an error
     if "click" in touched and _may_read_click_context(job, used):
