@@ -122,7 +122,28 @@ def test_faults_of_the_plain_run_are_raised(checked, tmp_path, monkeypatch):
 
 def test_a_file_that_comes_out_differently_is_named(checked):
     report = checked("block.index or open('count', 'w').write(str(MOVED))", iterations=1)
-    assert "the moved run leaves other contents in the file count." in report.advice
+    assert not report.ok and "the file count has other contents" in report.summary
+
+
+def test_unseeded_numbers_in_a_file_fail_and_the_time_in_a_log_is_only_named(checked):
+    draws = "np.random.default_rng().random() + random.random() + np.random.rand()"
+    report = checked("pass", f"block.index or np.save('answer', {draws})", iterations=1)
+    assert not report.ok and "answer.npy" in report.summary and "not seeded" in report.summary
+    report = checked("import time; block.index or open('log', 'w').write(str(time.time()))", iterations=1)
+    assert report.ok and "the file log differs from run to run" in report.summary
+
+
+def test_a_false_claim_that_state_is_all_is_found_in_a_file(tmp_path):
+    source = TEMPLATE.format(step="np.seen.append(1)", result="block.index or np.save('n', np.seen)", setup="pass")
+    (tmp_path / "solver.py").write_text(f"{source}    state_only = True")
+    report = check(f"{tmp_path}/solver.py:Solver", iterations=2)
+    assert not report.ok and "n.npy" in report.summary and "declares `state_only`" in report.summary
+
+
+def test_an_input_that_would_not_be_uploaded_is_found(checked, tmp_path):
+    (tmp_path / "table.dat").write_text("1")
+    with pytest.raises(JobError, match=r"table\.dat would not be uploaded"):
+        checked("pass", setup="ebbtide.Input('table.dat')")
 
 
 def test_rollbacks_do_not_keep_a_job_with_long_steps_from_moving():

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import sys
 import sysconfig
 import venv
 from pathlib import Path
@@ -139,3 +140,10 @@ def test_a_python_that_will_not_do_is_refused_at_once(environment, flavoured):
         prepare(JobConfig(flavoured, python=str(environment)))
     with pytest.raises(ConfigError, match="neither a Python nor"):
         prepare(JobConfig(flavoured, python=str(environment.parent)))
+
+
+def test_check_runs_a_job_in_the_python_that_its_file_names(environment, flavoured, tmp_path):
+    for library in Path(sys.prefix, "lib").glob("*mpi*"):  # which installing Ebbtide there would bring
+        (environment / "lib" / library.name).symlink_to(library)
+    (tmp_path / "job.toml").write_text(f'target = "{flavoured}"\npython = "{environment}"\n')
+    assert "Same bits" in run_command("check", "job.toml", "--iterations", 2, cwd=tmp_path).stdout

@@ -16,6 +16,8 @@ from ebbtide.cli.submit import include_option, running_user_code
 if TYPE_CHECKING:
     from ebbtide.client.submission import JobConfig
 
+_IN_OWN_PYTHON = "EBBTIDE_CHECK_IN_OWN_PYTHON"
+
 
 class _Report(Protocol):
     @property
@@ -62,6 +64,8 @@ def check(
     )
     if config.command and (params or iterations is not None):
         raise click.UsageError("a program takes neither parameters nor --iterations; give it a short case instead")
+    if config.python and not config.command:
+        _become(config.python)
     os.environ.update(chosen := {name: str(value) for name, value in config.env.items()} | env)
     if is_command:
         with standard_input() as stdin:
@@ -73,6 +77,15 @@ def check(
     else:
         click.echo(output.plain(report.summary))
     sys.exit(0 if report.ok else 1)
+
+
+def _become(python: str) -> None:
+    """Repeats this command in the job's own Python, unless that is running it."""
+    from ebbtide.client.python_program import own_python
+
+    if not os.environ.pop(_IN_OWN_PYTHON, None):
+        path = own_python(python).path
+        os.execve(path, [path, "-P", "-m", "ebbtide", *sys.argv[1:]], os.environ | {_IN_OWN_PYTHON: "1"})
 
 
 def _check_program(config: "JobConfig", chosen: dict[str, str]) -> _Report:

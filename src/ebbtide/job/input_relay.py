@@ -7,6 +7,7 @@ import os
 import socket
 import struct
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from multiprocessing.connection import Connection
@@ -15,7 +16,8 @@ from typing import Any
 from ebbtide.base import linux
 from ebbtide.job.api import JobError
 
-_RETRY_S = 0.1
+SERVED_AT_TIMES = "EBBTIDE_INPUTS_IN_HOOKS"  # the process id of a rank, whose children wait for its next hook
+_RETRY_S, _POLL_S = 0.1, 0.002
 _CREDENTIALS = struct.Struct("iII")  # C's `struct ucred`
 
 
@@ -35,6 +37,8 @@ def serving(answer: Callable[..., Any]) -> Iterator[None]:
     """Meanwhile, `ask` in any process that this one has started calls `answer` here, on a thread of its own."""
     _listeners.add(listener := socket.create_server(_address(os.getpid()), family=socket.AF_UNIX))
 
+    replying: set[threading.Thread] = set()
+
     def reply(caller: socket.socket) -> None:
         with caller, suppress(EOFError, OSError), _as_connection(caller) as connection:
             request = connection.recv()
@@ -42,11 +46,14 @@ def serving(answer: Callable[..., Any]) -> Iterator[None]:
                 connection.send(answer(*request))
             except Exception as error:
                 connection.send(JobError(str(error)))
+        replying.discard(threading.current_thread())
 
     def accept() -> None:
         while not is_over.is_set():
             try:
-                threading.Thread(target=reply, args=(listener.accept()[0],), name="inputs", daemon=True).start()
+                thread = threading.Thread(target=reply, args=(listener.accept()[0],), name="inputs", daemon=True)
+                replying.add(thread)
+                thread.start()
             except (OSError, RuntimeError):  # the process is out of descriptors or threads for now
                 is_over.wait(_RETRY_S)
 
@@ -58,24 +65,37 @@ def serving(answer: Callable[..., Any]) -> Iterator[None]:
         _listeners.remove(listener)
         listener.shutdown(socket.SHUT_RDWR)
         acceptor.join()
+    for thread in filter(threading.Thread.is_alive, list(replying)):
+        thread.join()
 
 
 def ask(*request: Any) -> Any:
     """Raises JobError if the answer is one, or if no ancestor of this process serves."""
+    while (reply := _ask_ancestors(request)) is None:
+        if int(os.environ.get(SERVED_AT_TIMES, 0)) not in _ancestors():
+            raise JobError("an input can be read only by the job's own process, and by those that it has started")
+        time.sleep(_POLL_S)
+    if isinstance(reply, JobError):
+        raise reply
+    return reply
+
+
+def _ancestors() -> Iterator[int]:
     pid = os.getppid()
-    while pid:
-        with socket.socket(socket.AF_UNIX) as caller, suppress(ConnectionRefusedError, PermissionError):
+    with suppress(OSError):
+        while pid:
+            yield pid
+            pid = int(linux.status_fields(pid)[1])
+
+
+def _ask_ancestors(request: tuple[Any, ...]) -> Any:
+    for pid in _ancestors():
+        with socket.socket(socket.AF_UNIX) as caller, suppress(ConnectionError, EOFError, PermissionError):
             caller.connect(_address(pid))
             with _as_connection(caller) as connection:
                 connection.send(request)
-                if isinstance(reply := connection.recv(), JobError):
-                    raise reply
-                return reply
-        try:
-            pid = int(linux.status_fields(pid)[1])
-        except OSError:
-            break
-    raise JobError("an input can be read only by the job's own process, and by those that it has started")
+                return connection.recv()
+    return None
 
 
 def _address(pid: int) -> str:

@@ -134,12 +134,14 @@ class FilesBesideOriginal(LocalFiles):
 
     def __init__(self, folders: Sequence[Path], home: Path, known: Sequence[InputFile]) -> None:
         super().__init__(folders)
-        self._home, self._paths = home, {name: one.path for one in known for name in one.names}
+        self._home, self._paths = home, {(name, one.dataset): one.path for one in known for name in one.names}
 
     def open(self, path: str, dataset: str | None, cwd: str) -> Opened:
         path = anchored(path, cwd, self._home)
-        known = (self._paths[name] for name in portable_names(path, self._home) if name in self._paths)
-        return super().open(next(known, path), dataset, str(self._folders[0]))
+        for name in portable_names(path, self._home):
+            if known := self._paths.get((name, dataset)):
+                return super().open(known, dataset, str(self._folders[0]))
+        raise JobError(f"the input {path} would not be uploaded. Make every ebbtide.Input in the job's constructor")
 
 
 @contextmanager

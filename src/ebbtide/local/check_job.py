@@ -10,7 +10,7 @@ import re
 import shutil
 import tempfile
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
@@ -53,6 +53,7 @@ SLOWNESS = 1, 4  # factors of those two, for each try until the job has been bot
 FEWEST_TO_MOVE = 3  # iterations, since the first two are ordered before a move can be prepared
 _OFTEN = Disturbance(gap_s=0.35, easing=1.5)
 _Place = tuple[int, float, str]  # iteration; block, or infinity for an array; and name, which is empty for a state
+_Files = set[tuple[str, str]]
 _NOT_STATE_ONLY = (
     "The job declares `state_only`, but it comes out differently when new processes begin from its states. "
     "Remove the declaration, or keep in `state` all that later steps read."
@@ -99,7 +100,7 @@ def _checksum(contents: bytes) -> str:
     return values.checksum(sorted(contents.splitlines(keepends=True)))
 
 
-def _files_of(ended: LocalRun) -> set[tuple[str, str]]:
+def _files_of(ended: LocalRun) -> _Files:
     """Names with checksums. A name that several ranks have written comes with each version, and with all joined."""
     versions = defaultdict[str, list[bytes]](list)
     for name, parts in ended.files().items():
@@ -155,7 +156,7 @@ class Runs:
                 ranks.step(iteration)
             return _Run(ranks.finish(iterations))
 
-    def restart_from_states(self) -> _Run:
+    def restart_from_states(self) -> tuple[_Run, _Files]:
         folder, emitted, states, first = self._new_folder(), list[Emitted](), list[bytes](), -1
         while True:
             with self._ranks(folder) as ranks:
@@ -164,13 +165,15 @@ class Runs:
                     end.adopt(state, None, None, "new")
                 ranks.wait()
                 if first == self.iterations:
-                    return _Run(ranks.finish(first))
+                    run = _Run(ranks.finish(first))
+                    break
                 following = min(max(4 * first, first + 1), self.iterations)
                 for iteration in range(first, following):
                     ranks.setup() if iteration < 0 else ranks.step(iteration)
                 states, first = ranks.states(), following
+        return run, self._written(folder)
 
-    def move(self, slowness: float) -> tuple[_Run, Summary]:
+    def move(self, slowness: float) -> tuple[_Run, _Files, Summary]:
         def on_progress(summary: Summary) -> None:
             if summary.saved and summary.saved.iteration > self._reported:
                 self._reported = summary.saved.iteration
@@ -183,8 +186,7 @@ class Runs:
         watch = replace(self._watch, pause_s=pause_s, brake=str(brake))
         request = Request(self._spec_with(watch), str(self._shipped), HOSTS, _OFTEN)
         with run_locally(request, on_progress, DEVNULL) as ended:
-            self._moved_files = _files_of(ended)
-            return _Run(outcome_of(ended)), ended.summary
+            return _Run(outcome_of(ended)), _files_of(ended), ended.summary
 
     def compare(self, other: _Run, hint: str) -> tuple[Difference | None, str]:
         """The first difference from the plain run. `hint` is returned with it, unless a plain run differs too."""
@@ -203,18 +205,31 @@ class Runs:
         )
         return Difference(None if block == math.inf else int(block), iteration, detail), hint
 
-    def warnings_about_files(self) -> list[str]:
-        """A file that differs between two plain runs, as one with the time in it does, is left out."""
+    def _written(self, folder: str | Path) -> _Files:
+        home = Path(folder, split_target(self._spec.entry)[0]).parent
+        files = (path for path in home.rglob("*") if path.is_file() and "__pycache__" not in path.parts)
+        return {(str(path.relative_to(home)), _checksum(path.read_bytes())) for path in files}
 
-        def written(folder: str | Path) -> set[tuple[str, str]]:
-            home = Path(folder, split_target(self._spec.entry)[0]).parent
-            files = (path for path in home.rglob("*") if path.is_file() and "__pycache__" not in path.parts)
-            return {(str(path.relative_to(home)), _checksum(path.read_bytes())) for path in files}
+    def _written_again(self, is_seeded: bool = False) -> _Files:
+        usual, self._watch = self._watch, replace(self._watch, is_seeded=is_seeded)
+        self._repeat(self.iterations, folder := self._new_folder())
+        self._watch = usual
+        return self._written(folder)
 
-        if changed := written(self._plain_folder) - written(self._shipped) - self._moved_files:
-            self._repeat(self.iterations, folder := self._new_folder())
-            changed &= written(folder)
-        return [f"the moved run leaves other contents in the file {name}." for name, _ in sorted(changed)]
+    def compare_files(self, others: _Files, hint: str) -> tuple[Difference | None, str, list[str]]:
+        """As `compare`. Also names the files that cannot be compared, such as a log with the time in it."""
+        if not (changed := self._written(self._plain_folder) - self._written(self._shipped) - others):
+            return None, hint, []
+        # Blocks that each write one name race for it in a plain run, and keep their own versions in a moved one.
+        versions = Counter(name for name, _ in others)
+        changed_alone = {one for one in changed if versions[one[0]] < 2}
+        if not (wrong := {name for name, _ in changed_alone & self._written_again()}):
+            # An unseeded run comes between the two, so that a coarse clock cannot pass for a generator.
+            seeded = (self._written_again(is_seeded=True) - self._written_again()) & self._written_again(is_seeded=True)
+            hint, wrong = NOT_REPEATABLE, {name for name, _ in changed_alone} & {name for name, _ in seeded}
+        difference = Difference(None, self.iterations, f"the file {min(wrong)} has other contents") if wrong else None
+        unsure = sorted({name for name, _ in changed} - wrong)
+        return difference, hint, [f"the file {name} differs from run to run, and was not compared." for name in unsure]
 
 
 def check(
@@ -244,7 +259,10 @@ def check(
         advice = runs.run_plainly(iterations)
         if built.state_only:
             try:
-                difference, hint = runs.compare(runs.restart_from_states(), _NOT_STATE_ONLY)
+                restarted, files = runs.restart_from_states()
+                difference, hint = runs.compare(restarted, _NOT_STATE_ONLY)
+                if not difference:
+                    difference, hint, _ = runs.compare_files(files, _NOT_STATE_ONLY)
             except JobError as error:
                 return _failure(runs, f"Only the run that starts again from states fails: {error}\n{_NOT_STATE_ONLY}")
             if difference:
@@ -255,7 +273,7 @@ def check(
 def _check_moves(runs: Runs, advice: list[str]) -> Report:
     for slowness in SLOWNESS:
         try:
-            moved, acts = runs.move(slowness)
+            moved, files, acts = runs.move(slowness)
         except JobError as error:
             return _failure(runs, f"Only the moved run fails: {error}")
         difference, hint = runs.compare(moved, _OUTSIDE)
@@ -264,7 +282,8 @@ def _check_moves(runs: Runs, advice: list[str]) -> Report:
     if not difference:
         if acts.refusals and not acts.moves:
             return _failure(runs, f"The job cannot be moved, so it would keep its first size: {acts.refusals[0]}")
-        advice += runs.warnings_about_files()
+        difference, hint, warnings = runs.compare_files(files, _OUTSIDE)
+        advice += warnings
         advice += [f"a move or a checkpoint was put off: {cause}" for cause in acts.refusals]
         advice += [] if acts.moves else [TOO_SHORT]
     return report(runs.blocks, runs.iterations, runs.stopped, difference, hint, advice)

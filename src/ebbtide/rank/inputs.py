@@ -1,13 +1,14 @@
 """Gives a rank its `ebbtide.Input`s, and serves them to the processes that it starts."""
 
+import os
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 from numpy.typing import NDArray
 
-from ebbtide.job import values
+from ebbtide.job import input_relay, values
 from ebbtide.job.api import JobError
 from ebbtide.job.inputs import Opened, Source, relaying, stored_names, use_source
 from ebbtide.job.numerics import build_dtype
@@ -44,7 +45,7 @@ class InputsFromWorker:
 class RelayedInputs:
     """Becomes the process's `Source`. Once the job has an input, its child processes can read inputs during hooks.
 
-    The relay rests at boundaries, since a rank that holds a listening socket cannot be saved.
+    The relay rests at boundaries, since a rank that holds a listening socket cannot be saved. They then wait.
     """
 
     def __init__(self) -> None:
@@ -55,12 +56,12 @@ class RelayedInputs:
     def use(self, source: Source) -> None:
         self._source = source
         use_source(self, relayed=False)
+        os.environ[input_relay.SERVED_AT_TIMES] = str(os.getpid())
+        self._relay.enter_context(relaying(self))  # a child of the constructor may make the job's first input
 
     def open(self, path: str, dataset: str | None, cwd: str) -> Opened:
         assert self._source
-        if not self._is_needed:
-            self._is_needed = True
-            self.wake()
+        self._is_needed = True
         return self._source.open(path, dataset, cwd)
 
     def wake(self) -> None:
@@ -69,3 +70,18 @@ class RelayedInputs:
 
     def rest(self) -> None:
         self._relay.close()
+        if not self._is_needed and input_relay.SERVED_AT_TIMES in os.environ:  # the constructor has made no input
+            try:
+                os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+                self._is_needed = True  # but a child that it has left would wait for an answer
+            except ChildProcessError:
+                del os.environ[input_relay.SERVED_AT_TIMES]
+
+    def end(self) -> None:
+        """No hook follows, so children that wait for one are turned away."""
+
+        def refuse(*request: object) -> NoReturn:
+            raise JobError("an input cannot be read after the job has ended")
+
+        if self._is_needed:
+            self._relay.enter_context(input_relay.serving(refuse))

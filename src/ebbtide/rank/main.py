@@ -26,7 +26,7 @@ from ebbtide.job.process import crashes
 from ebbtide.rank import adopting, messages, mpi_lifetime
 from ebbtide.rank.block import RankBlock
 from ebbtide.rank.channel import Channel, current
-from ebbtide.rank.checked import CheckedJob, take_watch
+from ebbtide.rank.checked import CheckedJob, seed_everything, take_watch
 from ebbtide.rank.hook import Hook, unsavable, vote
 from ebbtide.rank.huge_heap import HugeHeap
 from ebbtide.rank.inputs import InputsFromWorker, RelayedInputs
@@ -97,6 +97,7 @@ class Rank:
             channel.send(reply, payload)
         self._fabric.ebbtide_on_idle(None)  # `MPI_Finalize` waits, and by then the interpreter is gone
         mpi_lifetime.end_mpi_at_exit()
+        self._inputs.end()
         channel.lock.release()
 
     def _let_go(self) -> None:
@@ -156,6 +157,8 @@ class Rank:
             self._inputs.use(InputsFromWorker(self._channel, program.folder, program.file.parent))
             return program.build(params)
         self._inputs.use(FilesBesideOriginal(list(map(Path, watch.input_folders)), program.file.parent, watch.inputs))
+        if watch.is_seeded:
+            seed_everything(self._hook.block)
         return CheckedJob.around(program.build(params), watch)
 
     def _start(self, job: Job) -> Reply:

@@ -30,7 +30,9 @@ class Variables:
         self._changed: list[str] = []
 
     def _fingerprints(self) -> dict[str, bytes | None]:
-        roots: dict[str, Any] = {f"self.{name}": value for name, value in vars(self._job).items()}
+        state: Any = object.__getstate__(self._job)
+        attributes = vars(self._job) | (state[1] if isinstance(state, tuple) else {})  # the latter are in slots
+        roots: dict[str, Any] = {f"self.{name}": value for name, value in attributes.items()}
         for module in filter(is_own, list(sys.modules.values())):
             prefix = "" if module.__name__ == "__main__" else f"{module.__name__}."
             roots |= {prefix + name: value for name, value in public_globals(module).items()}

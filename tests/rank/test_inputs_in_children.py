@@ -1,0 +1,28 @@
+"""A block's children can read its inputs at any time."""
+
+from ebbtide.local.check_job import check
+
+JOB = """
+import multiprocessing, ebbtide
+def first(): return int(ebbtide.Input("data")[0])
+def read_on(data): return sum(int(data[1]) for _ in range(20))
+class Ahead(ebbtide.Job):
+    blocks = 2
+    def __init__(self):
+        self.pool = multiprocessing.get_context("fork").Pool(1)
+        assert self.pool.apply(first) == 7
+        self.data = ebbtide.Input("data")
+    def setup(self, block):
+        self.next = self.pool.apply_async(read_on, [self.data])
+        return {}
+    def step(self, block, state):
+        assert self.next.get() == 160
+        self.setup(block)
+"""
+
+
+def test_a_pool_makes_the_first_input_and_reads_ahead_across_boundaries(tmp_path):
+    (tmp_path / "data").write_bytes(b"\7\10")
+    (tmp_path / "job.py").write_text(JOB)
+    report = check(f"{tmp_path}/job.py:Ahead", iterations=30)
+    assert report.ok, report.summary
