@@ -57,4 +57,4 @@ Open MPI starts and ends PMIx more than once, so the calls are counted. And `MPI
 - **A wrapper announces its call.** mpi4py uses `MPI_Allreduce_c` if the name exists, and found ours under Open MPI 4.1. Now only those large-count
   forms are wrapped that can fall back on the older ones. So mpi4py's `Alltoallv` and its like are not counted as collectives.
 - A probe of `MPI_COMM_SELF` makes no progress in MPICH. A rank that was held at a collective's door in that way hung a peer's `MPI_Get`.
-- Open MPI 4.1 hangs if `MPI_Mrecv` takes a synchronous send. It does so on the real libfabric too, so we leave it.
+- Open MPI 4.1 hangs if `MPI_Mrecv` takes a synchronous send. That is a fault of its `cm` layer, which [we no longer use](bugs/open-mpi-sends-wrong-cells.md).

@@ -147,4 +147,5 @@ def test_our_declarations_are_those_of_libfabric(tmp_path):
         subprocess.run(["cc", "-xc", "-", "-o", tmp_path / "facts"], input=source, text=True, check=True)
         return subprocess.check_output([tmp_path / "facts"], text=True)
 
-    assert evaluate(ours) == evaluate("rdma/fabric.h", "rdma/fi_cm.h", "rdma/fi_errno.h", "rdma/fi_tagged.h")
+    theirs = (f"rdma/{name}.h" for name in ("fabric", "fi_cm", "fi_errno", "fi_rma", "fi_tagged"))
+    assert evaluate(ours) == evaluate(*theirs)

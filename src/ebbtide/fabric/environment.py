@@ -24,6 +24,7 @@ _MPICH = {
     "MPIR_CVAR_CH4_OFI_ENABLE_SHARED_AV": "1",  # spares the exchange of addresses
     "MPIR_CVAR_CH4_OFI_EAGER_THRESHOLD": str(EAGER_BYTES),
     "MPIR_CVAR_CH4_OFI_RNDV_PROTOCOL": "direct",
+    "MPIR_CVAR_CH4_OFI_ENABLE_RMA": "1",  # without reads, two long one-sided transfers overwrite each other's heads
     "FI_PROVIDER": "ebbtide",
     "HWLOC_SYNTHETIC": "pu:1",  # the machine under a rank changes, so MPI need not study it
     # UCX is linked in but unused. These keep it from patching libc and from catching signals.
@@ -35,10 +36,10 @@ _OPEN_MPI = {
     "FLUX_JOB_ID": "1",  # its component for the Flux scheduler loads any library that speaks PMI-1
     # It then asks for all addresses at its start. Threads that asked later would take each other's answers.
     "OMPI_MCA_mpi_add_procs_cutoff": str(formats.MAX_RANKS + 1),
-    "OMPI_MCA_pml": "cm",
-    "OMPI_MCA_mtl": "ofi",
-    "OMPI_MCA_btl": "self",
-    "OMPI_MCA_osc": "^rdma,sm,ucx",  # which leaves `pt2pt`; version 5 lacks that, and would not start if it were named
+    "OMPI_MCA_pml": "ob1",  # as under its `mpiexec`. With `cm`, some calls send the wrong cells of a subarray
+    "OMPI_MCA_btl": "self,ofi",
+    "OMPI_MCA_btl_ofi_mode": "1",  # sends and receives only
+    "OMPI_MCA_osc": "^rdma,ucx",  # which leaves `pt2pt`; version 5 lacks that, and would not start if it were named
     "OMPI_MCA_shmem": "mmap",
     "OMPI_MCA_opal_event_include": "poll",
     "OMPI_MCA_sharedfp": "lockedfile",

@@ -1,7 +1,8 @@
 """The bytes that a worker and a rank's message library exchange. `c/formats.h` is the library's copy.
 
 An image holds the library that its rank was started with, and a newer worker may restore it. So this is a stored
-format. Any change to it, or to what ranks send each other, needs a new `VERSION`, and a worker that speaks both.
+format. Any change to it needs a new `VERSION`, and a worker that speaks both. Ranks may send each other a new kind of
+message only under a variable that earlier jobs lack; see `environment.py`.
 """
 
 import struct

@@ -16,6 +16,7 @@ from typing import NamedTuple
 from ebbtide.base import linux
 from ebbtide.fabric.events import Counters
 from ebbtide.fabric.formats import RING_BYTES
+from ebbtide.fabric.waiting_threads import is_stuck
 from ebbtide.job.process.position import Position
 from ebbtide.launcher.cores.floating import Reading
 from ebbtide.launcher.cores.probe import Probe
@@ -32,6 +33,7 @@ LONGEST_SAMPLE_GAP_S, MISSED_SHARE = 0.4, 0.01
 POLLING_SHARE = 0.5  # a rank that spends this much of its processor time in fruitless polls is not computing
 ONE_TURN_S = 0.001  # the last turn of a loop of polls and sleeps is counted as a poll only at the next
 TICK_S = clock_getres(6)  # of CLOCK_MONOTONIC_COARSE. Another process's processor clock lags by up to this as it runs
+BUSY_SHARE = 0.02  # of a core. While one thread waits in MPI, others that use less only keep watch
 BLOCKED_S = 0.5  # a rank counts as blocked once it has waited in vain for this long
 
 
@@ -47,6 +49,7 @@ class _Account:
     active_at_round_s: float = 0.0
     cpu_at_activity_s: float = 0.0
     polled_at_activity_s: float = 0.0
+    active_at_activity_s: float = 0.0
     memory_bytes: int = 0
     partners: list[int] = field(default_factory=list)
 
@@ -138,15 +141,11 @@ class Meter:
     def activity(self) -> Activity:
         self.cpu_s()
         counters = {rank: resident.ports.fabric.counters() for rank, resident in self._residents.items()}
-        for rank, resident in self._residents.items():
-            account = self._accounts[rank]
-            used_s, polled_s = account.cpu_s - account.cpu_at_activity_s, counters[rank].wait_cpu_s
-            in_polls_s = polled_s - account.polled_at_activity_s
-            if resident.is_computing and not (in_polls_s and in_polls_s + ONE_TURN_S >= POLLING_SHARE * used_s):
-                self._busy_s += used_s
-            account.cpu_at_activity_s, account.polled_at_activity_s = account.cpu_s, polled_s
+        busy_s = sum(self._take_busy_s(resident, counters[rank]) for rank, resident in self._residents.items())
+        self._busy_s += busy_s
         active = [resident for resident in self._residents.values() if resident.is_active]
-        are_blocked = all(counters[resident.rank].idle_s >= BLOCKED_S for resident in active)
+        are_blocked = not busy_s and all(counters[resident.rank].idle_s >= BLOCKED_S for resident in active)
+        are_blocked = are_blocked and all(map(_is_stuck, active))
         waits = sorted(_wait_of(resident, counters[resident.rank]) for resident in active) if are_blocked else []
         sent = sum(counts.messages_sent for counts in counters.values())
         received = sum(counts.messages_taken for counts in counters.values())
@@ -157,6 +156,17 @@ class Meter:
         """Where a Python job's ranks are, of those that wait neither for another rank nor for a core."""
         running = (resident.hooks for resident in self._residents.values() if resident.is_computing)
         return [position for hooks in running if hooks and not hooks.is_sleeping and (position := hooks.position)]
+
+    def _take_busy_s(self, resident: Resident, counters: Counters) -> float:
+        """The rank's processor time since the last call, unless it has done next to nothing but wait."""
+        account, active_s = self._accounts[resident.rank], resident.active_s()
+        used_s, passed_s = account.cpu_s - account.cpu_at_activity_s, active_s - account.active_at_activity_s
+        in_polls_s = counters.wait_cpu_s - account.polled_at_activity_s
+        account.cpu_at_activity_s, account.polled_at_activity_s = account.cpu_s, counters.wait_cpu_s
+        account.active_at_activity_s = active_s
+        only_polls = in_polls_s and in_polls_s + ONE_TURN_S >= POLLING_SHARE * used_s
+        only_watches = counters.idle_s and used_s - in_polls_s < BUSY_SHARE * passed_s + TICK_S
+        return used_s if resident.is_active and not only_polls and not only_watches else 0.0
 
     def _sample(self) -> None:
         """The probe is timed amid the ranks' work, since at a round's end the job's other ranks are often idle."""
@@ -215,6 +225,11 @@ class Meter:
 def sample_gap_s(awake_s: float) -> float:
     """The mean time to the next sample. The sleep that it may miss is at most `MISSED_SHARE` of the time before it."""
     return min(max(MISSED_SHARE * awake_s, SAMPLE_EVERY_S), LONGEST_SAMPLE_GAP_S)
+
+
+def _is_stuck(resident: Resident) -> bool:
+    waiting = resident.hooks.waiting if resident.hooks else None
+    return is_stuck(resident.pids(), heeds_sleepers=not waiting or waiting.is_in_mpi)
 
 
 def _wait_of(resident: Resident, counters: Counters) -> tuple[bool, int, str]:

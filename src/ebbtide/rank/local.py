@@ -25,6 +25,7 @@ from ebbtide.fabric import events, formats
 from ebbtide.fabric.environment import job_environment, link_mpi
 from ebbtide.fabric.placement import Place, Placement, Segment, listen
 from ebbtide.fabric.port import Port, Waiting
+from ebbtide.fabric.waiting_threads import is_stuck
 from ebbtide.job.api import Job, JobError, count_blocks, when
 from ebbtide.job.copying.carrying import pack
 from ebbtide.job.outcome import Outcome, decode_outcome
@@ -75,6 +76,7 @@ class LocalRanks:
         placement = Placement(1, [Place("here", 0, *listener.getsockname())] * blocks)
         segment = stack.enter_context(closing(Segment(os.urandom(32), placement, "here")))
         self._ports = [stack.enter_context(closing(Port(block, blocks))) for block in range(blocks)]
+        self._pids: dict[int, int] = {}
         self._sockets: list[socket.socket] = []
         self._stacks = [stack.enter_context(io.FileIO(linux.memfd_create("stacks"))) for _ in range(blocks)]
         parent = self._start_parent(stack)
@@ -187,6 +189,8 @@ class LocalRanks:
     def _read_port(self, port: Port) -> None:
         for event in port.read():
             match event:
+                case events.Joined(pid):
+                    self._pids[port.rank] = pid
                 case events.Aborted(status):
                     raise self._ending(port.rank, f"aborted by MPI with status {status}")
                 case events.Unsupported(cause):
@@ -213,8 +217,11 @@ class LocalRanks:
     def _counts_if_stuck(self) -> list[tuple[int, int]] | None:
         """Each rank's counts of messages, if all that are in a hook wait in MPI and no message is on its way."""
         counters = [port.counters() for port in self._ports]
-        if not all(self.ends[block].waiting and counters[block].idle_s for block in self._unfinished):
-            return None
+        for block in self._unfinished:
+            if not (waiting := self.ends[block].waiting) or not counters[block].idle_s:
+                return None
+            if not is_stuck(list(linux.with_descendants(self._pids[block])), heeds_sleepers=waiting.is_in_mpi):
+                return None
         counts = [(one.messages_sent, one.messages_taken) for one in counters]
         return None if sum(sent - taken for sent, taken in counts) else counts
 

@@ -133,6 +133,11 @@ class Waiting(_Message, frozen=True):
     collective: bool = False  # it is a collective call of all blocks
     detail: str = ""  # the rest of the sentence
 
+    @property
+    def is_in_mpi(self) -> bool:
+        """Whether it is a call of the job's own MPI, which any of its threads may make."""
+        return self.call.startswith("an MPI call")
+
     def describe(self, block: int) -> str:
         return f"block {block} waits in {self.call}{self.detail}" if self.call else f"block {block} has returned"
 

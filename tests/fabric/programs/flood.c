@@ -6,12 +6,6 @@
 #include <stdlib.h>
 #include <string.h>
 
-#ifdef OPEN_MPI /* on any libfabric, its MPI_Mrecv never acknowledges a synchronous send */
-#define CAN_CLAIM 0
-#else
-#define CAN_CLAIM 1
-#endif
-
 enum { BURST = 3, LARGEST = 700000, SHIFTS = 4099 };
 static unsigned char pattern[LARGEST + SHIFTS], received[LARGEST];
 
@@ -40,7 +34,7 @@ int main(int count, char** words) {
         for (int i = 0; i < ranks * BURST; i++) {
             MPI_Status status;
             MPI_Message message;
-            if (i % 3 || !CAN_CLAIM) {
+            if (i % 3) {
                 MPI_Recv(received, LARGEST, MPI_BYTE, MPI_ANY_SOURCE, round % 1000, MPI_COMM_WORLD, &status);
             } else {
                 MPI_Mprobe(MPI_ANY_SOURCE, round % 1000, MPI_COMM_WORLD, &message, &status);

@@ -153,7 +153,9 @@ int64_t clock_enter(void) {
     struct lap lap = end_lap(PROGRAM);
     bool is_dozing = dozes(lap) && thread.turn_ns == TESTS_TURN_NS;
     thread.credit = smaller(thread.credit + (lap.cpu_ns < thread.turn_ns ? 1 : -INTERRUPT_CREDIT), MOST_CREDIT);
-    if (thread.turn_ns && (is_dozing || (thread.credit >= 0 && lap.cpu_ns < LONGEST_INTERRUPT_NS))) {
+    bool is_short = (thread.credit >= 0 || is_known_to_wait()) && lap.cpu_ns < LONGEST_INTERRUPT_NS;
+    if (thread.turn_ns && (is_dozing || is_short)) {
+        if (is_short) thread.credit = larger(thread.credit, 0);
         count_wait(lap);
         return 0;
     }
@@ -172,6 +174,8 @@ int64_t clock_leave(bool waited) {
     thread.turn_ns = !waited || has_news() ? 0 : test_depth ? TESTS_TURN_NS : TURN_NS;
     return thread.wall_ns;
 }
+
+void clock_return(void) { thread.turn_ns = 0; }
 
 void clock_attach(void) { advance(0); }
 

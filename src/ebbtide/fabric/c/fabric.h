@@ -4,9 +4,11 @@
  * over another path, so messages need not know of drains or placements.
  *
  *   provider.c   libfabric's interface, as far as MPICH and Open MPI use it
- *   hooks.c      the few MPI calls that we wrap: tests, which must not sleep, and collectives
+ *   hooks.c      the MPI calls that we wrap: tests, which must not sleep, and those that may wait
+ *   binding.c    the definitions to which those calls are passed on
  *   direct.c     a Python job's own way in, beside MPI's
  *   messages.c   messages over the streams, and matching them with receives
+ *   reads.c      reads of another rank's memory, over messages
  *   waiting.c    polling, yielding and sleeping
  *   roaming.c    moving a late block to an idle core of its job
  *   clock.c      a rank's times, and its critical-path clock
@@ -19,6 +21,7 @@
  *   block.c      another, which starts and ends MPI in a Python job's block
  *   wire.c       in that same library, a block's commonest calls
  *   pmix.c       what Open MPI 5 needs in its place
+ *   mpich_requests.c, open_mpi_windows.c, file_pointers.c  repairs of the MPIs' own faults
  *   lengths.c    a separate library too, by which the tracer hears a program ask for a common log's length
  *
  * One lock guards all of this library's private memory. Each function here needs it held, unless it says otherwise.
@@ -43,6 +46,7 @@ extern int job_ranks;          /* as in the settings, but needs no lock */
 extern _Atomic bool is_joined; /* between MPI_Init and MPI_Finalize, and not in a forked child */
 void join_job(void);           /* these two take the lock themselves */
 void leave_job(void);
+void await_all_ranks(int (*serve_mpi)(void), bool is_the_last); /* and so does this */
 void lock(void);
 void unlock(void);
 bool is_lock_wanted(void);
@@ -53,11 +57,42 @@ _Noreturn void die(int error, const char* what);
 void* allocate(size_t bytes);
 
 /* hooks.c */
-extern PER_THREAD int test_depth, collective_depth; /* above zero within those calls */
+extern PER_THREAD int test_depth, blocking_depth, collective_depth; /* above zero within those calls */
+
+/* binding.c, which needs no lock */
+#ifdef __clang__ /* we have no header of MPI, and call its functions without prototypes */
+#pragma clang diagnostic ignored "-Wdeprecated-non-prototype"
+#endif
+struct binding {
+    struct binding* next;
+    const void* call_site;
+    const char* name;
+    void* call;
+    bool takes_large_counts;
+    int (*count_ranks)(intptr_t communicator, int* size); /* this and the rest are NULL unless `call` is a real MPI's */
+    int (*get_status)(int request, int* is_complete, void* status); /* only MPICH's */
+    void* open_mpi_world;
+};
+const struct binding* bind_call(const char* name, const char* large_name, const void* call_site);
+void* mpi_object(const char* name, const void* within_mpi);
+
+/* mpich_requests.c, open_mpi_windows.c and pmix.c, which need no lock */
+bool is_too_late_to_cancel(const struct binding* mpi, const int* request);
+void see_freed_request_through(const struct binding* mpi);
+void check_get_accumulate(const struct binding* mpi, int rank, int count, void* type, void* operation, void* window);
+bool is_on_ob1(void); /* or else the job began with an earlier release, which put Open MPI on `cm` */
+
+/* reads.c */
+struct transfer;
+struct fi_rma_iov;
+uint64_t open_region(const void* start, uint64_t size); /* returns its key */
+void close_region(uint64_t key);
+void post_read(struct transfer room, const struct fi_rma_iov* wanted);
+void serve_read(int reader, const struct fi_rma_iov* wanted);
 
 /* messages.c */
 enum { INJECT_BYTES = 64 }; /* a message this short may be copied, so that its send needs no completion */
-enum channel { PLAIN, TAGGED, FAREWELL, DIRECT, CHANNELS };
+enum channel { PLAIN, TAGGED, FAREWELL, DIRECT, READ_REQUEST, READ_REPLY, CHANNELS }; /* a stored format */
 struct transfer { /* a send or a receive, as MPI asks for it */
     enum channel channel;
     int peer; /* -1 in a receive from any rank */
@@ -68,7 +103,7 @@ struct transfer { /* a send or a receive, as MPI asks for it */
     uint64_t tag, ignored_bits, data;
 };
 struct fi_cq_err_entry;
-extern int open_direct_receives; /* these have no completions */
+extern int open_direct_receives, open_farewells; /* these have no completions */
 void post_send(struct transfer send); /* with FI_INJECT, it copies whatever cannot leave at once */
 void post_receive(struct transfer receive);
 void put_back(struct transfer message); /* makes a copy of it the first early message */
@@ -81,7 +116,12 @@ bool has_backlog(void);
 bool is_sending_to_many(void);
 bool has_outgoing(int to);
 int find_early(const struct transfer* receive, uint64_t* tag); /* returns the sender, or -1 */
-struct transfer oldest_receive(void); /* from rank -1 with no tag, if there is none */
+struct transfer awaited_receive(void); /* from rank -1 with no tag, if the calling thread's is not known */
+void name_awaited(int peer);           /* for the rest of the thread's call; needs no lock */
+extern _Atomic bool has_had_long_message; /* one for which MPICH first asks its receiver */
+bool awaits_long_message(void);
+bool awaits_answer(void);
+void forget_receives(void);
 void stream_arrived(int from, const char* bytes, int64_t size);
 
 /* waiting.c */
@@ -91,6 +131,9 @@ bool poll_or_rest_without_mpi(void); /* returns whether MPI should poll next */
 void note_mpi_at_work(void);
 void after_poll(void); /* without the lock */
 void end_wait(void);
+bool is_known_to_wait(void); /* the thread is within one blocking call, in which nothing has happened since it polled */
+void enter_call(void);       /* these two need no lock */
+void leave_call(void);
 void wake(struct box* box);
 
 /* roaming.c */
@@ -101,6 +144,7 @@ extern bool is_threaded; /* more than one of the program's threads has called */
 int64_t now_ns(void);
 int64_t clock_enter(void);       /* returns the processor time that the program has worked since its last call */
 int64_t clock_leave(bool waited); /* returns the time */
+void clock_return(void);          /* to the program, from a blocking call; needs no lock */
 void clock_attach(void);
 int64_t clock_send(int to, int64_t bytes); /* returns when the message would arrive under an ideal MPI */
 void clock_receive(int64_t arrival_ns, int64_t bytes);

@@ -6,50 +6,62 @@
 #include <sys/mman.h>
 
 typedef intptr_t word;
-typedef int mpi_call(word, word, word, word, word, word, word, word, word);
-#define PARAMETERS word a, word b, word c, word d, word e, word f, word g, word h, word i
+#define PARAMETERS \
+    word a, word b, word c, word d, word e, word f, word g, word h, word i, word j, word k, word l, word m
 enum { MPICH_COMM_NULL = 0x04000000 };
 
-PER_THREAD int test_depth, collective_depth;
+PER_THREAD int test_depth, blocking_depth, collective_depth;
 
-/* mpi4py loads its MPI privately, where RTLD_NEXT does not look. */
-static void* find_in_mpi(const char* name) {
-    static const char* const libraries[] = {"libmpi.so.12", "libmpi.so.40", "libmpi_abi.so.1"};
-    void* found = dlsym(RTLD_NEXT, name);
-    for (size_t i = 0; !found && i < sizeof libraries / sizeof *libraries; i++) {
-        void* library = dlopen(libraries[i], RTLD_LAZY | RTLD_NOLOAD);
-        if (library) found = dlsym(library, name);
+/* `before` and `after` surround only the calls that reach a real MPI. */
+#define HOOK(exported, name, large_name, counts, before, after)                                                \
+    EXPORT int exported(PARAMETERS) {                                                                          \
+        const struct binding* mpi = bind_call(name, large_name, __builtin_return_address(0));                  \
+        int (*call)(PARAMETERS) = mpi->call;                                                                   \
+        if (!mpi->takes_large_counts && (counts) > INT32_MAX) die(EOVERFLOW, "a count is too large for this MPI"); \
+        if (!mpi->count_ranks) return call(a, b, c, d, e, f, g, h, i, j, k, l, m);                             \
+        before;                                                                                                \
+        int result = call(a, b, c, d, e, f, g, h, i, j, k, l, m);                                              \
+        after;                                                                                                 \
+        return result;                                                                                         \
     }
-    return found;
-}
-
-static void* find_once(void* _Atomic* cache, const char* name) {
-    if (!*cache && !(*cache = find_in_mpi(name))) die(ENOSYS, name);
-    return *cache;
-}
-
-#define HOOK(name, real_name, before, after)                                              \
-    EXPORT int name(PARAMETERS) {                                                         \
-        static void* _Atomic real;                                                        \
-        before;                                                                           \
-        int result = ((mpi_call*)find_once(&real, real_name))(a, b, c, d, e, f, g, h, i); \
-        after;                                                                            \
-        return result;                                                                    \
-    }
-#define BOTH_HOOKS(name, ...) HOOK(MPI_##name, "MPI_" #name, __VA_ARGS__) HOOK(PMPI_##name, "PMPI_" #name, __VA_ARGS__)
+#define BOTH_HOOKS(name, ...) \
+    HOOK(MPI_##name, "MPI_" #name, NULL, 0, __VA_ARGS__) HOOK(PMPI_##name, "PMPI_" #name, NULL, 0, __VA_ARGS__)
+/* mpi4py uses MPI 4's forms for large counts if it finds their names, and it finds ours even under Open MPI 4.1. So
+ * only those forms are wrapped that can be passed on to the older ones. */
+#define LARGE_HOOK(name, ...) HOOK(MPI_##name##_c, "MPI_" #name, "MPI_" #name "_c", __VA_ARGS__)
 
 /* A provider cannot tell a test from a wait, and these calls must never sleep. */
 #define TEST(name) BOTH_HOOKS(name, test_depth++, test_depth--)
 TEST(Test) TEST(Testall) TEST(Testany) TEST(Testsome) TEST(Iprobe) TEST(Improbe) TEST(Win_test) TEST(Win_sync)
 TEST(Request_get_status) TEST(Parrived)
 
+/* Nor can it tell one long wait from many calls that each poll once, because they need no other rank. */
+#define BLOCKING(name) BOTH_HOOKS(name, enter_call(), leave_call())
+BLOCKING(Wait) BLOCKING(Waitall) BLOCKING(Waitany) BLOCKING(Waitsome) BLOCKING(Comm_free)
+BLOCKING(Sendrecv) BLOCKING(Sendrecv_replace) BLOCKING(Bsend) BLOCKING(Mrecv) BLOCKING(Scan) BLOCKING(Exscan)
+BLOCKING(Win_fence) BLOCKING(Win_complete) BLOCKING(Win_wait) BLOCKING(Win_free)
+BLOCKING(Win_lock) BLOCKING(Win_lock_all) BLOCKING(Win_unlock) BLOCKING(Win_unlock_all)
+BLOCKING(Win_flush) BLOCKING(Win_flush_all) BLOCKING(Win_flush_local) BLOCKING(Win_flush_local_all)
+LARGE_HOOK(Sendrecv, b | g, enter_call(), leave_call()) LARGE_HOOK(Sendrecv_replace, b, enter_call(), leave_call())
+
+/* Open MPI matches messages itself, so only a call's arguments show for whom it waits. */
+static void enter_call_with(const struct binding* mpi, int peer, word communicator) {
+    enter_call();
+    if (mpi->open_mpi_world && communicator == (word)mpi->open_mpi_world) name_awaited(peer);
+}
+
+#define WITH_PEER(name, peer, communicator) BOTH_HOOKS(name, enter_call_with(mpi, peer, communicator), leave_call())
+WITH_PEER(Send, d, f) WITH_PEER(Ssend, d, f) WITH_PEER(Recv, d, f) WITH_PEER(Probe, a, c) WITH_PEER(Mprobe, a, c)
+LARGE_HOOK(Send, b, enter_call_with(mpi, d, f), leave_call())
+LARGE_HOOK(Recv, b, enter_call_with(mpi, d, f), leave_call())
+
 /* The messages of a collective over all ranks say nothing of which ranks belong together.
  * Any communicator of all ranks counts, since libraries work on their own duplicates of MPI_COMM_WORLD. */
-static bool enter_collective(word communicator) {
-    static void* _Atomic real;
+static bool enter_collective(const struct binding* mpi, word communicator) {
+    enter_call();
     if (collective_depth || !is_joined || (int)communicator == MPICH_COMM_NULL) return false;
     int size = 0;
-    ((int (*)(word, int*))find_once(&real, "PMPI_Comm_size"))(communicator, &size);
+    mpi->count_ranks(communicator, &size);
     if (size != job_ranks) return false;
     lock();
     own->counters.collectives++;
@@ -58,32 +70,27 @@ static bool enter_collective(word communicator) {
     return true;
 }
 
-#define ENTER(communicator) bool has_entered = enter_collective(communicator)
-#define LEAVE collective_depth -= has_entered
+#define ENTER(communicator) bool has_entered = enter_collective(mpi, communicator)
+#define LEAVE collective_depth -= has_entered; leave_call()
 #define ALL(name, communicator) BOTH_HOOKS(name, ENTER(communicator), LEAVE)
 ALL(Barrier, a) ALL(Bcast, e) ALL(Reduce, g) ALL(Allreduce, f) ALL(Reduce_scatter, f) ALL(Reduce_scatter_block, f)
 ALL(Gather, h) ALL(Gatherv, i) ALL(Scatter, h) ALL(Scatterv, i) ALL(Allgather, g) ALL(Allgatherv, h)
 ALL(Alltoall, g) ALL(Alltoallv, i) ALL(Alltoallw, i)
 
-/* mpi4py uses MPI 4's forms for large counts if it finds their names, and it finds ours even under Open MPI 4.1. So
- * only those forms are wrapped that can be passed on to the older ones. */
-static bool has_large_forms(word counts) {
-    static _Atomic enum { UNKNOWN, YES, NO } answer;
-    if (answer == UNKNOWN) answer = find_in_mpi("PMPI_Bcast_c") ? YES : NO;
-    if (answer == NO && counts > INT32_MAX) die(EOVERFLOW, "a count is too large for this MPI");
-    return answer == YES;
-}
-
-#define LARGE(name, communicator, counts) \
-    HOOK(MPI_##name##_c, has_large_forms(counts) ? "MPI_" #name "_c" : "MPI_" #name, ENTER(communicator), LEAVE)
+#define LARGE(name, communicator, counts) LARGE_HOOK(name, counts, ENTER(communicator), LEAVE)
 LARGE(Bcast, e, b) LARGE(Reduce, g, c) LARGE(Allreduce, f, c) LARGE(Reduce_scatter_block, f, c)
 LARGE(Gather, h, b | e) LARGE(Scatter, h, b | e)
 LARGE(Allgather, g, b | e) LARGE(Alltoall, g, b | e)
 
+#define CHECKED(name) BOTH_HOOKS(name, check_get_accumulate(mpi, g, i, (void*)j, (void*)k, (void*)l), )
+CHECKED(Get_accumulate) CHECKED(Rget_accumulate)
+
+BOTH_HOOKS(Request_free, see_freed_request_through(mpi); enter_call(), leave_call())
+BOTH_HOOKS(Cancel, if (is_too_late_to_cancel(mpi, (int*)a)) return 0; enter_call(), leave_call())
+
 /* MPICH sends a rank's messages to itself through a file in /dev/shm, which it names after the job and the rank.
  * That file would outlive a kill, and the same rank of another job would silently share it. */
 EXPORT int shm_open(const char* name, int flags, mode_t mode) {
-    static void* _Atomic real;
     if (!strncmp(name, "/mpich_", strlen("/mpich_"))) return memfd_create("mpich", MFD_CLOEXEC);
-    return ((typeof(shm_open)*)find_once(&real, "shm_open"))(name, flags, mode);
+    return ((typeof(shm_open)*)bind_call("shm_open", NULL, __builtin_return_address(0))->call)(name, flags, mode);
 }

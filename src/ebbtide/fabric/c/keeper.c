@@ -27,8 +27,9 @@ static pthread_t keeper;
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER, turnstile = PTHREAD_MUTEX_INITIALIZER;
 static _Atomic int lock_waiters;
 static int alarm_timer = -1; /* -1 while the rank is detached */
-static bool is_alarm_set, is_draining, is_leaving;
+static bool is_alarm_set, is_draining, has_said_farewell, is_leaving;
 static uint32_t drain_serial;
+static PER_THREAD volatile bool is_in_library, forks_in_library; /* the thread holds the lock, or waits for it */
 
 _Noreturn void die(int error, const char* what) {
     dprintf(STDERR_FILENO, "ebbtide: rank %d: %s: %s\n", settings.rank, what, strerror(error));
@@ -60,10 +61,14 @@ static void wait_for_lock(bool wakes_sleeper) {
 }
 
 void lock(void) {
+    is_in_library = true;
     if (lock_waiters || pthread_mutex_trylock(&mutex)) wait_for_lock(false);
 }
 
-void unlock(void) { pthread_mutex_unlock(&mutex); }
+void unlock(void) {
+    pthread_mutex_unlock(&mutex);
+    is_in_library = false;
+}
 
 bool is_lock_wanted(void) { return lock_waiters; }
 
@@ -184,12 +189,21 @@ static void* keep(void* unused) {
 
 /* Joining and leaving */
 
+/* A signal handler may fork while its own thread holds the lock. */
+static void before_fork(void) {
+    if (!(forks_in_library = is_in_library)) lock();
+}
+
+static void after_fork(void) {
+    if (!forks_in_library) unlock();
+}
+
 static void after_fork_in_child(void) {
     close_everything();
     is_joined = false;
     lock_waiters = 0;
     pthread_mutex_init(&turnstile, NULL);
-    unlock();
+    after_fork();
 }
 
 /* A rank may need two sockets for each other rank, and those must not come out of the program's usual allowance. */
@@ -217,9 +231,12 @@ static void start_keeper(void) {
 
 void join_job(void) {
     struct order order;
+    bool is_first_session = !job_ranks;
     lock();
+    has_said_farewell = is_leaving = false;
+    forget_receives();
     report(JOINED, 0, 0, 0);
-    cipher_load();
+    if (is_first_session) cipher_load();
     do receive_order(&order, NULL);
     while (order.kind != WELCOME); /* any other was meant for the rank's last MPI program */
     settings = order.settings;
@@ -229,36 +246,53 @@ void join_job(void) {
     make_room_for_sockets();
     start_keeper();
     unlock();
-    pthread_atfork(lock, unlock, after_fork_in_child);
+    if (is_first_session) pthread_atfork(before_fork, after_fork, after_fork_in_child);
 }
 
-/* Sends or receives an empty message, and waits for that. MPI has no more use for other completions. */
-static void exchange_farewell(void (*post)(struct transfer), int peer) {
-    struct fi_cq_err_entry entry = {0};
-    post((struct transfer){FAREWELL, peer, .flags = FI_COMPLETION, .context = &entry});
-    while (entry.op_context != &entry) {
+/* MPI has no more use for completions. */
+static int serve_without_mpi(void) {
+    struct fi_cq_err_entry entry;
+    lock();
+    poll_or_rest();
+    if (!take_completion(false, &entry)) take_completion(true, &entry);
+    unlock();
+    after_poll();
+    return 0;
+}
+
+/* Sends or receives an empty message, and waits for that. */
+static void exchange_farewell(void (*post)(struct transfer), int peer, int (*serve)(void)) {
+    open_farewells += post == post_receive;
+    post((struct transfer){FAREWELL, peer});
+    while (open_farewells || (post == post_send && has_outgoing(peer))) {
         unlock();
-        after_poll();
+        serve();
         lock();
-        poll_or_rest();
-        if (!take_completion(false, &entry)) take_completion(true, &entry);
     }
 }
 
-/* No rank leaves before all have come here, so none is still needed by another. This barrier is a binomial tree. */
-void leave_job(void) {
-    if (!is_joined) return;
+/* This barrier is a binomial tree. */
+void await_all_ranks(int (*serve)(void), bool is_the_last) {
     lock();
     collective_depth++;
     int rank = settings.rank, parent = rank & (rank - 1);
     int span = smaller(rank ? rank - parent : settings.ranks, settings.ranks - rank);
-    for (int step = 1; step < span; step *= 2) exchange_farewell(post_receive, rank + step);
+    for (int step = 1; step < span; step *= 2) exchange_farewell(post_receive, rank + step, serve);
     if (rank) {
-        exchange_farewell(post_send, parent);
-        exchange_farewell(post_receive, parent);
+        exchange_farewell(post_send, parent, serve);
+        exchange_farewell(post_receive, parent, serve);
     }
-    for (int step = 1; step < span; step *= 2) exchange_farewell(post_send, rank + step);
+    for (int step = 1; step < span; step *= 2) exchange_farewell(post_send, rank + step, serve);
     collective_depth--;
+    has_said_farewell = is_the_last;
+    unlock();
+}
+
+/* No rank leaves before all have come here, so none is still needed by another. */
+void leave_job(void) {
+    if (!is_joined) return;
+    if (!has_said_farewell) await_all_ranks(serve_without_mpi, true);
+    lock();
     is_leaving = true;
     wake_keeper(); /* a detached keeper has no alarm, and sees this at its next order */
     unlock();

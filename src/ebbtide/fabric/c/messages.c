@@ -1,11 +1,14 @@
 /* Messages over the streams. Each is an envelope and then its bytes, and is sent without waiting for its receive.
- * One that arrives before its receive is "early", and is kept in private memory. MPICH limits their size. */
+ * One that arrives before its receive is "early", and is kept in private memory. Each MPI limits their size. */
 #include "fabric.h"
 #include "libfabric_abi.h"
 #include <stdlib.h>
 #include <string.h>
 
 enum { SOCKET_TURNS = 16 }; /* while the inbox is busy, the sockets are polled once in so many turns */
+
+/* In MPICH's tags: a receiver's answer to a long or synchronous send, and the bytes of a long one that follow. */
+enum { ANSWER_BIT = 51, LONG_MESSAGE_BIT = 53 };
 
 struct envelope {
     uint64_t tag, data;
@@ -40,7 +43,10 @@ static struct stream {
 static struct queue posted[CHANNELS], early[CHANNELS], completed;
 static int backlog[MAX_RANKS], backlog_count; /* the ranks for which there are outgoing bytes */
 static struct operation* spares;
-int open_direct_receives;
+int open_direct_receives, open_farewells;
+static int open_long_receives, open_answers;
+_Atomic bool has_had_long_message;
+static PER_THREAD struct transfer last_asked = {.peer = -1}; /* in the thread's present call of MPI */
 
 static void append(struct queue* queue, struct operation* operation) {
     operation->next = NULL;
@@ -131,6 +137,23 @@ bool has_backlog(void) { return backlog_count; }
 bool is_sending_to_many(void) { return backlog_count > 2; }
 bool has_outgoing(int to) { return streams[to].outgoing.first; }
 
+static bool serve_reads(void) {
+    bool has_served = false;
+    for (struct operation** at = &early[READ_REQUEST].first; *at;) {
+        if ((*at)->done_bytes < (*at)->envelope.size) {
+            at = &(*at)->next;
+            continue;
+        }
+        struct operation* request = take_out(&early[READ_REQUEST], at);
+        struct fi_rma_iov wanted = {0};
+        memcpy(&wanted, request->asked.buffer, smaller(sizeof wanted, request->asked.size));
+        serve_read(request->asked.peer, &wanted);
+        release(request);
+        has_served = true;
+    }
+    return has_served;
+}
+
 bool progress(void) {
     static unsigned turn;
     bool has_moved = false;
@@ -140,7 +163,7 @@ bool progress(void) {
     }
     bool has_read = segment && inbox_poll();
     if (link_poller >= 0 && (!has_read || ++turn % SOCKET_TURNS == 0)) has_moved |= links_poll();
-    return has_moved || has_read;
+    return serve_reads() || has_moved || has_read;
 }
 
 /* Receiving */
@@ -151,9 +174,10 @@ static bool matches(const struct transfer* receive, int from, uint64_t tag) {
 
 static void complete_receive(struct operation* receive) {
     if (receive->envelope.size > receive->asked.size) receive->error = FI_ETRUNC;
-    if (receive->asked.channel != DIRECT) return append(&completed, receive);
+    enum channel channel = receive->asked.channel;
+    if (channel != DIRECT && channel != FAREWELL) return append(&completed, receive);
     clock_receive(receive->envelope.arrival_ns, receive->envelope.size);
-    open_direct_receives--;
+    --*(channel == DIRECT ? &open_direct_receives : &open_farewells);
     release(receive);
 }
 
@@ -225,11 +249,22 @@ int find_early(const struct transfer* receive, uint64_t* tag) {
     return message ? message->asked.peer : -1;
 }
 
+static void count_open(const struct transfer* asked, int change) {
+    if (asked->channel != TAGGED || asked->flags & FI_SEND) return;
+    if (asked->tag & BIT(ANSWER_BIT)) open_answers += change;
+    if (asked->tag & BIT(LONG_MESSAGE_BIT)) open_long_receives += change, has_had_long_message = true;
+}
+
+bool awaits_long_message(void) { return open_long_receives; }
+bool awaits_answer(void) { return open_answers; }
+
 /* FI_PEEK only looks for an early message. With FI_CLAIM it also sets the message aside, in the caller's context,
  * for a later receive that has FI_CLAIM alone. */
 void post_receive(struct transfer asked) {
     bool is_peek = asked.flags & FI_PEEK, is_claim = asked.flags & FI_CLAIM;
     if (!is_peek || progress()) end_wait(); /* a peek that finds nothing may be one turn of MPI_Probe's wait */
+    if (asked.channel == TAGGED) last_asked = asked;
+    count_open(&asked, 1);
     struct operation *receive = new_operation(asked), **claimed = asked.context;
     if (is_claim && !is_peek) return hand_over(*claimed, receive);
     struct queue* queue = &early[asked.channel];
@@ -267,9 +302,27 @@ void cancel_receive(void* context) {
     append(&completed, take_out(&posted[TAGGED], at));
 }
 
-struct transfer oldest_receive(void) {
-    struct operation* receive = posted[DIRECT].first ? posted[DIRECT].first : posted[TAGGED].first;
-    return receive ? receive->asked : (struct transfer){.peer = -1};
+void name_awaited(int peer) { last_asked = (struct transfer){TAGGED, peer, .flags = FI_PEEK}; }
+
+/* That is the receive which the thread's present call has made. Failing that, all open ones must name one sender. */
+struct transfer awaited_receive(void) {
+    if (posted[DIRECT].first) return posted[DIRECT].first->asked;
+    if (last_asked.flags & FI_PEEK && (last_asked.peer >= 0 || last_asked.context)) return last_asked;
+    struct operation* oldest = posted[TAGGED].first;
+    bool is_unanimous = oldest;
+    for (struct operation* receive = oldest; receive; receive = receive->next) {
+        if (receive->asked.context == last_asked.context) return receive->asked;
+        is_unanimous &= receive->asked.peer == oldest->asked.peer;
+    }
+    return is_unanimous ? oldest->asked : (struct transfer){.peer = -1};
+}
+
+/* MPI has closed its endpoint and freed their buffers, but may open it again for another session. */
+void forget_receives(void) {
+    for (struct queue* queue = posted; queue < posted + CHANNELS; queue++)
+        while (queue->first) release(take_out(queue, &queue->first));
+    while (completed.first) release(take_out(&completed, &completed.first));
+    open_long_receives = open_answers = 0;
 }
 
 /* Completions */
@@ -291,6 +344,8 @@ bool take_completion(bool failed, struct fi_cq_err_entry* entry) {
         flags |= is_tagged ? FI_RECV | FI_REMOTE_CQ_DATA : FI_RECV;
         if (!failed) clock_receive(envelope->arrival_ns, done->asked.flags & FI_PEEK ? 0 : size);
     }
+    if (done->asked.channel == READ_REPLY) flags = FI_RMA | FI_READ;
+    count_open(&done->asked, -1);
     if (done->error != ENOMSG) note_mpi_at_work();
     *entry = (struct fi_cq_err_entry){.op_context = done->asked.context, .flags = flags, .len = size,
                                       .buf = done->asked.buffer, .data = envelope->data, .tag = envelope->tag,

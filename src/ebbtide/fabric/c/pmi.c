@@ -60,10 +60,13 @@ int PMI_KVS_Get(const char* job, const char* key, unsigned char* value, int room
     return SUCCESS;
 }
 
-/* Only the first barrier shares values. Closing the endpoint does the work of the one in MPI_Finalize. */
+/* Only the first barrier shares values. The message library, which is preloaded, does the later ones. */
+void ebbtide_fence(const void* within_mpi) __attribute__((weak));
 int PMI_Barrier(void) {
     static int barriers;
-    return barriers++ ? SUCCESS : ask("cmd=barrier_in\n");
+    if (!barriers++) return ask("cmd=barrier_in\n");
+    if (ebbtide_fence) ebbtide_fence(__builtin_return_address(0));
+    return SUCCESS;
 }
 
 int PMI_KVS_Commit(const char* job) { return SUCCESS; }

@@ -27,12 +27,16 @@ static int give(struct value** found, int type, uint64_t number, const void* byt
     return SUCCESS;
 }
 
+static const char* message_layer(void) { return getenv("OMPI_MCA_pml") ?: "ob1"; }
+bool is_on_ob1(void) { return !strcmp(message_layer(), "ob1"); }
+
 #pragma GCC visibility push(default)
 
 int PMIx_Initialized(void) { return users > 0; }
 
 int PMIx_Init(struct process* self) {
-    if (self) *self = (struct process){"ebbtide@1", atoi(getenv("PMI_RANK"))};
+    if (self) *self = (struct process){.rank = atoi(getenv("PMI_RANK"))};
+    if (self) snprintf(self->job, sizeof self->job, "ebbtide%s@1", is_on_ob1() ? getenv("FLUX_JOB_ID") : "");
     if (users++) return SUCCESS;
     /* Open MPI packs data with libpmix, which must be set up for that, though it then finds no server. */
     int (*set_up)(void*, void*, size_t) = dlsym(dlopen("libpmix.so.2", RTLD_LAZY | RTLD_NOLOAD), "PMIx_Init");
@@ -47,13 +51,19 @@ int PMIx_Get(const struct process* whose, const char* key, void* options, size_t
     if (IS("pmix.local.size")) return give(found, UINT32, 1, NULL, 0); /* each rank is a node of its own */
     if (IS("pmix.lrank") || IS("pmix.nrank")) return give(found, UINT16, 0, NULL, 0);
     if (IS("pmix.lpeers")) return give(found, STRING, 0, rank, strlen(rank) + 1);
-    if (IS("pml.base")) return give(found, BYTES, 0, "cm", sizeof "cm");
-    if (IS("mtl.ofi")) return give(found, BYTES, 0, &whose->rank, sizeof whose->rank);
+    if (IS("pml.base")) return give(found, BYTES, 0, message_layer(), strlen(message_layer()) + 1);
+    if (IS("btl.ofi") || IS("mtl.ofi")) return give(found, BYTES, 0, &whose->rank, sizeof whose->rank);
     return NOT_FOUND;
 }
 
-/* A message waits for its receiver to start, and closing the endpoint waits for all, so no fence is needed. */
+/* For the fence in MPI_Finalize, also Open MPI 4's. Under ob1, a long send that was freed needs its sender until then. */
+void ebbtide_fence(const void* within_mpi) {
+    if (is_joined && is_on_ob1()) await_all_ranks(bind_call("opal_progress", NULL, within_mpi)->call, false);
+}
+
+/* A message waits for its receiver to start, so the fences of MPI_Init, which come with options, are not needed. */
 int PMIx_Fence_nb(void* ranks, size_t rank_count, void* options, size_t count, void (*done)(int, void*), void* data) {
+    if (!ranks && !options) ebbtide_fence(__builtin_return_address(0));
     done(SUCCESS, data);
     return SUCCESS;
 }

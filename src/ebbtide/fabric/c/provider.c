@@ -1,5 +1,5 @@
 /* libfabric's interface, as far as MPICH and Open MPI use it: one endpoint, with plain and tagged messages.
- * An address is a rank number. MPI builds its one-sided calls from these messages. */
+ * An address is a rank number. MPI builds its one-sided calls from these messages, and MPICH from reads too. */
 #include "fabric.h"
 #include "libfabric_abi.h"
 #include <stdlib.h>
@@ -35,12 +35,15 @@ static ssize_t cancel(void* endpoint, void* context) {
     return 0;
 }
 
-static ssize_t read_completions(void* queue, struct fi_cq_tagged_entry* entries, size_t most) {
+static size_t entry_bytes; /* each format of a completion is the start of the longest */
+
+static ssize_t read_completions(void* queue, char* entries, size_t most) {
     struct fi_cq_err_entry entry;
     ssize_t count = 0;
     lock();
     poll_or_rest();
-    while (count < (ssize_t)most && take_completion(false, &entry)) memcpy(&entries[count++], &entry, sizeof *entries);
+    while (count < (ssize_t)most && take_completion(false, &entry))
+        memcpy(entries + count++ * entry_bytes, &entry, entry_bytes);
     if (!count) count = has_completion() ? -FI_EAVAIL : -EAGAIN;
     unlock();
     after_poll();
@@ -66,6 +69,10 @@ static ssize_t plain_send(void* ep, void* buffer, size_t size, void* region, u64
 
 static ssize_t plain_inject(void* ep, void* buffer, size_t size, u64 to) {
     return start_send((struct transfer){PLAIN, to, buffer, size, FI_INJECT});
+}
+
+static ssize_t plain_recv(void* ep, void* buffer, size_t size, void* region, u64 from, void* context) {
+    return start_receive((struct transfer){PLAIN, from, buffer, size, 0, context});
 }
 
 static ssize_t plain_recvmsg(void* ep, const struct fi_msg* message, u64 flags) {
@@ -107,6 +114,25 @@ static ssize_t tagged_sendmsg(void* ep, const struct fi_msg_tagged* message, u64
 
 static ssize_t tagged_recvmsg(void* ep, const struct fi_msg_tagged* message, u64 flags) {
     return start_receive(tagged_transfer(message, flags));
+}
+
+/* Reads */
+
+/* MPICH waits for this count at each flush of a window. No read is part of one, so each counts from its start. */
+static _Atomic u64 reads_begun;
+static u64 count_reads(void) { return reads_begun; }
+
+static ssize_t read_remote(void* ep, const struct fi_msg_rma* message, u64 flags) {
+    const struct iovec* room = message->msg_iov;
+    if (message->addr >= (u64)job_ranks || message->iov_count != 1 || message->rma_iov_count != 1) return -EINVAL;
+    lock();
+    clock_enter();
+    note_mpi_at_work();
+    reads_begun++;
+    post_read((struct transfer){0, message->addr, room->iov_base, room->iov_len, 0, message->context}, message->rma_iov);
+    clock_leave(false);
+    unlock();
+    return 0;
 }
 
 /* Addresses */
@@ -157,7 +183,8 @@ static struct fid_ep endpoint = {
     COMMON(FI_CLASS_EP, close_endpoint),
     .ops = CALLS(fi_ops_ep, cancel, .getopt = refuse_call, .setopt = accept_call),
     .cm = CALLS(fi_ops_cm, .getname = own_name),
-    .msg = CALLS(fi_ops_msg, .recvmsg = plain_recvmsg, .send = plain_send, .inject = plain_inject),
+    .rma = CALLS(fi_ops_rma, refuse_call, refuse_call, read_remote, refuse_call, refuse_call, refuse_call, refuse_call),
+    .msg = CALLS(fi_ops_msg, plain_recv, .recvmsg = plain_recvmsg, .send = plain_send, .inject = plain_inject),
     .tagged = CALLS(fi_ops_tagged, tagged_recv, refuse_call, tagged_recvmsg, tagged_send, refuse_call, tagged_sendmsg,
                     tagged_inject, tagged_senddata, tagged_injectdata),
 };
@@ -169,12 +196,38 @@ static struct fid_cq completions = {
     COMMON(FI_CLASS_CQ, accept_call),
     CALLS(fi_ops_cq, read_completions, refuse_call, read_failure, .strerror = describe_failure),
 };
-static struct fid_cntr counter = { /* it counts one-sided transfers, of which there are none */
+static struct fid_cntr counter = {
     COMMON(FI_CLASS_CNTR, accept_call),
-    CALLS(fi_ops_cntr, accept_call, accept_call, .wait = accept_call),
+    CALLS(fi_ops_cntr, count_reads, accept_call, .wait = accept_call),
 };
-OPENER(open_completions, completions)
 OPENER(open_counter, counter)
+
+static int open_completions(void* domain, struct fi_cq_attr* attributes, void** opened) {
+    entry_bytes = attributes->format == FI_CQ_FORMAT_CONTEXT ? sizeof(void*) : sizeof(struct fi_cq_tagged_entry);
+    *opened = &completions;
+    return 0;
+}
+
+static int unregister_memory(struct fid_mr* region) {
+    lock();
+    close_region(region->key);
+    unlock();
+    free(region);
+    return 0;
+}
+
+static const struct fid any_region = COMMON(FI_CLASS_MR, unregister_memory);
+
+/* A window's memory is refused, since it may be written. MPICH then serves the window by messages. */
+static int register_memory(void* domain, void* start, size_t size, u64 access, u64 offset, u64 key, u64 flags,
+                           struct fid_mr** opened) {
+    if (access != FI_REMOTE_READ) return -ENOSYS;
+    *opened = allocate(sizeof **opened);
+    lock();
+    **opened = (struct fid_mr){any_region, .key = open_region(start, size)};
+    unlock();
+    return 0;
+}
 
 /* A named table is one that is filled already, which spares MPICH its exchange of addresses. */
 static int open_address_table(void* domain, struct fi_av_attr* attributes, void** opened) {
@@ -188,7 +241,8 @@ static int open_address_table(void* domain, struct fi_av_attr* attributes, void*
 }
 
 static int open_endpoint(void* domain, void* info, void** opened) {
-    if (job_ranks) return -EBUSY;
+    if (is_joined) return -EBUSY;
+    reads_begun = 0;
     join_job();
     *opened = &endpoint;
     return 0;
@@ -198,7 +252,7 @@ static struct fid_domain domain = {
     COMMON(FI_CLASS_DOMAIN, accept_call),
     CALLS(fi_ops_domain, open_address_table, open_completions, open_endpoint, refuse_call, open_counter, refuse_call,
           refuse_call, refuse_call, refuse_call),
-    CALLS(fi_ops_mr, refuse_call, refuse_call, refuse_call),
+    CALLS(fi_ops_mr, register_memory, refuse_call, refuse_call),
 };
 OPENER(open_domain, domain)
 static struct fid_fabric fabric = {COMMON(FI_CLASS_FABRIC, accept_call), CALLS(fi_ops_fabric, open_domain)};
@@ -232,14 +286,16 @@ EXPORT int fi_getinfo(uint32_t version, const char* node, const char* service, u
                       struct fi_info** found) {
     const char* provider = hints ? hints->fabric_attr->prov_name : NULL;
     if (provider && strcmp(provider, NAME)) return -ENODATA;
-    if (hints && hints->caps & (FI_RMA | FI_ATOMIC | FI_HMEM)) return -ENODATA;
+    /* A job that began without this variable may have ranks whose older library serves no reads. */
+    u64 reads = getenv("MPIR_CVAR_CH4_OFI_ENABLE_RMA") ? FI_RMA | FI_READ | FI_REMOTE_READ : 0;
+    if (hints && hints->caps & (FI_RMA | FI_ATOMIC | FI_HMEM) & ~reads) return -ENODATA;
     *found = fi_dupinfo(NULL);
     struct description* ours = (struct description*)*found;
-    ours->info.caps = ours->tx.caps = ours->rx.caps =
+    ours->info.caps = ours->tx.caps = ours->rx.caps = reads |
         FI_MSG | FI_TAGGED | FI_SEND | FI_RECV | FI_MULTI_RECV | FI_DIRECTED_RECV | FI_LOCAL_COMM | FI_REMOTE_COMM;
     ours->info.mode = FI_CONTEXT;
     ours->tx.msg_order = ours->rx.msg_order = FI_ORDER_SAS;
-    ours->tx.iov_limit = ours->rx.iov_limit = 1;
+    ours->tx.iov_limit = ours->tx.rma_iov_limit = ours->rx.iov_limit = 1;
     ours->tx.size = ours->rx.size = QUEUE_LENGTH;
     ours->tx.inject_size = INJECT_BYTES;
     ours->ep = (struct fi_ep_attr){
@@ -249,6 +305,7 @@ EXPORT int fi_getinfo(uint32_t version, const char* node, const char* service, u
         .threading = hints && hints->domain_attr->threading ? hints->domain_attr->threading : FI_THREAD_DOMAIN,
         .control_progress = FI_PROGRESS_MANUAL, .data_progress = FI_PROGRESS_MANUAL,
         .resource_mgmt = FI_RM_ENABLED, .av_type = FI_AV_TABLE, .mr_key_size = 8, .cq_data_size = 8,
+        .mr_mode = reads ? FI_MR_VIRT_ADDR | FI_MR_ALLOCATED | FI_MR_PROV_KEY : 0,
         .tx_ctx_cnt = 1, .rx_ctx_cnt = 1, .max_ep_tx_ctx = 1, .max_ep_rx_ctx = 1};
     ours->fabric = (struct fi_fabric_attr){.name = NAME, .prov_name = NAME, .api_version = version};
     return 0;
@@ -260,6 +317,13 @@ EXPORT int fi_fabric(void* attributes, struct fid_fabric** opened, void* context
 }
 
 EXPORT void fi_freeinfo(struct fi_info* info) { free(info); }
-EXPORT int fi_open(void) { return -ENOSYS; }
 EXPORT uint32_t fi_version(void) { return API_VERSION; }
 EXPORT const char* fi_strerror(int error) { return strerror(error); }
+
+/* A library that binds all its names as it loads needs the rest too. */
+#define REFUSED(name) EXPORT int name(void) { return -ENOSYS; }
+#define IGNORED(name) EXPORT int name(void) { return 0; }
+REFUSED(fi_open) REFUSED(fi_fabric2) REFUSED(fi_getparams) REFUSED(fi_param_define) REFUSED(fi_param_get)
+IGNORED(fi_freeparams) IGNORED(fi_log) IGNORED(fi_log_enabled) IGNORED(fi_log_ready)
+EXPORT const char* fi_tostr(void) { return ""; }
+EXPORT char* fi_tostr_r(char* text, size_t size) { return text && size ? strcpy(text, "") : NULL; }

@@ -1,5 +1,6 @@
 /* MPI never tells a provider that it waits. It only polls, so a run of polls that find nothing, with no work between
- * them, is taken for a wait. The rank spins for as long as its worker allows, and then sleeps between polls.
+ * them, is taken for a wait. That ends as soon as any thread returns from a call that hooks.c wraps.
+ * The rank spins for as long as its worker allows, and then sleeps between polls.
  * Every poll returns to MPI, which may have work of its own, such as a rank's messages to itself. */
 #include "fabric.h"
 #include <linux/futex.h>
@@ -18,6 +19,7 @@ enum {
     SHORTEST_NAP_WITHOUT_MPI = 50 * MILLISECOND, /* a message ends any nap, so short ones serve only MPI's own work */
     LONGEST_NAP = 100 * MILLISECOND,
     LONGEST_THREADED_NAP = MILLISECOND, /* MPICH holds its lock over a poll, so a nap stalls the other threads */
+    THREADED_NAP_PARTS = 1000,          /* or this part of a long wait, so that the worker can find the rank asleep */
     IDLE_NS = 500 * MILLISECOND,
 };
 
@@ -30,8 +32,23 @@ static int mpi_polls_due;
 typedef void idle_callback(bool is_direct, int peer, uint64_t tag);
 static idle_callback* _Atomic on_idle;
 static PER_THREAD bool skips_yield, announces_idle;
+static _Atomic bool has_returned; /* since the last poll */
 
 void end_wait(void) { wait.polls = 0; }
+
+bool is_known_to_wait(void) { return blocking_depth && !test_depth && wait.polls && !has_returned; }
+
+void enter_call(void) {
+    blocking_depth++;
+    name_awaited(-1);
+}
+
+void leave_call(void) {
+    blocking_depth--;
+    name_awaited(-1);
+    clock_return();
+    atomic_store_explicit(&has_returned, true, memory_order_relaxed);
+}
 
 void note_mpi_at_work(void) {
     end_wait();
@@ -45,14 +62,15 @@ void wake(struct box* box) {
     if (how == ON_SOCKETS) ring_bell(box->bell);
 }
 
-/* The sleeper keeps the lock, so nothing is unmapped or closed under it. The keeper wakes it to get the lock. */
+/* The sleeper keeps the lock, so nothing is unmapped or closed under it. The keeper wakes it to get the lock.
+ * ../waiting_threads.py knows a nap by the arguments of these two system calls. */
 static bool nap(int64_t nanoseconds) {
     struct timespec time = {0, nanoseconds};
     struct box* box = own;
     box->asleep = link_poller >= 0 ? ON_SOCKETS : ON_FUTEX;
     bool has_moved = progress();
     if (!has_moved && !has_news() && !is_lock_wanted()) {
-        box->counters.awaited = oldest_receive().peer;
+        box->counters.awaited = awaited_receive().peer;
         box->counters.idle_ns = wait.polls ? wait.lasted_ns : 0;
         if (link_poller < 0) syscall(SYS_futex, &box->asleep, FUTEX_WAIT, ON_FUTEX, &time);
         else if (box->asleep) ppoll(&(struct pollfd){link_poller, POLLIN}, 1, &time, NULL);
@@ -81,9 +99,9 @@ static bool yield(void) {
 }
 
 /* What follows a poll that found nothing. Returns whether any byte has moved since. */
-static bool rest(bool is_in_mpi) {
+static bool rest(bool is_in_mpi, bool is_repeated) {
     static unsigned tests;
-    if (test_depth) {
+    if (test_depth || is_repeated) {
         end_wait();
         return settings.crowded && ++tests % TESTS_A_YIELD == 0 && yield();
     }
@@ -98,7 +116,8 @@ static bool rest(bool is_in_mpi) {
     wait.polls_at_nap = wait.polls;
     int64_t in_mpi_ns = settings.crowded ? SHORTEST_CROWDED_NAP : SHORTEST_NAP;
     int64_t nap_ns = larger(wait.lasted_ns / 4, is_in_mpi ? in_mpi_ns : SHORTEST_NAP_WITHOUT_MPI);
-    if (nap(smaller(nap_ns, is_threaded ? LONGEST_THREADED_NAP : LONGEST_NAP))) return true;
+    if (is_threaded) nap_ns = smaller(nap_ns, larger(LONGEST_THREADED_NAP, wait.lasted_ns / THREADED_NAP_PARTS));
+    if (nap(smaller(nap_ns, LONGEST_NAP))) return true;
     if (!is_in_mpi) mpi_polls_due = 1;
     skips_yield = false; /* a thread that has not called us yet may be waiting for MPICH's lock */
     if (wait.lasted_ns > IDLE_NS && !wait.is_announced) wait.is_announced = announces_idle = true;
@@ -106,10 +125,15 @@ static bool rest(bool is_in_mpi) {
 }
 
 static void take_turn(bool is_in_mpi) {
+    bool is_repeated = has_returned && wait.polls; /* a loop of calls that find nothing is like one of tests */
+    if (has_returned) {
+        atomic_store_explicit(&has_returned, false, memory_order_relaxed);
+        end_wait();
+    }
     if (clock_enter() && !open_direct_receives) end_wait(); /* a direct wait needs no inferring */
     skips_yield = is_in_mpi && !is_threaded && !test_depth;
     bool is_fruitless = !has_news() && !progress();
-    if (!is_fruitless || rest(is_in_mpi)) end_wait();
+    if (!is_fruitless || rest(is_in_mpi, is_repeated)) end_wait();
     int64_t time_ns = clock_leave(is_fruitless);
     if (wait.polls == 1) wait.began_ns = time_ns;
     wait.lasted_ns = time_ns - wait.began_ns;
@@ -128,7 +152,7 @@ void after_poll(void) {
     if (!announces_idle) return;
     announces_idle = false;
     lock();
-    struct transfer awaited = oldest_receive();
+    struct transfer awaited = awaited_receive();
     unlock();
     if (on_idle) on_idle(awaited.channel == DIRECT, awaited.peer, awaited.tag);
 }

@@ -1,0 +1,90 @@
+/* rare_calls NAME: does one rare thing on two ranks, and prints "done". */
+#include <assert.h>
+#include <mpi.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+enum { CELLS = 100000 };
+static long cells[2 * CELLS], results[CELLS];
+static int rank;
+
+/* The sender is outside MPI when the receive is cancelled. */
+static void cancel(void) {
+    MPI_Request request;
+    MPI_Status status;
+    int flag;
+    if (rank == 0) {
+        cells[CELLS - 1] = 5;
+        MPI_Isend(cells, CELLS, MPI_LONG, 1, 0, MPI_COMM_WORLD, &request);
+        usleep(300000);
+    } else {
+        MPI_Probe(0, 0, MPI_COMM_WORLD, &status);
+        MPI_Irecv(cells, CELLS, MPI_LONG, 0, 0, MPI_COMM_WORLD, &request);
+        MPI_Request_get_status(request, &flag, &status);
+        MPI_Cancel(&request);
+    }
+    MPI_Wait(&request, &status);
+    assert(cells[CELLS - 1] == 5);
+    MPI_Irecv(cells, CELLS, MPI_LONG, MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, &request);
+    MPI_Cancel(&request);
+    MPI_Wait(&request, &status);
+    MPI_Test_cancelled(&status, &flag);
+    assert(flag);
+}
+
+static void run_a_child(int number) {
+    if (!fork()) _exit(0);
+    wait(NULL);
+}
+
+static void fork_in_handler(void) {
+    signal(SIGALRM, run_a_child);
+    if (rank) ualarm(100000, 100000);
+    else usleep(600000);
+    MPI_Barrier(MPI_COMM_WORLD);
+    ualarm(0, 0);
+}
+
+static void get_accumulate(void) {
+    MPI_Win window;
+    MPI_Datatype strided;
+    MPI_Type_vector(CELLS, 1, 2, MPI_LONG, &strided);
+    MPI_Type_commit(&strided);
+    MPI_Win_allocate(sizeof cells, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &(void*){0}, &window);
+    MPI_Win_fence(0, window);
+    MPI_Get_accumulate(cells, CELLS, MPI_LONG, results, CELLS, MPI_LONG, !rank, 0, 1, strided, MPI_SUM, window);
+    MPI_Win_fence(0, window);
+    MPI_Win_free(&window);
+}
+
+static void sessions(void) {
+#if MPI_VERSION >= 4
+    for (int stage = 1, sum; stage <= 3; stage++) {
+        MPI_Session session;
+        MPI_Group group;
+        MPI_Comm all;
+        MPI_Session_init(MPI_INFO_NULL, MPI_ERRORS_ARE_FATAL, &session);
+        MPI_Group_from_session_pset(session, "mpi://WORLD", &group);
+        MPI_Comm_create_from_group(group, "all", MPI_INFO_NULL, MPI_ERRORS_ARE_FATAL, &all);
+        MPI_Allreduce(&stage, &sum, 1, MPI_INT, MPI_SUM, all);
+        assert(sum == 2 * stage);
+        MPI_Comm_free(&all);
+        MPI_Group_free(&group);
+        MPI_Session_finalize(&session);
+    }
+#endif
+}
+
+int main(int count, char** arguments) {
+#define DO(name) (!strcmp(arguments[1], #name) && (name(), 1))
+    if (!DO(sessions)) {
+        MPI_Init(NULL, NULL);
+        MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+        assert(DO(cancel) || DO(fork_in_handler) || DO(get_accumulate));
+        MPI_Finalize();
+    }
+    puts("done");
+}
