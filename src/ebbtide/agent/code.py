@@ -3,7 +3,6 @@
 import errno
 import io
 import os
-import shutil
 import sys
 import tempfile
 import time
@@ -11,6 +10,7 @@ from collections.abc import Callable
 from itertools import chain
 from pathlib import Path
 
+from ebbtide.base.folders import remove_tree
 from ebbtide.base.trouble import Trouble
 from ebbtide.job.api import JobError
 from ebbtide.job.loading import shipping
@@ -53,7 +53,7 @@ def fetch(launch: LaunchSpec, network: Network, folder: Path) -> None:
     except DamagedError as error:
         raise DamagedError(f"the job's files are damaged: {error}", error.is_missing) from None
     except OSError as error:
-        shutil.rmtree(staging, ignore_errors=True)  # or each try would take more of a disk that is nearly full
+        remove_tree(staging)  # or each try would take more of a disk that is nearly full
         if error.errno in _FAULTS_OF_A_BUNDLE:
             raise JobError(f"the job's files cannot be unpacked: {str(error).replace(f'{staging}/', '')}") from None
         raise

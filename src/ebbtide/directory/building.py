@@ -51,8 +51,8 @@ def build_tree(tree: Path, shipped: Shipped, entries: Sequence[Entry], fill: Fil
             fill(entry, path)
         if entry:
             built.append(structs.replace(entry, inode=path.lstat().st_ino))
-    for path in sorted(folders & listed.keys(), reverse=True):  # last, since a folder may be read-only
-        path.chmod(stat.S_IMODE(listed[path].mode))
+    for path in sorted(folders - {tree.parent}, reverse=True):  # last, since a folder may be read-only
+        path.chmod(stat.S_IMODE(listed[path].mode if path in listed else shipped.mode_of(sources[path])))
     return built
 
 

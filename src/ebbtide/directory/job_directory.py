@@ -61,6 +61,7 @@ class Site(Struct, frozen=True, kw_only=True):
     shared: SharedFolder | None = None  # the cluster's, if it has one
     mode: Mode = "shared"  # in which the job begins
     start: str = "."  # the ranks' first working directory, within the bundle
+    shipped_at: Path = SHIPPED_AT  # the bundle's place in each tree
     watched: bool = True  # if no tracer tells of the ranks' files, the mode must be shared, and only the end is saved
 
 
@@ -100,7 +101,8 @@ class JobDirectory:
 
     def __init__(self, site: Site, blobs: Blobs) -> None:
         self._site, self._blobs, self._reader = site, blobs, ChunkReader(blobs)
-        self._shipped, self._start = Shipped(site.code), os.path.normpath(SHIPPED_AT / site.start)
+        self._shipped = Shipped(site.code, site.shipped_at, site.watched)
+        self._start = os.path.normpath(site.shipped_at / site.start)
         self._lock = threading.Lock()  # over all that the tracer's threads use
         self._journals_lock = threading.Lock()  # held by blocking calls that must not run at once
         self.first_makers = FirstMakers()

@@ -10,6 +10,7 @@ from ebbtide.directory.journal import names_below
 from ebbtide.snapshot import procfs
 
 SHIPPED_AT = Path("_/_/_/code")  # they lie four levels down, so that `../results` is in the tree too
+MIRRORED_AT = Path("_")  # the place of a bundle that has the user's files by their real paths, as a program's does
 _MOST_COPIED_BYTES = 4 << 20
 
 
@@ -19,22 +20,31 @@ class Shipped:
     A rank's own tree *borrows* large files, as hard links, or a machine would hold a copy for each of its ranks.
     """
 
-    def __init__(self, folder: Path) -> None:
-        self._folder = folder.resolve()
+    def __init__(self, folder: Path, at: Path = SHIPPED_AT, is_traced: bool = True) -> None:
+        self._folder, self._at = folder.resolve(), at
+        self._makes_links_relative = at == MIRRORED_AT and not is_traced  # nothing leads an absolute path to the copy
         self.lent: set[procfs.Inode] = set()
 
     @cached_property
     def paths(self) -> dict[bytes, Path]:
         """For each path of a new tree, the file or folder that it is made from."""
         folder = str(self._folder)
-        levels = dict.fromkeys(map(os.fsencode, (SHIPPED_AT, *SHIPPED_AT.parents)), self._folder)
-        return levels | {os.fsencode(f"{SHIPPED_AT}{name}"): Path(folder + name) for name in names_below(folder)}
+        levels = dict.fromkeys(map(os.fsencode, (self._at, *self._at.parents)), self._folder)
+        return levels | {os.fsencode(f"{self._at}{name}"): Path(folder + name) for name in names_below(folder)}
+
+    def mode_of(self, folder: bytes) -> int:
+        """The folders above the bundle's own are not the user's, and have the usual mode."""
+        return 0o755 if (source := self.paths[folder]) == self._folder else source.stat().st_mode
 
     def place(self, path: bytes, destination: Path, borrow: bool) -> None:
         found = (source := self.paths[path]).lstat()
         if borrow and found.st_size > _MOST_COPIED_BYTES and found.st_dev == destination.parent.stat().st_dev:
             self.lent.add(procfs.inode(found))
             os.link(source, destination)
+        elif self._makes_links_relative and source.is_symlink() and (text := os.readlink(source)).startswith("/"):
+            is_shipped = os.path.lexists(target := f"{self._folder}{text}")
+            destination.symlink_to(os.path.relpath(target, source.parent) if is_shipped else text)
+            shutil.copystat(source, destination, follow_symlinks=False)
         else:
             shutil.copy2(source, destination, follow_symlinks=False)
 

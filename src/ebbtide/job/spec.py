@@ -53,6 +53,8 @@ class Program(Struct, frozen=True):
     python: Interpreter | None = None
     umask: int | None = None  # the submitter's
     stack_bytes: int | None = None  # the submitter's soft limit, or -1 for none
+    # The directory's place in a bundle that has the user's files by their real paths. Empty in older jobs.
+    start: str = ""
 
 
 class JobSpec(Struct, frozen=True):

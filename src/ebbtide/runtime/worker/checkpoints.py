@@ -1,5 +1,6 @@
 """Stores a worker's part of a checkpoint, and fetches it. Calls block, and may be repeated after a `BlobsError`."""
 
+import os
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection
@@ -12,6 +13,7 @@ from msgspec import structs
 
 from ebbtide.arithmetic.libraries import OPTIONAL, unused_by_both
 from ebbtide.copies.client import Keepers
+from ebbtide.directory.shipped import SHIPPED_AT
 from ebbtide.job import values
 from ebbtide.launcher.interface import RankCopy, Restore
 from ebbtide.protocol import peer
@@ -112,8 +114,16 @@ def _state_share(ranks: Collection[SavedRank]) -> float:
 
 
 def _digest(tree: SavedTree, reader: ChunkReader) -> str:
-    """Of the names and contents, and not of the times or of where the contents are stored."""
-    entries = sorted((one.path, one.mode, one.target, one.checksums) for one in tree.results(reader))
+    """Of the names and contents; not of the times, of where the contents are stored, or of the user's own path."""
+    is_mirrored, start = not tree.start.startswith(str(SHIPPED_AT)), os.fsencode(f"/{tree.start}")
+
+    def name(path: bytes) -> bytes:
+        return os.path.normpath(b"%s/%s" % (SHIPPED_AT, os.path.relpath(b"/" + path, start))) if is_mirrored else path
+
+    def target(text: bytes) -> bytes:
+        return text.replace(start, b"/%s" % SHIPPED_AT, 1) if is_mirrored else text
+
+    entries = sorted((name(one.path), one.mode, target(one.target), one.checksums) for one in tree.results(reader))
     return values.checksum([msgspec.msgpack.encode(entries)])
 
 

@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 from ebbtide.base.history import History
 from ebbtide.directory.job_directory import JobDirectory, Site
+from ebbtide.directory.shipped import MIRRORED_AT, SHIPPED_AT
 from ebbtide.job import packages
 from ebbtide.job.environment import rank_environment
 from ebbtide.launcher.cores.table import CoreTable
@@ -68,6 +69,7 @@ def _compare_packages(context: TaskContext) -> None:
 
 def _site(context: TaskContext, is_traced: bool) -> Site:
     launch = context.launch
+    start = launch.spec.program.start if launch.spec.program else ""
     return Site(
         job=context.order.job,
         attempt=context.order.term,
@@ -75,6 +77,7 @@ def _site(context: TaskContext, is_traced: bool) -> Site:
         scratch=context.scratch,
         shared=launch.shared,
         mode="shared" if (launch.spec.program and launch.shared) or not is_traced else "private",
-        start=os.path.dirname(launch.spec.entry) or ".",
+        start=start or os.path.dirname(launch.spec.entry) or ".",
+        shipped_at=MIRRORED_AT if start else SHIPPED_AT,
         watched=is_traced,
     )
