@@ -10,13 +10,12 @@ second start of `MPI_Bsend_init` failed, early messages filled memory, and conda
 also exported only seven of libfabric's functions.
 
 **Fix.** Open MPI runs on `ob1`, over plain sends and receives, and the library exports all of libfabric's names. Long messages now go in
-parts of 4 KiB, which is slower. The new test then showed three more faults:
+parts of 4 KiB, which is slower. The new test then showed four more faults:
 
 - `MPI_Accumulate` into a subarray's row changed the first row. `open_mpi_windows.c` applies it at the right cells.
 - A long `MPI_Get_accumulate` on a target with gaps overran the heap. It is refused by name. Open MPI's own `mpiexec` gave wrong cells in
   288 of the test's 576 checks of that call.
 - Under either MPI, a long send that was freed hung if its sender reached `MPI_Finalize` first. The last barrier now keeps MPI working.
-
-One fault of `ob1` comes with it: the second start of an `MPI_Bsend_init` of over 4 KiB sends stale cells, as it does under `mpiexec`.
+- Under `ob1`, the second start of an `MPI_Bsend_init` of over 4 KiB sends stale cells, also under `mpiexec`. Each start is now an `MPI_Bsend`.
 
 **Test.** `test_every_way_to_move_data_moves_the_cells_of_every_datatype`.

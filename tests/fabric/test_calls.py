@@ -50,6 +50,11 @@ def test_a_get_accumulate_that_open_mpi_would_spoil_is_refused(build):
         ranks.wait_until(lambda: "needs a target without gaps" in "".join(ranks.output))
 
 
+@pytest.mark.parametrize(("source", "wrapper"), [("unweighted.f90", "mpif90.mpich"), ("own_sum.cpp", "mpicxx.mpich")])
+def test_the_bindings_of_an_older_mpich_work(build, source, wrapper):
+    assert [text.split() for text in run_ranks([build(source, compiler=wrapper)], 2)] == [["2"]] * 2
+
+
 def test_a_rank_serves_reads_only_from_within_an_open_region(build):
     reader = build("reader.c", "-D_GNU_SOURCE", f"-I{SOURCES}", SOURCES / "reads.c", compiler="cc")
     served = [(0, 100, 0), (99, 1, 0)]

@@ -15,8 +15,9 @@ from ebbtide.protocol import api
 
 def say(text: str) -> None:
     """Prints a remark of Ebbtide's. A closed terminal or pipe must not keep the caller from ending the job."""
+    lines = "".join(f"{OWN_PREFIX}{line}\n" for line in output.plain(text).split("\n"))
     with suppress(OSError):
-        _write_all(STDERR, f"{OWN_PREFIX}{output.plain(text)}\n".encode(errors="backslashreplace"))
+        _write_all(STDERR, lines.encode(errors="backslashreplace"))
 
 
 class Relay:

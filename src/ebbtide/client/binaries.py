@@ -13,6 +13,7 @@ from ebbtide.fabric.environment import contains_mpi
 SPAWNS = "can spawn processes through MPI. If it does, its job fails, since the number of ranks is fixed"
 USES_GPU = "can use a GPU. If it does, its job can be neither saved nor resized"
 _ONE_SIDED = "can make one-sided calls, which fail under Open MPI 5. They work under MPICH and Open MPI 4"
+_SANITIZED = "is built with a sanitizer, which cannot look for leaks in a rank. Its other checks work"
 _STATIC = (
     "has its MPI linked in statically, so its ranks cannot use Ebbtide's messages. "
     "Link it with a shared MPICH or Open MPI"
@@ -21,6 +22,7 @@ _STATIC = (
 _LDD_S = 30.0
 _LISTED = re.compile(r"^\t(\S+) => (?:(.*) \(0x[0-9a-f]+\)|not found)$", re.MULTILINE)
 _MPI = re.compile(r"libmpi(ch|_\w+)?\.so")
+_OF_MPI = re.compile(r"libmpi(ch)?(fort|cxx|_\w+)?\.so")
 _OF_OPEN_MPI_5 = "libopen-pal.so.80"
 _SUPPLIED = ("libmpi.so.12", "libmpich.so.12")  # every rank gets these, and what they need, from the `mpich` package
 _ON_EVERY_LINUX = re.compile(r"lib(c|m|mvec|dl|rt|util|pthread|gcc_s|stdc\+\+)\.so")
@@ -36,29 +38,49 @@ def check_binary(
     program: Path, root: Path, environment: Mapping[str, str], is_shipped: Callable[[Path], bool], must_run: bool
 ) -> list[str]:
     """Returns remarks on what may not work. What cannot work is refused, unless a script merely names the program."""
-    with open(program, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as contents:
+    libraries = _libraries(program, root, environment)
+    has_mpi = any(map(_MPI.match, libraries))
+    if not (is_shipped(program) or has_mpi or _names(program, "libmpi", "MPI_Init")):  # a shell, or one of its tools
+        return []
+    if not has_mpi and contains_mpi(program):
+        if must_run:
+            raise ConfigError(f"{program.name} {_STATIC}")
+        return [f"{program.name} {_STATIC}"]
+    code = [program, *_own_libraries(libraries, root, environment)]
 
-        def names(*texts: str) -> bool:
-            return any(contents.find(os.fsencode(text)) >= 0 for text in texts)
+    def names(*texts: str) -> bool:
+        return any(_names(file, *texts) for file in code)
 
-        if not is_shipped(program) and not names("libmpi", "MPI_Init"):  # a shell, or one of its tools
-            return []
-        libraries = _libraries(program, root, environment)
-        if not any(map(_MPI.match, libraries)) and contains_mpi(program):
-            if must_run:
-                raise ConfigError(f"{program.name} {_STATIC}")
-            return [f"{program.name} {_STATIC}"]
-        traits = {
-            SPAWNS: names("\0MPI_Comm_spawn", "\0mpi_comm_spawn"),
-            USES_GPU: names("\0.nv_fatbin", "\0libcuda", "\0libamdhip", "\0libOpenCL", "\0libze_loader", "\0libsycl"),
-            _ONE_SIDED: _OF_OPEN_MPI_5 in libraries and names("\0MPI_Win_", "\0mpi_win_"),
-        }
-        named = {name for name in libraries if names(f"\0{name}\0") and not _ON_EVERY_LINUX.match(name)}
+    traits = {
+        SPAWNS: names("\0MPI_Comm_spawn", "\0mpi_comm_spawn"),
+        USES_GPU: names("\0.nv_fatbin", "\0libcuda", "\0libamdhip", "\0libOpenCL", "\0libze_loader", "\0libsycl"),
+        _ONE_SIDED: _OF_OPEN_MPI_5 in libraries and names("\0MPI_Win_", "\0mpi_win_"),
+        _SANITIZED: names("\0__asan_init\0", "\0__lsan_init\0"),
+    }
+    named = {name for name in libraries if _names(program, f"\0{name}\0") and not _ON_EVERY_LINUX.match(name)}
     for mpi in filter(None, [libraries.pop(name, None) for name in _SUPPLIED]):
         for name in _libraries(mpi, root, environment).keys() - named:
             libraries.pop(name, None)
     remarks = [remark for remark, applies in traits.items() if applies] + _on_libraries(libraries, named, is_shipped)
     return [f"{program.name} {remark}" for remark in remarks]
+
+
+def _names(file: Path, *texts: str) -> bool:
+    with open(file, "rb") as opened, mmap.mmap(opened.fileno(), 0, prot=mmap.PROT_READ) as contents:
+        return any(contents.find(os.fsencode(text)) >= 0 for text in texts)
+
+
+def _own_libraries(libraries: dict[str, Path | None], root: Path, environment: Mapping[str, str]) -> list[Path]:
+    """Those that belong neither to the system nor to MPI, and so may hold the solver itself."""
+    own = {name: path for name, path in libraries.items() if path and not _is_the_systems(path)}
+    for mpi in [own.pop(name) for name in list(own) if _OF_MPI.match(name)]:
+        for name in _libraries(mpi, root, environment):
+            own.pop(name, None)
+    return list(own.values())
+
+
+def _is_the_systems(library: Path) -> bool:
+    return any(map(library.is_relative_to, _SYSTEM_FOLDERS))
 
 
 def _on_libraries(libraries: dict[str, Path | None], named: set[str], is_shipped: Callable[[Path], bool]) -> list[str]:
@@ -67,7 +89,7 @@ def _on_libraries(libraries: dict[str, Path | None], named: set[str], is_shipped
     apart = [
         str(path)
         for name, path in libraries.items()
-        if path and not is_shipped(path) and (name in named or not any(map(path.is_relative_to, _SYSTEM_FOLDERS)))
+        if path and not is_shipped(path) and (name in named or not _is_the_systems(path))
     ]
     kinds = {"that this host lacks, so the machines may too": missing, "that are not shipped, on every machine": apart}
     return [f"needs libraries {kind}: {', '.join(names)}" for kind, names in kinds.items() if names]

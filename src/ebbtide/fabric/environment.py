@@ -10,6 +10,7 @@ import importlib.metadata
 import mmap
 import os
 import re
+import zlib
 from collections.abc import Mapping, MutableMapping
 from pathlib import Path
 
@@ -44,6 +45,8 @@ _OPEN_MPI = {
     "OMPI_MCA_opal_event_include": "poll",
     "OMPI_MCA_sharedfp": "lockedfile",
 }
+# A sanitizer's runtime is not the first library here, and cannot look for leaks, since the rank is traced already.
+_SANITIZERS = {"ASAN_OPTIONS": "verify_asan_link_order=0", "LSAN_OPTIONS": "detect_leaks=0"}
 # MPICH and Open MPI name their own start-up functions in error messages, so even a stripped copy has these.
 _INSIDE_AN_MPI = (b"MPIR_Init_thread\0", b"MPII_Init_thread\0", b"ompi_mpi_init: ")
 _ANY_BUILD = re.compile(r"(?<![^: ])/[^: ]*/ebbtide/fabric/built/[0-9a-f]{16}")
@@ -59,6 +62,8 @@ def job_environment(ranks: int, inherited: Mapping[str, str], mpi_folder: str | 
     environment |= _MPICH | _OPEN_MPI
     environment |= dict.fromkeys(["PMI_SIZE", "OMPI_COMM_WORLD_SIZE"], str(ranks))
     environment |= {"PMI_FD": str(formats.PMI_FD)} | _library_paths()
+    for name, options in _SANITIZERS.items():
+        environment[name] = ":".join(filter(None, [options, inherited.get(name)]))
     return environment | _for_the_loader(environment, mpi_folder)
 
 
@@ -119,9 +124,11 @@ def _for_the_loader(environment: Mapping[str, str], mpi_folder: str | None) -> d
     return changed
 
 
-def rank_environment(rank: int) -> dict[str, str]:
+def rank_environment(rank: int, job: str = "") -> dict[str, str]:
     """What one rank needs besides. Nothing reads it before `MPI_Init`, so it may be set after a fork."""
-    return dict.fromkeys(["PMI_RANK", "OMPI_COMM_WORLD_RANK"], str(rank))
+    family = 1 + zlib.crc32(job.encode()) % 0xFFFE  # Open MPI names files by the job's number, of which this is a half
+    number = {"FLUX_JOB_ID": str(family << 16 | 1)} if job else {}
+    return dict.fromkeys(["PMI_RANK", "OMPI_COMM_WORLD_RANK"], str(rank)) | number
 
 
 def link_mpi(folder: Path) -> None:

@@ -191,6 +191,10 @@ class LocalRanks:
             match event:
                 case events.Joined(pid):
                     self._pids[port.rank] = pid
+                case events.Fence(number) if all(fences := [one.fence for one in self._ports]):
+                    shared = {key: value for fence in fences if fence for key, value in fence.values.items()}
+                    for one in self._ports:
+                        one.pass_fence(number, shared)
                 case events.Aborted(status):
                     raise self._ending(port.rank, f"aborted by MPI with status {status}")
                 case events.Unsupported(cause):

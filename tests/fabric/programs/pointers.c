@@ -25,6 +25,7 @@ int main(int count, char** arguments) {
     MPI_File_read_at_all(file, 10 + rank, &cell, 1, MPI_INT, &status);
     CHECK(cell == 10 + rank);
     stat(folder, &after);
+    MPI_Barrier(MPI_COMM_WORLD);
     CHECK(!memcmp(&before.st_mtim, &after.st_mtim, sizeof before.st_mtim));
     for (int start = 0; start <= 500; start += 500, sum = 0) {
         MPI_File_seek_shared(file, start, MPI_SEEK_SET);

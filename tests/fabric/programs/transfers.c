@@ -22,8 +22,7 @@ static int rank, ranks, left, right;
 static MPI_Win window;
 #define WORLD MPI_COMM_WORLD
 
-/* Under its own `mpiexec` too, Open MPI sends stale cells at the second start of a long buffered send, and misplaces
- * those of a Get_accumulate with gaps. Ebbtide refuses a long one of the latter by name. */
+/* Under its own `mpiexec` too, Open MPI misplaces the cells of a Get_accumulate with gaps. Ebbtide refuses a long one. */
 #ifdef OPEN_MPI
 #define IS_OPEN_MPI 1
 #else
@@ -57,9 +56,6 @@ static void all_to_all(int i, MPI_Datatype sent, MPI_Datatype taken) {
 }
 
 static void two_sided(enum way way, int count, MPI_Datatype sent, MPI_Datatype taken) {
-    int bytes;
-    MPI_Type_size(sent, &bytes);
-    int can_restart = !(IS_OPEN_MPI && way == BSEND_INIT && bytes > 4000);
     MPI_Request requests[2 * MOST_IN_FLIGHT], *receives = requests + count;
     MPI_Status statuses[2 * MOST_IN_FLIGHT];
     MPI_Message message;
@@ -71,7 +67,7 @@ static void two_sided(enum way way, int count, MPI_Datatype sent, MPI_Datatype t
         else if (way == ALLTOALLW) all_to_all(i, sent, taken);
         else send[way](out[i], 1, sent, right, i, WORLD, &requests[i]);
     }
-    for (int turn = 0; send[way] && turn < 1 + is_persistent * can_restart; turn++) {
+    for (int turn = 0; send[way] && turn < 1 + is_persistent; turn++) {
         if (is_persistent) MPI_Startall(count, requests);
         for (int i = count; i--;) {
             receives[i] = MPI_REQUEST_NULL;

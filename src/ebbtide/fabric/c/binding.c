@@ -46,6 +46,8 @@ static void* definition(const char* name, const void* call_site) {
     return global ? global : only_definition(name);
 }
 
+bool mpi_defines(const char* name, const void* user) { return dlsym(RTLD_NEXT, name) || find_from(object_at(user), name); }
+
 /* The program may hold the copy that is in use. */
 void* mpi_object(const char* name, const void* within_mpi) {
     return dlsym(RTLD_DEFAULT, name) ?: find_from(object_at(within_mpi), name);
@@ -70,7 +72,7 @@ const struct binding* bind_call(const char* name, const char* large_name, const 
     if (binding) return binding;
     binding = allocate(sizeof *binding);
     *binding = (struct binding){*bucket, call_site, large_name ? large_name : name, definition(name, call_site)};
-    if (large_name && (dlsym(RTLD_NEXT, large_name) || find_from(object_at(binding->call), large_name))) {
+    if (large_name && mpi_defines(large_name, binding->call)) {
         binding->call = definition(large_name, call_site);
         binding->takes_large_counts = true;
     }

@@ -21,7 +21,7 @@
  *   block.c      another, which starts and ends MPI in a Python job's block
  *   wire.c       in that same library, a block's commonest calls
  *   pmix.c       what Open MPI 5 needs in its place
- *   mpich_requests.c, open_mpi_windows.c, file_pointers.c  repairs of the MPIs' own faults
+ *   mpich_*.c, open_mpi_*.c, file_pointers.c  repairs of the MPIs' own faults
  *   lengths.c    a separate library too, by which the tracer hears a program ask for a common log's length
  *
  * One lock guards all of this library's private memory. Each function here needs it held, unless it says otherwise.
@@ -74,11 +74,17 @@ struct binding {
     void* open_mpi_world;
 };
 const struct binding* bind_call(const char* name, const char* large_name, const void* call_site);
+bool mpi_defines(const char* name, const void* user); /* `user` is an address in MPI, or in a library that needs it */
 void* mpi_object(const char* name, const void* within_mpi);
 
-/* mpich_requests.c, open_mpi_windows.c and pmix.c, which need no lock */
+/* mpich_*.c, open_mpi_*.c and pmix.c, which need no lock */
 bool is_too_late_to_cancel(const struct binding* mpi, const int* request);
 void see_freed_request_through(const struct binding* mpi);
+void serve_older_bindings(void);
+void note_operation(void* function, int commutes, int* handle);
+int make_buffered_send(const struct binding* mpi, const intptr_t arguments[6], void** request);
+int start_buffered_sends(const struct binding* mpi, int count, void** requests);
+void forget_buffered_send(const struct binding* mpi, void** request);
 void check_get_accumulate(const struct binding* mpi, int rank, int count, void* type, void* operation, void* window);
 bool is_on_ob1(void); /* or else the job began with an earlier release, which put Open MPI on `cm` */
 

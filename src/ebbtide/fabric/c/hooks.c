@@ -85,7 +85,11 @@ LARGE(Allgather, g, b | e) LARGE(Alltoall, g, b | e)
 #define CHECKED(name) BOTH_HOOKS(name, check_get_accumulate(mpi, g, i, (void*)j, (void*)k, (void*)l), )
 CHECKED(Get_accumulate) CHECKED(Rget_accumulate)
 
-BOTH_HOOKS(Request_free, see_freed_request_through(mpi); enter_call(), leave_call())
+BOTH_HOOKS(Op_create, note_operation((void*)a, b, (int*)c), )
+BOTH_HOOKS(Bsend_init, if (mpi->open_mpi_world) return make_buffered_send(mpi, (word[]){a, b, c, d, e, f}, (void*)g), )
+BOTH_HOOKS(Start, int error = start_buffered_sends(mpi, 1, (void*)a); if (error) return error, )
+BOTH_HOOKS(Startall, int error = start_buffered_sends(mpi, a, (void*)b); if (error) return error, )
+BOTH_HOOKS(Request_free, forget_buffered_send(mpi, (void*)a); see_freed_request_through(mpi); enter_call(), leave_call())
 BOTH_HOOKS(Cancel, if (is_too_late_to_cancel(mpi, (int*)a)) return 0; enter_call(), leave_call())
 
 /* MPICH sends a rank's messages to itself through a file in /dev/shm, which it names after the job and the rank.

@@ -244,6 +244,7 @@ static int open_endpoint(void* domain, void* info, void** opened) {
     if (is_joined) return -EBUSY;
     reads_begun = 0;
     join_job();
+    serve_older_bindings();
     *opened = &endpoint;
     return 0;
 }

@@ -1,0 +1,40 @@
+/* A program keeps the Fortran and C++ libraries of the MPICH that it was built with, and gets only our MPICH's C
+ * library. Those of MPICH 4.0 use private names that the latter no longer has. */
+#include "fabric.h"
+#include <dlfcn.h>
+#include <stdlib.h>
+
+#define CALL(name, ...) ((int (*)())bind_call(#name, NULL, __builtin_return_address(0))->call)(__VA_ARGS__)
+
+static void fill_in(const char* fortrans_name, const char* name) {
+    void **copy = dlsym(RTLD_DEFAULT, fortrans_name), **constant = dlsym(RTLD_DEFAULT, name);
+    if (copy && constant && !*copy) *copy = *constant;
+    dlerror();
+}
+
+void serve_older_bindings(void) {
+    fill_in("MPIR_C_MPI_UNWEIGHTED", "MPI_UNWEIGHTED");
+    fill_in("MPIR_C_MPI_WEIGHTS_EMPTY", "MPI_WEIGHTS_EMPTY");
+}
+
+static PER_THREAD struct operation {
+    void* function;
+    int commutes, *handle;
+    void (*call)(void* in, void* in_out, int count, int type, void* function);
+} newest;
+
+void note_operation(void* function, int commutes, int* handle) { newest = (struct operation){function, commutes, handle}; }
+
+static void apply(void* in, void* in_out, int64_t count, int type, struct operation* operation) {
+    operation->call(in, in_out, count, type, operation->function);
+}
+
+/* The C++ library has just made an operation as if its function were one of C, so the operation is made again. */
+EXPORT void MPII_Op_set_cxx(int handle, void* call) {
+    if (mpi_defines(__func__, __builtin_return_address(0))) return (void)CALL(MPII_Op_set_cxx, handle, call);
+    struct operation* operation = allocate(sizeof *operation);
+    *operation = newest;
+    operation->call = call;
+    CALL(PMPI_Op_free, newest.handle);
+    CALL(MPIX_Op_create_x, apply, free, newest.commutes, operation, newest.handle);
+}
