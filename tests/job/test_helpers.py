@@ -1,11 +1,15 @@
 """The helpers that cut a problem into blocks."""
 
+from functools import partial
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 import scipy.sparse
 
 import ebbtide
 from ebbtide import Graph, Grid, JobError, Sweep
+from ebbtide.job.output import array_part
 from tests.job.rig import each_block, job_of
 
 
@@ -108,3 +112,27 @@ def test_a_sweep_returns_results_in_the_order_of_its_cases():
         Sweep({"a", "b"}, 2)
     with pytest.raises(TypeError, match=r"sorted\(scheme\)"):
         Sweep.product(2, size=[1, 2], scheme={"a", "b"})
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        lambda block: Grid((8,), 4).gather(block, np.ones(4)),
+        lambda block: Grid((8,), 4).pad(block),
+        lambda block: Graph(8, 4).gather(block, np.ones(2)),
+        lambda block: Sweep(range(8), 4).share(block),
+        lambda block: Sweep(range(8), 1).share(block),
+    ],
+)
+def test_a_helper_that_is_cut_for_another_number_of_blocks_is_refused(use):
+    with pytest.raises(ValueError, match="was given block 1 of 2"):
+        use(SimpleNamespace(index=1, count=2))
+
+
+def test_hidden_cells_are_never_taken_for_data():
+    block, roots = SimpleNamespace(index=0, count=1), np.ma.sqrt([4, -9])
+    for use in partial(Grid((2,), 1).pad, block), lambda values: array_part("a", values, slice(0, 2), 2):
+        for values in roots, list(roots):
+            with pytest.raises(JobError, match="mask"):
+                use(values)
+        use(np.ma.sqrt([4, 9]))

@@ -17,8 +17,9 @@ class Slotted(ebbtide.Job):
     def step(self, block, state): ...
 
 
-def test_a_changed_attribute_in_a_slot_is_named(monkeypatch):
+def test_a_changed_attribute_in_a_slot_or_on_the_block_is_named(monkeypatch):
     monkeypatch.setattr(variables, "is_own", lambda module: False)  # leaves out all the tests' modules
-    watch = variables.Variables(job := Slotted(), SimpleNamespace(cache=None))
-    job.dt = 0.5
-    assert [name for name in variables.decode_names(watch.describe()) if name.startswith("self.")] == ["self.dt"]
+    watch = variables.Variables(job := Slotted(), block := SimpleNamespace(cache=None))
+    job.dt = block.dt = 0.5
+    named = variables.decode_names(watch.describe())
+    assert [name for name in named if name.startswith(("self.", "block."))] == ["block.dt", "self.dt"]

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from ebbtide.job.api import Block
 from ebbtide.job.casting import concatenate
+from ebbtide.job.cuts import index_among, unmasked
 from ebbtide.job.grid import ROUND_CELLS, gather_regions
 
 # A pattern wrongly taken for symmetric could deliver the right number of values for the wrong nodes. So the first
@@ -28,7 +29,7 @@ class Graph:
 
     def region(self, block: Block | int) -> slice:
         """The block's nodes within the whole graph."""
-        index = block.index if isinstance(block, Block) else block
+        index = index_among(self.blocks, block) if isinstance(block, Block) else block
         return slice(int(self._starts[index]), int(self._starts[index + 1]))
 
     def nodes(self, block: Block) -> NDArray[np.int64]:
@@ -86,7 +87,9 @@ class Graph:
 
     def gather(self, block: Block, values: NDArray[Any], root: int = 0) -> NDArray[Any] | None:
         """Every node's value, in block `root`; None in the others."""
-        values = np.asarray(values)
+        if block.index < self.blocks:
+            index_among(self.blocks, block)
+        values = np.asarray(unmasked(values))
         shape = self.size, *values.shape[1:]
         if math.prod(shape) > ROUND_CELLS and block.allreduce(len(values) == len(self.nodes(block)), "all"):
             return gather_regions(block, values, shape, lambda index: (self.region(index),), root)

@@ -10,6 +10,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from ebbtide.job.api import Block
 from ebbtide.job.casting import cast_exactly, common_dtype
+from ebbtide.job.cuts import index_among, unmasked
 
 # `gather_regions` moves at most this many cells in a round. It counts cells, not bytes, so that all blocks agree.
 ROUND_CELLS = 4 << 20
@@ -61,7 +62,7 @@ class Grid:
 
     def region(self, block: Block | int) -> Region:
         """The block's cells within the whole grid."""
-        place = np.unravel_index(block.index if isinstance(block, Block) else block, self.parts)
+        place = np.unravel_index(index_among(self.blocks, block) if isinstance(block, Block) else block, self.parts)
         return tuple(
             slice(int(i) * length // parts, (int(i) + 1) * length // parts)
             for i, length, parts in zip(place, self.shape, self.parts, strict=True)
@@ -73,14 +74,14 @@ class Grid:
 
     def pad(self, block: Block, values: Any = 0.0, dtype: DTypeLike | None = None) -> NDArray[Any]:
         """A new array for the block, with `values` in its own cells and zero in its ghost cells."""
-        values = np.asarray(values, dtype)
-        array = np.zeros(self._plan(block.index)[0] + values.shape[len(self.shape) :], values.dtype)
+        values = np.asarray(unmasked(values), dtype)
+        array = np.zeros(self._plan(index_among(self.blocks, block))[0] + values.shape[len(self.shape) :], values.dtype)
         array[self.interior] = values
         return array
 
     def exchange(self, block: Block, *arrays: NDArray[Any]) -> None:
         """Fill the arrays' ghost cells from the neighbours. Those outside the grid are left as they are."""
-        shape, edges, ghosts = self._plan(block.index)
+        shape, edges, ghosts = self._plan(index_among(self.blocks, block))
         for array in arrays:
             if array.shape[: len(shape)] != shape:
                 raise ValueError(f"block {block.index}'s arrays have shape {shape} with ghost cells, not {array.shape}")
@@ -95,6 +96,7 @@ class Grid:
 
     def gather(self, block: Block, array: NDArray[Any], root: int = 0) -> NDArray[Any] | None:
         """The whole grid, without ghost cells, in block `root`; None in the others."""
+        index_among(self.blocks, block)
         shape = self.shape + array.shape[len(self.shape) :]
         return gather_regions(block, array[self.interior], shape, self.region, root)
 

@@ -10,6 +10,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from ebbtide.job.api import JobError
+from ebbtide.job.cuts import unmasked
 from ebbtide.job.numerics import describe_dtype
 
 _NAME = re.compile(r"\w[\w.-]{0,99}", re.ASCII)
@@ -49,7 +50,7 @@ def array_part(name: str, values: Any, region: slice | Sequence[slice], shape: i
     slices = tuple(region) if isinstance(region, Sequence) else (region,)
     if len(slices) > len(lengths) or not all(type(one) is slice and one.step in (None, 1) for one in slices):
         raise JobError(f"the region of {name} must be a slice without a step for each axis of {lengths}, not {region}")
-    array = np.asarray(values, order="C")
+    array = np.asarray(unmasked(values), order="C")
     lengths += array.shape[len(lengths) :]
     slices += (slice(None),) * (len(lengths) - len(slices))
     spans = [range(length)[one] for length, one in zip(lengths, slices, strict=True)]

@@ -5,6 +5,7 @@ from itertools import product
 from typing import Any, Self
 
 from ebbtide.job.api import Block
+from ebbtide.job.cuts import index_among
 
 
 def _in_order(name: str, items: Iterable[Any]) -> Sequence[Any]:
@@ -30,7 +31,7 @@ class Sweep:
 
     def share(self, block: Block) -> Sequence[Any]:
         """The block's cases."""
-        return self.cases[block.index :: self.blocks]
+        return self.cases[index_among(self.blocks, block) :: self.blocks]
 
     def gather(self, block: Block, results: Iterable[Any], root: int = 0) -> list[Any] | None:
         """Given a result for each of the block's cases, return all cases' results, in order, in block `root`."""

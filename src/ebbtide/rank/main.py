@@ -174,11 +174,12 @@ class Rank:
 
     def _build(self, doing: str, make_constant: Callable[[], Any]) -> None:
         job, block, self._doing = self._job, self._block, doing
+        blocks_own = set(vars(block))
         # The constant is copied as 0.5.0 copied it, since an array's layout decides how NumPy rounds sums over it.
         block.constant = freeze(values.reloaded(values.dump_parts(make_constant(), "constant")))
         block.cache = job.cache(block)
         if job.state_only is not True:
-            self._variables = Variables(job, block)
+            self._variables = Variables(job, block, blocks_own)
 
     def _adopt(self, order: messages.Adopt, payload: memoryview) -> Reply:
         saved = adopting.Saved(order, payload)

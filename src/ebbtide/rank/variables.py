@@ -7,6 +7,7 @@ No such check is complete, and this one must not grow to try: see journal/starti
 import os
 import random
 import sys
+from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
@@ -24,8 +25,9 @@ MOST_NAMES = 20
 class Variables:
     """Watches one block, from the end of its build."""
 
-    def __init__(self, job: Job, block: Block) -> None:
-        self._job, self._block = job, block
+    def __init__(self, job: Job, block: Block, blocks_own: Collection[str] = ()) -> None:
+        """`blocks_own` names the attributes that the block had before any hook ran."""
+        self._job, self._block, self._blocks_own = job, block, blocks_own
         self._built = self._fingerprints()
         self._changed: list[str] = []
 
@@ -36,6 +38,9 @@ class Variables:
         for module in filter(is_own, list(sys.modules.values())):
             prefix = "" if module.__name__ == "__main__" else f"{module.__name__}."
             roots |= {prefix + name: value for name, value in public_globals(module).items()}
+        for name, value in vars(self._block).items():
+            if name not in self._blocks_own:
+                roots[f"block.{name}"] = value
         roots |= {
             "block.cache": self._block.cache,
             "the generator of `random`": hash(random.getstate()),
