@@ -1,5 +1,6 @@
 """`down --erase` takes only the cluster that is meant, and making or erasing a cluster can be repeated."""
 
+import json
 import shlex
 import shutil
 
@@ -103,3 +104,15 @@ def test_down_names_the_services_that_it_cannot_stop(tmp_path):
     cluster = configured(tmp_path / "cluster", cloud={"local_machines": False})
     said = run_command("down", "-C", cluster.directory, cwd=tmp_path).stdout
     assert "cloud-host on any host" in said and "no process or machine left" not in said
+
+
+def test_erasing_removes_its_part_of_the_shared_folder_and_names_a_members_own_volume(tmp_path):
+    (shared := tmp_path / "shared").mkdir()
+    cluster = configured(tmp_path / "cluster", replicated=True, stores={"shared": str(shared)})
+    for name in cluster.name, "another":
+        (shared / name / "job").mkdir(parents=True)
+    settings = cluster.services("garage")[0].folder / "settings.json"
+    settings.write_text(json.dumps(json.loads(settings.read_text()) | {"data": str(tmp_path / "volume")}))
+    said = run_command("down", "--erase", "-C", cluster.directory, cwd=tmp_path).stdout
+    assert f"{tmp_path / 'volume'} is still there" in said
+    assert [path.name for path in shared.iterdir()] == ["another"]

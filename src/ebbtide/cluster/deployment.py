@@ -19,7 +19,7 @@ from ebbtide.base.tomlfile import ConfigError
 from ebbtide.cluster.config import ClusterConfig, EtcdConfig
 from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.ports import choose_ports
-from ebbtide.cluster.services import list_services
+from ebbtide.cluster.services import SETTINGS, list_services
 from ebbtide.store import disk, marks
 
 SPREAD_FIRST_PORT = 7400
@@ -171,9 +171,21 @@ def stored_elsewhere(deployment: Deployment) -> list[str]:
         places.append(stores.checkpoints)
     if stores.etcd:
         places.append(f"the keys under {records_prefix(deployment, stores.etcd)} in etcd")
+    if (shared := _shared_part(deployment)) and not shared.exists() and deployment.config.spread:
+        places.append(f"{shared}, on the hosts that mount it,")
+    for service in list_services(directory):
+        if service.kind in ("etcd", "garage"):
+            data = msgspec.json.decode((service.folder / SETTINGS).read_bytes()).get("data", "data")
+            if not (volume := (service.folder / data).resolve()).is_relative_to(directory.resolve()):
+                places.append(str(volume))
     if slurm := deployment.config.cloud.slurm:
         places.append(str(Path(slurm.folder, deployment.name).expanduser()))
     return places
+
+
+def _shared_part(deployment: Deployment | None) -> Path | None:
+    """The folder in `stores.shared` that has this deployment's random name, and its jobs' files."""
+    return Path(shared, deployment.name) if deployment and (shared := deployment.config.stores.shared) else None
 
 
 def other_users(directory: Path, deployment: Deployment | None) -> list[str]:
@@ -194,8 +206,10 @@ def erase(directory: Path) -> None:
 
 
 def _remove_ours(directory: Path) -> None:
-    is_shared = bool(other_users(directory, read_deployment(directory, UNFINISHED)))
+    is_shared = bool(other_users(directory, deployment := read_deployment(directory, UNFINISHED)))
     try:
+        if shared := _shared_part(deployment):
+            _remove(shared)
         for name in OURS:
             if not (is_shared and name == CHECKPOINTS):
                 _remove(directory / name)
