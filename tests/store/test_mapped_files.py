@@ -16,7 +16,7 @@ from ebbtide.store.checkpoint import CheckpointStore, Draft
 from ebbtide.store.checkpoint_reader import is_all_there
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader
 from ebbtide.store.images import ImageWriter
-from ebbtide.store.mapped_files import store_for_all_jobs
+from ebbtide.store.mapped_files import scrub_entries, store_for_all_jobs
 from ebbtide.store.origin import copy_states
 from ebbtide.store.scrub import Scrub
 from tests.store.test_images import library, noise, rank_of
@@ -101,11 +101,24 @@ def bytes_read_by(jobs, blobs, file):
     return sum(reads)
 
 
-def test_jobs_share_a_check_of_their_libraries_until_it_is_old(blobs, tmp_path, monkeypatch):
-    file = library(tmp_path / "libmpi.so", bytes(1 << 20))
-    assert bytes_read_by(range(20), blobs, file) // file.size == 2  # the file and its parity
-    monkeypatch.setattr("ebbtide.store.mapped_files.CHECK_HOLDS_S", 0.0)
-    assert bytes_read_by([20], blobs, file) // file.size == 2
+@pytest.mark.parametrize("spoilt", [["0"], ["p0"], ["0", "p0"]], ids="+".join)
+def test_a_new_job_never_relies_on_a_copy_that_is_spoilt_since_it_was_checked(blobs, libraries, spoilt):
+    for job in "ab":
+        save(blobs, job, libraries)
+    [pack] = (key.removesuffix("0") for key in streams(blobs))
+    for name in spoilt:
+        blobs.put(pack + name, [b"?" * len(blobs.get(pack + name))])
+    (scrub := Scrub(blobs)).checkpoint(save(blobs, "c", libraries))
+    scrub.finish()
+    assert not scrub.mended and not scrub.losses
+
+
+def test_a_scrub_mends_the_entry_that_keeps_a_jobs_libraries(blobs, libraries):
+    save(blobs, "a", libraries)
+    entries = blobs.keys("mapped/users/")
+    blobs.delete(entries[:1])
+    scrub_entries(Scrub(blobs), blobs, "a")
+    assert blobs.keys("mapped/users/") == entries != []
 
 
 @pytest.mark.parametrize("lost", [["0"], ["p0"], ["0", "p0"]], ids="+".join)

@@ -3,7 +3,6 @@
     mapped/<set>/<nonce>.0, .p0, ...     a pack: a stream with one set of files, which is named by their hashes
     mapped/<set>/<nonce>.index           its span, written last
     mapped/<set>/<nonce>.open            new users may join. It is written once, before the stream
-    mapped/<set>/<nonce>.checked         when a job last read it whole, and found or made it intact
     mapped/users/<set>/<nonce>/<job>     a job that uses the pack
     jobs/<job>/mapped/<set>/<nonce>      the same, for the job's deletion to find
 
@@ -12,26 +11,22 @@ A deletion first closes the pack, and then checks that it has no user. However t
 """
 
 import hashlib
-import re
 import secrets
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from itertools import accumulate
 
 from ebbtide.snapshot.image import MappedFile
 from ebbtide.store.blobs import COPY_SUFFIX, Blobs
-from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, Span, Spares, with_parity
+from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, Span, Spares
 from ebbtide.store.marks import holds
 from ebbtide.store.redundancy import DamagedError, put_twice, read_document, undoing_writes, write_document
 from ebbtide.store.scrub import Scrub
 
 PACKS = "mapped/"
-# A running job trusts its files for as long as it runs. So one that joins a pack this soon after a check is as safe.
-CHECK_HOLDS_S = 3600.0
 QUIET_GAPS_S = (0.25, 0.25, 0.5, 1.0, 1.0, 2.0)  # between looks at a pack that does not grow, until it is given up
-_INDEX, _OPEN, _CHECKED = ".index", ".open", ".checked"
-_CHUNK_OR_PARITY = re.compile(r"\.p?\d+")
+_INDEX, _OPEN = ".index", ".open"
 
 
 class ChangedFileError(Exception):
@@ -75,6 +70,14 @@ def release(blobs: Blobs, job: str) -> list[str]:
     return notes
 
 
+def scrub_entries(scrub: Scrub, blobs: Blobs, job: str) -> None:
+    """Mends what keeps the job's packs from deletion. An entry with no copy left is of a pack that it never joined."""
+    for key in blobs.keys(f"jobs/{job}/{PACKS}"):
+        entry = _users(key.removeprefix(f"jobs/{job}/")) + job
+        if holds(blobs, entry) or holds(blobs, entry + COPY_SUFFIX):
+            scrub.mark(entry)
+
+
 def _has_user(blobs: Blobs, pack: str) -> bool:
     return any(holds(blobs, key) for key in blobs.keys(_users(pack)))  # a listing may still show a deleted key
 
@@ -95,7 +98,7 @@ def _join_any(blobs: Blobs, job: str, folder: str) -> Span | None:
         sizes = blobs.sizes(folder)
         for pack in sorted(_packs_with(_INDEX, sizes) - tried):
             tried.add(pack)
-            if span := _join(blobs, job, pack, sizes, is_new=pack in awaited):
+            if span := _join(blobs, job, pack, is_new=pack in awaited):
                 return span
         awaited = {pack for pack in _packs_with(_OPEN, sizes) - tried if not holds(blobs, f"jobs/{job}/{pack}")}
         quiet_looks = 0 if (listed := sum(sizes.values())) > most_bytes else quiet_looks + 1
@@ -109,30 +112,19 @@ def _packs_with(suffix: str, keys: Iterable[str]) -> set[str]:
     return {key.removesuffix(suffix) for key in keys if key.endswith(suffix)}
 
 
-def _join(blobs: Blobs, job: str, pack: str, sizes: Mapping[str, int], is_new: bool) -> Span | None:
-    """The pack is read and mended, unless it is just written or lately checked, and `sizes` lists all its bytes."""
+def _join(blobs: Blobs, job: str, pack: str, is_new: bool) -> Span | None:
+    """The pack is read and mended, unless another job has written it while this one waited."""
     _enter(blobs, job, pack)
     if not holds(blobs, pack + _OPEN):
         return None
     with suppress(DamagedError):
-        span, scrub, now = read_document(blobs, pack + _INDEX, Span), Scrub(blobs), time.time()
-        listed = sum(size for key, size in sizes.items() if _CHUNK_OR_PARITY.fullmatch(key.removeprefix(pack)))
-        is_trusted = is_new or abs(now - _checked_at(blobs, pack)) < CHECK_HOLDS_S
-        if is_trusted and listed == with_parity(span.stream_bytes):
-            return span
-        scrub.streams([span])
+        span, scrub = read_document(blobs, pack + _INDEX, Span), Scrub(blobs)
+        scrub.streams([] if is_new else [span])
         scrub.finish()
         if not scrub.losses:
-            write_document(blobs, pack + _CHECKED, now)
             return span
         blobs.delete([pack + _OPEN])
     return None
-
-
-def _checked_at(blobs: Blobs, pack: str) -> float:
-    with suppress(DamagedError):
-        return read_document(blobs, pack + _CHECKED, float)
-    return 0.0
 
 
 def _create(blobs: Blobs, job: str, pack: str, files: Sequence[MappedFile], spares: Spares) -> Span:

@@ -46,6 +46,10 @@ class Scrub:
     def document(self, key: str) -> None:
         self._mend_copies(key, is_intact_document)
 
+    def mark(self, key: str) -> None:
+        """An object that counts only by being there."""
+        self._mend_copies(key, bool)
+
     def bundle(self, key: str, checksum: str) -> None:
         with self._noting_loss():
             self.streams(large_files_of(self._blobs, key, checksum))
