@@ -5,9 +5,13 @@ import shutil
 import pytest
 
 from ebbtide import JobError
+from ebbtide.base.history import History
 from ebbtide.cluster import ClusterConfig
 from ebbtide.cluster.cluster import configure
 from ebbtide.job.loading.project import plan
+from ebbtide.job.loading.whole_folder import plan_folder
+from ebbtide.store.blobs import DirectorySpec
+from ebbtide.store.marks import mark_regardless
 from tests.job.test_shipping import JOB, write
 
 OWN = {
@@ -32,3 +36,17 @@ def test_patterns_leave_out_a_clusters_files(tmp_path, directory):
     assert shipped(tmp_path, ".", "*", "**/*", "**/*.json") == set(OWN)
     with pytest.raises(JobError, match="belongs to a cluster"):
         shipped(tmp_path, f"{directory}/authority.json")
+
+
+def test_a_clusters_secrets_are_known_under_any_name_and_outside_its_directory(tmp_path):
+    keys, etcd = 'access_key = "a"\r\nsecret_key = "b"', '[stores.etcd]\nkey_file = "a/etcd.pem"'
+    write(tmp_path, own := OWN | {"etcd.toml": etcd, "deck.toml": 'secret_key = "of the plot"'})
+    write(tmp_path, {"s3.toml": f"\ufeff[stores.s3]\r\n{keys}", "ec2.toml~": f"[cloud.ec2]\n{keys}", "a/etcd.pem": ""})
+    write(tmp_path, {"shared/ebbtide-0123456789ab/job/0/tree/file": "", ".ssh/id": ""})
+    configure(ClusterConfig(str(cluster := tmp_path / ".ebbtide")))
+    shutil.copy(cluster / "client.json", tmp_path / "alice.token")
+    shutil.copy(cluster / "authority.json", tmp_path / "authority.bak")
+    mark_regardless(DirectorySpec(str(tmp_path / "saved")), "ebbtide-0123456789ab")
+    History("client", tmp_path / "cases").close()
+    for files in plan(f"{tmp_path}/job.py:Solver", ["**/*"]).files, plan_folder(tmp_path).files:
+        assert {str(file.relative_to(tmp_path)) for file in files if file.is_file()} == set(own)

@@ -6,17 +6,21 @@ import re
 import shutil
 import signal
 import stat
+import struct
 import subprocess
 from contextlib import suppress
 from subprocess import DEVNULL, PIPE
 
 import pytest
 
+from ebbtide.base.folders import remove_tree
 from ebbtide.client import RefusedError
 from ebbtide.protocol import api
 from tests.conftest import eventually, quick_cluster
 from tests.launcher.rig import BIN
+from tests.programs import drawn_links
 
+ACCESS_LIST = "system.posix_acl_access"
 PATIENCE_S = 120
 WAIT = 'until [ -e "$GO" ]; do sleep 0.1; done'
 
@@ -104,22 +108,77 @@ def test_streams_status_and_directory_are_as_after_mpiexec(start, case):
     assert contents(case.parent) == expected
 
 
+def plainly(case, before, script):
+    """What the script prints and leaves with no Ebbtide. The folder is then set up anew."""
+    variables, results = os.environ | {"CASE": str(case)}, []
+    for text in f"set -e; {before}", f"{script}\ntrue":
+        results.append(subprocess.check_output(["sh", "-c", text], cwd=case, env=variables))
+    left = contents(case.parent)
+    remove_tree(case.parent)
+    case.mkdir(parents=True)
+    subprocess.run(["sh", "-ec", before], cwd=case, env=variables, check=True)
+    return results[1].decode(), left
+
+
+@pytest.mark.parametrize("is_seen", [True, False], ids=["machines see the user's files", "they do not"])
+def test_drawn_commands_over_links_do_what_they_do_here(start, client, job, case, go, is_seen):
+    before, script = drawn_links.scripts(range(40) if is_seen else range(40, 80))
+    printed, left = plainly(case, before, script)
+    process = start(f'echo ready >&2; {WAIT}; ({script}\ntrue); echo done >&2; GO="$GO.on"; {WAIT}')
+    until_printed(client, job, "ready")
+    meanwhile = case.parent.rename(case.parent if is_seen else case.parent.with_name("hidden"))
+    go.touch()
+    until_printed(client, job, "done")
+    meanwhile.rename(case.parent)
+    go.with_suffix(".on").touch()
+    out, err = process.communicate(timeout=PATIENCE_S)
+    assert (process.returncode, out.decode()) == (0, printed), err
+    assert contents(case.parent) == left
+
+
+def test_the_directory_keeps_its_name_and_its_neighbours(start, case):
+    before = """mkdir ../code meshes; echo meshes/ > .ebbtideignore; ln -s meshes/fine mesh
+        for name in params ../code/params ../a.dat ../b.dat meshes/fine; do echo $name > $name; done"""
+    script = """basename "$PWD"; basename "$(dirname "$PWD")"; cat ../code/params "$PWD"/../*.dat mesh
+        echo fitted > ../code/params; echo new > ../case/new; cat new params; chmod 750 ."""
+    printed, left = plainly(case, before, script)
+    out, err = (process := start(script)).communicate(timeout=PATIENCE_S)
+    assert (process.returncode, out.decode(), contents(case.parent)) == (0, printed, left)
+    assert b"every machine must have: mesh" in err
+
+
+def test_changed_and_moved_files_keep_who_may_use_them(start, case):
+    def access(path):
+        return path.stat().st_uid, path.stat().st_gid, path.stat().st_mode, os.getxattr(path, ACCESS_LIST)
+
+    subprocess.run(["sh", "-ec", "mkdir team; echo 1 > log; echo 22 > old; echo 333 > team/a"], cwd=case, check=True)
+    rights = [(0x01, 7, -1), (0x02, 7, 4321), (0x04, 0, -1), (0x10, 7, -1), (0x20, 0, -1)]  # the owner and one other
+    names = {"log": "log", "old": "new", "team": "team.old", "team/a": "team.old/a"}
+    for name in names:
+        os.setxattr(case / name, ACCESS_LIST, b"\2\0\0\0" + b"".join(struct.pack("<HHi", *one) for one in rights))
+        with suppress(PermissionError):
+            os.chown(case / name, 4322, 4323)
+    expected = [access(case / name) for name in names]
+    assert start("echo 2 >> log; mv old new; mv team team.old").wait(PATIENCE_S) == 0
+    assert [access(case / name) for name in names.values()] == expected
+
+
 def test_newer_and_unshipped_files_are_kept_and_named(start, client, job, case, go):
-    before = """mkdir old; echo '*.h5' > .ebbtideignore; ln -s ../far linked
-        for name in edited removed ignored.h5 same.h5 old/a old/b.h5 ../far; do echo mine > $name; done"""
+    before = """mkdir old; echo '*.h5' > .ebbtideignore
+        for name in edited removed ignored.h5 same.h5 old/a old/b.h5; do echo mine > $name; done"""
     subprocess.run(["sh", "-ec", before], cwd=case, check=True)
-    script = "for name in edited ignored.h5 new linked; do echo job > $name; done; echo mine > same.h5"
+    script = "for name in edited ignored.h5 new; do echo job > $name; done; echo mine > same.h5"
     process = start(f"{script}; mkdir out; echo job > out/a; rm -r removed old; echo ready; {WAIT}")
     until_printed(client, job, "ready")
     for name in "edited", "removed", "new", "out":
         (case / name).write_text("mine\n")
     go.touch()
     err = process.communicate(timeout=PATIENCE_S)[1].decode()
-    clashing = ["edited", "ignored.h5", "new", "linked", "out"]
+    clashing = ["edited", "ignored.h5", "new", "out"]
     mine = dict.fromkeys([*clashing, "removed", "same.h5", "old/b.h5"], "mine\n")
     theirs = dict.fromkeys([*(f"{name}.{job}" for name in clashing[:-1]), f"out.{job}/a"], "job\n")
     found = {str(path.relative_to(case)): path.read_text() for path in case.rglob("[!.]*") if path.is_file()}
-    assert (process.returncode, found) == (0, mine | theirs)
+    assert (process.returncode, found) == (os.EX_IOERR, mine | theirs)
     assert set(re.findall(r"kept (\S+),", err)) == {*clashing, "removed", "old"}
     assert set(re.findall(r"version is (\S+)", err)) == {f"{name}.{job}" for name in clashing}
 

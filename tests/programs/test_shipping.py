@@ -2,6 +2,8 @@
 
 import json
 import os
+import random
+import subprocess
 import sys
 
 import pytest
@@ -32,7 +34,7 @@ def submission(case, *command, **options):
 
 def shipped(case, *command, **options):
     shipping.unpack(submission(case, *command, **options).code, copy := case.parent / "copy")
-    return copy
+    return copy / case.relative_to("/")
 
 
 def names(folder):
@@ -46,11 +48,11 @@ def test_the_copy_has_the_same_files_modes_times_links_and_empty_folders(case):
         (case / link).symlink_to(target)
     os.utime(case / "input.dat", ns=(0, 1_234_567_890_123_456_789))
     copy = shipped(case)
-    assert names(copy) == names(case) | {"meshes/wing.msh"}
+    assert names(copy) == names(case)
     assert os.access(copy / "solver", os.X_OK) and (copy / "out/restart").is_dir()
     assert (copy / "input.dat").stat().st_mtime_ns == 1_234_567_890_123_456_789
-    assert [os.readlink(copy / link) for link in ("deck", "latest")] == ["input.dat", "out/later.h5"]
-    assert not (copy / "meshes").is_symlink()
+    assert [os.readlink(copy / link) for link in ("deck", "latest")] == [str(case / "input.dat"), "out/later.h5"]
+    assert (os.readlink(copy / "meshes"), (copy / "meshes/wing.msh").read_text()) == ("../meshes", "nodes")
 
 
 def test_ignored_files_and_secrets_stay_behind(case):
@@ -59,6 +61,58 @@ def test_ignored_files_and_secrets_stay_behind(case):
     write(case, {**left, "keep.log": "", "named.log": "", ".ebbtideignore": "\ufeffold/\r\n*.log \r\n!keep.log"})
     kept = {"solver", "input.dat", ".petscrc", ".ebbtideignore", "keep.log", "named.log"}
     assert names(shipped(case, include=["named.log", "*.json"])) == kept
+
+
+def test_drawn_ignore_files_keep_what_git_keeps(case):
+    files = ["a.in", "b1.log", "#c", "d e"]
+    write(case, {f"{folder}{name}": "" for folder in ("", "data/", "data/old/", "old/data/") for name in files})
+    words = ["*", "*", "**", "data", "old", "*.in", "?1.*", "[^a]*", "*[[:digit:]]*", "\\#c", "d\\ e", "?a**"]
+    git = ["git", "-c", "core.excludesFile=", f"--git-dir={case.parent / 'git'}", f"--work-tree={case}"]
+    subprocess.run([*git, "init", "-q"], check=True)
+    for seed in range(300):
+        draw = random.Random(seed)
+        lines = [
+            draw.choice(["", "", "!", "!", "/", "!/"])
+            + "/".join(draw.choices(words, k=draw.choice([1, 1, 2, 3])))
+            + end
+            for end in draw.choices(["", "", "/", " "], k=4)
+        ]
+        write(case, {".ebbtideignore": "\n".join(lines)})
+        kept = subprocess.check_output([*git, "ls-files", "-o", "-X", ".ebbtideignore"], cwd=case, text=True)
+        ours = {str(path.relative_to(case)) for path in whole_folder.plan_folder(case).files if path.is_file()}
+        assert ours == set(kept.splitlines()), lines
+
+
+@pytest.mark.parametrize(
+    ("line", "include", "goes"),
+    [
+        *((line, [], False) for line in ("!/inner/", "!*", "!.*", "!inner/**")),
+        *(("", [pattern], False) for pattern in (".", "*", "inner", "**/*", "inner/.*")),
+        ("!.ssh", [], True),
+        ("", ["inner/.ssh"], True),
+        ("", ["key"], True),
+    ],
+)
+def test_credentials_go_only_if_they_are_named(case, line, include, goes):
+    write(case, {"inner/.ssh/id": "secret", "../.aws/credentials": "secret", ".ebbtideignore": line})
+    (case / "key").symlink_to("../.aws/credentials")
+    assert goes == any(
+        path.is_file() and path.read_text() == "secret" for path in whole_folder.plan_folder(case, include).files
+    )
+
+
+def test_an_included_link_brings_what_it_leads_to(case):
+    write(case, {"meshes/v3/a": "a", "meshes/v3/b": "b", "meshes/v3/c": "c", ".ebbtideignore": "meshes/"})
+    (case / "current").symlink_to("meshes/v3")
+    (case / "mesh").symlink_to("current/a")
+    copy = shipped(case, "./solver", "mesh", "current/b", include=["mesh", "current/b"])
+    assert ((copy / "mesh").read_text(), names(copy / "meshes/v3")) == ("a", {"a", "b"})
+
+
+def test_a_program_is_found_on_the_jobs_own_path_and_through_a_link(case):
+    (folder := case.parent / "bin").mkdir()
+    (folder / "sort").symlink_to(case / "solver")
+    assert submission(case, "sort", env={"PATH": str(folder)}).spec.program.command == ["./solver"]
 
 
 @pytest.mark.parametrize("limit", ["MOST_BYTES", "MOST_FILES"])
@@ -94,6 +148,8 @@ def test_the_program_is_found_as_mpiexec_finds_it(case, monkeypatch):
         (["./solver", ":", "-n", "2", "./solver"], {}, "cannot start a second program"),
         (["./input.dat"], {}, "not executable"),
         (["./solver", "../mesh.dat"], {}, "lies outside"),
+        (["./solver", "-i../mesh.dat"], {}, "lies outside"),
+        (["./solver", "head"], {}, "not shipped"),
         (["./solver", "--in=CASE/.git/HEAD"], {}, "not shipped"),
         (["./solver", ".git/HEAD"], {}, "not shipped"),
         (["./solver"], {"workers": 2049}, "from 1 to 2048"),
@@ -103,6 +159,7 @@ def test_the_program_is_found_as_mpiexec_finds_it(case, monkeypatch):
 )
 def test_a_mistake_is_named_at_submission(case, command, options, cause):
     write(case, {".git/HEAD": ""})
+    (case / "head").symlink_to(".git/HEAD")
     with pytest.raises(ConfigError, match=cause):
         submission(case, *(word.replace("CASE", str(case)) for word in command), **options)
 

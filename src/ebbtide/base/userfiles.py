@@ -17,6 +17,7 @@ from typing import Any
 from ebbtide.base.other_writers import OtherWriters
 
 _TERMINATIONS = (signal.SIGTERM, signal.SIGHUP)
+_ACCESS_LIST = "system.posix_acl_access"
 _WHOLE_FILE = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)  # C's `struct flock`
 # Copies the file whose path is its argument into its standard output, and then removes it.
 _COPY = """
@@ -50,10 +51,7 @@ def replacing(path: Path | str, merging: bool = False) -> Iterator[Path]:
         if others := watch.enter_context(closing(OtherWriters(target))) if merging else None:
             others.lock()
         if target.exists():
-            with suppress(PermissionError):  # any member can keep the group, but only root another user's ownership
-                os.fchown(descriptor, -1, target.stat().st_gid)
-                os.fchown(descriptor, target.stat().st_uid, -1)
-            shutil.copystat(target, draft)
+            copy_access(target, draft)
             os.utime(descriptor)
         yield draft
         os.fsync(descriptor)
@@ -65,6 +63,24 @@ def replacing(path: Path | str, merging: bool = False) -> Iterator[Path]:
             others.replace_with(draft)
         else:
             draft.rename(target)
+
+
+def copy_access(model: Path, new: Path) -> bool:
+    """Gives a new file the owner, group, mode and access list of another. False if the first two were not allowed."""
+    old = model.stat()
+    with suppress(OSError):  # any member can keep the group, but only root another user's ownership
+        os.chown(new, -1, old.st_gid)
+        os.chown(new, old.st_uid, -1)
+    with suppress(OSError):
+        os.removexattr(new, _ACCESS_LIST)  # which its folder may have given it
+    shutil.copystat(model, new)
+    return (new.stat().st_uid, new.stat().st_gid) == (old.st_uid, old.st_gid)
+
+
+def overwrite(target: Path, draft: Path) -> None:
+    """Moves a draft's contents into the file itself, which so keeps its owner and its hard links."""
+    with open(draft, "rb") as file:
+        _copy_into(target, draft, draft.with_name(f"{draft.name}.whole"), file.fileno())
 
 
 def write_bytes(path: Path | str, content: bytes) -> None:

@@ -1,6 +1,7 @@
 """Brings a program's files back, so that the directory in which it was given ends as after `mpiexec`.
 
 One rule protects the user's own work: only the very version that was shipped is ever replaced or removed.
+Each name of the job's copy stands for one real path, so no link that was shipped is followed.
 """
 
 import errno
@@ -8,6 +9,7 @@ import filecmp
 import os
 import secrets
 import stat
+import tempfile
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -16,6 +18,7 @@ from pathlib import Path
 
 from msgspec import structs
 
+from ebbtide.base.userfiles import copy_access, overwrite
 from ebbtide.job.loading.whole_folder import plan_folder
 from ebbtide.snapshot.setup import JOB_FOLDER
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, in_background
@@ -40,10 +43,10 @@ class ShippedFolder:
         self.root = Path(directory).resolve()
         plan = plan_folder(self.root, include)
         self.versions = {path: _version(path) for path in (*plan.files, *plan.links)}
-        self.followed_links = {path for path in plan.files if path.is_symlink()}
+        self.above = set(plan.above)
 
     def is_as_shipped(self, path: Path) -> bool:
-        return self.versions.get(path) == _version(path)
+        return self.versions.get(path) == _version(path) and os.path.realpath(path.parent) == str(path.parent)
 
     def update(self, reader: ChunkReader, trees: Sequence[SavedTree], job: str) -> Outcome:
         return _Update(self, reader, trees, job).run() if trees else Outcome()
@@ -62,19 +65,29 @@ def _version(path: Path) -> _Version:
 class _Update:
     def __init__(self, folder: ShippedFolder, reader: ChunkReader, trees: Sequence[SavedTree], job: str) -> None:
         self._folder, self._reader, self._start, self._job = folder, reader, trees[0].start, job
-        self._outcome = Outcome()
+        self._outcome, self._has_failed = Outcome(), False
         self._entries = self._listing(trees)
         self._folders: dict[Path, Path] = {}  # where each of the job's folders has been put
         self._made: set[Path] = set()  # those that were not there before
+        self._opened: dict[Path, int] = {}  # read-only folders that have been made writable, and their modes
         self._hard_links: dict[int, Path] = {}  # by the job's inode number
+        self._origins = self._find_origins()
 
     def run(self) -> Outcome:
+        """Nothing is removed until all is in place that can be, so a return that is cut short loses no moved file."""
         paths = sorted(self._entries)
-        folders = [path for path in paths if stat.S_ISDIR(self._entries[path].mode)]
-        self._each(self._clear, paths[::-1])
-        self._each(self._make_folder, folders)
-        self._each(self._place, sorted({path for path in paths if self._entries[path].mode} - {*folders}))
-        self._each(self._set_mode, folders[::-1])  # last, since a folder may be read-only
+        in_the_way = {path for path in paths if self._changes_kind(path, self._entries[path])}
+        later = {path for path in paths if in_the_way and not in_the_way.isdisjoint((path, *path.parents))}
+        try:
+            self._each(self._put, [path for path in paths if path not in later])
+            self._each(self._clear, [path for path in paths[::-1] if path in later or not self._has_failed])
+            self._each(self._put, sorted(later))
+        finally:
+            for folder, mode in self._opened.items():
+                with suppress(OSError):  # the job has removed it
+                    if _is_folder(folder):
+                        folder.chmod(mode)
+        self._each(self._finish_folder, sorted(self._folders, reverse=True))
         return self._outcome
 
     def _listing(self, trees: Sequence[SavedTree]) -> dict[Path, Entry]:
@@ -93,117 +106,179 @@ class _Update:
                     f"several ranks wrote {self._shown(path)}, each in its own directory; "
                     f"the other parts are beside it, such as {self._shown(name)}"
                 )
-        return {path: entry for path, entry in entries.items() if not self._folder.root.is_relative_to(path)}
+        return {path: entry for path, entry in entries.items() if path not in self._folder.above}
 
     def _each(self, step: Callable[[Path, Entry], None], paths: list[Path]) -> None:
         for path in paths:
             try:
                 step(path, self._entries[path])
             except (OSError, DamagedError) as error:
+                self._has_failed = True
                 cause = error.strerror if isinstance(error, OSError) else error
                 self._outcome.failures.append(f"{self._shown(path)} could not be brought back: {cause}")
 
+    def _find_origins(self) -> dict[Path, Path]:
+        """The shipped name of each moved file, known by its size and time, and of folders around it."""
+        gone = {was[2:]: path for path, was in self._folder.versions.items() if was[2:] and path in self._entries}
+        origins = {}
+        for path, entry in self._entries.items():
+            is_untouched = self._folder.versions.get(path, ())[2:] == (entry.size, entry.modified_ns)
+            if stat.S_ISREG(entry.mode) and not is_untouched and (entry.size, entry.modified_ns) in gone:
+                origins[path] = old = gone[entry.size, entry.modified_ns]
+                while path.name == old.name and path != old and old.parent in self._entries:
+                    path, old = path.parent, old.parent
+                    origins.setdefault(path, old)
+        for path in sorted(self._entries.keys() - origins.keys() - self._folder.versions.keys()):
+            if path.parent in origins and (old := origins[path.parent] / path.name) in self._entries:
+                origins[path] = old
+        return origins
+
+    def _changes_kind(self, path: Path, entry: Entry) -> bool:
+        """Whether the job has turned a folder into something else, or the other way round."""
+        was = self._folder.versions.get(path)
+        return bool(was and entry.mode and stat.S_ISDIR(entry.mode) != stat.S_ISDIR(was[0]))
+
     def _clear(self, path: Path, entry: Entry) -> None:
-        """Removes what the job has removed, or has turned from a folder into a file or the other way round."""
-        if not os.path.lexists(path) or (entry.mode and stat.S_ISDIR(entry.mode) == self._is_folder(path)):
+        if not os.path.lexists(path) or (entry.mode and not self._changes_kind(path, entry)):
             return
-        links = self._folder.followed_links.intersection(path.parents) & self._entries.keys()
-        if any(not stat.S_ISDIR(self._entries[link].mode) for link in links):
-            return  # the job had a folder in place of this link, and `rm -r` of a link spares what it leads to
-        if not self._folder.is_as_shipped(path):
+        if not (self._folder.is_as_shipped(path) or path in self._opened):
             if not entry.mode:
-                self._keep(path, "the job removed it")
-        elif path.is_symlink() or not path.is_dir():
+                self._outcome.remarks.append(self._kept(path, "the job removed it"))
+        elif not _is_folder(path):
+            self._open(path.parent)
             path.unlink()
         elif not any(path.iterdir()):
+            self._open(path.parent)
             path.rmdir()
         elif not entry.mode:
             self._outcome.remarks.append(f"kept {self._shown(path)}, which holds other files; the job removed it")
 
-    def _make_folder(self, path: Path, entry: Entry) -> None:
-        place = self._place_for(path)
-        if os.path.lexists(place) and not place.is_dir():
-            place = self._beside(place)
-        if not place.is_dir():
-            place.mkdir(parents=True)
-            self._made.add(path)
+    def _open(self, folder: Path) -> None:
+        """The job may have made a shipped folder writable for a while, or have written to a file in it."""
+        if not os.access(folder, os.W_OK) and self._folder.is_as_shipped(folder):
+            with suppress(OSError):
+                folder.chmod((mode := stat.S_IMODE(folder.stat().st_mode)) | stat.S_IRWXU)
+                self._opened[folder] = mode
+
+    def _put(self, path: Path, entry: Entry) -> None:
+        if entry.mode:
+            place = self._folders.get(path.parent, path.parent) / path.name
+            self._open(place.parent)
+            place.parent.mkdir(parents=True, exist_ok=True)
+            (self._make_folder if stat.S_ISDIR(entry.mode) else self._place)(path, place, entry)
+
+    def _make_folder(self, path: Path, place: Path, entry: Entry) -> None:
+        """The job did not know of a link that was left out, so its files go where `mkdir -p` would have put them."""
+        if _is_folder(place) or (place.is_dir() and place not in self._folder.versions):
+            self._folders[path] = place
+            return
+        place = self._beside(place) if os.path.lexists(place) else place
+        place.mkdir(stat.S_IMODE(entry.mode) | stat.S_IRWXU)
+        if (old := self._origins.get(path)) and _version(old)[:1] == (entry.mode,):
+            copy_access(old, place)
+            place.chmod(stat.S_IMODE(entry.mode) | stat.S_IRWXU)
+        self._made.add(path)
         self._folders[path] = place
 
-    def _set_mode(self, path: Path, entry: Entry) -> None:
+    def _finish_folder(self, path: Path, entry: Entry) -> None:
         if path in self._made or self._folder.is_as_shipped(path):
-            self._folders.get(path, path).chmod(stat.S_IMODE(entry.mode))
+            place = self._folders[path]
+            if (mode := entry.mode | (place.stat().st_mode & stat.S_ISGID)) != place.stat().st_mode:
+                place.chmod(stat.S_IMODE(mode))
+            with suppress(PermissionError):  # only its owner may set a time
+                _set_time(place, entry)
 
-    def _place(self, path: Path, entry: Entry) -> None:
+    def _place(self, path: Path, place: Path, entry: Entry) -> None:
         """The file appears whole or not at all, and what it replaces is looked at only just before."""
-        place = self._place_for(path)
-        place.parent.mkdir(parents=True, exist_ok=True)
-        draft = place.with_name(f".ebbtide-{secrets.token_hex(6)}.partial")
+        is_over_a_file = stat.S_ISREG(entry.mode) and _is_file(place)
+        is_closed = is_over_a_file and not os.access(place.parent, os.W_OK)
+        draft = Path(tempfile.gettempdir() if is_closed else place.parent, f".ebbtide-{secrets.token_hex(6)}.partial")
         try:
-            self._write(draft, entry, replaces=os.path.lexists(place))
-            if os.path.lexists(place) and not self._may_replace(place):
+            model = next(filter(_is_file, [self._origins.get(path, place), place]), None)
+            has_its_owner = self._write(draft, entry, model)
+            if os.path.lexists(place) and (_is_folder(place) or not self._folder.is_as_shipped(place)):
                 if _are_alike(draft, place):
                     return
-                place = self._beside(place)
-            draft.replace(place)
+                place, is_over_a_file = self._beside(place), False
+            if is_over_a_file and (is_closed or not has_its_owner) and os.access(place, os.W_OK):
+                overwrite(place, draft)
+                with suppress(PermissionError):
+                    place.chmod(stat.S_IMODE(entry.mode))
+                    _set_time(place, entry)
+            else:
+                draft.replace(place)
             self._hard_links.setdefault(entry.inode, place)
         finally:
             draft.unlink(missing_ok=True)
 
-    def _write(self, draft: Path, entry: Entry, replaces: bool) -> None:
+    def _write(self, draft: Path, entry: Entry, model: Path | None) -> bool:
+        """A regular file is open to those who could use `model`. False if it could not get that owner and group."""
+        has_its_owner = True
         if stat.S_ISLNK(entry.mode):
             target = os.fsdecode(entry.target)
             is_in_copy = target.startswith(f"{JOB_FOLDER}/")
-            return draft.symlink_to(self._local(target.removeprefix(f"{JOB_FOLDER}/")) if is_in_copy else target)
-        if stat.S_ISCHR(entry.mode) or stat.S_ISBLK(entry.mode):
+            draft.symlink_to(self._local(target.removeprefix(f"{JOB_FOLDER}/")) if is_in_copy else target)
+        elif stat.S_ISCHR(entry.mode) or stat.S_ISBLK(entry.mode):
             raise OSError(errno.EPERM, "it is a device")
-        if not stat.S_ISREG(entry.mode):
-            return os.mknod(draft, entry.mode)
-        if entry.inode in self._hard_links:
-            with suppress(OSError):  # some file systems have no hard links
-                return draft.hardlink_to(self._hard_links[entry.inode])
-        spans = (span for start in range(0, entry.size, CHUNK_BYTES) for span in entry.part(start, CHUNK_BYTES))
-        reads = [partial(self._reader.read, span) for span in spans]
-        with open(draft, "xb") as file:
-            os.fchmod(file.fileno(), stat.S_IMODE(entry.mode))
-            file.writelines(in_background(reads) if reads[1:] else [read() for read in reads])
-            if replaces:  # or a power cut could take both versions
+        elif not stat.S_ISREG(entry.mode):
+            os.mknod(draft, entry.mode)
+        elif not self._link(draft, entry):
+            spans = (span for start in range(0, entry.size, CHUNK_BYTES) for span in entry.part(start, CHUNK_BYTES))
+            reads, mode = [partial(self._reader.read, span) for span in spans], stat.S_IMODE(entry.mode)
+            with open(draft, "xb", opener=partial(os.open, mode=0o600)) as file:
+                file.writelines(in_background(reads) if reads[1:] else [read() for read in reads])
                 file.flush()
-                os.fsync(file.fileno())
-        return os.utime(draft, ns=(entry.modified_ns, entry.modified_ns))
+                if model:
+                    os.fsync(file.fileno())  # or a power cut could take both versions
+                    has_its_owner = copy_access(model, draft)
+                    if draft.stat().st_gid != model.stat().st_gid:  # another group gets no more than everybody
+                        mode &= ~stat.S_IRWXG | (mode & stat.S_IRWXO) << 3
+            draft.chmod(mode)
+        _set_time(draft, entry)
+        return has_its_owner
 
-    def _may_replace(self, path: Path) -> bool:
-        """The job had a file in place of a followed link, so nothing tells if it wrote through it or replaced it."""
-        return self._folder.is_as_shipped(path) and not (self._is_folder(path) or path in self._folder.followed_links)
-
-    def _is_folder(self, path: Path) -> bool:
-        """As the job saw it."""
-        return path.is_dir() and (not path.is_symlink() or path in self._folder.followed_links)
-
-    def _place_for(self, path: Path) -> Path:
-        return self._folders.get(path.parent, path.parent) / path.name
+    def _link(self, draft: Path, entry: Entry) -> bool:
+        with suppress(KeyError, OSError):  # some file systems have no hard links
+            draft.hardlink_to(self._hard_links[entry.inode])
+        return draft.exists()
 
     def _beside(self, path: Path) -> Path:
-        """Keeps the local file, and returns a free name for the job's."""
+        """Keeps the local file, and returns a free name for the job's.
+
+        A script's next step would take an old file that was not shipped for the job's output, so that is a failure.
+        """
         other = path
         while os.path.lexists(other) or other in self._entries:
             other = other.with_name(f"{other.name}.{self._job}")
-        self._keep(path, f"the job's version is {self._shown(other)}")
+        told = self._outcome.remarks if path in self._folder.versions else self._outcome.failures
+        told.append(self._kept(path, f"the job's version is {self._shown(other)}"))
         return other
 
-    def _keep(self, path: Path, consequence: str) -> None:
+    def _kept(self, path: Path, consequence: str) -> str:
         if path not in self._folder.versions:
             why = "was not shipped"
-        elif not self._folder.is_as_shipped(path):
-            why = "has changed since it was shipped"
         else:
-            why = "is a link out of the directory" if path.is_symlink() else "holds other files"
-        self._outcome.remarks.append(f"kept {self._shown(path)}, which {why}; {consequence}")
+            why = "holds other files" if self._folder.is_as_shipped(path) else "has changed since it was shipped"
+        return f"kept {self._shown(path)}, which {why}; {consequence}"
 
     def _local(self, path_in_tree: str) -> Path:
         return Path(os.path.normpath(self._folder.root / os.path.relpath(f"/{path_in_tree}", f"/{self._start}")))
 
     def _shown(self, path: Path) -> str:
         return os.fsencode(os.path.relpath(path, self._folder.root)).decode(errors="backslashreplace")
+
+
+def _is_folder(path: Path) -> bool:
+    return os.path.isdir(path) and not os.path.islink(path)
+
+
+def _is_file(path: Path) -> bool:
+    return os.path.isfile(path) and not os.path.islink(path)
+
+
+def _set_time(path: Path, entry: Entry) -> None:
+    if entry.modified_ns or stat.S_ISREG(entry.mode):  # earlier releases kept the times of regular files only
+        os.utime(path, ns=(entry.modified_ns, entry.modified_ns), follow_symlinks=False)
 
 
 def _are_alike(one: Path, other: Path) -> bool:

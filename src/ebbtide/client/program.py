@@ -12,8 +12,9 @@ from pathlib import Path
 from ebbtide.base.tomlfile import ConfigError
 from ebbtide.client.binaries import check_binary, is_compiled
 from ebbtide.client.python_program import PYTHON, describe_python
+from ebbtide.job.loading.ignoring import IGNORE_FILE
 from ebbtide.job.loading.project import Plan
-from ebbtide.job.loading.whole_folder import IGNORE_FILE, plan_folder
+from ebbtide.job.loading.whole_folder import plan_folder, way_to
 from ebbtide.job.spec import Interpreter, Program
 
 log = logging.getLogger(__name__)
@@ -22,6 +23,8 @@ STDIN_MEMBER = ".ebbtide-stdin"
 LONGEST_SCRIPT_BYTES = 1 << 20
 _DESCRIPTOR = re.compile(r"/(dev|proc/self)/fd/([3-9]|\d\d+)")
 _WORD = re.compile(r"[\w./+-]{1,255}", re.ASCII)
+_BEFORE_A_CLIMB = re.compile(r"^(-\w+|@)(?=\.\./)")  # as in -i../deck.in
+_MOST_NAMED = 5
 
 
 def plan_program(
@@ -39,19 +42,32 @@ def plan_program(
             raise ConfigError(f"{word!r} is not text in UTF-8")
     if ":" in command:  # it would reach every rank of the first program as an argument
         raise ConfigError("`:` cannot start a second program, as under mpiexec; let a script choose one by $PMI_RANK")
-    program = _find(command[0], root)
+    program = _find(command[0], root, environment.get("PATH", os.defpath))
     files = plan_folder(root, include)
-    shipped = {root, *files.files, *files.links}
+    shipped = {*files.files, *files.links}
     for word in command[1:]:
         _check_argument(word, root, shipped)
     python = _examine(program, command[1:], root, shipped, environment)
-    first = f"./{program.relative_to(root)}" if _is_among(program, shipped) else str(program)
+    _name_loose_links(files, shipped)
+    within = (path for path in (program, program.resolve()) if path.is_relative_to(root) and _is_among(path, shipped))
+    first = next((f"./{path.relative_to(root)}" for path in within), str(program))
     if stdin is not None:
         files = replace(files, size=files.size + os.path.getsize(stdin), added={STDIN_MEMBER: Path(stdin)})
     member = None if stdin is None else STDIN_MEMBER
     words = [*(["/bin/sh"] if _is_bare_script(program) else []), first, *command[1:]]
     stack_bytes, _ = resource.getrlimit(resource.RLIMIT_STACK)
-    return Program(words, member, directory=names, python=python, umask=_umask(), stack_bytes=stack_bytes), files
+    start = str(root.relative_to(files.root))
+    return Program(words, member, "", names, python, _umask(), stack_bytes, start), files
+
+
+def _name_loose_links(files: Plan, shipped: set[Path]) -> None:
+    loose = [
+        link for link in files.links if (os.path.isfile(link) or os.path.isdir(link)) and not _is_among(link, shipped)
+    ]
+    if names := sorted(os.path.relpath(link, files.file) for link in loose):
+        more = f" and {len(names) - _MOST_NAMED:,} more" if names[_MOST_NAMED:] else ""
+        shown = ", ".join(names[:_MOST_NAMED]) + more
+        log.warning("These links lead to files that are not shipped, which every machine must have: %s", shown)
 
 
 def _is_bare_script(program: Path) -> bool:
@@ -89,7 +105,10 @@ def _follow_scripts(
     # A script may change its folder, so shipped files are known by their last names.
     own = {path.name: path for path in sorted(shipped) if path.suffix in (".py", ".sh") or os.access(path, os.X_OK)}
     texts: list[str] = []
-    programs = [program, *(path for word in arguments if (path := root / word) in shipped and path.is_file())]
+    programs = [
+        program,
+        *(path for word in arguments if os.path.isfile(path := root / word) and _is_among(path, shipped)),
+    ]
 
     def read(text: str) -> None:
         texts.append(text)
@@ -101,7 +120,7 @@ def _follow_scripts(
 
     read("\n".join(["", *arguments]))
     for path in programs:  # which grows meanwhile
-        if (path == program or path in shipped) and path.stat().st_size < LONGEST_SCRIPT_BYTES:
+        if (path == program or _is_among(path, shipped)) and path.stat().st_size < LONGEST_SCRIPT_BYTES:
             text = path.read_text("utf-8-sig", "replace")
             if text.startswith("#!") or path.suffix in (".py", ".sh"):
                 read(text)
@@ -114,32 +133,34 @@ def _names_of(root: Path, directory: str) -> list[str]:
     return sorted({str(root), as_typed}) if Path(as_typed).resolve() == root else [str(root)]
 
 
-def _find(name: str, root: Path) -> Path:
+def _find(name: str, root: Path, search_path: str) -> Path:
     """Looks on `PATH` and then in the directory, as `mpiexec` does. A program elsewhere must be on every machine."""
-    path = Path(os.path.abspath(root / (name if "/" in name else shutil.which(name) or name)))
+    folders = os.pathsep.join(str(root / folder) for folder in search_path.split(os.pathsep))
+    path = root / (name if "/" in name else shutil.which(name, path=folders) or name)
     if not path.is_file():
         raise ConfigError(f"there is no program {name}" + ("" if "/" in name else f" on PATH or in {root}"))
     if not os.access(path, os.X_OK):
         raise ConfigError(f"{name} is not executable; give its interpreter first, or use `chmod +x`")
     real = path.parent.resolve() / path.name
-    return real if real.is_relative_to(root) else path
+    return real if real.is_relative_to(root) or ".." in path.parts else path
 
 
 def _is_among(path: Path, shipped: set[Path]) -> bool:
-    return path in shipped or Path(os.path.realpath(path)) in shipped
+    return way_to(path)[-1] in shipped
 
 
 def _check_argument(word: str, root: Path, shipped: set[Path]) -> None:
-    """The ranks run in a copy of the directory, where some paths would mean another file than here."""
-    for text in filter(None, {word, word.partition("=")[2]}):
-        path = Path(os.path.abspath(root / text))
-        if _DESCRIPTOR.fullmatch(text) and path.exists():
+    """The ranks have only what is shipped, so some paths would mean another file than here, or none."""
+    for text in filter(None, {word, word.partition("=")[2], _BEFORE_A_CLIMB.sub("", word)}):
+        if _DESCRIPTOR.fullmatch(text) and os.path.exists(text):
             raise ConfigError(f"the ranks cannot open this command's {text}, as from `<(...)`; use a file, or a pipe")
-        if not path.is_relative_to(root):
-            if not os.path.isabs(text) and os.path.isdir(path.parent):
-                raise ConfigError(
-                    f"the program runs in a copy of {root}, and {text} lies outside that. Run it from a folder that "
-                    "holds both, put a link to the file here, or give an absolute path that every machine has"
-                )
-        elif os.path.exists(path) and not _is_among(path, shipped):
+        path = way_to(root / text)[-1]
+        if path in shipped or (os.path.isabs(text) and not path.is_relative_to(root)):
+            continue
+        if shipped.isdisjoint(path.parents) and ".." in Path(text).parts and os.path.isdir(path.parent):
+            raise ConfigError(
+                f"the program runs in a copy of {root}, and {text} lies outside that. Run it from a folder that "
+                "holds both, put a link to the file here, or give an absolute path that every machine has"
+            )
+        if os.path.exists(path) and path.parent != Path("/dev"):
             raise ConfigError(f"the command names {text}, which is not shipped; see {IGNORE_FILE}, or use --include")

@@ -31,7 +31,7 @@ _SECRET_NAME = re.compile(
 )
 # A secret in a URL, a connection string, JSON or a header; a private key; or how a well-known service's tokens begin.
 _SECRET_VALUE = re.compile(
-    r"://([^/@:\s]*:[^/@\s]+|[\w-]{20,})@|[?&]sig=|PRIVATE KEY-----|\bBearer \S"
+    r"://([^/:\s]*:\S+|[\w-]{20,})@|[?&]sig=|PRIVATE KEY-----|\bBearer \S"
     r'|(?i:(password|;\s*pwd|secret|token|(api|account|access)[_-]?key)(=|"\s*:))'
     r"|^(gh[pousr]_|github_pat_|glpat-|hf_|sk-|xox.-|eyJ)[\w-]{20}|^A[KS]IA[A-Z0-9]{16}$"
 )

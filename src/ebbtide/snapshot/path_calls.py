@@ -50,7 +50,7 @@ class NamedPath(Struct):
     text: str  # as the program gave it; empty if the call is about a descriptor
     host: str
     needs_namespaces: bool  # without them, the kernel would not arrive at `host`
-    is_redirected: bool  # to the job's copy of a folder, so the kernel would not arrive there even with them
+    is_redirected: bool  # into the job's copy or out of it, so the kernel would not arrive there even with them
 
 
 def open_flags(name: str, arguments: tuple[int, ...]) -> int | None:
@@ -75,11 +75,10 @@ def named_paths(view: View, task: Task, name: str, arguments: tuple[int, ...]) -
         if (open_flags(name, arguments) or 0) & (os.O_NOFOLLOW | os.O_EXCL):
             follows = False
         folder = as_int(arguments[place.argument - 1]) if place.after_folder else AT_CWD
-        in_copy = view.redirected(text)
-        host, differs = view.resolve(task, folder, in_copy or text, follows)
-        if by_link := text and view.redirected(host):
-            host, differs = view.resolve(task, folder, by_link, follows)
-        found.append(NamedPath(place.argument, text, host, differs, bool(in_copy or by_link)))
+        host, differs, is_redirected = view.resolve(task, folder, text, follows)
+        if (open_flags(name, arguments) or 0) & os.O_DIRECTORY and (listed := view.listed_instead(host)):
+            host, is_redirected = listed, True
+        found.append(NamedPath(place.argument, text, host, differs or is_redirected, is_redirected))
     return found
 
 

@@ -1,32 +1,120 @@
-"""Lets the job's copy of a folder stand in for the folder itself, which scripts, decks and run paths name absolutely.
+"""Lets the job's copy of the user's files stand in for the files themselves, by whatever path a rank names them.
 
 Otherwise a program that writes `restart.dat` and reads `/home/me/case/restart.dat` would silently get the old one.
+It also works the other way round: a path that leads out of what was shipped reaches the machine's own file.
 """
 
 import os
 from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
 
-from msgspec import Struct
+ABOVE_MEMBER = ".ebbtide-above"  # of a bundle: the user's folders that were not shipped, but hold something that was
+# A machine's programs need the machine's own libraries, even if a shipped link has brought one of the same name.
+_SYSTEM_FOLDERS = ("/usr/", "/lib/", "/lib64/", "/bin/", "/sbin/", "/etc/")
 
 
-class StandIn(Struct, frozen=True):
-    names: Sequence[str]  # the folder's absolute paths, where the job was submitted
-    copy: str  # this host's name for the rank's copy
-    shipped: str  # and for the files from which the copy began
+class StandIn:
+    """The user's paths are absolute, and the root folder is the empty text."""
 
-    def in_copy(self, path: str) -> str | None:
-        """This host's name for a path into the folder. None for other paths, and for files that were left behind."""
-        parts = [part for part in path.split("/") if part not in ("", ".")] if path.startswith("/") else []
-        for name in self.names:
-            top = name.split("/")[1:]
-            if parts[: len(top)] == top and self._leads_into_copy(name, rest := parts[len(top) :]):
-                return "/".join([self.copy, *rest])
+    def __init__(self, names: Sequence[str], cwd: str, shipped: str) -> None:
+        """Takes the absolute paths of the job's directory, and this host's names for its copy and for the bundle."""
+        self.names, self.shipped = names, shipped
+        listed = Path(shipped, ABOVE_MEMBER)
+        above = os.fsdecode(listed.read_bytes()).split("\0") if listed.exists() else []
+        self.above = frozenset(folder.rstrip("/") for folder in above)
+        self.directory = max(names, key=lambda name: (cwd.endswith(name), len(name)))  # its real path
+        # The user's folder that the bundle stands for, and the copy of that. An older bundle is the directory alone.
+        self.origin, self.copy = ("", cwd.removesuffix(self.directory)) if above else (self.directory, cwd)
+
+    def is_the_jobs(self, path: str) -> bool:
+        """Whether this path of the user's was shipped, or has been made in the copy."""
+        below = path[len(self.origin) :]
+        return f"{path}/".startswith(f"{self.origin}/") and any(
+            os.path.lexists(folder + below) for folder in (self.shipped, self.copy)
+        )
+
+    def is_on_the_way(self, path: str) -> bool:
+        """Whether a path may pass through this folder of the user's even on a machine that lacks it."""
+        return path in self.above or any(name.startswith(f"{path}/") for name in self.names)
+
+    def may_divert(self, path: str) -> bool:
+        """Whether a path of the machine's, with no link or dot in it, might lead into the copy."""
+        if any(f"{path}/".startswith(f"{name}/") for name in self.names):
+            return True
+        while (parent := path.rpartition("/")[0]) and parent not in self.above:
+            path = parent
+        return path not in self.above and self.is_the_jobs(path)
+
+    def listed_instead(self, folder: str, inside: str) -> str | None:
+        """A folder above the shipped files is all but empty in the copy, so `../*.dat` must look in the user's own.
+
+        That is not done once the job has put something there, or on a machine that does not see the user's files.
+        """
+        if not folder.startswith(inside) or (path := self.origin + folder[len(inside) :]) not in self.above:
+            return None
+        with suppress(OSError):
+            if all(os.path.lexists(f"{path}/{name}") for name in os.listdir(self.copy + path)):
+                return path or "/"
         return None
 
-    def _leads_into_copy(self, name: str, parts: list[str]) -> bool:
-        for depth in range(len(parts)):
-            step = os.path.normpath("/".join(parts[: depth + 1]))
-            is_the_jobs = any(os.path.lexists(f"{folder}/{step}") for folder in (self.copy, self.shipped))
-            if step == ".." or (not is_the_jobs and os.path.lexists(f"{name}/{step}")):
-                return False
-        return True
+
+class Guide:
+    """Decides, for each name of one path in turn, whether it means the copy or the machine's own file."""
+
+    def __init__(self, stand_in: StandIn, inside: str) -> None:
+        """`inside` is the rank's name for the copy."""
+        self._stand_in, self._inside = stand_in, inside
+        self._has_crossed = False  # from the machine's files to the copy, or back
+        self._began_outside = False  # the path named the copy by the user's own name for it
+        self._after_link: int | None = None  # how many names follow the text of the last link in the copy
+
+    def lead(self, step: str, names_left: int) -> str:
+        """The rank's name for what the path means so far."""
+        led = self._from_copy(step, names_left) if self._is_in_copy(step) else self._from_machine(step)
+        self._has_crossed |= led != step
+        return led
+
+    def parent_of(self, folder: str) -> str:
+        """What `..` means there. A path that came in from the machine's files climbs back into them."""
+        stand_in = self._stand_in
+        if self._began_outside and self._is_in_copy(folder):
+            parent = (stand_in.origin + folder[len(self._inside) :]).rpartition("/")[0]
+            if folder == self._inside or parent in stand_in.above:
+                return parent
+        return folder.rpartition("/")[0]
+
+    def follow(self, link: str, names_left: int) -> None:
+        if self._is_in_copy(link):
+            self._after_link = names_left if self._after_link is None else min(names_left, self._after_link)
+
+    def has_diverted(self, end: str) -> bool:
+        """Whether the kernel, left to itself, might not arrive at `end`."""
+        has_passed_by = self._began_outside and self._after_link is None and not self._is_in_copy(end)
+        return self._has_crossed and not has_passed_by
+
+    def _is_in_copy(self, step: str) -> bool:
+        return f"{step}/".startswith(f"{self._inside}/")
+
+    def _from_machine(self, step: str) -> str:
+        stand_in = self._stand_in
+        path = stand_in.directory if step in stand_in.names else step
+        if path != stand_in.directory:
+            if path in stand_in.above or path.rpartition("/")[0] not in stand_in.above:
+                return step
+            if (self._after_link is None and f"{path}/".startswith(_SYSTEM_FOLDERS)) or not stand_in.is_the_jobs(path):
+                return step
+        self._began_outside |= self._after_link is None
+        return self._inside + path[len(stand_in.origin) :]
+
+    def _from_copy(self, step: str, names_left: int) -> str:
+        """A relative path to a left-out file in a shipped folder stays in the copy, where the job may make it anew."""
+        stand_in = self._stand_in
+        path = stand_in.origin + step[len(self._inside) :]
+        if path in stand_in.above:
+            return path if self._began_outside else step
+        is_above = path.rpartition("/")[0] in stand_in.above
+        is_in_link = self._after_link is not None and names_left >= self._after_link
+        if not (is_above or is_in_link or self._began_outside) or stand_in.is_the_jobs(path):
+            return step
+        return path if (is_above and self._began_outside) or os.path.lexists(path) else step

@@ -7,6 +7,7 @@ from collections.abc import Callable, Mapping
 
 from ebbtide.snapshot.ptrace import Task
 from ebbtide.snapshot.setup import HOME, JOB_FOLDER, Mode, Setup, is_within
+from ebbtide.snapshot.stand_in import Guide
 
 SHARED_MEMORY = "/dev/shm"
 AT_CWD = -100
@@ -24,7 +25,7 @@ class View:
         self.has_own_ids = False  # which the kernel does not know
         self._mounted = setup.mode is Mode.NAMESPACES
         self._host_id, self._tasks, self._stand_in = host_id, tasks, setup.stand_in
-        self._rank_name = setup.inside
+        self._copy = setup.inside(setup.stand_in.copy) if setup.stand_in else ""
         # A rank asks about the same few paths at each write and each capture.
         self.is_watched = functools.lru_cache(1024)(self._is_watched)
         self.mount_of = functools.lru_cache(1024)(self._mount_of)
@@ -49,10 +50,9 @@ class View:
                 return inside + path[len(alias) :]
         return path
 
-    def redirected(self, path: str) -> str | None:
-        """If the path leads into the folder where the job was submitted: the rank's name for the copy."""
-        copy = self._stand_in and self._stand_in.in_copy(path)
-        return self._rank_name(copy) if copy and not self.mount_of(path) else None
+    def listed_instead(self, folder: str) -> str | None:
+        """The machine's own folder, if a rank is to list that in place of this folder of the host's."""
+        return self._stand_in.listed_instead(self.inside(folder), self._copy) if self._stand_in else None
 
     def from_kernel(self, path: str) -> str:
         """This host's name for a path that /proc shows for the rank."""
@@ -78,10 +78,11 @@ class View:
             return task.process.program
         return self.inside(self.from_kernel(target))
 
-    def resolve(self, task: Task, folder: int, path: str, follow: bool) -> tuple[str, bool]:
+    def resolve(self, task: Task, folder: int, path: str, follow: bool) -> tuple[str, bool, bool]:
         """Walks a path as the kernel would for the rank. `folder` is the descriptor at which a relative one begins.
 
-        Returns this host's name for it, and whether the kernel needs namespaces to arrive there by itself.
+        Returns this host's name for it; whether the kernel needs namespaces to arrive there by itself; and whether it
+        would not arrive there even with them, because of the `StandIn`.
         """
         path = self.unaliased(path)
         absolute, differs, links, at = path.startswith("/"), False, 0, ""
@@ -89,31 +90,41 @@ class View:
             start = "cwd" if folder == AT_CWD else f"fd/{folder}"
             at = self.read_proc_link(f"/proc/{task.tid}/{start}").rstrip("/")
         left = path.split("/")[::-1]
-        if len(left) > _SHORT_PATH and is_direct(host := self.outside(path if absolute else f"{at}/{path}"), follow):
-            return host, self.mount_of(host) != self.mount_of(self.outside(at))
+        host = self.outside(path if absolute else f"{at}/{path}")
+        if len(left) > _SHORT_PATH and is_direct(host, follow) and not self._may_divert(host):
+            return host, self.mount_of(host) != self.mount_of(self.outside(at)), False
+        guide = self._stand_in and Guide(self._stand_in, self._copy)
         while left:
             if (part := left.pop()) in ("", "."):
                 continue
             if part == "..":
                 differs |= at in self.mounts
-                at = at.rpartition("/")[0]
+                at = guide.parent_of(at) if guide else at.rpartition("/")[0]
                 continue
             if in_proc := is_within(at, "/proc"):
                 differs |= self.has_own_ids
                 part = self._proc_entry(task, at, part, follow or bool(left))
-            step = f"{at}/{part}"
+            step = guide.lead(f"{at}/{part}", len(left)) if guide else f"{at}/{part}"
             differs |= step in self.mounts
             try:
                 target = self._target(step, in_proc) if follow or any(left) else None
-            except OSError:  # the call fails here too, or makes this name
-                at = "/".join([step, *filter(None, reversed(left))])
-                break
+            except OSError:
+                target = None
+                if not (self._stand_in and self._stand_in.is_on_the_way(step)):  # the call fails, or makes this name
+                    at = "/".join([step, *filter(None, reversed(left))])
+                    break
             if target is None or (links := links + 1) > _MOST_LINKS:
                 at = step
             else:
+                if guide:
+                    guide.follow(step, len(left))
                 at = "" if target.startswith("/") else at
                 left += target.split("/")[::-1]
-        return self.outside(at) or "/", differs
+        return self.outside(at) or "/", differs, bool(guide and guide.has_diverted(at))
+
+    def _may_divert(self, host: str) -> bool:
+        is_the_machines = self.mount_of(host) != JOB_FOLDER
+        return bool(self._stand_in and is_the_machines and self._stand_in.may_divert(self.inside(host)))
 
     def _proc_entry(self, task: Task, folder: str, name: str, follow: bool) -> str:
         if follow and folder == "/proc" and name in ("self", "thread-self"):

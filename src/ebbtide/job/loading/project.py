@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from ebbtide.base.cluster_files import ClusterFiles
 from ebbtide.job.api import JobError
+from ebbtide.job.loading.ignoring import CREDENTIALS, UNLESS_SPELT
 from ebbtide.job.loading.parsing import parse
 from ebbtide.job.loading.program import PACKAGE_MARK, find_installed, split_target
 
@@ -36,6 +37,7 @@ class Plan:
     links: dict[Path, str] = field(default_factory=dict)  # each with where it points
     added: dict[str, Path] = field(default_factory=dict)  # files from elsewhere, by their names in the bundle
     keeps_times: bool = False  # of the files' last changes
+    above: list[Path] = field(default_factory=list)  # folders that are not shipped, but hold something that is
 
 
 @dataclass
@@ -160,7 +162,8 @@ def _gather(main: Path, package_root: Path | None, patterns: list[str], seen: Se
                 wanted += _match(pattern, [main.parent, file.parent], home, private)
             if package_root and needs.levels and file.is_relative_to(home):
                 modules.append(file.relative_to(home).parts[0])
-    return chosen - {file.parent for file in chosen}  # a folder whose hidden files were named is not empty
+    # A folder whose hidden files were named is not empty.
+    return chosen - {file.parent for file in chosen} - {file for file in chosen if file.resolve() in private.key_files}
 
 
 def _match(pattern: str, folders: Sequence[Path], home: Path, private: ClusterFiles) -> list[Path]:
@@ -175,7 +178,8 @@ def _match(pattern: str, folders: Sequence[Path], home: Path, private: ClusterFi
             continue
         try:
             if found := [path] if path.exists() else [*home.glob(str(path.relative_to(home)))]:
-                return found
+                unnamed = UNLESS_SPELT.difference(Path(pattern).parts)
+                return [one for one in found if unnamed.isdisjoint(one.relative_to(home).parts)]
         except ValueError as error:
             raise JobError(f"cannot ship {pattern}: {error}") from None
     raise JobError(f"cannot ship {pattern}: nothing in {folders[0]} matches it")
@@ -183,7 +187,7 @@ def _match(pattern: str, folders: Sequence[Path], home: Path, private: ClusterFi
 
 def _files(path: Path, private: ClusterFiles) -> Iterator[Path]:
     """The file itself, or the files and empty folders in a folder, less caches, hidden ones and a cluster's files."""
-    if path in private:
+    if path in private or CREDENTIALS.intersection(path.resolve().parts).difference(path.parts):
         return
     if path.is_file():
         yield path

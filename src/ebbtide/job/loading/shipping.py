@@ -12,6 +12,7 @@ from typing import IO
 
 from ebbtide.job.api import JobError
 from ebbtide.job.loading.project import Plan
+from ebbtide.snapshot.stand_in import ABOVE_MEMBER
 
 SMALL_FILE_BYTES = 1 << 20  # a larger file is not compressed
 
@@ -40,7 +41,11 @@ def write(chosen: Plan, file: IO[bytes]) -> None:
                     shutil.copyfileobj(source, destination, SMALL_FILE_BYTES)
                 written.append((path, member))
             for path, target in sorted(chosen.links.items()):
-                zipped.writestr(_member(str(path.relative_to(chosen.root)), stat.S_IFLNK | 0o777), os.fsencode(target))
+                member = _member(str(path.relative_to(chosen.root)), stat.S_IFLNK | 0o777)
+                member.comment = b"%d" % path.lstat().st_mtime_ns
+                zipped.writestr(member, os.fsencode(target))
+            if chosen.above:
+                zipped.writestr(_member(ABOVE_MEMBER, stat.S_IFREG | 0o444), b"\0".join(map(bytes, chosen.above)))
         for path, member in written:
             if _crc_of(path) != member.CRC or version_of(path) != versions[path]:
                 raise JobError(f"{path} changed while it was being shipped; try again once it is whole")
@@ -53,7 +58,7 @@ def write(chosen: Plan, file: IO[bytes]) -> None:
 def _member(name: str, mode: int) -> zipfile.ZipInfo:
     member = zipfile.ZipInfo(name)
     member.filename.encode()
-    member.external_attr = (stat.S_IFMT(mode) | (mode & 0o777)) << 16
+    member.external_attr = (mode if stat.S_ISDIR(mode) else stat.S_IFMT(mode) | (mode & 0o777)) << 16
     return member
 
 
@@ -74,19 +79,23 @@ def unpack(archive: IO[bytes] | bytes | memoryview, folder: str | os.PathLike[st
     """Extracts a bundle, from memory or from a seekable file. A member's comment is the time of its last change."""
     try:
         with zipfile.ZipFile(io.BytesIO(archive) if isinstance(archive, bytes | memoryview) else archive) as zipped:
-            links, times = {}, {}
+            links, times, folders = {}, {}, {}
             for member in zipped.infolist():
                 path = zipped.extract(member, folder)  # which strips ".." and a leading "/" from the name
                 if stat.S_ISREG(mode := member.external_attr >> 16):  # older bundles record no file type, and no mode
                     os.chmod(path, (mode & 0o777) | stat.S_IRUSR)
                 if stat.S_ISLNK(mode):
                     links[path] = os.fsdecode(zipped.read(member))
-                elif re.fullmatch(rb"-?\d{1,19}", member.comment):
+                if re.fullmatch(rb"-?\d{1,19}", member.comment):
                     times[path] = int(member.comment)
+                    if stat.S_ISDIR(mode):
+                        folders[path] = stat.S_IMODE(mode) | stat.S_IRUSR | stat.S_IXUSR
             for path, target in links.items():  # only now, so that no member is written through one
                 os.unlink(path)
                 os.symlink(target, path)
             for path, changed_ns in times.items():
                 os.utime(path, ns=(changed_ns, changed_ns), follow_symlinks=False)
+            for path, mode in folders.items():  # last, since a folder may be read-only
+                os.chmod(path, mode)
     except zipfile.BadZipFile as error:
         raise JobError(f"the job's code is not a valid zip: {error}") from None

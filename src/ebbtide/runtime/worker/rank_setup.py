@@ -20,6 +20,7 @@ from ebbtide.runtime.store_settings import open_store
 from ebbtide.runtime.stored_inputs import StoredInputs
 from ebbtide.snapshot.host import this_host
 from ebbtide.snapshot.setup import Mode
+from ebbtide.snapshot.stand_in import ABOVE_MEMBER
 from ebbtide.store.streamed_input import read_from
 
 
@@ -69,7 +70,7 @@ def _compare_packages(context: TaskContext) -> None:
 
 def _site(context: TaskContext, is_traced: bool) -> Site:
     launch = context.launch
-    start = launch.spec.program.start if launch.spec.program else ""
+    start = launch.spec.program.start if launch.spec.program and (context.code / ABOVE_MEMBER).exists() else ""
     return Site(
         job=context.order.job,
         attempt=context.order.term,
