@@ -32,7 +32,7 @@ def command_for(settings: Settings, setup: Setup, cwd: str) -> Command:
     link_mpi(Path(mpi_folder))  # a Python job may load a compiled library that uses MPI
     inherited = dict(settings.environment) | cache_variables(setup.inside(setup.home))
     environment = job_environment(settings.spec.blocks, inherited, setup.inside(mpi_folder))
-    environment |= rank_environment(setup.number) | _ALONE_ON_A_NODE | {"PWD": setup.inside(cwd)}
+    environment |= rank_environment(setup.number, settings.job) | _ALONE_ON_A_NODE | {"PWD": setup.inside(cwd)}
     if setup.watcher and setup.watcher.watches_reads:
         environment["PYTHONPATH"] = os.pathsep.join(filter(None, [_PYTHON_SITE, environment.get("PYTHONPATH")]))
     if program is None:
