@@ -41,6 +41,11 @@ def test_a_rare_call_works_under_mpich(build, name):
     assert run_ranks([build("rare_calls.c"), name], 2, machines=2) == ["done\n"] * 2
 
 
+@pytest.mark.parametrize("wrapper", ["mpicc.mpich", OPEN_MPI_4])
+def test_ranks_contend_for_one_cell_of_a_window(build, wrapper):
+    assert run_ranks([build("rare_calls.c", compiler=wrapper), "contend"], 4, machines=2) == ["done\n"] * 4
+
+
 def test_a_get_accumulate_that_open_mpi_would_spoil_is_refused(build):
     with Ranks([build("rare_calls.c", compiler=OPEN_MPI_4), "get_accumulate"], 2) as ranks:
         ranks.place([0, 0])

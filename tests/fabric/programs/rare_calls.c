@@ -1,4 +1,4 @@
-/* rare_calls NAME: does one rare thing on two ranks, and prints "done". */
+/* rare_calls NAME: does one rare thing and prints "done". */
 #include <assert.h>
 #include <mpi.h>
 #include <signal.h>
@@ -60,6 +60,24 @@ static void get_accumulate(void) {
     MPI_Win_free(&window);
 }
 
+/* All ranks count on rank 0's window, in two ways at once. */
+static void contend(void) {
+    MPI_Win window;
+    int ranks;
+    MPI_Comm_size(MPI_COMM_WORLD, &ranks);
+    MPI_Win_create(cells, sizeof cells, sizeof(long), MPI_INFO_NULL, MPI_COMM_WORLD, &window);
+    MPI_Win_lock_all(0, window);
+    for (long wins = 0, guess = 0, seen, next, one = 1; wins < 200; wins += seen == guess, guess = seen) {
+        next = guess + 1;
+        MPI_Fetch_and_op(&one, results, MPI_LONG, 0, 1, MPI_SUM, window);
+        MPI_Compare_and_swap(&next, &guess, &seen, MPI_LONG, 0, 0, window);
+        MPI_Win_flush(0, window);
+    }
+    MPI_Win_unlock_all(window);
+    MPI_Win_free(&window);
+    assert(rank || cells[0] == 200 * ranks);
+}
+
 static void sessions(void) {
 #if MPI_VERSION >= 4
     for (int stage = 1, sum; stage <= 3; stage++) {
@@ -83,7 +101,7 @@ int main(int count, char** arguments) {
     if (!DO(sessions)) {
         MPI_Init(NULL, NULL);
         MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-        assert(DO(cancel) || DO(fork_in_handler) || DO(get_accumulate));
+        assert(DO(cancel) || DO(contend) || DO(fork_in_handler) || DO(get_accumulate));
         MPI_Finalize();
     }
     puts("done");

@@ -76,6 +76,8 @@ const struct binding* bind_call(const char* name, const char* large_name, const 
         binding->call = definition(large_name, call_site);
         binding->takes_large_counts = true;
     }
+    struct link_map* caller = object_at(call_site);
+    binding->is_from_pt2pt = caller && strstr(caller->l_name, "mca_osc_pt2pt");
     describe_mpi(binding);
     dlerror(); /* the program must not find the errors of our searches */
     while (!atomic_compare_exchange_weak(bucket, &binding->next, binding)) {}

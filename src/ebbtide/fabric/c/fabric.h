@@ -68,7 +68,7 @@ struct binding {
     const void* call_site;
     const char* name;
     void* call;
-    bool takes_large_counts;
+    bool takes_large_counts, is_from_pt2pt;
     int (*count_ranks)(intptr_t communicator, int* size); /* this and the rest are NULL unless `call` is a real MPI's */
     int (*get_status)(int request, int* is_complete, void* status); /* only MPICH's */
     void* open_mpi_world;

@@ -1,8 +1,18 @@
-/* Open MPI 4 serves windows here by its component `pt2pt`, which its `mpiexec` seldom chooses. It has two faults. */
+/* Open MPI 4 serves windows here by its component `pt2pt`, which its `mpiexec` seldom chooses. It has three faults. */
 #include "fabric.h"
 
 enum { SUCCESS = 0, FRAGMENT_BYTES = 8192, HEAD_BYTES = 32, COMBINER_NAMED = 0 };
 #define CALL(name, ...) ((int (*)())bind_call(#name, NULL, caller)->call)(__VA_ARGS__)
+
+/* It answers a compare-and-swap with a blocking send, from within a poll and while it holds the window's lock. That
+ * send's own polls would then wait for ever. A message of one cell is copied as it starts, so nothing need wait. */
+EXPORT int mca_pml_ob1_send(void* cells, size_t count, void* type, int peer, int tag, int mode, void* communicator) {
+    void *caller = __builtin_return_address(0), *request;
+    const struct binding* send = bind_call(__func__, NULL, caller);
+    if (!send->is_from_pt2pt) return ((int (*)())send->call)(cells, count, type, peer, tag, mode, communicator);
+    return CALL(mca_pml_ob1_isend, cells, count, type, peer, tag, mode, communicator, &request)
+               ?: CALL(PMPI_Request_free, &request);
+}
 
 /* Its own version applies an operation at a contiguous datatype's lower bound, even if the cells begin further on. */
 EXPORT int ompi_osc_base_process_op(void* target, void* packed, size_t size, void* type, int count, void* operation) {
