@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import os
 import re
 import shutil
@@ -238,3 +239,64 @@ def test_records_on_a_network_file_system_are_refused_before_anything_is_stored(
     with pytest.raises(ClusterError, match=r"network file system \(nfs4\)"):
         up(ClusterConfig(directory=str(tmp_path / "cluster")))
     assert not (tmp_path / "cluster/records").exists()
+
+
+def start_and_save(client):
+    job = client.submit(CHAIN, {"iterations": 10**6}, workers=1, policy="fixed").id
+    eventually(lambda: client.job(job).saved, 60)
+    return job
+
+
+def suspend(client, job):
+    client.suspend(job)
+    eventually(lambda: client.job(job).state == "suspended", 60)
+    return client.job(job).saved
+
+
+def first_iterations(cluster, job):
+    """Of the job's attempts but for its first. None stands for its setup."""
+    lines = [json.loads(line) for path in cluster.history.glob("contr*") for line in path.read_text().splitlines()]
+    terms = [line for line in lines if line["e"] == "term" and line["job"] == job]
+    return {term["restore"] and term["restore"]["iteration"] for term in terms}
+
+
+def test_after_the_loss_of_the_records_each_job_comes_back_or_is_named(start_cluster):
+    cluster = start_cluster()
+    with cluster.client() as client:
+        saved = suspend(client, suspended := start_and_save(client))
+    completed, digest = complete(cluster)
+    cluster.down()
+    (unknown := cluster.directory / "checkpoints/jobs/j0123456789.a/state").mkdir(parents=True)
+    (unknown / "000000000005-1-a").write_bytes(b"of a job that was running")
+    shutil.rmtree(cluster.directory / "records")
+    with accepting_loss(cluster), cluster.client() as client:
+        eventually(lambda: "no records: jobs/j0123456789.a/. " in warnings(cluster))
+        assert client.answer(completed).digest == digest
+        assert (client.job(suspended).state, client.job(suspended).saved) == ("suspended", saved)
+        client.resume(suspended)
+        eventually(lambda: client.job(suspended).saved > saved, 60)
+        assert first_iterations(cluster, suspended) == {saved}
+        client.cancel(suspended)
+
+
+def test_jobs_wait_for_a_store_whose_mark_was_copied_before_their_checkpoints(start_cluster, tmp_path):
+    cluster = start_cluster()
+    with cluster.client() as client:
+        jobs = {job: suspend(client, job) for job in [start_and_save(client) for _ in range(3)]}
+    cluster.down()
+    store, old = cluster.directory / "checkpoints", tmp_path / "old"
+    shutil.copytree(store.rename(old), store)
+    for job, folder in zip(jobs, ["state", "written", "state"], strict=True):
+        shutil.rmtree(next(store.glob(f"jobs/{job}*/{folder}")))
+    *patient, impatient = jobs
+    with up(cluster.config).client() as client:
+        for job in jobs:
+            client.resume(job)
+        eventually(lambda: all(job in warnings(cluster) for job in jobs), 60)
+        assert all("waits for its checkpoint" in client.job(job).reason and not client.seats(job) for job in jobs)
+        client.resume(impatient)
+        eventually(lambda: None in first_iterations(cluster, impatient), 60)
+        shutil.copytree(old / "jobs", store / "jobs", dirs_exist_ok=True)
+        for job in patient:
+            eventually(lambda job=job: client.job(job).saved > jobs[job], 60)
+            assert first_iterations(cluster, job) == {jobs[job]}

@@ -343,7 +343,9 @@ def test_retain_s_deletes_a_job_and_its_keys_but_not_its_spending(store_is_full)
     spent = world.status(job).machine_minutes
     world.run(90)
     assert world.status(job).state == "cancelled"
+    world.store[records.CLOCK] = records.encode(records.ClockRecord(world.now))  # as a real leader does
     world.take_over()
+    del world.store[records.CLOCK]
     world.run(40)
     assert objects(world, job) == []
     assert {key.partition("/")[0] for key in world.store} - {"archive"} == {"bill", "cluster", "pool", "pulse", "use"}

@@ -7,7 +7,7 @@ from ebbtide.control.core import records
 from ebbtide.control.core.job_log import LogSnapshot
 from ebbtide.control.core.owner import OWNER, OwnerRecord
 from ebbtide.control.core.requests.refusals import ConflictError
-from ebbtide.control.core.store_requests import Failed, UpdateArchive
+from ebbtide.control.core.store_requests import Failed, RebuildArchive, UpdateArchive
 from ebbtide.control.store_io import perform
 from ebbtide.protocol.api import LogLine
 from tests.control.test_archive import archive, delete, ended, listed, objects
@@ -47,6 +47,32 @@ def test_jobs_that_were_away_during_a_rebuild_are_looked_for_until_they_are_back
     world.run(1)
     assert listed(world) == [*jobs, last] and world.core.archiver.warning is None
     assert world.core.archiver.totals.jobs == 4
+
+
+@pytest.mark.parametrize("from_backup", [False, True])
+def test_the_time_without_records_does_not_age_the_jobs_that_are_found(from_backup):
+    world = World(retain_s=500)
+    backup = {records.CLOCK: records.encode(records.ClockRecord(world.now))}
+    world.run(100)
+    archive(world, job := ended(world))
+    world.store, world.now = backup if from_backup else {}, world.now + 1000
+    world.take_over()
+    world.core.archiver.accept_loss()
+    world.run(400)
+    assert listed(world) == [job]
+    world.until(lambda: not listed(world), 200)
+
+
+def test_an_accepted_loss_outlasts_its_leader(world):
+    archive(world, job := ended(world))
+    world.store, world.hold = {}, RebuildArchive
+    world.take_over()
+    world.core.archiver.accept_loss()
+    world.run(1)
+    world.hold = ()
+    world.take_over()
+    world.run(1)
+    assert listed(world) == [job]
 
 
 def test_an_accepted_loss_ends_the_search(world):

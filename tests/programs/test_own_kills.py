@@ -50,3 +50,58 @@ def test_a_signal_from_outside_that_it_passes_on_is_a_kill(tmp_path, how):
         os.kill(eventually(ready_rank, 60), signal.SIGTERM)
         with pytest.raises(JobError, match="rank 0 was killed"):
             running.result()
+
+
+VICTIM = f"{sys.executable} -c '{READY}ready(); time.sleep(100)'"
+AROUND_A_VICTIM = {
+    "a stage": (f"{VICTIM}; echo finished", signal.SIGKILL),
+    "a pipe's reader": (f"sleep 100 | {VICTIM}", signal.SIGTERM),
+    "in the background": (f"{VICTIM} & sleep 100", signal.SIGHUP),
+    "after MPI_Finalize": (f"{IN_MPI}MPI.Finalize(){READY}ready(); time.sleep(100)'; true", signal.SIGKILL),
+    "passed on": (f"{sys.executable} -c '{READY}{PASSES_IT_ON['by a handler']}'; true", signal.SIGTERM),
+}
+
+
+@pytest.mark.parametrize("case", AROUND_A_VICTIM)
+def test_a_kill_of_any_process_is_a_kill_of_the_rank(tmp_path, case):
+    script, number = AROUND_A_VICTIM[case]
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(run, program_spec(["sh", "-c", script], 1), tmp_path)
+        os.kill(eventually(ready_rank, 60), number)
+        with pytest.raises(JobError, match="rank 0 was killed"):
+            running.result()
+
+
+ENDS_ITS_HELPERS = """
+import ctypes, os, pty, signal, subprocess, time
+libc = ctypes.CDLL(None)
+def blocked(pid):
+    signal.pthread_sigmask(signal.SIG_BLOCK, [15]); os.kill(pid, 9); signal.pthread_sigmask(signal.SIG_UNBLOCK, [15])
+for end in [
+    lambda pid: os.kill(pid, 15),
+    lambda pid: os.killpg(pid, 9),
+    lambda pid: signal.pidfd_send_signal(os.pidfd_open(pid), 9),
+    lambda pid: libc.sigqueue(pid, 9, None),
+    lambda pid: libc.syscall(200, pid, 9),  # tkill
+    lambda pid: os.system(f"kill -9 {pid}"),
+    blocked,
+]:
+    end((helper := subprocess.Popen(["sleep", "100"], start_new_session=True)).pid)
+    assert helper.wait() < 0
+
+pid, terminal = pty.fork()
+if not pid:
+    print("ready", flush=True); time.sleep(100)
+os.read(terminal, 5); os.close(terminal); os.waitpid(pid, 0)
+
+(ended, held), (is_set, sets) = os.pipe(), os.pipe()
+if not os.fork():
+    if not os.fork():
+        libc.prctl(1, 9); os.write(sets, b"x"); time.sleep(100)  # PR_SET_PDEATHSIG
+    os.read(is_set, 1); os._exit(0)
+os.close(held); os.read(ended, 1); os.system("true")
+"""
+
+
+def test_a_program_may_end_its_own_helpers_in_any_way(tmp_path):
+    assert run(program_spec([sys.executable, "-c", ENDS_ITS_HELPERS], 1), tmp_path)[0].status == 0

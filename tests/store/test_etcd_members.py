@@ -230,6 +230,20 @@ async def test_two_empty_disks_stop_the_cluster_until_the_loss_is_accepted(tmp_p
         assert await keys(rig) == {"kept"}
 
 
+async def test_the_loss_of_all_three_disks_can_be_accepted(tmp_path):
+    with running(tmp_path, "etcd") as rig:
+        await write(rig, "lost")
+        rig.kill(0, 1, 2)
+        for number in range(3):
+            rig.empty_disk(number)
+        rig.start(0, 1, flags=("--accept-loss",))
+        rig.says(0, "waiting for etcd-2, to see whether any disk has data")
+        rig.start(2)
+        rig.ready()
+        await write(rig, "new")
+        assert await keys(rig) == {"new"}
+
+
 @pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL])
 async def test_the_controller_outlasts_etcds_own_leader(etcd, fault):
     number = await etcd_leader(etcd)

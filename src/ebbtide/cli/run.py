@@ -143,9 +143,11 @@ def _bring_back(client: Client, job: str, folder: "ShippedFolder") -> list[str]:
 
 
 def _remarks_on_end(job: api.JobStatus) -> list[str]:
-    """For a job that has stopped before its program ended."""
+    """A program's own exit is named in its log, and needs a remark only if there is saved work to go back to."""
     if not job.how_to_resume:
         return []
+    if job.exit_status:
+        return [job.how_to_resume] if job.saved else []
     cause = (job.error or job.reason).rstrip()
     return [f"{job.id} {job.state}" + (f": {cause}" if cause else ""), job.how_to_resume]
 

@@ -76,7 +76,8 @@ def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool
                 return requests.Updated(record, added, frozenset(filter(None, (job.unread_log for job in jobs))))
         case requests.RebuildArchive(record, hidden, owners):
             with undoing_writes(blobs) as writing:
-                return requests.Updated(Catalogue(writing).rebuild(record, hidden, owners), [])
+                record, suspended = Catalogue(writing).rebuild(record, hidden, owners)
+                return requests.Updated(record, [], suspended=suspended)
         case requests.CollectPages(root):
             Catalogue(blobs).collect(root)
         case requests.FindExpired(view, limit):

@@ -217,6 +217,7 @@ class Broken(Struct, frozen=True):
     clash: bool = False  # `cause` names a file that one rank needs of another; `output` is of the newest checkpoint
     is_missing: bool = False  # with `damaged`: that checkpoint may yet come back
     lost_copy: bool = False  # `CopyPlan.restore` cannot be read: begin from the saved checkpoint
+    unrestored: bool = False  # the attempt has read its ranks, but could not bring them back. It comes with `output`
 
 
 class Loss(Struct, frozen=True):

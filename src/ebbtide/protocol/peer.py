@@ -337,6 +337,7 @@ class Crashed(_Message, frozen=True):
     blame: Blame
     avoid: list[int] = []  # tasks whose machines cannot run the ranks, or reach each other. See `JobReport.unreachable`
     is_of_files: bool = False  # the job's files cannot be kept. Unlike a broken link, no abort explains that
+    is_unfit: bool = False  # a rank cannot be restored
 
 
 class Done(_Message, frozen=True):

@@ -90,7 +90,9 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
     if name == "exit_group" and tree.setup.before_process_end:
         return tree.setup.before_process_end(task.pid)
     if name in own_kills.STOPS:
-        tree.own_kills.on_call(task, name, arguments, tree.pids(), tree.host_id)
+        tree.own_kills.on_call(task, name, arguments, tree.tasks, tree.host_id)
+    if name == "prctl" and as_int(arguments[0]) == table.Prctl.SET_PDEATHSIG:
+        tree.own_kills.on_death_signal(task, as_int(arguments[1]))
     tree.may_have_rare_flags |= seccomp.holds(_RARE_FLAGS.get(name, ()), arguments)
     if map_origins.on_call(tree, task, name, registers):
         return None

@@ -1,19 +1,27 @@
 """Tells a rank that ends itself by a signal, as under `timeout`, from one that is killed from outside.
 
-Any doubt counts as a kill from outside, which costs only a rollback.
+A kill from outside costs a rollback, whichever of the rank's processes it ends. If it is in doubt who has ended the
+rank's first process or its MPI process, that counts as such a kill too.
 """
 
 import os
 import signal
+import struct
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 
+from ebbtide.snapshot import procfs
 from ebbtide.snapshot.ptrace import Task, as_int
 from ebbtide.snapshot.seccomp import Test, When
 
 _ENDING = signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT
-_SIGNAL_AT = {"kill": 1, "tgkill": 2}  # which argument
+_SIGNAL_AT = {  # which argument
+    **dict.fromkeys(["kill", "tkill", "rt_sigqueueinfo", "pidfd_send_signal"], 1),
+    **dict.fromkeys(["tgkill", "rt_tgsigqueueinfo"], 2),
+}
+_CODE_AND_SENDER = struct.Struct("8xi4xi")
+_SENT_BY_A_PROCESS = 0, -1, -6  # SI_USER, SI_QUEUE and SI_TKILL
 STOPS: dict[str, When] = {name: [[Test(index, _ENDING)]] for name, index in _SIGNAL_AT.items()}
 
 
@@ -21,6 +29,10 @@ class OwnKills:
     def __init__(self) -> None:
         self._sent = Counter[tuple[int, int]]()  # by process and signal, those that are on their way
         self._has_own = self._has_foreign = False
+        self.outside_kill: int | None = None  # the status of the first process that a kill from outside has ended
+        self._aimed: dict[int, set[int]] = {}  # by process, every such signal that the rank has sent it
+        self._death_signals: dict[int, tuple[int, int]] = {}  # by process: its parent, and the signal at that one's end
+        self._is_signalled = False  # from outside, so a signal that ends any process later may be that one passed on
 
     @property
     def explain_all(self) -> bool:
@@ -28,20 +40,61 @@ class OwnKills:
         return self._has_own and not self._has_foreign
 
     def on_call(
-        self, task: Task, name: str, arguments: tuple[int, ...], pids: list[int], host_id: Callable[[int], int]
+        self,
+        task: Task,
+        name: str,
+        arguments: tuple[int, ...],
+        tasks: Mapping[int, Task],
+        host_id: Callable[[int], int],
     ) -> None:
         target, number = as_int(arguments[0]), as_int(arguments[_SIGNAL_AT[name]])
-        blocked = int(task.status()["SigBlk"], 16)
-        if number not in _ENDING or any(blocked >> (one - 1) & 1 for one in _ENDING):
-            return  # with one of them blocked, it may be passing on a signal that it has taken unseen, by `sigwait`
-        wanted = host_id(abs(target)) if target else os.getpgid(task.pid)
-        for pid in pids:
+        if number not in _ENDING:
+            return
+        if name == "pidfd_send_signal":
+            target = wanted = max(int(procfs.fields(f"/proc/{task.tid}/fdinfo/{target}").get("Pid", 1)), 1)
+        else:
+            wanted = host_id(abs(target)) if target else os.getpgid(task.pid)
+        receivers = set()
+        for other in tasks.values():
             with suppress(ProcessLookupError):
-                if wanted == (pid if target > 0 else os.getpgid(pid)):
-                    self._sent[pid, number] += 1
+                if target == -1 or wanted == (other.tid if target > 0 else os.getpgid(other.pid)):
+                    receivers.add(other.pid)
+        # With one of them blocked, the sender may be passing on a signal that it has taken unseen, by `sigwait`.
+        blocked = int(task.status()["SigBlk"], 16)
+        for pid in receivers:
+            self._aimed.setdefault(pid, set()).add(number)
+            if not any(blocked >> (one - 1) & 1 for one in _ENDING):
+                self._sent[pid, number] += 1
 
-    def on_arrival(self, pid: int, number: int) -> None:
+    def on_death_signal(self, task: Task, number: int) -> None:
+        """The task has asked for a signal when its parent ends."""
         if number in _ENDING:
-            self._has_own |= (pid, number) in self._sent
-            self._has_foreign |= (pid, number) not in self._sent
-            self._sent -= Counter([(pid, number)])  # which drops a count of 0
+            self._death_signals[task.pid] = int(task.status()["PPid"]), number
+
+    def on_signal(self, task: Task, number: int, has_namespace: bool) -> None:
+        """The kernel sends such signals for the rank's own terminals and timers. It gives a stranger the id 0."""
+        if number in _ENDING:
+            code, sender = _CODE_AND_SENDER.unpack_from(task.signal_info())
+            self._on_arrival(task.pid, number, code not in _SENT_BY_A_PROCESS or (has_namespace and sender != 0))
+
+    def on_end(self, pid: int, status: int, is_rank_ending: bool) -> None:
+        if status == -signal.SIGKILL:  # which arrives with no stop
+            self._on_arrival(pid, signal.SIGKILL, is_rank_ending)
+        if self._is_signalled and -status in _ENDING and not is_rank_ending:
+            self.outside_kill = self.outside_kill or status
+        self._aimed.pop(pid, None)
+        self._death_signals.pop(pid, None)
+
+    def _is_death_signal(self, pid: int, number: int) -> bool:
+        parent, wanted = self._death_signals.get(pid, (0, 0))
+        try:
+            return number == wanted and procfs.fields(f"/proc/{parent}/status")["State"].startswith(("Z", "X"))
+        except OSError:
+            return True
+
+    def _on_arrival(self, pid: int, number: int, is_from_within: bool) -> None:
+        is_own = is_from_within or number in self._aimed.get(pid, ()) or self._is_death_signal(pid, number)
+        self._is_signalled |= not is_own
+        self._has_own |= (pid, number) in self._sent
+        self._has_foreign |= (pid, number) not in self._sent
+        self._sent -= Counter([(pid, number)])  # which drops a count of 0

@@ -120,6 +120,11 @@ class Rank:
                 os.kill(pid, number)
 
     @property
+    def outside_kill(self) -> int | None:
+        """The status of a process of the rank that a kill from outside has ended, if there is one."""
+        return self._keeper.tree.own_kills.outside_kill if isinstance(self._keeper, Tracer) else None
+
+    @property
     def has_killed_itself(self) -> bool:
         """Whether any SIGTERM, SIGKILL or the like that has ended a process is known to be the rank's own doing."""
         return isinstance(self._keeper, Tracer) and self._keeper.tree.own_kills.explain_all

@@ -227,6 +227,8 @@ def _thread_calls(thread: Thread) -> list[Call]:
 
 def _signals(tree: Tree, tasks: list[Task], process: Process) -> None:
     leader = tasks[0]
+    for task, thread in zip(tasks, process.threads, strict=True):
+        tree.own_kills.on_death_signal(task, thread.death_signal)
     ids = [task.tid if tree.plain else thread.id for task, thread in zip(tasks, process.threads, strict=True)]
     if action := process.signal_actions.get(signal.SIGTRAP):
         stub.call(leader, "rt_sigaction", signal.SIGTRAP, action, 0, 8)

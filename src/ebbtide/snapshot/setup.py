@@ -41,6 +41,7 @@ class Setup(Struct, frozen=True, kw_only=True):
     on_process_end: Callable[[int, int], None] | None = None  # in the event loop, with the host's id and the status
     before_process_end: Callable[[int], None] | None = None  # in the tracer's thread, when a process calls `exit`
     after_exec: Callable[[int], None] | None = None  # in the tracer's thread, before the new program runs
+    on_map_fault: Callable[[str], None] | None = None  # likewise, if a store into this mapped file fails. It may raise
 
     def inside(self, path: str) -> str:
         """The rank's name for a path of this host, as its arguments and environment should have it."""

@@ -6,6 +6,7 @@ thread only ever waits for its tracees. If it ends, or the worker does, the kern
 
 import os
 import signal
+import struct
 import threading
 import time
 from collections import deque
@@ -24,6 +25,7 @@ from ebbtide.snapshot.tree import Tree
 
 _T = TypeVar("_T")
 FREEZE_WITHIN_S = 10.0
+_BUS_ADRERR = 2
 
 
 class Tracer:
@@ -187,8 +189,7 @@ class Tracer:
             task.process.on_end()
             for thread in tree.threads(tid):
                 self._forget(thread.tid)  # it was killed within its exec
-            if code == -signal.SIGKILL:  # which arrives with no stop
-                tree.own_kills.on_arrival(tid, signal.SIGKILL)
+            tree.own_kills.on_end(tid, code, is_rank_ending=tree.killed or self.ended.done())
             self._on_process_end(tid, code)
         if tid == tree.main and not self.ended.done():
             self.ended.set_result(Ending(code, tree.error))
@@ -237,12 +238,22 @@ class Tracer:
                 return self._hold(task)
         else:
             interrupted.on_stop(task, tree.offsets, deliver := number)
-            tree.own_kills.on_arrival(task.pid, number)
+            tree.own_kills.on_signal(task, number, has_namespace=not tree.plain)
+            if number == signal.SIGBUS:
+                self._on_bus_error(task)
             if tree.translates_ids:
                 task.set_signal_info(plain_ids.with_sender(task.signal_info(), tree.inner_id))
         if self._freezing and not task.vforked:
             task.interrupt()
         task.resume(deliver)
+
+    def _on_bus_error(self, task: Task) -> None:
+        """A store into a mapped file on a full disk makes no call that could fail. It raises this signal."""
+        code, address = struct.unpack_from("8xi4xQ", task.signal_info())
+        if code == _BUS_ADRERR and (tell := self.tree.setup.on_map_fault):
+            for area in procfs.areas(task.tid):
+                if area.start <= address < area.end and area.permissions[1::2] == "ws":
+                    tell(area.name)
 
     def _hold(self, task: Task) -> None:
         """A thread within the vdso must first leave it, since the vdso's code differs from kernel to kernel."""

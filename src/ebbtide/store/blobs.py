@@ -92,6 +92,9 @@ class Blobs(Objects, Protocol):
     def sizes(self, prefix: str) -> dict[str, int]:
         """As `keys`, with the number of bytes in each object."""
 
+    def arrived_at(self, key: str) -> float:
+        """The Unix time at which a small object was written, or copied here. No copying program can keep that."""
+
     def space(self) -> Space | None:
         """None if the store cannot tell."""
 

@@ -92,6 +92,10 @@ class DirectoryBlobs:
                     found[key] = (root / key).stat().st_size
         return found
 
+    def arrived_at(self, key: str) -> float:
+        with self._opened(f"read {check_key(key)}") as root:
+            return (root / key).stat().st_ctime
+
     def space(self) -> Space | None:
         with self._opened("measure the free space") as root:
             draft_bytes = _collect_drafts(root)

@@ -27,6 +27,11 @@ def check_mark(blobs: Blobs, owner: str) -> None:
             blobs.put(key, [key.encode()])
 
 
+def marked_at(blobs: Blobs, owner: str) -> float:
+    """When the store got its mark: when it was new, or as it was copied to this place."""
+    return min(map(blobs.arrived_at, mark_keys(owner)))
+
+
 def mark_if_ours(spec: BlobsSpec, owner: str, named: Sequence[str]) -> None:
     """Marks a store for the first time. If the records name any objects, it must hold one of them."""
     unmarked, copies = open_blobs(structs.replace(spec, owner=None)), [key + COPY_SUFFIX for key in named]

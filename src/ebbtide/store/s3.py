@@ -130,6 +130,10 @@ class S3Blobs:
 
         return self._anywhere(f"list {prefix}", listing)
 
+    def arrived_at(self, key: str) -> float:
+        check_key(key)
+        return self._anywhere(f"read {key}", lambda store: _fetch(store, key).meta["last_modified"].timestamp())
+
     def space(self) -> Space | None:
         """Only Ebbtide's Garage nodes answer this. To any other server it is a read of a missing object."""
 

@@ -71,7 +71,7 @@ MUTANTS = [
         "stop-drops-log",
         "A controller that is stopped records its jobs' whole logs",
         "tests/live/test_logs.py::test_restart_and_down_lose_no_line_of_a_running_job",
-        ("control/shell/leader.py", "await self._save_logs()", "pass"),
+        ("control/shell/leader.py", "await self._save_logs(stopped_jobs)", "pass"),
     ),
     mutant(
         "resent-lines-doubled",

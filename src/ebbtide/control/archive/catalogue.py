@@ -18,12 +18,14 @@ from ebbtide.base.job_ids import plain_id
 from ebbtide.control.archive.formats import ArchiveRecord, Entry, Query, Spending, StoredJob, View
 from ebbtide.control.core import records
 from ebbtide.control.core.job_log import LogSnapshot
-from ebbtide.protocol.api import list_position, sortable
+from ebbtide.protocol.api import ENDED, list_position, sortable
 from ebbtide.store.blobs import MARKS, Blobs, MissingBlobError
 from ebbtide.store.redundancy import DamagedError, original, read_and_mend_document, write_document
 from ebbtide.store.tree import Root, Row, Tree
 
+_NAMED = 1000  # unlisted jobs at most, so that the record fits one write
 _REBUILT_AT_ONCE = 5000  # entries, which bounds the memory that a rebuild takes
+_STOPPED = re.compile(r"jobs/[^/]+/stopped-\d+-\d+-\d+")  # the attempt, the leader term and its serial number
 _decode_entry = msgspec.msgpack.Decoder(Entry).decode
 _decode_spending = msgspec.msgpack.Decoder(Spending).decode
 
@@ -72,6 +74,14 @@ class Catalogue:
         stored_bytes = (summary.stored_bytes or 0) + write_document(self._blobs, job.entry.key, job)
         return structs.replace(job.entry, summary=structs.replace(summary, stored_bytes=stored_bytes))
 
+    def store_stopped(self, job: StoredJob) -> None:
+        """Stores a job that stays in the record store, in place of its earlier versions."""
+        key = job.entry.key
+        keys = [one for one in self._blobs.keys(f"jobs/{job.entry.full_id}/") if _STOPPED.fullmatch(original(one))]
+        if key not in keys:
+            write_document(self._blobs, key, job)
+        self._blobs.delete([one for one in keys if _write_order(original(one)) < _write_order(key)])
+
     def with_old_log(self, job: StoredJob) -> StoredJob:
         """Takes in the job's `unread_log`, if the store has that by now."""
         if job.unread_log is None or job.unread_log not in self._blobs.keys(f"jobs/{job.entry.full_id}/"):
@@ -101,7 +111,7 @@ class Catalogue:
         root = self._tree.update(record.root, changes)
         totals = record.totals.changed((entry.totals for entry in add), (entry.totals for entry in old))
         first = next(self.first_ended_first(View(root, frozenset())), None)
-        return ArchiveRecord(root, totals, first.ended_at if first else None, record.missing)
+        return structs.replace(record, root=root, totals=totals, first_ended_at=first.ended_at if first else None)
 
     def collect(self, root: Root) -> None:
         self._tree.collect(root)
@@ -118,9 +128,14 @@ class Catalogue:
                 keys = {original(key) for key in self._blobs.keys("jobs/") if is_stored_job(key)}
             write_document(self._blobs, _inherited_key(owner), keys)
 
-    def rebuild(self, record: ArchiveRecord, hidden: Collection[str], owners: Collection[str]) -> ArchiveRecord:
-        """Adds the jobs of `owners` that this version lacks, from their own objects, and counts them off `missing`."""
-        stored, listed = self._blobs.keys("jobs/"), record.totals.jobs
+    def rebuild(
+        self, record: ArchiveRecord, hidden: Collection[str], owners: Collection[str]
+    ) -> tuple[ArchiveRecord, list[StoredJob]]:
+        """Adds the jobs of `owners` that this version lacks, from their own objects, and counts them off `missing`.
+
+        After an accepted loss it also returns the suspended ones, and notes the folders that it cannot account for.
+        """
+        stored, listed = set(self._blobs.keys("jobs/")), record.totals.jobs
         with_data = {_folder_of(key) for key in stored if not is_stored_job(key)}
         ids = {original(key): plain_id(_folder_of(key)) for key in stored if is_stored_job(key)}
         lacking = (key for key, id in ids.items() if id not in hidden and not self._tree.get(record.root, f"id/{id}"))
@@ -129,12 +144,27 @@ class Catalogue:
         def is_ours(job: StoredJob) -> bool:
             return job.owner in owners if job.owner or inherited is None else job.entry.key in inherited
 
+        suspended: dict[str, StoredJob] = {}
+        unlisted = set(with_data) if record.accepts_loss else with_data.intersection(record.unlisted)
         for start in range(0, len(keys), _REBUILT_AT_ONCE):
-            own = (job.entry for job in self._readable(keys[start : start + _REBUILT_AT_ONCE]) if is_ours(job))
-            # An entry whose data is all gone was written by a deposed leader, after the job had been deleted.
-            entries = {entry.id: entry for entry in own if entry.full_id in with_data or not entry.summary.stored_bytes}
+            entries: dict[str, Entry] = {}
+            for job in self._readable(keys[start : start + _REBUILT_AT_ONCE]):
+                entry = job.entry
+                if not is_ours(job):
+                    unlisted.discard(entry.full_id)
+                elif entry.full_id not in with_data and (entry.summary.stored_bytes or _STOPPED.fullmatch(entry.key)):
+                    continue  # a deposed leader wrote it, after the job had been deleted
+                elif entry.summary.state in ENDED:
+                    entries[entry.id] = entry
+                    suspended.pop(entry.id, None)
+                elif record.accepts_loss and stored.issuperset(_newest_manifest(job)):  # or else it has run on since
+                    suspended[entry.id] = job
             record = self.update(record, list(entries.values()), ())
-        return structs.replace(record, missing=max(0, record.missing - (record.totals.jobs - listed)))
+        known = {*hidden, *suspended}
+        unlisted = {one for one in unlisted if not (plain_id(one) in known or self._entry(record.root, plain_id(one)))}
+        missing = max(0, record.missing - (record.totals.jobs - listed))
+        record = structs.replace(record, missing=missing, accepts_loss=False, unlisted=tuple(sorted(unlisted)[:_NAMED]))
+        return record, [job for id, job in suspended.items() if not self._entry(record.root, id)]
 
     def _inherited(self, owners: Collection[str]) -> set[str] | None:
         """What `note_inherited` stored, if anything."""
@@ -160,7 +190,12 @@ class Catalogue:
 
 
 def is_stored_job(key: str) -> bool:
-    return re.fullmatch(r"jobs/[^/]+/ended-\d+-\d+", original(key)) is not None
+    return bool(re.fullmatch(r"jobs/[^/]+/ended-\d+-\d+", original(key)) or _STOPPED.fullmatch(original(key)))
+
+
+def _newest_manifest(job: StoredJob) -> list[str]:
+    record = records.Loaded(job.records).one(f"jobs/{job.entry.id}", records.JobRecord)
+    return [ref.key for ref in record.checkpoints[-1:]]
 
 
 def _rows_of(entry: Entry) -> dict[str, bytes]:
@@ -191,4 +226,6 @@ def _shown(view: View, rows: Iterable[Row]) -> Iterator[Row]:
 
 
 def _write_order(key: str) -> list[int]:
-    return [int(number) for number in key.split("-")[-2:]]
+    """Archiving deletes a job's earlier documents, so one that was stored at a stop is the later."""
+    kind, *numbers = key.rpartition("/")[2].split("-")
+    return [kind == "stopped", *map(int, numbers)]

@@ -132,6 +132,8 @@ class ArchiveRecord(Record):
     totals: Totals = Totals()
     first_ended_at: float | None = None  # of all the jobs in the catalogue
     missing: int = 0  # jobs that a lost catalogue listed, and whose objects have not been found since
+    accepts_loss: bool = False  # the operator has accepted a loss, and the rebuild for that is not recorded yet
+    unlisted: tuple[str, ...] = ()  # the full ids of the jobs of which that rebuild found data, and no usable records
 
 
 class TombstoneRecord(Record):

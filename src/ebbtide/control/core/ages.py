@@ -16,6 +16,10 @@ class Ages:
 
     def __init__(self, outbox: Outbox, cluster: ClusterRecord, now: float, last_led_at: float) -> None:
         self._gaps = gaps = cluster.gaps
+        if not last_led_at:
+            cluster.ages_from = now
+            outbox.write(CLUSTER, CLUSTER, cluster)
+        self._ages_from = cluster.ages_from
         if last_led_at and now - last_led_at > _SHORT_GAP_S:
             gaps.append((last_led_at, now - last_led_at))
             if len(gaps) > _MOST_GAPS:  # what happened between the oldest two is then kept for longer
@@ -23,4 +27,10 @@ class Ages:
             outbox.write(CLUSTER, CLUSTER, cluster)
 
     def age_s(self, now: float, then: float) -> float:
-        return now - then - sum(length_s for began_at, length_s in self._gaps if began_at + _SHORT_GAP_S > then)
+        """A time can lie within a gap, if the records have been restored from a backup."""
+        then = max(then, self._ages_from)
+        uncounted_s = (
+            length_s if began_at + _SHORT_GAP_S > then else max(began_at + length_s - then, 0.0)
+            for began_at, length_s in self._gaps
+        )
+        return now - then - sum(uncounted_s)

@@ -106,7 +106,7 @@ class Archiver:
         self._in_flight: UpdateArchive | RebuildArchive | None = None
         self._updated: Updated | None = None
         self._updated_at = self._retry_at = -math.inf
-        self._damaged = self._accepts_loss = False
+        self._damaged = self.record.accepts_loss
         self._search_at, self._search_every_s = -math.inf, _SEARCH_EVERY_S[0]
         self._owner = loaded.one(OWNER, OwnerRecord)
         self._collected = Root("")
@@ -120,15 +120,27 @@ class Archiver:
     @property
     def warning(self) -> str | None:
         if not self.record.missing:
-            return None
+            return self._unlisted_warning
         return (
             f"ended jobs that are missing from the checkpoint store: {self.record.missing}. "
             "They are listed again once their objects are back, or see `ebbtide serve --help` for --accept-loss"
         )
 
+    @property
+    def _unlisted_warning(self) -> str | None:
+        if not self.record.unlisted:
+            return None
+        folders = ", ".join(f"jobs/{id}/" for id in self.record.unlisted)
+        return (
+            f"the checkpoint store has data of jobs with no records: {folders}. "
+            "Unless they are another cluster's, submit them anew and remove those folders"
+        )
+
     def accept_loss(self) -> None:
         """Lists the jobs that the checkpoint store has now, and stops looking for any others."""
-        self._damaged = self._accepts_loss = True
+        self.record = accepting = structs.replace(self.record, accepts_loss=True)
+        self._outbox.write(_ROOT, _ROOT, accepting)
+        self._damaged = True
 
     def view(self) -> View:
         """The jobs that are only in the archive."""
@@ -159,7 +171,7 @@ class Archiver:
         """Queues an ended job for archiving."""
         self.release(job.id)
         self.ended[job.id] = job
-        imageless = tuple(job.work.restorable) if any(ref.final for ref in job.record.checkpoints) else ()
+        imageless = tuple(job.work.restorable) if job.work.is_final else ()
         self.sweeps.add(job.full_id, job.record.keep_from, since + LINGER_S, imageless)
 
     def release(self, job: str) -> None:
@@ -242,9 +254,11 @@ class Archiver:
             return
         waiting = len(self._ready) + len(self._tombstones)
         if self._damaged:
-            missing = 0 if self._accepts_loss else self.totals.jobs + self.record.missing
-            self._rebuild(now, ArchiveRecord(structs.replace(self.record.root, page=None), missing=missing), erasing)
-        elif self.record.missing and now >= self._search_at:
+            missing = 0 if self.record.accepts_loss else self.totals.jobs + self.record.missing
+            root = structs.replace(self.record.root, page=None)
+            empty = structs.replace(self.record, root=root, totals=Totals(), first_ended_at=None, missing=missing)
+            self._rebuild(now, empty, erasing)
+        elif (self.record.missing or self.record.unlisted) and now >= self._search_at:
             self._rebuild(now, self.record, erasing)
         elif waiting >= JOBS_AN_UPDATE or (waiting and now >= self._updated_at + _UPDATE_EVERY_S):
             self._leaving = {id: self._ready.pop(id) for id in list(islice(self._ready, JOBS_AN_UPDATE))}
@@ -265,9 +279,23 @@ class Archiver:
         job = self._ready[id] = self.ended[id]
         self._storage.set_bytes(job, kept_bytes)
 
-    def _to_archive(self, now: float, job: Job) -> JobToArchive:
+    def as_stopped(self, now: float, job: Job) -> StoredJob:
+        """What is stored beside the data of a job that stays in the records."""
+        return self._to_archive(now, job, f"stopped-{job.record.term}").job
+
+    def bring_back(self, suspended: StoredJob) -> Job:
+        """Puts a job back in the records, which have lost it."""
+        id, loaded = suspended.entry.id, stored.Loaded(suspended.records)
+        job = self._load(id, loaded.folder("specs", stored.SpecRecord)[id], loaded)
+        job.log.restore(suspended.log, job.record.resizes)
+        for key, record in _records_of(job).items():
+            self._outbox.write(job.id, key, record)
+        job.log.save_all()
+        return job
+
+    def _to_archive(self, now: float, job: Job, kind: str = "ended") -> JobToArchive:
         summary, spent = self._describe(now, job)
-        key = f"jobs/{job.full_id}/ended-{self._outbox.leader}-{self._outbox.serial()}"
+        key = f"jobs/{job.full_id}/{kind}-{self._outbox.leader}-{self._outbox.serial()}"
         entry = Entry(
             summary,
             key,
@@ -304,7 +332,7 @@ class Archiver:
 
         if not isinstance(request, UpdateArchive):
             if request and request.record.root.page is None:
-                self._damaged = self._accepts_loss = False
+                self._damaged = False
                 for id in request.hidden.intersection(self._tombstones):  # the new totals do not count these
                     self.add_tombstone(id, Totals())
             return

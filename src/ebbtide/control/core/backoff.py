@@ -24,6 +24,8 @@ DELAY_STEP_S = 0.5
 LONGEST_DELAY_S = 60.0
 PROMPT_STARTS = 3
 MOST_FAILED_STARTS = 12  # the pauses between them add up to 8.5 minutes
+RESTORE_TRIES = 3  # of one checkpoint or fast copy, before the job turns to the next
+MOST_FAILED_RESTORES = 2 * RESTORE_TRIES  # of its checkpoints. The pauses between them add up to a minute
 _SAVE_SOONER = 4  # each further broken attempt divides the time to the next checkpoint by this
 _MOST_DIVISIONS = 4
 
@@ -46,7 +48,7 @@ def count_progress(record: JobRecord, iteration: int, is_program: bool) -> None:
 
 def reset(record: JobRecord) -> None:
     record.setbacks, record.fruitless, record.kills, record.fruitless_s = 0, 0, 0, 0.0
-    record.failed_starts = 0
+    record.failed_starts = record.failed_restores = 0
 
 
 def reason_to_give_up(record: JobRecord, max_rollbacks: int) -> str | None:
@@ -57,6 +59,8 @@ def reason_to_give_up(record: JobRecord, max_rollbacks: int) -> str | None:
         return f"gave up after its processes were killed {record.kills} times without progress"
     if record.failed_starts >= MOST_FAILED_STARTS:
         return f"gave up after {record.failed_starts} attempts in a row could not start"
+    if record.failed_restores >= MOST_FAILED_RESTORES:
+        return f"gave up after {record.failed_restores} attempts in a row could not restore its ranks"
     return None
 
 
@@ -70,6 +74,8 @@ def delay_s(record: JobRecord, speed: float) -> float:
     """The real seconds for which the job waits, holding no machine, before its next attempt."""
     if record.failed_starts > PROMPT_STARTS:  # not shortened by `speed`, since hosts are mended in real time
         return 2.0 ** (record.failed_starts - PROMPT_STARTS)
+    if record.failed_restores > 1:
+        return 2.0**record.failed_restores
     return min(max(record.setbacks - PROMPT_RETRIES, 0) * DELAY_STEP_S, LONGEST_DELAY_S) / speed
 
 
@@ -114,6 +120,6 @@ class Suspects:
         suspects = [machine for machine, failures in self._failures.items() if len(failures) >= SUSPECT_AFTER]
         if self._shunned:
             barred = max(reversed(self._shunned), key=lambda machine: len(self._shunned[machine]))
-            return sorted({*suspects, barred}), barred
+            return sorted({*suspects, *self._shunned}), barred
         worst = [machine for machine in suspects if len(self._failures[machine]) >= BAR_AFTER]
         return suspects, worst[0] if len(worst) == 1 else None

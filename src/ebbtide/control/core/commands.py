@@ -99,10 +99,8 @@ class Commands:
             job = self._writable(name)
             if job.record.state == "completed":
                 raise ConflictError(f"job {job.id} has ended (completed); `submit --from` can start from it")
-            if job.work.exit_status is not None:
-                raise ConflictError(
-                    f"the program of job {job.id} has ended, with status {job.work.exit_status}; run it anew"
-                )
+            if job.work.is_final:
+                raise ConflictError(f"job {job.id} exited under a release that did not keep its ranks; run it anew")
             if job.ended:
                 self._intake.check_room_for_a_job()
             if change.new_arithmetic and job.has_tasks:

@@ -251,7 +251,7 @@ class Controller:
                 case store_requests.FindCode():
                     self._given_up.done(now)
                     if not failed and (job := self.active.get(request.job)):
-                        recovery.found_code(job)
+                        recovery.end_wait(job)
                         self.follow_up(now, job)
                 case store_requests.Measure():
                     self.storage.done(now, outcome)
@@ -261,8 +261,24 @@ class Controller:
                     self.retention.late_writes.erasures.done(now, request, outcome)
                 case store_requests.UpdateArchive() | store_requests.RebuildArchive() | store_requests.CollectPages():
                     self.archiver.done(now, request, outcome)
+                    for suspended in outcome.suspended if isinstance(outcome, store_requests.Updated) else ():
+                        if suspended.entry.id not in self.jobs:
+                            recovery.found_without_records(job := self.archiver.bring_back(suspended), now)
+                            self.follow_up(now, job)
                 case store_requests.FindExpired():
                     self.retention.found(now, request, outcome)
+
+    def store_arrived(self, at: float) -> None:
+        """The checkpoint store was made, or copied to its present place, at this time. Infinite while not known."""
+        self._context.store.arrived_at = at
+        for job in self.active.values():
+            if job.restarts.awaits_checkpoint and not job.may_be_half_copied:
+                recovery.end_wait(job)
+
+    @property
+    def warning(self) -> str | None:
+        jobs = [job.id for job in self.active.values() if job.restarts.awaits_checkpoint and not job.is_stopped]
+        return f"the checkpoint store may be half copied: it lacks saved work of {', '.join(jobs)}" if jobs else None
 
     def stored_bytes(self) -> int:
         return self.archiver.totals.stored_bytes + self.storage.total_bytes()

@@ -37,4 +37,5 @@ class GivenUpSearch:
 def _request_for(job: Job) -> FindCode | FindCheckpoint | None:
     if job.restarts.awaits_code:
         return FindCode(job.id, job.code_key, job.submitted.code_checksum)
-    return FindCheckpoint(job.id, ref) if (ref := job.wanted_back) else None
+    ref = job.work.resume_point if job.restarts.awaits_checkpoint else job.wanted_back
+    return FindCheckpoint(job.id, ref) if ref else None

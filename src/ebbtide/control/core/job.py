@@ -7,7 +7,7 @@ through `SavedWork`, and its stop through `Stopping`. Neither knows what message
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from copy import copy
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 from msgspec import structs
@@ -18,7 +18,7 @@ from ebbtide.control.core.agents import Agents
 from ebbtide.control.core.checkpoint_search import CheckpointSearch
 from ebbtide.control.core.failure_detector import FailureDetector, Heartbeats
 from ebbtide.control.core.job_log import JobLog
-from ebbtide.control.core.job_parts import Attempt, Copies, Restarts, Room
+from ebbtide.control.core.job_parts import Attempt, Copies, Restarts, Room, Store
 from ebbtide.control.core.lifecycle import Event
 from ebbtide.control.core.machine_sizes import MachineSizes
 from ebbtide.control.core.needs import width_of, within_memory
@@ -61,6 +61,7 @@ class JobContext:
     request_pass: Callable[[], None]  # tells the allocator that a job's demand has changed
     is_preempted: Callable[[str], bool]  # whether the cloud has given notice of this machine's end
     shared: SharedFolder | None = None
+    store: Store = field(default_factory=Store)
 
     @property
     def save_every_s(self) -> float:
@@ -177,6 +178,11 @@ class Job:
         return (
             record.missing if may_restart and record.missing and record.iteration < record.missing.iteration else None
         )
+
+    @property
+    def may_be_half_copied(self) -> bool:
+        """Whether it saved before the store came to its present place, so that what is missing may be on its way."""
+        return self.record.saved_at < self.context.store.arrived_at
 
     @property
     def checkpoint_bytes(self) -> int:

@@ -28,8 +28,8 @@ class Attempt(Struct):
         return self.save_trouble is not None and self.save_trouble.kind is Kind.STORE_FULL
 
     def mark_broken(self, broken: Broken) -> None:
-        """The first cause is kept, unless a later one says that the checkpoint or the copy is damaged."""
-        if self.broken is None or broken.damaged or broken.lost_copy:
+        """The first cause is kept, unless a later one says that the checkpoint or the copy is at fault."""
+        if self.broken is None or broken.damaged or broken.lost_copy or broken.unrestored:
             self.broken = broken
 
 
@@ -38,9 +38,16 @@ class Restarts(Struct):
 
     retry_at: float = 0.0  # the back-off: the job asks for no machines until then
     awaits_code: bool = False  # which the store lacks. Under a new leader, one more attempt finds that out
+    awaits_checkpoint: bool = False  # likewise
     former_slots: dict[str, int] = field(default_factory=dict)  # where the last attempt's workers were, by machine
     suspects: Suspects = field(default_factory=Suspects)
     left_for_store: int = 0  # machines that it has left since it last saved, because they could not reach the store
+
+
+class Store(Struct):
+    """What is known of the checkpoint store itself. All jobs share this."""
+
+    arrived_at: float = 0.0  # see `Controller.store_arrived`
 
 
 class Room(Struct):

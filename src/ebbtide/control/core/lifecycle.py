@@ -28,7 +28,7 @@ The usual paths are these:
                             SUSPEND
 
 A failed or cancelled job keeps its checkpoints, and can be resumed like a suspended one. A completed job never runs
-again, since a second run could fail or give another result. Nor does a program that has exited, whatever its status.
+again, since a second run could fail or give another result.
 
 This file says only which transitions exist. `job_events` decides when an event has happened, and makes the changes
 that go with it. `Job.move` is the only code that changes a job's state, and it looks every change up here.

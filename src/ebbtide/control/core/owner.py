@@ -11,3 +11,4 @@ class OwnerRecord(Record):
     deployment: str = ""  # releases before 0.5.0 named none, here or in an archived job
     earlier: tuple[str, ...] = ()  # the names under which these records were kept before
     marked: bool = False  # the checkpoint store has been given the deployment's mark
+    accepted_mark_at: float = 0.0  # when the mark was written with which the operator took that store as it was

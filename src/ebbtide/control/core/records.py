@@ -169,6 +169,10 @@ class JobRecord(Record):
     preemptions: int = 0
     preempted_at: float | None = None  # when it last went back to the queue for another job
     spared_until: float = 0.0  # a preemption was called off, and no other is tried until then
+    failed_ending: CheckpointRef | None = None  # the files, output and status with which it failed, until it is resumed
+    saved_at: float = 0.0  # when its newest checkpoint was recorded, or its owner ended the wait for that
+    failed_restores: int = 0  # attempts in a row that could not restore their ranks
+    unrestored: CheckpointRef | None = None  # a newer checkpoint that could not be restored, until the job passes it
 
     @classmethod
     def new(cls, submitted: SpecRecord, arithmetic: str = "") -> Self:
@@ -304,7 +308,7 @@ class UserRecord(Record):
 
 
 class ClusterRecord(Record):
-    """`Machines` owns the first three fields, `Accounts` the fourth, `SaveBudget` the next two, and `Ages` the last."""
+    """`Machines` owns the first three fields, `Accounts` the fourth, `SaveBudget` the next two, and `Ages` the rest."""
 
     max_machines: int | None = None  # None: as the settings say
     spare_machines: int | None = None
@@ -314,6 +318,7 @@ class ClusterRecord(Record):
     save_interval_s: float = 0.0  # the least that the checkpoint store has room for
     deleted_bytes: dict[int, int] = {}  # by Unix time: checkpoints whose space the store has yet to free
     gaps: list[tuple[float, float]] = []  # the start and length of each long time with no leader
+    ages_from: float = 0.0  # when a leader last found no clock on record, and so could not know the earlier gaps
 
 
 class CordonRecord(Record):

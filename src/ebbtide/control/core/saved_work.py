@@ -47,14 +47,21 @@ class SavedWork:
     @property
     def restorable(self) -> list[CheckpointRef]:
         """The checkpoints that can be read, newest first. A missing one counts, so that readers find it or name it."""
-        refs = self._record.set_aside, self._record.missing, *reversed(self._record.checkpoints), self._origin
+        record = self._record
+        later = record.failed_ending, record.set_aside, record.missing, record.unrestored
+        refs = *later, *reversed(record.checkpoints), self._origin
         return [ref for ref in refs if ref]
 
     @property
     def exit_status(self) -> int | None:
         """That of a program which has ended."""
-        ending = self._record.checkpoints[-1].ending if self._record.checkpoints else None
-        return ending.status if ending else None
+        last = self._record.failed_ending or next(reversed(self._record.checkpoints), None)
+        return last.ending.status if last and last.ending else None
+
+    @property
+    def is_final(self) -> bool:
+        """Whether the job can never run again. It has completed, or an earlier release has recorded its exit."""
+        return any(ref.final for ref in self._record.checkpoints)
 
     @property
     def unused_libraries(self) -> tuple[str, ...]:
@@ -67,7 +74,8 @@ class SavedWork:
         """Whether readers may still ask for output or states that are later than this attempt's beginning."""
         record = self._record
         begins_at = record.restore.iteration if record.restore else 0
-        return bool(record.set_aside or record.missing) or max(record.kept_output, default=0) > begins_at
+        later = record.set_aside or record.missing or record.unrestored
+        return later is not None or max(record.kept_output, default=0) > begins_at
 
     @property
     def owes_search(self) -> bool:
@@ -81,7 +89,7 @@ class SavedWork:
 
     def is_news(self, ref: CheckpointRef) -> bool:
         """The attempt number and the checkpoints are in one record, so an earlier attempt never winds the job back."""
-        newest = self.resume_point
+        newest = self._record.failed_ending or self.resume_point
         return ref.term == self.saving_attempt and (newest is None or ref.rank > newest.rank)
 
     def add(self, ref: CheckpointRef) -> None:
@@ -94,6 +102,25 @@ class SavedWork:
             record.set_aside = None
         if record.missing and (ref.final or ref.iteration >= record.missing.iteration):
             record.missing = None
+        if record.unrestored and (ref.final or ref.iteration >= record.unrestored.iteration):
+            record.unrestored = None
+
+    def turn_to_other(self, output: bytes) -> CheckpointRef | None:
+        """The resume point cannot be restored. Makes the job's other checkpoint its resume point, if it has one.
+
+        That is the older one; or else the newer, if the job has been resumed since it turned from that.
+        """
+        record = self._record
+        if len(record.checkpoints) > 1:
+            newest = record.checkpoints.pop()
+            record.unrestored = record.unrestored or newest
+            self.keep_output(newest.iteration, output)
+        elif record.unrestored:
+            record.checkpoints, record.unrestored = [*record.checkpoints, record.unrestored], None
+        else:
+            return None
+        record.copy = None
+        return self.resume_point
 
     def lose_copy(self) -> None:
         self._record.copy = None
@@ -120,14 +147,14 @@ class SavedWork:
     def return_to(self, found: CheckpointRef) -> None:
         record = self._record
         record.checkpoints, record.missing, record.returns = [found], None, record.returns + 1
-        record.copy = None
+        record.copy = record.unrestored = None
 
     def set_aside(self) -> CheckpointRef | None:
         """The job cannot go on from its checkpoints. Returns the newest, which can be read or can start another job."""
         record = self._record
-        refs = filter(None, (record.set_aside, *record.checkpoints))
+        refs = filter(None, (record.set_aside, record.unrestored, *record.checkpoints))
         record.set_aside, record.checkpoints = max(refs, key=lambda ref: ref.rank, default=None), []
-        record.missing = record.copy = None
+        record.missing = record.unrestored = record.copy = None
         return record.set_aside
 
     def keep_output(self, iteration: int, links: bytes) -> None:

@@ -103,6 +103,7 @@ class Updated(Struct, frozen=True):
     record: ArchiveRecord
     added: list[Entry]
     unread_logs: frozenset[str] = frozenset()  # the `old_log_key`s that were not taken in, and must be kept
+    suspended: list[StoredJob] = []  # that a rebuild has found. They belong in the records, and not in the catalogue
 
 
 class CollectPages(StoreRequest, frozen=True):

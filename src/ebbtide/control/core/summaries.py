@@ -45,7 +45,7 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
         late=job.lateness(now),
         claim=job.tasks.record.claim if job.has_tasks else None,
         width=job.tasks.record.width if job.ended else job.width,
-        how_to_resume=None if job.work.exit_status else how,
+        how_to_resume=None if job.work.is_final else how,
         exit_status=job.work.exit_status,
         unsavable=_unsavable(job),
         place=job.place,
@@ -66,7 +66,9 @@ def workers(job: Job) -> int:
 
 def archived_summary(job: api.JobSummary) -> api.JobSummary:
     """An archived summary as `summary` would give it. Release 0.3.0 kept the last load, and not how to resume."""
-    how = None if job.exit_status else job.how_to_resume or _how_to_resume(job.id, job.state, job.saved, at_limit=False)
+    how = job.how_to_resume
+    if not (how or job.exit_status):
+        how = _how_to_resume(job.id, job.state, job.saved, at_limit=False)
     return structs.replace(job, load=None, upper=None, lower=None, slack_s=None, how_to_resume=how)
 
 
@@ -117,6 +119,11 @@ def obstacle(job: Job) -> str | None:
         return f"it waits for {', '.join(record.awaits[:3])}{more} to complete"
     if job.restarts.awaits_code:
         return f"it waits for its code to be back in the checkpoint store: {record.last_failure}"
+    if job.restarts.awaits_checkpoint:
+        return (
+            f"it waits for its checkpoint to be copied into the store: {record.last_failure}. "
+            f"If that is lost, `ebbtide resume {job.id}` goes on without it"
+        )
     if job.work.owes_search:
         return f"it waits for the checkpoint store, which may hold later work of its last attempt{_store_trouble(job)}"
     if job.attempt.save_trouble:
@@ -124,6 +131,9 @@ def obstacle(job: Job) -> str | None:
         return f"{what}: {job.attempt.save_trouble}"
     if unsavable := _unsavable(job):
         return unsavable
+    if record.failed_restores:
+        tries = f"{record.failed_restores} of {backoff.MOST_FAILED_RESTORES} tries"
+        return f"it could not be restored in {tries}; the last: {record.last_failure}"
     if record.failed_starts > 1:
         return f"{record.failed_starts} attempts in a row could not start; the last: {record.last_failure}"
     if sizing.wait is not None:

@@ -30,12 +30,14 @@ from ebbtide.control.shell.clock import ClusterClock
 from ebbtide.control.shell.connections import PeerConnections
 from ebbtide.control.shell.metrics import Timings
 from ebbtide.control.shell.slicing import Inbox, in_slices
+from ebbtide.control.shell.stopped_jobs import StoppedJobs
 from ebbtide.control.shell.upload_sizes import UploadSizes
 from ebbtide.directory.shared_folder import SharedFolder
 from ebbtide.protocol.api import HandoffView
 from ebbtide.store.records import Leadership, SqliteSpec
 
 _COMMIT_PATIENCE_S = 10.0  # how long an API request waits for a commit; its client then tries another controller
+_STORE_JOBS_S = 3.0
 _SAVE_LOGS_S = 5.0  # how long a stopping controller tries to save logs; agents resend lines this recent
 _GATHER_S_A_LINK = 5e-6  # the pause between batches for each link, so that a large fleet has fewer, larger ones
 _LONGEST_GATHER_S = 0.03
@@ -94,8 +96,9 @@ class LeaderTerm:
 
     async def run(self, *beside: Coroutine[None, None, None]) -> None:
         """Returns once this controller is deposed, and raises any other error that ends the term."""
+        stopped_jobs = StoppedJobs(self.core, Catalogue(self.resources.blobs), self.now)
         parts = (self._commit(), self._tick(), self._stay_awake(), self._inbox.run(), self._leadership.deposed())
-        tasks = [asyncio.create_task(part) for part in (*parts, *beside)]
+        tasks = [asyncio.create_task(part) for part in (*parts, stopped_jobs.run(), *beside)]
         self._background.watch_space()
         self._background.tidy_shared_folder()
         try:
@@ -103,7 +106,7 @@ class LeaderTerm:
             for task in done:
                 task.result()
         except asyncio.CancelledError:
-            await self._save_logs()
+            await self._save_logs(stopped_jobs)
             raise
         finally:
             self._over = True
@@ -196,12 +199,14 @@ class LeaderTerm:
         finally:
             del self._handoff_watchers[future]
 
-    async def _save_logs(self) -> None:
+    async def _save_logs(self, stopped_jobs: StoppedJobs) -> None:
         try:
             async with asyncio.timeout(_SAVE_LOGS_S):
                 self._measure_room()
                 await self.apply(lambda _: self.core.save_logs())
                 await self.committed()
+            with contextlib.suppress(TimeoutError):  # a stop must not wait long for a store that is down
+                await asyncio.wait_for(stopped_jobs.store(with_ended=True), _STORE_JOBS_S)
         except (TimeoutError, BusyError):
             log.warning("the jobs' logs could not be recorded within %g s; only their ends are kept", _SAVE_LOGS_S)
 

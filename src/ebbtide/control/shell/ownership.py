@@ -6,6 +6,7 @@ store that is empty, unmounted or another cluster's is waited for, and is never 
 
 import asyncio
 import logging
+import math
 from collections.abc import Mapping
 from itertools import islice
 
@@ -18,7 +19,7 @@ from ebbtide.control.core.owner import OWNER, OwnerRecord
 from ebbtide.control.settings import Settings
 from ebbtide.control.shell.health import Health
 from ebbtide.store import marks
-from ebbtide.store.blobs import Blobs, BlobsError, UnmarkedError
+from ebbtide.store.blobs import Blobs, BlobsError, MissingBlobError, UnmarkedError
 from ebbtide.store.records import DamagedRecordsError, EtcdSpec, Leadership, RecordsError
 
 _CHECK_EVERY_S = 5.0
@@ -73,16 +74,22 @@ class Ownership:
         """Marks the checkpoint store once, and warns while the mark or any ended job is missing, until cancelled."""
         name, spec = self._settings.deployment, self._settings.blobs
         knows_its_jobs = not self.accept_loss
+        core.store_arrived(math.inf)
         while True:
             pause_s = _CHECK_EVERY_S if self._owner.marked else _RETRY_S
             try:
                 if self.accept_loss:
                     await asyncio.to_thread(marks.mark_regardless, spec, name)
+                    marked_at = await asyncio.to_thread(marks.marked_at, self._blobs, name)
+                    self._owner = structs.replace(self._owner, accepted_mark_at=marked_at)
+                    await leadership.commit({OWNER: stored.encode(self._owner)})
                     self.accept_loss = False
                 if not (self._owner.marked or await self._is_marked()):
                     await asyncio.to_thread(marks.mark_if_ours, spec, name, _named_objects(core))
                 await asyncio.to_thread(marks.check_mark, self._blobs, name)
                 self._health.warn("mark", None)
+                marked_at = await asyncio.to_thread(marks.marked_at, self._blobs, name)
+                core.store_arrived(0.0 if marked_at == self._owner.accepted_mark_at else marked_at)
                 if not self._owner.marked:
                     if self._owner.earlier == ("",):
                         root = core.archiver.record.root if knows_its_jobs else None
@@ -91,16 +98,18 @@ class Ownership:
                     await leadership.commit({OWNER: stored.encode(self._owner)})
             except UnmarkedError as error:
                 self._health.warn("mark", f"{error}. Is it mounted? {_WAY_OUT}")
+                core.store_arrived(math.inf)
                 pause_s = max(pause_s, 1.0)
-            except (BlobsError, OSError):  # whoever needs the store reports the outage
+            except (BlobsError, MissingBlobError, OSError):  # whoever needs the store reports the outage
                 pass
             self._health.warn("archive", core.archiver.warning)
+            self._health.warn("copy", core.warning)
             self._health.warn("machines", core.agents.warning)
             await asyncio.sleep(pause_s)
 
     def end_term(self) -> None:
         """Lifts the warnings, since only a leader keeps them up to date."""
-        for subject in "records", "mark", "archive", "machines":
+        for subject in "records", "mark", "archive", "copy", "machines":
             self._health.warn(subject, None)
 
     async def _check_may_claim(self, owner: OwnerRecord, records: Mapping[str, bytes]) -> None:

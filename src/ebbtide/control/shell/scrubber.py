@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.core import records
 from ebbtide.control.core.controller import Controller
+from ebbtide.control.core.saved_work import SavedWork
 from ebbtide.control.shell.health import Health
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.store.blobs import Blobs, BlobsError
@@ -40,6 +41,7 @@ class _Stored:
     checkpoints: list[CheckpointRef]
     kept_output: list[bytes]
     documents: list[str]
+    may_run_again: bool = True
 
 
 class Scrubber:
@@ -128,9 +130,8 @@ class Scrubber:
         scrub.bundle(stored.code_key, stored.code_checksum)
         for key in stored.documents:
             scrub.document(key)
-        may_run_again = not any(ref.final for ref in stored.checkpoints)
         for ref in stored.checkpoints:
-            scrub.checkpoint(ref, with_images=may_run_again)
+            scrub.checkpoint(ref, with_images=stored.may_run_again)
         for links in stored.kept_output:
             scrub.output(links)
         scrub.finish()
@@ -155,5 +156,7 @@ def _stored(
     code = records.code_key(full_id, submitted.upload or submitted.code_checksum), submitted.code_checksum
     if record is None:
         return _Stored(*code, [], [], documents)
-    refs = record.set_aside, *record.checkpoints, None if record.checkpoints else submitted.origin
-    return _Stored(*code, [ref for ref in refs if ref], list(record.kept_output.values()), documents)
+    later = record.failed_ending, record.set_aside, record.unrestored
+    refs = *later, *record.checkpoints, None if record.checkpoints else submitted.origin
+    may_run_again = not SavedWork(record, submitted.origin).is_final
+    return _Stored(*code, [ref for ref in refs if ref], list(record.kept_output.values()), documents, may_run_again)

@@ -55,11 +55,11 @@ class JobRecord:
                 self._drop(event["seats"], event["t"])
             case "lost":
                 self.given_up.setdefault(event["seat"], event["t"])
-            case "saved" | "resaved":
+            case "saved" | "resaved" | "exited":
                 self.saved[event["key"]] = event
             case "copy":
                 self.copies[event["key"]] = event
-            case "damaged":
+            case "damaged" | "turned_to":
                 self.damaged = True
             case "set_aside":
                 self.restarts.add(self.attempt + 1)

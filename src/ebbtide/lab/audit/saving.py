@@ -33,7 +33,7 @@ def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool, res
                     *(job, event["term"], event["iteration"], attempt, _rank(last)[0]),
                 )
                 last = event
-            case "found_again":
+            case "found_again" | "turned_to":
                 checks["rollback"].expect(event["key"] in record.saved, "job %s found what it never saved", job)
                 last = event
             case "set_aside":

@@ -70,7 +70,9 @@ class Failures:
         elif isinstance(message, peer.Failed):
             attempt.failed, attempt.loss, attempt.lacks_upload = message.cause, message.loss, message.lacks_upload
         elif message.avoid or message.is_of_files or message.blame != "machine":
-            attempt.broken = Broken(message.cause, blame=message.blame)
+            unrestored = attempt.rounds.in_first and message.is_unfit
+            output = attempt.checkpointer.output_links if unrestored else b""
+            attempt.broken = Broken(message.cause, blame=message.blame, output=output, unrestored=unrestored)
             reconfig.unreachable = message.avoid or reconfig.unreachable
         else:
             self._broken_link = self._broken_link or (message.cause, now)

@@ -225,15 +225,15 @@ class Worker:
             case ranks.Aborted(status, cause):
                 self._ending = self._ending or Ending(status, cause)
             case ranks.Unfit(rank, cause) if rank in self._mine:
-                self._report_crash(
-                    peer.Crashed(f"rank {rank} cannot be restored: {cause}", "machine", avoid=[self.task])
-                )
+                cause = f"rank {rank} cannot be restored: {cause}"
+                self._report_crash(peer.Crashed(cause, "machine", avoid=[self.task], is_unfit=True))
             case ranks.Unfit():
                 self._moves.found_unfit(event)
             case ranks.Crashed(cause, blame, unreached=int(rank)) if self.epoch:
                 self._report_crash(peer.Crashed(cause, blame, avoid=[self.task, self.epoch.owners[rank]]))
             case ranks.Crashed(cause, blame):
-                self._report_crash(peer.Crashed(cause, blame, is_of_files=event.is_of_files))
+                is_unfit = event.is_of_files and self._awaits_first_attach
+                self._report_crash(peer.Crashed(cause, blame, is_of_files=event.is_of_files, is_unfit=is_unfit))
             case ranks.Damaged():
                 self.on_damaged(event.cause)
             case ranks.Failed(rank=int(rank)) if rank not in self._absent:

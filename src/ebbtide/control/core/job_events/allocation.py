@@ -68,7 +68,8 @@ def demand(job: Job, now: float) -> Demand | None:
         demand.arithmetic = record.arithmetic
     if not job.has_tasks:  # its workers must all be alike, since they may import a library at any time
         demand.unused_libraries = job.work.unused_libraries
-    return demand.backing_off() if now < job.restarts.retry_at or job.restarts.awaits_code else demand
+    awaits_store = job.restarts.awaits_code or job.restarts.awaits_checkpoint
+    return demand.backing_off() if now < job.restarts.retry_at or awaits_store else demand
 
 
 def grant(job: Job, now: float, grant: Grant, backfill: Ground | None = None) -> None:

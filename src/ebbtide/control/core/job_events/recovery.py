@@ -17,6 +17,7 @@ from ebbtide.protocol.control import Blame, Broken, Loss, TaskStatus
 _ERROR_CHARS = 16_000  # so that the job's record fits one write
 # A program's rounds end by the clock, so even a hung one ends a few more in each attempt. Those are no progress.
 _IDLE_ROUNDS = 10
+_UNRECORDED_ATTEMPTS = 1000
 
 
 def lose_task(job: Job, number: int, why: str, blame: Blame) -> bool:
@@ -92,6 +93,12 @@ def roll_back(job: Job, now: float) -> None:
     for number, task in lost:
         losses.setdefault((task.machine, task.lost), f"task {number} on {task.machine}: {task.lost}")
     cause = "; ".join([broken.cause, *list(losses.values())[:3]])
+    if broken.is_missing and record.restore in record.checkpoints and job.may_be_half_copied:
+        record.last_failure = cause[:TEXT_CHARS]
+        _count_failure(job, now, "machine")
+        _try_again(job, now, cause)
+        job.restarts.awaits_checkpoint = record.stop_cause is None and not job.ended
+        return
     if broken.damaged and record.restore in record.checkpoints:
         job.work.give_up(record.restore, broken)
         job.outbox.note("damaged", job=job.id, key=record.restore.key)
@@ -109,6 +116,8 @@ def roll_back(job: Job, now: float) -> None:
             _suspect(job, job.tasks.machines())
     record.last_failure = cause[:TEXT_CHARS]
     record.rollbacks += record.term_began_at is not None  # an attempt that never iterated has lost no work
+    if broken.unrestored:
+        _count_failed_restore(job, now, broken)
     if reason := backoff.reason_to_give_up(record, job.context.tuning.max_rollbacks):
         fail(job, now, f"{reason}; the last: {cause}" + (f"\n{job.attempt.crash}" if job.attempt.crash else ""))
         return
@@ -121,13 +130,22 @@ def fail(job: Job, now: float, error: str) -> None:
     job.end(now, Event.FAIL, error)
 
 
-def found_code(job: Job) -> None:
-    job.restarts.awaits_code = False
+def end_wait(job: Job) -> None:
+    job.restarts.awaits_code = job.restarts.awaits_checkpoint = False
     job.context.request_pass()
+
+
+def found_without_records(job: Job, now: float) -> None:
+    """The job is as it was when it was suspended. It may have been resumed since, and no attempt's number may recur."""
+    job.record.term += _UNRECORDED_ATTEMPTS
+    job.log.event(now, "adopt", "its records were lost, and have been taken from the checkpoint store")
+    job.save()
 
 
 def found_again(job: Job, now: float, ref: CheckpointRef) -> None:
     """Goes forward to a checkpoint that was given up as missing, and is back in the store."""
+    if job.restarts.awaits_checkpoint:
+        end_wait(job)
     if ref != job.wanted_back:
         return
     cause = f"the checkpoint of iteration {ref.iteration} is back in the store"
@@ -157,6 +175,23 @@ def _await_code(job: Job, now: float, cause: str) -> None:
     job.record.rollbacks += job.record.term_began_at is not None
     _try_again(job, now, cause)
     job.restarts.awaits_code = job.record.stop_cause is None and not job.ended
+
+
+def _count_failed_restore(job: Job, now: float, broken: Broken) -> None:
+    """After a few, the job turns from its copy to its checkpoint, and then to its other one."""
+    record = job.record
+    record.failed_restores += 1
+    if record.failed_restores != backoff.RESTORE_TRIES:
+        return
+    tried = f"of iteration {record.iteration} could not be restored in {backoff.RESTORE_TRIES} attempts"
+    if record.restore_copy:
+        job.outbox.note("copy_lost", job=job.id, key=record.restore_copy.ref.key)
+        job.work.lose_copy()
+        record.failed_restores = 0
+        job.log.event(now, "rollback", f"its fast copy {tried}, so it goes back to its saved work")
+    elif other := job.work.turn_to_other(broken.output):
+        job.outbox.note("turned_to", job=job.id, **structs.asdict(other))
+        job.log.event(now, "rollback", f"its checkpoint {tried}, so it tries that of iteration {other.iteration}")
 
 
 def _share_files(job: Job, now: float, broken: Broken) -> None:

@@ -81,6 +81,9 @@ def update_stale_files(job: Job, now: float, paths: list[str]) -> None:
 def update_progress(job: Job, now: float, iteration: int, running_s: float | None) -> None:
     """`running_s` is the time since the attempt's first iteration began, if it has."""
     record = job.record
+    if record.failed_restores and iteration > record.iteration:
+        record.failed_restores = 0
+        job.save()
     record.iteration = max(record.iteration, iteration)
     if running_s is None or record.term_began_at is not None:
         return
@@ -115,15 +118,39 @@ def record_resize(job: Job, now: float, change: Change) -> None:
 def record_checkpoint(
     job: Job, now: float, ref: CheckpointRef, running_s: float | None = None, runs_on: bool = False
 ) -> None:
-    """Takes a stored checkpoint, if it is of this attempt and newer than the last. A final one completes the job.
+    """Takes a stored checkpoint, if it is of this attempt and newer than the last. A final one ends the job.
 
+    Only success replaces the checkpoints from which the job could go on. A failed ending is kept beside them.
     If the job `runs_on` beyond this checkpoint, a stop waits for the next, if that can come in time.
     """
-    record, highest = job.record, job.record.saved
+    record = job.record
     if not (_is_own(job, ref) and job.work.is_news(ref)):
         return
-    if ref.ending:
-        ref = structs.replace(ref, ending=Ending(ref.ending.status, ref.ending.cause[:_ENDING_CHARS]))
+    if (before := ref.before) and not before.final and _is_own(job, before) and job.work.is_news(before):
+        _add_checkpoint(job, now, _bounded(before))
+    ref = _bounded(ref)
+    if ref.final and record.term_began_at is not None and running_s is not None:
+        record.finished_at = min(now, record.term_began_at + running_s)
+    if ref.final and ref.ending and ref.ending.status:
+        record.failed_ending, record.iteration = ref, max(record.iteration, ref.iteration)
+        record.copy = None  # the ending holds all that was printed
+        job.outbox.note("exited", job=job.id, **structs.asdict(ref))
+        job.end(now, Event.EXIT, f"exit status {ref.ending.status}: {ref.ending.cause}")
+        return
+    _add_checkpoint(job, now, ref)
+    if ref.final:
+        job.end(now, Event.COMPLETE)
+    elif record.state == "suspending":
+        stops.saved(job, now, ref.iteration, runs_on)
+
+
+def _bounded(ref: CheckpointRef) -> CheckpointRef:
+    ending = ref.ending and Ending(ref.ending.status, ref.ending.cause[:_ENDING_CHARS])
+    return structs.replace(ref, ending=ending, before=None)
+
+
+def _add_checkpoint(job: Job, now: float, ref: CheckpointRef) -> None:
+    record, highest = job.record, job.record.saved
     job.context.save_budget.count_deleted(now, record.checkpoints[:-1])
     was_counted = record.restore_copy and ref.iteration == record.restore_copy.ref.iteration  # when it was copied
     job.work.add(ref)
@@ -132,25 +159,16 @@ def record_checkpoint(
     if record.saved != highest and not was_counted:
         backoff.count_progress(job.record, ref.iteration, job.spec.program is not None)
     record.iteration = max(record.iteration, ref.iteration)
-    job.restarts.left_for_store, job.room.saved_at = 0, now
+    job.restarts.left_for_store, job.room.saved_at, record.saved_at = 0, now, now
     job.outbox.note("resaved" if again else "saved", job=job.id, **structs.asdict(ref))
     job.save()
-    if ref.final:
-        if record.term_began_at is not None and running_s is not None:
-            record.finished_at = min(now, record.term_began_at + running_s)
-        if ref.ending and ref.ending.status:
-            job.end(now, Event.EXIT, f"exit status {ref.ending.status}: {ref.ending.cause}")
-        else:
-            job.end(now, Event.COMPLETE)
-    elif record.state == "suspending":
-        stops.saved(job, now, ref.iteration, runs_on)
 
 
 def record_copy(job: Job, offer: CopyRef) -> None:
     """Takes a fast copy, if it is of this attempt and later than all that the job has."""
     ref, newest = offer.ref, job.work.newest
     is_news = ref.term == job.record.term and (newest is None or ref.iteration > newest.iteration)
-    is_plain = not (ref.final or ref.stopped or ref.ending) and len(str(offer.holders)) <= _HOLDERS_CHARS
+    is_plain = not (ref.final or ref.stopped or ref.ending or ref.before) and len(str(offer.holders)) <= _HOLDERS_CHARS
     if is_news and is_plain and _is_own(job, ref):
         job.record.copy, job.copies.has_new = offer, True
         backoff.count_progress(job.record, ref.iteration, job.spec.program is not None)

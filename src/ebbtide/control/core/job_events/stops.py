@@ -44,6 +44,10 @@ def resume(job: Job, now: float, limits: Limits, new_arithmetic: bool) -> None:
     """Lets a job go on that is stopping, is suspended, has ended, backs off, or waits for room in the store."""
     record, why = job.record, "resumed on request"
     record.limits, job.restarts.retry_at, job.restarts.awaits_code = limits, 0.0, False
+    if job.restarts.awaits_checkpoint and not job.is_stopped:
+        record.saved_at = now
+        job.log.event(now, "resume", "its owner lets it go on without the checkpoint that is missing")
+    job.restarts.awaits_checkpoint = False
     if job.room.wait:
         job.room.wait, job.room.is_ignored, record.admitted_bytes = None, True, job.checkpoint_bytes
     if new_arithmetic:
@@ -55,7 +59,7 @@ def resume(job: Job, now: float, limits: Limits, new_arithmetic: bool) -> None:
         if (record.error or "").startswith(_HIDDEN_STATE):
             job.set_checkpoints_aside("older_release")
             why += ", from its start, since its checkpoints lack its variables"
-        record.error = record.ended_at = record.finished_at = None
+        record.error = record.ended_at = record.finished_at = record.failed_ending = None
         backoff.reset(record)
         job.next_attempt(now, Event.REOPEN, why)
         record.furthest = record.iteration

@@ -61,11 +61,19 @@ class CatchUpOthers:
 
 def founded(reports: Mapping[str, MemberReport | None]) -> bool:
     """Whether these members have ever elected a leader."""
-    return any(
-        report.has_served or (report.position is not None and report.position.term > FOUNDING_TERM)
-        for report in reports.values()
-        if report is not None
-    )
+    return has_log(reports) or any(report and report.has_served for report in reports.values())
+
+
+def has_log(reports: Mapping[str, MemberReport | None]) -> bool:
+    """Whether any disk holds something of a cluster that has elected a leader."""
+    return any(one and one.position and one.position.term > FOUNDING_TERM for one in reports.values())
+
+
+def decide_accepting_loss(reports: Mapping[str, MemberReport | None]) -> Wait | Start:
+    """With no log left, the members found a new cluster. They must not do so beside a disk that has one."""
+    if not has_log(reports) and (silent := sorted(name for name, report in reports.items() if report is None)):
+        return Wait(f"waiting for {' and '.join(silent)}, to see whether any disk has data")
+    return Start("told to accept loss")
 
 
 def decide(me: str, reports: Mapping[str, MemberReport | None]) -> Wait | Start | CatchUpOthers:

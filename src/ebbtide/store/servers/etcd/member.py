@@ -86,10 +86,12 @@ class EtcdMember(Launcher[EtcdSettings]):
             theirs = [self.ask(peer, "report", MemberReport, 10 * CALL_S) for peer in others]
             found = await asyncio.gather(self._report(), *theirs)
             reports = {peer.name: report for peer, report in zip([me, *others], found, strict=True)}
-            decision = Start("told to accept loss") if self.accept_loss else admission.decide(me.name, reports)
+            decision = (
+                admission.decide_accepting_loss(reports) if self.accept_loss else admission.decide(me.name, reports)
+            )
             if isinstance(decision, Start):
                 self.set_status(f"starting: {decision.reason}")
-                return admission.founded(reports)
+                return admission.has_log(reports)
             if isinstance(decision, Wait):
                 self.set_status(decision.reason)
             elif await self._catch_up_others():

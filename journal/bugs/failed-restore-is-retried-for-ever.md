@@ -1,0 +1,17 @@
+# A restore that kept failing was retried without end
+
+Status: fixed
+
+**Found by** an independent tester (a model), who edited a file that a suspended job had open.
+
+**How it shows.** After the resume the job made 33 attempts on 32 machines in 130 s. It never tried an older save.
+
+**Cause.** Each attempt blamed its machine, and nothing counted such failures.
+
+**Fix.** The record counts them. After three the job turns from its fast copy to its checkpoint, and after three more to its older checkpoint. It pauses between the tries, holding no machine,
+and fails at the sixth try of a checkpoint. Every machine that has refused it is used last. The newer checkpoint stays in the store until the job has passed it.
+
+A resume begins with the checkpoint that was tried last, and turns to the other if that fails. Beginning with the newer would lose less, but a try of the older has already taken
+the job's outside files back to that one.
+
+**Tests.** `tests/control/test_failed_restores.py`.
