@@ -8,7 +8,7 @@ import secrets
 import time
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from fnmatch import fnmatchcase
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 from urllib.parse import quote, urlencode
@@ -155,10 +155,14 @@ class Client(DataCalls):
 
     def submit_config(self, config: "JobConfig", submission_id: str | None = None) -> api.JobStatus:
         """With `from_job`, the job keeps the parameters that `config` leaves out, and a warning lists any changes."""
+        return self._submit(config, submission_id, config.from_job)
+
+    def _submit(self, config: "JobConfig", submission_id: str | None, source_id: str | None) -> api.JobStatus:
+        """`source_id` is the job that `config.from_job` stands for."""
         from ebbtide.client.submission import compare_params, prepare
         from ebbtide.job.params import unpack
 
-        if config.from_job is None:
+        if source_id is None:
             return self.send(prepare(config), submission_id)
         if repeated := self._job_if_any(self.job_id(submission_id) if submission_id else None):
             # A repeat must make the same submission, even if the source has been deleted or its name has passed on.
@@ -166,7 +170,7 @@ class Client(DataCalls):
             source, named = self._job_if_any(repeated.from_job) or repeated, self._job_if_any(config.from_job)
             from_job = source.id if named and named.id == source.id else repeated.id
         else:
-            source = self.job(config.from_job)
+            source = self.job(source_id)
             from_job = source.id
         submission = prepare(config, unpack(source.spec))
         job = self.send(structs.replace(submission, from_job=from_job, from_as_given=config.from_job), submission_id)
@@ -182,12 +186,22 @@ class Client(DataCalls):
         key = _checked_key(submission_id)
         name = default_name(config) if config.name is None else config.name
         config = structs.replace(config, name=name if INDEX in name else f"{name}-{INDEX}")
-        common = [word for word in config.after if INDEX not in word]  # a pattern must not take in the array itself
-        after = [*self.select(*common), *(word for word in config.after if INDEX in word)]
+        members = {f"{key}-{index}": element for index, element in elements(config).items()}
+        # Every name is looked up now, since a member may take over the name of a job that the array refers to.
+        look_up = cache(partial(self._ids_outside, set(map(self.job_id, members))))
+        sources: dict[str | None, str | None] = {None: None}
+        for member, element in members.items():
+            earlier = self._job_if_any(self.job_id(member) if submission_id else None)
+            if element.from_job is not None and element.from_job not in sources:
+                sources[element.from_job] = (earlier.from_job if earlier else None) or look_up(element.from_job, False)[
+                    0
+                ]
+            after = [] if earlier else [job for word in element.after for job in look_up(word, True)]
+            members[member] = structs.replace(element, after=after)
         jobs: list[api.JobStatus] = []
         try:
-            for index, element in elements(structs.replace(config, after=after)).items():
-                jobs.append(self.submit_config(element, f"{key}-{index}"))
+            for member, element in members.items():
+                jobs.append(self._submit(element, member, sources[element.from_job]))
         except BaseException:
             if jobs:
                 log.warning(
@@ -195,6 +209,17 @@ class Client(DataCalls):
                 )
             raise
         return jobs
+
+    def _ids_outside(self, array: Collection[str], word: str, may_be_pattern: bool) -> list[str]:
+        """The jobs that an id, a name or a pattern would mean if those of an array were not there."""
+        named = self._job_if_any(word) if may_be_pattern and re.search(r"[*?[]", word) else self.job(word)
+        if named and named.id not in array:
+            return [named.id]
+        user = api.token_holder(self._transport.access.token)
+        newest = {job.name: job.id for job in self.jobs() if job.owner == user and job.id not in array}
+        if not (found := [id for name, id in newest.items() if (name == word if named else fnmatchcase(name, word))]):
+            raise ClientError(f"none of your jobs has a name that matches {word!r}, outside this array")
+        return found
 
     def select(self, *jobs: str, states: Collection[str] | None = None, older: bool = False) -> list[str]:
         """Replaces each pattern, such as "case-*", by the ids of your own jobs whose names match it, oldest first.

@@ -103,7 +103,8 @@ def as_packed_by_0_2(submission: api.Submission) -> api.Submission | None:
                 old.writestr(zipfile.ZipInfo(name), new.read(name), zipfile.ZIP_DEFLATED)
     except zipfile.BadZipFile:
         return None
-    return api.Submission(submission.spec, code.getvalue()) if code.tell() <= api.MAX_CODE_BYTES else None
+    older = api.Submission(submission.spec, code.getvalue(), environment=submission.environment)
+    return older if code.tell() <= api.MAX_CODE_BYTES else None
 
 
 def _size(source: InputFile) -> int:
