@@ -75,6 +75,8 @@ class JobSpec(Struct, frozen=True):
     threads: int = 1  # of each rank; a worker keeps as many cores
     rank_bytes: int = 0  # the most memory that a rank will take, if its owner has said so
     python: Interpreter | None = None  # for a Python job's ranks, in place of that of the machine's Ebbtide
+    # Absolute folders on a Python job's import path from which modules were shipped, with their places in the bundle.
+    import_folders: dict[str, str] = {}
 
     @property
     def code(self) -> str:
