@@ -1,5 +1,6 @@
 """`ebbtide run`, which takes the place of `mpiexec`."""
 
+import logging
 import os
 import secrets
 import signal
@@ -13,6 +14,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 import click
 
 from ebbtide.cli import output
+from ebbtide.cli.logs import OWN_PREFIX
 from ebbtide.cli.options import WORKERS, json_option, with_client
 from ebbtide.cli.outages import UNKNOWN_END, following
 from ebbtide.cli.relay import Relay, say
@@ -53,6 +55,9 @@ def run(client: Client, submission_id: str | None, parsable: bool, as_json: bool
     from ebbtide.client.bring_back import ShippedFolder
     from ebbtide.client.submission import JobConfig, prepare, with_streamed_input
 
+    if logging.lastResort:  # which prints the remarks on a submission
+        logging.lastResort.setFormatter(logging.Formatter(f"{OWN_PREFIX}%(message)s"))
+        click.get_current_context().call_on_close(partial(logging.lastResort.setFormatter, None))
     if parsable and as_json:
         raise click.UsageError("give --parsable or --json, not both")
     given = {name: value for name, value in given.items() if value is not None}
